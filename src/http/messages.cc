@@ -16,6 +16,10 @@ unsigned GetHttpStatus(wire::ErrorCode code) {
   switch (code) {
     case wire::INVALID_ARGUMENT:
       return 400;
+    case wire::UNAUTHENTICATED:
+      return 401;
+    case wire::FORBIDDEN:
+      return 403;
     case wire::NOT_FOUND:
       return 404;
     case wire::SEQUENCE_CONFLICT:

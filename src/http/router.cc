@@ -2,6 +2,7 @@
 
 #include "format/fields.h"
 #include "http/handlers.h"
+#include "security/access.h"
 
 namespace spantree {
 namespace {
@@ -9,22 +10,27 @@ namespace {
 struct Route {
   std::string_view method;
   std::string_view path;  // With a final slash, a prefix.
+  Access access;
   HandlerResult (*handle)(Connection&, Request&);
   std::array<std::string_view, 4> parameter_names;
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
-    {"GET", "/v1/tree/links/", HandleInTree, {"min_version"}},
-    {"GET", "/v1/tree/path-max", HandlePathMax, {"site_a", "site_b", "min_version"}},
-    {"GET", "/v1/tree", HandleTotal, {"min_version"}},
-    {"POST", "/v1/queries", HandleQueries, {"min_version"}},
-    {"POST", "/v1/updates", HandleUpdates, {"session", "sequence", "decimal_separator", "bulk"}},
-    {"POST", "/v1/sessions", HandleCreateSession},
-    {"GET", "/v1/tree/links", HandleExport, {"min_version"}},
-    {"GET", "/v1/watch", HandleWatch, {"from_version", "min_version", "heartbeat"}},
-    {"GET", "/v1/status", HandleStatus},
-    {"GET", "/healthz", HandleHealth},
-    {"GET", "/metrics", HandleMetrics},
+    {"GET", "/v1/tree/links/", Access::kRead, HandleInTree, {"min_version"}},
+    {"GET", "/v1/tree/path-max", Access::kRead, HandlePathMax, {"site_a", "site_b", "min_version"}},
+    {"GET", "/v1/tree", Access::kRead, HandleTotal, {"min_version"}},
+    {"POST", "/v1/queries", Access::kRead, HandleQueries, {"min_version"}},
+    {"POST",
+     "/v1/updates",
+     Access::kWrite,
+     HandleUpdates,
+     {"session", "sequence", "decimal_separator", "bulk"}},
+    {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
+    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version"}},
+    {"GET", "/v1/watch", Access::kRead, HandleWatch, {"from_version", "min_version", "heartbeat"}},
+    {"GET", "/v1/status", Access::kRead, HandleStatus},
+    {"GET", "/healthz", Access::kPublic, HandleHealth},
+    {"GET", "/metrics", Access::kRead, HandleMetrics},
 });
 
 HandlerResult ReturnResponse(Response response) { co_return response; }
