@@ -1,4 +1,6 @@
 // `spantree import` and `spantree apply`. They differ only in name: the header selects the format.
+#include <fcntl.h>
+
 #include <boost/json.hpp>
 #include <csignal>
 #include <filesystem>
@@ -51,15 +53,16 @@ std::optional<RowSummary> ValidateInput(std::istream& input, const UpdateFlags& 
   return summary;
 }
 
-// A bulk run rebuilds the forest, so it must be large relative to that.
-uint64_t ChooseBulkEndRow(ClientCommand& command, const std::optional<RowSummary>& input,
-                          const UpdateFlags& flags) {
-  if (!input) return flags.is_bulk.value_or(false) ? UINT64_MAX : 0;
-  const uint64_t row_count = input->row_count - flags.skipped_row_count;
-  if (flags.is_bulk) return *flags.is_bulk ? row_count : 0;
-  if (!input->has_only_puts || row_count < kMinBulkRowCount) return 0;
+// A bulk run rebuilds the forest, so it must be large relative to that. Of a pipe, `rows` is only
+// the start, and its run begins once it has proved that large.
+std::optional<uint64_t> ChooseBulkStartRow(ClientCommand& command, RowSummary rows, bool is_pipe,
+                                           const UpdateFlags& flags) {
+  if (flags.is_bulk) return *flags.is_bulk ? std::optional<uint64_t>(0) : std::nullopt;
+  if (!rows.has_only_puts || rows.row_count < kMinBulkRowCount) return std::nullopt;
   const QueryResults results = command.AnswerQuery(TotalQuery{});
-  return row_count >= std::get<TreeSummary>(results.results.at(0)).site_count ? row_count : 0;
+  const uint64_t site_count = std::get<TreeSummary>(results.results.at(0)).site_count;
+  if (rows.row_count >= site_count) return 0;
+  return is_pipe ? std::optional(site_count - rows.row_count) : std::nullopt;
 }
 
 void SkipRows(CsvReader& reader, uint64_t row_count) {
@@ -92,9 +95,16 @@ BulkWriteReport StoreInput(ClientCommand& command, std::istream& input, const Up
     SkipRows(reader, flags.skipped_row_count);
 
     ProgressReporter progress("storing");
-    BulkWriteOptions options{.bulk_end_row = ChooseBulkEndRow(command, summary, flags)};
+    const std::vector<Update> prefetched_rows =
+        reader.ReadUpdates(summary || flags.is_bulk ? 0 : kMinBulkRowCount);
+    const auto is_put = [](const Update& update) { return update.operation == Operation::kPut; };
+    const RowSummary rows =
+        summary ? RowSummary{summary->row_count - flags.skipped_row_count, summary->has_only_puts}
+                : RowSummary{prefetched_rows.size(), std::ranges::all_of(prefetched_rows, is_put)};
+    BulkWriteOptions options{.prefetched_rows = prefetched_rows,
+                             .bulk_start_row = ChooseBulkStartRow(command, rows, !summary, flags)};
     options.rows_per_request = flags.rows_per_request.value_or(
-        options.bulk_end_row > 0 ? kRowsPerBulkRequest : kMaxUpdatesPerRequest);
+        options.bulk_start_row ? kRowsPerBulkRequest : kMaxUpdatesPerRequest);
     options.on_progress = [&](uint64_t stored_count) {
       std::optional<double> fraction;
       if (summary) {
@@ -136,6 +146,8 @@ void PrintVisibleResult(ClientCommand& command, const BulkWriteReport& report) {
 }
 
 void RunUpdateCommand(ClientCommand& command, const UpdateFlags& flags) {
+  // The default 64 KiB would stall the producer while a block is parsed. Only a pipe accepts this.
+  fcntl(STDIN_FILENO, F_SETPIPE_SZ, 1 << 20);
   std::ifstream file;
   if (flags.path != "-") {
     file.open(flags.path, std::ios::binary);

@@ -31,6 +31,7 @@ class BulkWriter {
  private:
   struct Batch {
     std::vector<Update> updates;
+    bool is_last = false;
     std::optional<std::string> error;
   };
 
@@ -46,7 +47,13 @@ class BulkWriter {
 
   Batch ParseBatch() {
     try {
-      return {reader_.ReadUpdates(options_.rows_per_request)};
+      const auto prefix =
+          prefetched_rows_.first(std::min(prefetched_rows_.size(), options_.rows_per_request));
+      prefetched_rows_ = prefetched_rows_.subspan(prefix.size());
+      Batch batch{reader_.ReadUpdates(options_.rows_per_request - prefix.size())};
+      batch.updates.insert(batch.updates.begin(), prefix.begin(), prefix.end());
+      batch.is_last = prefetched_rows_.empty() && reader_.IsAtEnd();
+      return batch;
     } catch (const InputError& error) {
       return {.error = error.what()};
     }
@@ -66,7 +73,7 @@ class BulkWriter {
     ++pending_request_count_;
     sent_row_count_ += batch.updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
-    client_.WriteInBulk(batch.updates, GetBulkRole(),
+    client_.WriteInBulk(batch.updates, GetBulkRole(batch),
                         [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
                           --pending_request_count_;
                           range ? RecordSuccess(last_row, *range)
@@ -75,15 +82,19 @@ class BulkWriter {
                         });
   }
 
-  BulkRole GetBulkRole() const {
-    if (options_.bulk_end_row == 0) return BulkRole::kNone;
-    return sent_row_count_ < options_.bulk_end_row ? BulkRole::kContinuation : BulkRole::kEnd;
+  bool IsInBulkRun() const {
+    return sent_row_count_ > options_.bulk_start_row.value_or(UINT64_MAX);
+  }
+
+  BulkRole GetBulkRole(const Batch& batch) const {
+    if (!IsInBulkRun()) return BulkRole::kNone;
+    return batch.is_last ? BulkRole::kEnd : BulkRole::kContinuation;
   }
 
   // A run is answered as fast as it is stored, and full load at once stalls nodes whose buffers are
   // not yet resident. So its window grows by one request per kRepliesPerWindowStep.
   size_t GetWindow() const {
-    if (options_.bulk_end_row == 0) return options_.max_pending_requests;
+    if (!IsInBulkRun()) return options_.max_pending_requests;
     return std::min(options_.max_pending_requests, 1 + success_count_ / kRepliesPerWindowStep);
   }
 
@@ -104,6 +115,7 @@ class BulkWriter {
   Client& client_;
   CsvReader& reader_;
   const BulkWriteOptions& options_;
+  std::span<const Update> prefetched_rows_ = options_.prefetched_rows;
   BulkWriteReport report_;
   uint64_t sent_row_count_ = 0;
   uint64_t last_unknown_row_ = 0;

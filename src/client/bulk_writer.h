@@ -21,8 +21,10 @@ struct BulkWriteReport {
 struct BulkWriteOptions {
   size_t rows_per_request = kMaxUpdatesPerRequest;
   size_t max_pending_requests = 8;
-  // If nonzero, the rows are sent as a bulk run, which ends with this row.
-  uint64_t bulk_end_row = 0;
+  // Rows that the caller has already taken from the reader. They are sent first.
+  std::span<const Update> prefetched_rows;
+  // The rows after this many are sent as a bulk run.
+  std::optional<uint64_t> bulk_start_row;
   // Called after each acknowledgement.
   std::function<void(uint64_t stored_row_count)> on_progress;
   // Polled before each request. If it returns true, only the pending requests are completed.

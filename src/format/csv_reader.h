@@ -36,6 +36,8 @@ class CsvReader {
   // Consumes and validates the same rows as ReadUpdates, but faster, and adds them to `summary`.
   // Returns their count.
   uint64_t SkipRows(uint64_t max_count, RowSummary& summary);
+  // True if no byte remains.
+  bool IsAtEnd() { return tokenizer_.IsAtEnd(); }
 
   // The line on which the last row returned, or else the header, starts. The first line is 1.
   uint64_t line_number() const { return line_number_; }

@@ -69,6 +69,11 @@ void CsvTokenizer::RefillBuffer() {
   if (!*input_) input_ = nullptr;
 }
 
+bool CsvTokenizer::IsAtEnd() {
+  if (input_ != nullptr && unread_.empty()) RefillBuffer();
+  return unread_.empty();
+}
+
 bool CsvTokenizer::ReadRecord() {
   // After this, a record that reaches the end of the buffer is either the last or too long.
   if (input_ != nullptr && unread_.size() <= kMaxRecordBytes) RefillBuffer();

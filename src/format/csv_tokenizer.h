@@ -21,6 +21,7 @@ class CsvTokenizer {
   CsvTokenizer(const CsvTokenizer&) = delete;
   CsvTokenizer& operator=(const CsvTokenizer&) = delete;
 
+  bool IsAtEnd();
   // Returns false at the end of the input. Throws InputError for a malformed quoted field.
   bool ReadRecord();
   // Undoes the last ReadRecord, so that it can be repeated with another delimiter.
