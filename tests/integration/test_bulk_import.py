@@ -77,6 +77,8 @@ def verify_tree_layers(cluster):
     cluster.verify_state()
     for _ in range(3):
         deletes = [{"op": "delete", "link_id": key} for key in ExpectedTree(cluster.model).links]
+        if not deletes:
+            break  # An import that was killed early has fewer layers.
         cluster.client.write_updates(deletes)
         cluster.model.apply_updates(deletes)
         cluster.verify_state()
