@@ -2,14 +2,12 @@
 
 #include <xxhash.h>
 
-#include <boost/algorithm/string/trim.hpp>
 #include <boost/json.hpp>
 
 #include "format/csv_table.h"
 #include "format/fields.h"
 #include "format/file_streams.h"
-#include "format/json_requests.h"
-#include "format/json_responses.h"
+#include "verify/final_state.h"
 
 namespace spantree::bench {
 namespace {
@@ -100,8 +98,7 @@ void WriteRunRecords(const path& directory, const workload::WorkloadOptions& wor
   std::string answers;
   for (const ReaderLog& reader : result.readers) {
     for (const AnswerRecord& answer : reader.answers) {
-      answers += boost::trim_copy(FormatQueriesRequest(answer.queries)) + '\n';
-      answers += FormatBatchResults(answer.results);
+      answers += verify::FormatAnswers(answer.queries, answer.results);
     }
   }
   OutputFile(directory / "requests.csv").AppendText(requests);
@@ -157,10 +154,7 @@ void RunRecordReader::ReadRun(const path& directory, verify::History& history,
   });
 
   std::istringstream answers = ReadCheckedFile(directory / "answers.jsonl", manifest);
-  for (std::string request, response;
-       std::getline(answers, request) && std::getline(answers, response);) {
-    observations.AddAnswers(ParseQueriesRequest(request).queries, ParseQueryResults(response));
-  }
+  verify::ReadAnswers(answers, observations);
 }
 
 const workload::Workload& RunRecordReader::GetWorkload(const json::value& description) {

@@ -1,5 +1,6 @@
 #include <deque>
 #include <future>
+#include <iostream>
 
 #include "cli/commands.h"
 #include "cli/workload_options.h"
@@ -14,6 +15,7 @@ constexpr uint64_t kRowsPerChunk = 50'000;
 struct GenerateOptions {
   workload::WorkloadOptions workload;
   std::filesystem::path output_directory = ".";
+  std::optional<std::filesystem::path> graph_path;
   uint64_t update_count = 0;
 };
 
@@ -27,19 +29,25 @@ std::string FormatGraphChunk(const workload::SyntheticGraph& graph, uint64_t fir
 
 void WriteGraph(const GenerateOptions& options) {
   const auto graph = workload::CreateGraph(options.workload);
-  const std::filesystem::path path = options.output_directory / "graph.csv";
-  OutputFile output(path);
-  output.AppendText(kGraphCsvHeader);
+  const std::filesystem::path path =
+      options.graph_path.value_or(options.output_directory / "graph.csv");
+  std::optional<OutputFile> file;
+  if (path != "-") file.emplace(path);
+  const auto append_text = [&](std::string_view text) {
+    if (file) return file->AppendText(text);
+    CheckFileStream(std::cout << text << std::flush, "write", "standard output");
+  };
+  append_text(kGraphCsvHeader);
   std::deque<std::future<std::string>> chunks;
   for (uint64_t row = 0; row < graph->link_count() || !chunks.empty(); chunks.pop_front()) {
     for (; row < graph->link_count() && chunks.size() < options.workload.thread_count;
          row += kRowsPerChunk) {
       chunks.push_back(std::async(std::launch::async, FormatGraphChunk, std::cref(*graph), row));
     }
-    output.AppendText(chunks.front().get());
+    append_text(chunks.front().get());
   }
   fmt::print(stderr, "wrote {} links between {} sites to {}\n", graph->link_count(),
-             graph->site_count(), path.string());
+             graph->site_count(), file ? path.string() : "standard output");
 }
 
 // For the burst workload, bursts alternate with as many steady updates.
@@ -71,6 +79,8 @@ void AddGenerateCommand(CLI::App& app) {
   AddWorkloadOptions(command, options->workload);
   command.add_option("-o,--output-dir", options->output_directory, "Directory for the files")
       ->capture_default_str();
+  command.add_option("--output", options->graph_path,
+                     "Another file than graph.csv for the graph, or - for standard output");
   command
       .add_option("--updates", options->update_count, "Also write updates.csv with this many rows")
       ->check(CLI::NonNegativeNumber);

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/workload_options.h"
 #include "format/file_streams.h"
+#include "verify/final_state.h"
 #include "verify/history_files.h"
 
 namespace spantree {
@@ -17,11 +18,13 @@ struct VerifyOptions {
   std::vector<path> csv_files;
   std::vector<path> run_directories;
   std::vector<path> extra_update_files;
+  std::optional<path> saved_state_file;
+  std::optional<path> state_output_file;
   verify::VerifierOptions verifier;
 };
 
 template <class Read>
-void ReadUpdateFile(const path& file, const Read& read) {
+void ReadRecordFile(const path& file, const Read& read) {
   std::ifstream input = OpenInputFile(file);
   try {
     read(input);
@@ -36,7 +39,7 @@ void LoadRecords(const VerifyOptions& options, verify::History& history,
   if (options.csv_files.empty()) run_reader.ReadGraph(options.run_directories.front(), history);
   Version version;
   for (const path& file : options.csv_files) {
-    ReadUpdateFile(file, [&](std::istream& input) {
+    ReadRecordFile(file, [&](std::istream& input) {
       version = verify::ReadConsecutiveUpdates(input, version, history);
     });
   }
@@ -44,7 +47,7 @@ void LoadRecords(const VerifyOptions& options, verify::History& history,
     run_reader.ReadRun(directory, history, observations);
   }
   for (const path& file : options.extra_update_files) {
-    ReadUpdateFile(file,
+    ReadRecordFile(file,
                    [&](std::istream& input) { verify::ReadVersionedUpdates(input, history); });
   }
 }
@@ -66,6 +69,7 @@ std::vector<Query> ChooseFinalQueries(const verify::History& history,
 // The client has no version floor yet, so the export is linearizable.
 void ObserveFinalState(ClientCommand& command, const verify::History& history,
                        verify::Observations& observations) {
+  fmt::print(stderr, "exporting the tree\n");
   std::vector<Link>& tree = observations.exported_links;
   const auto append_links = [&](std::span<const Link> links) {
     tree.insert(tree.end(), links.begin(), links.end());
@@ -101,18 +105,28 @@ void PrintReport(const verify::VerifierReport& report, bool prints_json) {
 }
 
 void RunVerify(const VerifyOptions& options, ClientCommand& command) {
+  verify::History history;
+  verify::Observations observations;
+  if (options.state_output_file) {
+    ObserveFinalState(command, history, observations);
+    OutputFile(*options.state_output_file).AppendText(verify::FormatFinalState(observations));
+    return fmt::print(stderr, "saved the state at version {}; it is not verified yet\n",
+                      observations.export_version);
+  }
   if (options.csv_files.empty() && options.run_directories.empty()) {
     throw InputError("verify needs graph.csv or --run");
   }
-  verify::History history;
-  verify::Observations observations;
   fmt::print(stderr, "loading the updates\n");
   LoadRecords(options, history, observations);
   if (!options.run_directories.empty() && observations.answers.empty()) {
     throw verify::VerificationFailure("the records hold no answer that was sampled under load");
   }
-  fmt::print(stderr, "exporting the tree\n");
-  ObserveFinalState(command, history, observations);
+  if (options.saved_state_file) {
+    ReadRecordFile(*options.saved_state_file,
+                   [&](std::istream& input) { verify::ReadFinalState(input, observations); });
+  } else {
+    ObserveFinalState(command, history, observations);
+  }
   fmt::print(stderr, "running Kruskal on {} updates\n", history.update_count());
   const verify::VerifierReport report =
       verify::VerifyObservations(std::move(history), std::move(observations), options.verifier);
@@ -142,6 +156,14 @@ void AddVerifyCommand(CLI::App& app) {
                   "Versions at which sampled answers are checked")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
+  command
+      .add_option("--state", options->saved_state_file,
+                  "A file from --save-state, which is verified instead of a cluster")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--save-state", options->state_output_file,
+                  "Only write the tree's checksum and some answers to this file, for --state")
+      ->excludes("files", "--run", "--extra-updates", "--state");
   AddThreadCountOption(command, options->verifier.thread_count);
 }
 

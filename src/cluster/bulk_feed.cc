@@ -9,7 +9,7 @@ constexpr size_t kMaxReplyBytes = 2 << 20;
 
 }  // namespace
 
-void BulkFeed::AddRecord(const UpdateRecord& record) {
+void BulkFeed::AddRecord(const UpdateRecord& record, uint64_t max_bytes) {
   const size_t record_bytes = record.encoded_updates.size();
   Partition partition{record.version, record_bytes + slot_count_ * sizeof(std::string),
                       std::vector<std::string>(slot_count_)};
@@ -19,7 +19,7 @@ void BulkFeed::AddRecord(const UpdateRecord& record) {
   AppendUpdatesBySlot(record.encoded_updates, partition.slot_updates);
   byte_count_ += partition.byte_count;
   partitions_.push_back(std::move(partition));
-  for (; byte_count_ > max_bytes_ && partitions_.size() > 1; partitions_.pop_front()) {
+  for (; byte_count_ > max_bytes && partitions_.size() > 1; partitions_.pop_front()) {
     first_version_ = partitions_.front().version;
     byte_count_ -= partitions_.front().byte_count;
   }

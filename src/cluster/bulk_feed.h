@@ -10,10 +10,11 @@ namespace spantree {
 
 class BulkFeed {
  public:
-  BulkFeed(Version base_version, uint32_t slot_count, uint64_t max_bytes)
-      : slot_count_(slot_count), max_bytes_(max_bytes), first_version_(base_version) {}
+  BulkFeed(Version base_version, uint32_t slot_count)
+      : slot_count_(slot_count), first_version_(base_version) {}
 
-  void AddRecord(const UpdateRecord& record);
+  // Drops the oldest records beyond `max_bytes`.
+  void AddRecord(const UpdateRecord& record, uint64_t max_bytes);
   wire::RunUpdatesReply GetUpdates(Slot slot, Version after_version) const;
 
  private:
@@ -24,7 +25,6 @@ class BulkFeed {
   };
 
   const uint32_t slot_count_;
-  const uint64_t max_bytes_;
   uint64_t byte_count_ = 0;
   Version first_version_;  // The updates above it are retained.
   std::deque<Partition> partitions_;

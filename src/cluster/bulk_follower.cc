@@ -8,6 +8,8 @@ namespace {
 
 // No format version of forest/delta.h. The tour hash follows it.
 constexpr char kBulkDeltaMarker = '\xff';
+// A slot that falls behind the feed makes a log member decode the whole run for it.
+constexpr uint64_t kFeedBytesPerSite = 8;
 
 std::string EncodeBulkDelta(const Forest& forest) {
   return kBulkDeltaMarker + std::string(GetStructBytes(forest.GetView()->GetTourHash()));
@@ -20,11 +22,12 @@ bool IsBulkDelta(const DeltaRecord& delta) { return delta.payload.starts_with(kB
 BulkFollower::ActiveRun::ActiveRun(Member& member, Version base_version,
                                    std::optional<Version> committed_version)
     : run(member, base_version, committed_version),
-      feed(base_version, member.slot_count(), member.options().history_bytes / 2),
+      feed(base_version, member.slot_count()),
       committer(member, base_version) {}
 
 void BulkFollower::LimitRead(const ForestView& view, ReadRequest& request) const {
   if (active_) {
+    request.prefer_leader = false;  // The leader's bandwidth limits a run.
     request.after_version = active_->run.version();
     if (!active_->run.NeedsRecords()) request.through_version = request.after_version;
     return;
@@ -62,7 +65,8 @@ void BulkFollower::FilterUpdates(Version history_version, std::vector<UpdateReco
       has_unlimited_backlog_ = record.bulk_role != BulkRole::kNone;
       ++kept_count;
     } else if (active_->run.Includes(record)) {
-      active_->feed.AddRecord(record);
+      active_->feed.AddRecord(record, std::max(member_.options().history_bytes / 2,
+                                               kFeedBytesPerSite * active_->run.site_count()));
       active_->run.AddRecord(std::move(record));
     } else {
       active_->run.End();
@@ -106,9 +110,7 @@ void BulkFollower::AdvanceRun(const std::shared_ptr<const ForestView>& view,
   BulkRun& run = active_->run;
   if (run.has_ended() && run.version() == run.base_version()) return AbandonRun();
   if (view->GetVersion() != run.base_version()) return;
-  const bool is_idle =
-      bounds.last_version == run.version() &&
-      member_.runtime().GetTime() - run.last_record_time() > member_.options().bulk_idle_timeout;
+  const bool is_idle = bounds.last_version == run.version() && run.HasIdleTimeoutExpired();
   run.Advance(view, is_idle);
   if (bounds.last_epoch > view->GetEpoch()) return;
 

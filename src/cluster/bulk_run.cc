@@ -9,6 +9,13 @@ namespace {
 using ReplacedLinks = StreamingKruskal::ReplacedLinks;
 
 constexpr size_t kLinksPerRead = 1 << 16;
+// Building the forest in vain costs more in a larger graph, so the idle timeout grows with it.
+constexpr uint64_t kSitesPerIdleTimeout = 12'000'000;
+
+// A merge takes O(sites) time, and so does a batch of that size.
+uint64_t GetBatchSize(uint64_t min_batch_size, uint64_t site_count) {
+  return std::max(min_batch_size, site_count);
+}
 
 }  // namespace
 
@@ -24,11 +31,6 @@ struct BulkRun::Tree {
   Duration build_duration{};
   TimePoint job_start_time;
   TimePoint job_end_time;
-
-  // A merge takes O(sites) time, and so does a batch of that size.
-  uint64_t GetBatchSize(uint64_t min_batch_size) const {
-    return std::max<uint64_t>(min_batch_size, kruskal ? kruskal->site_count() : 0);
-  }
 
   void StartKruskal(const ForestView& view) {
     kruskal.emplace();
@@ -67,10 +69,21 @@ BulkRun::BulkRun(Member& member, Version base_version, std::optional<Version> co
       committed_version_(committed_version),
       version_(base_version),
       queue_start_version_(base_version),
-      batch_size_(member.options().min_bulk_batch_updates),
       start_time_(member.runtime().GetTime()),
       last_record_time_(start_time_),
       tree_(std::make_shared<Tree>(Tree{.merged_version = base_version})) {}
+
+bool BulkRun::HasIdleTimeoutExpired() const {
+  const auto factor =
+      static_cast<int64_t>(std::max<uint64_t>(site_count_ / kSitesPerIdleTimeout, 1));
+  return member_.runtime().GetTime() - last_record_time_ >
+         member_.options().bulk_idle_timeout * factor;
+}
+
+bool BulkRun::NeedsRecords() const {
+  return !has_ended_ && version_ - queue_start_version_ <
+                            GetBatchSize(member_.options().min_bulk_batch_updates, site_count_);
+}
 
 bool BulkRun::Includes(const UpdateRecord& record) const {
   return !has_ended_ && (version_ == base_version_ || record.bulk_role == BulkRole::kContinuation ||
@@ -85,6 +98,7 @@ void BulkRun::AddRecord(UpdateRecord record) {
 }
 
 void BulkRun::Advance(const std::shared_ptr<const ForestView>& base, bool is_idle) {
+  site_count_ = std::max(site_count_, base->GetSummary().site_count);
   const Epoch epoch = base->GetEpoch() + 1;
   const bool needs_forest = (has_ended_ || is_idle) && !FindForest(epoch);
   if (!tree_ || version_ == base_version_ || (!needs_forest && queue_.empty())) return;
@@ -101,17 +115,17 @@ void BulkRun::Advance(const std::shared_ptr<const ForestView>& base, bool is_idl
         tree->job_start_time = runtime.GetTime();
         MeasureStage(runtime, tree->add_duration,
                      [&] { tree->AddPuts(*base, std::exchange(records, {})); });
-        if (!needs_forest && tree->kruskal->batch_size() < tree->GetBatchSize(min_batch_size))
-          return;
+        const uint64_t batch_size = GetBatchSize(min_batch_size, tree->kruskal->site_count());
+        if (!needs_forest && tree->kruskal->batch_size() < batch_size) return;
         MeasureStage(runtime, tree->merge_duration,
                      [&] { tree->MergeBatch(replaced_links, version); });
         if (!needs_forest || tree->is_refused) return;
         MeasureStage(runtime, tree->build_duration, [&] { tree->BuildForest(epoch); });
       },
-      lifetime_.Guard([this, tree, min_batch_size] {
+      lifetime_.Guard([this, tree] {
         tree_ = tree;
         tree->job_end_time = member_.runtime().GetTime();
-        batch_size_ = tree->GetBatchSize(min_batch_size);
+        if (tree->kruskal) site_count_ = tree->kruskal->site_count();
         if (!tree->is_refused) return;
         version_ = queue_start_version_ = tree->merged_version;
         queue_.clear();

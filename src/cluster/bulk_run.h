@@ -20,10 +20,12 @@ class BulkRun {
   Version version() const { return version_; }
   bool has_ended() const { return has_ended_; }
 
-  TimePoint last_record_time() const { return last_record_time_; }
+  // Of the tree so far.
+  uint64_t site_count() const { return site_count_; }
+  bool HasIdleTimeoutExpired() const;
 
   // The queue holds up to one batch, so that reading continues during a merge.
-  bool NeedsRecords() const { return !has_ended_ && GetQueueSize() < batch_size_; }
+  bool NeedsRecords() const;
   // True if the record that follows version() belongs to the run.
   bool Includes(const UpdateRecord& record) const;
   void AddRecord(UpdateRecord record);
@@ -41,8 +43,6 @@ class BulkRun {
  private:
   struct Tree;
 
-  uint64_t GetQueueSize() const { return version_ - queue_start_version_; }
-
   Member& member_;
   const Version base_version_;
   const std::optional<Version> committed_version_;
@@ -50,7 +50,7 @@ class BulkRun {
   Version queue_start_version_;
   std::vector<std::string> queue_;  // The encoded puts (queue_start_version_, version_].
   bool has_ended_ = false;
-  uint64_t batch_size_;  // Tree::GetBatchSize after the last job.
+  uint64_t site_count_ = 0;
   const TimePoint start_time_;
   TimePoint last_record_time_;
   std::shared_ptr<Tree> tree_;  // Null while a job has it.

@@ -8,6 +8,9 @@ namespace {
 // Generous, because a cell is busy during a large epoch, and because the other replicas of each
 // slot are in other cells.
 constexpr Duration kCellTimeout = std::chrono::seconds(1);
+// When all slots load at once, a label request waits behind dozens of its size, and copies would
+// only lengthen the queues.
+constexpr Duration kCellTimeoutPerLabelByte = std::chrono::microseconds(2);
 constexpr Duration kReplyTimeout = std::chrono::seconds(8);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(25);
 // The replicas that lead no cell are tried only after this long without a reply. Cells that are
@@ -60,7 +63,10 @@ void CellSelector::SendCopy(const std::shared_ptr<PendingCall>& call) {
                          return call->Complete(reply.error());
                        if (call->step == step) HandleRefusal(call, cell, reply.error());
                      });
-  member_.runtime().Schedule(kCellTimeout, [this, weak_call = std::weak_ptr(call), cell, step] {
+  const Duration timeout =
+      kCellTimeout +
+      kCellTimeoutPerLabelByte * std::ssize(call->request.cluster().label_request().sites());
+  member_.runtime().Schedule(timeout, [this, weak_call = std::weak_ptr(call), cell, step] {
     const std::shared_ptr<PendingCall> silent_call = weak_call.lock();
     if (!silent_call || silent_call->step != step) return;
     LeaveCell(cell);

@@ -10,6 +10,12 @@ using std::chrono_literals::operator""s;
 
 namespace {
 
+// The intervals grow with the graph, which keeps the share of time spent on checkpoints constant.
+// The factor is limited, since the log's size and the replay after a restart grow with it.
+constexpr uint64_t kForestBytesPerInterval = 512 << 20;
+constexpr uint64_t kAllSlotsBytesPerInterval = 5 * kForestBytesPerInterval;
+constexpr uint64_t kMaxIntervalFactor = 4;
+
 // A checkpoint is ahead of the log only after a forced log recovery has lost entries. The log will
 // reuse its versions for other updates, so it must never be loaded; it is kept for the operator.
 void CheckAgainstLog(FileSystem& files, const std::string& name, const CheckpointHeader& header,
@@ -130,14 +136,24 @@ void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
 
 void Checkpointer::Claim(const CheckpointHeader& header) {
   claim_ = header;
-  due_version_ =
-      header.version + member_.options().checkpoint_interval_updates * DrawPercent() / 100;
+  is_due_ = false;
+  interval_updates_ = member_.options().checkpoint_interval_updates * DrawPercent() / 100;
 }
 
 // A reload does not restart the interval: a replica that reloads often must still release the log.
 void Checkpointer::RestartInterval() {
-  due_time_ =
-      member_.runtime().GetTime() + member_.options().checkpoint_interval * DrawPercent() / 100;
+  interval_start_time_ = member_.runtime().GetTime();
+  interval_ = member_.options().checkpoint_interval * DrawPercent() / 100;
+}
+
+bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
+  const uint64_t factor = std::clamp<uint64_t>(
+      slot_ ? estimated_bytes * member_.slot_count() / kAllSlotsBytesPerInterval
+            : estimated_bytes / kForestBytesPerInterval,
+      1, kMaxIntervalFactor);
+  return is_due_ || version >= claim_.version + interval_updates_ * factor ||
+         member_.runtime().GetTime() >=
+             interval_start_time_ + interval_ * static_cast<int64_t>(factor);
 }
 
 // The jitter keeps the replicas of one slot from writing at the same time.
@@ -150,7 +166,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
   Runtime& runtime = member_.runtime();
   const TimePoint now = runtime.GetTime();
   if (is_writing_ || state == claim_ || now < retry_time_) return;
-  if (state.version < due_version_ && now < due_time_) return;
+  if (!IsDue(state.version, estimated_bytes)) return;
 
   // Filling the disk would stop a log replica that shares it.
   FileSystem& files = runtime.GetFileSystem();

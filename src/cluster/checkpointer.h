@@ -45,7 +45,7 @@ class Checkpointer {
   void WriteIfDue(const CheckpointHeader& state, uint64_t estimated_bytes,
                   const std::function<BlockWriter()>& take_snapshot);
   // The next WriteIfDue writes a checkpoint, unless its state has one.
-  void MakeDue() { due_version_ = Version(0); }
+  void MakeDue() { is_due_ = true; }
 
   void FillClaim(wire::ReplicaReport& report) const;
 
@@ -55,6 +55,7 @@ class Checkpointer {
   CheckpointHeader GetMinimumHeader(const LogBounds& bounds) const;
   void Claim(const CheckpointHeader& header);
   void RestartInterval();
+  bool IsDue(Version version, uint64_t estimated_bytes) const;
   int64_t DrawPercent();
   void HandleWriteFailure(std::string_view cause);
 
@@ -62,8 +63,10 @@ class Checkpointer {
   const std::string name_;
   const std::optional<Slot> slot_;  // Absent for a forest replica.
   CheckpointHeader claim_;
-  Version due_version_;
-  TimePoint due_time_;
+  bool is_due_ = false;
+  uint64_t interval_updates_ = 0;
+  Duration interval_{};
+  TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
   bool is_local_file_damaged_ = false;

@@ -9,6 +9,8 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kMaxChangesReplyBytes = 1 << 20;
+// In a larger graph a shard's pauses are longer, and so is the reload of one that falls behind.
+constexpr uint64_t kSitesPerHistorySize = 13'000'000;
 
 }  // namespace
 
@@ -54,8 +56,10 @@ void EpochHistory::AddEpoch(const ForestView& view, const Splice* splice,
     reset_epoch_ = epoch_;
   }
   byte_count_ += GetByteCount(entry);
+  const uint64_t max_bytes =
+      max_bytes_ * std::max<uint64_t>(view.GetSummary().site_count / kSitesPerHistorySize, 1);
   // Shards are normally one epoch behind, and the slower replicas of a slot two.
-  while (byte_count_ > max_bytes_ && epochs_.size() > 2) DropOldestEpoch();
+  while (byte_count_ > max_bytes && epochs_.size() > 2) DropOldestEpoch();
 }
 
 void EpochHistory::DropOldestEpoch() {

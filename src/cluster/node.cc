@@ -19,8 +19,9 @@ std::vector<Address> GetLogClients(const ClusterConfig& config) {
 }
 
 // A write is acknowledged before its epoch only if the next epoch can take the whole backlog.
-LogOptions GetLogOptions(const ClusterOptions& options) {
+LogOptions GetLogOptions(const ClusterOptions& options, const NodeRoles& roles) {
   LogOptions log = options.log;
+  if (roles.shard || roles.forest) log.checkpoint_bytes_per_bulk_put = 3 * sizeof(Link);
   log.max_fresh_backlog_updates =
       std::min(log.max_fresh_backlog_updates, options.max_epoch_updates);
   return log;
@@ -32,7 +33,7 @@ class LogRole : public Service {
   LogRole(Runtime& runtime, const ClusterConfig& config)
       : rpc_(runtime),
         log_(rpc_, FindNodes(config, &NodeRoles::log), GetLogClients(config),
-             GetLogOptions(config.options)),
+             GetLogOptions(config.options, config.nodes[runtime.GetAddress().node])),
         controller_(rpc_, log_, config) {}
 
   void HandleMessage(Address sender, wire::Message message) override {

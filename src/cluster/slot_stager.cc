@@ -5,8 +5,8 @@ namespace {
 
 // Well within the time for which a cell retains updates.
 constexpr Duration kReadInterval = std::chrono::milliseconds(100);
-// A block, which is labelled by one request, has about four times a checkpoint block's links.
-constexpr size_t kBlockBytesPerLink = 4 * sizeof(Link);
+// A block, which is labelled by one request, has about twice a checkpoint block's links.
+constexpr size_t kBlockBytesPerLink = 2 * sizeof(Link);
 
 }  // namespace
 

@@ -1,10 +1,18 @@
 #include "log/bulk_admission.h"
 
 namespace spantree {
+namespace {
+
+// The free disk space at which a run can start, and at which it ends, in units of
+// min_free_disk_bytes.
+constexpr uint64_t kStartMarginFactor = 3;
+constexpr uint64_t kEndMarginFactor = 2;
+
+}  // namespace
 
 BulkAdmission::BulkAdmission(const RaftLog& log, const LogState& committed,
-                             const LogOptions& options)
-    : log_(log), committed_(committed), options_(options) {
+                             const LogOptions& options, FileSystem& file_system)
+    : log_(log), committed_(committed), options_(options), file_system_(file_system) {
   for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
     RecordEntry(log.GetHeader(index), log.GetHeader(index).bulk_role);
   }
@@ -18,26 +26,43 @@ BulkRole BulkAdmission::AdmitEntry(const EntryHeader& entry, BulkRole requested_
 }
 
 BulkRole BulkAdmission::ChooseRole(SessionId session, BulkRole requested_role, Duration log_time) {
-  const EntryHeader& last = log_.GetLastHeader();
   if (requested_role == BulkRole::kNone) {
     const bool is_interruption = IsRunOpen() && session != run_->last_session;
     DelayNextRun(log_time + (is_interruption ? options_.bulk_backoff : options_.bulk_quiet_time));
     return BulkRole::kNone;
   }
   if (IsRunOpen()) {
-    const bool is_full = run_->end_version - run_->base_version >= options_.max_bulk_run_updates;
-    return is_full || requested_role == BulkRole::kEnd ? BulkRole::kEnd : BulkRole::kContinuation;
+    const uint64_t put_count = run_->end_version - run_->base_version;
+    if (requested_role == BulkRole::kEnd) return BulkRole::kEnd;
+    run_->is_full =
+        put_count >= options_.max_bulk_run_updates || !HasDiskSpace(put_count, kEndMarginFactor);
+    return run_->is_full ? BulkRole::kEnd : BulkRole::kContinuation;
   }
   // Every replica must have a checkpoint after the last run. That bounds the log, and lets a slot
   // finish loading before its labels are void again.
   if (run_ && committed_.truncated_version() < run_->end_version) {
-    const bool has_ended_early =
-        last.epoch_version > run_->base_version && last.epoch_version < run_->end_version;
-    if (has_ended_early) DelayNextRun(log_time + options_.bulk_backoff);
+    if (HasRunEndedEarly()) DelayNextRun(log_time + options_.bulk_backoff);
     return BulkRole::kNone;
   }
-  return log_time >= next_run_time_ && requested_role != BulkRole::kEnd ? BulkRole::kStart
-                                                                        : BulkRole::kNone;
+  const bool can_start = log_time >= next_run_time_ && requested_role != BulkRole::kEnd &&
+                         HasDiskSpace(/*put_count=*/0, kStartMarginFactor);
+  return can_start ? BulkRole::kStart : BulkRole::kNone;
+}
+
+bool BulkAdmission::HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const {
+  return file_system_.GetFreeBytes() >= margin_factor * options_.min_free_disk_bytes +
+                                            put_count * options_.checkpoint_bytes_per_bulk_put;
+}
+
+bool BulkAdmission::IsBetweenRuns() const {
+  const EntryHeader& last = log_.GetLastHeader();
+  return run_ && run_->is_full && run_->end_version == last.version && !HasRunEndedEarly() &&
+         committed_.truncated_version() < run_->end_version;
+}
+
+bool BulkAdmission::HasRunEndedEarly() const {
+  const Version epoch_version = log_.GetLastHeader().epoch_version;
+  return epoch_version > run_->base_version && epoch_version < run_->end_version;
 }
 
 void BulkAdmission::RecordEntry(const EntryHeader& entry, BulkRole role) {

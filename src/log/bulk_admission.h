@@ -14,8 +14,12 @@ namespace spantree {
 class BulkAdmission {
  public:
   // The references must outlive it.
-  BulkAdmission(const RaftLog& log, const LogState& committed, const LogOptions& options);
+  BulkAdmission(const RaftLog& log, const LogState& committed, const LogOptions& options,
+                FileSystem& file_system);
 
+  // True from the end of a run that has reached its size limit until the next one can start. Bulk
+  // requests are refused meanwhile, since ordinary epochs would only delay that start.
+  bool IsBetweenRuns() const;
   // Returns the role of `entry`, which is appended next.
   BulkRole AdmitEntry(const EntryHeader& entry, BulkRole requested_role, Duration log_time);
 
@@ -32,15 +36,20 @@ class BulkAdmission {
     Version end_version;
     SessionId last_session;
     bool has_end_entry = false;
+    bool is_full = false;  // Known only to the leader that ended the run.
   };
 
   BulkRole ChooseRole(SessionId session, BulkRole requested_role, Duration log_time);
+  bool HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const;
+  // True if an epoch ends inside the latest run, which exists.
+  bool HasRunEndedEarly() const;
   void RecordEntry(const EntryHeader& entry, BulkRole role);
   void DelayNextRun(Duration log_time) { next_run_time_ = std::max(next_run_time_, log_time); }
 
   const RaftLog& log_;
   const LogState& committed_;
   const LogOptions& options_;
+  FileSystem& file_system_;
   std::optional<Run> run_;    // The latest.
   Duration next_run_time_{};  // In log time.
 };

@@ -16,8 +16,10 @@ struct LogOptions {
   // included, await their epoch, and the oldest of them is at most `max_fresh_backlog_age` old.
   uint64_t max_fresh_backlog_updates = 50'000;
   Duration max_fresh_backlog_age = std::chrono::milliseconds(500);
-  // A bulk run ends at this size, which bounds the log on disk and the updates that shards stage.
-  uint64_t max_bulk_run_updates = 64'000'000;
+  // A bulk run ends at this size, or earlier if it would fill the leader's disk.
+  uint64_t max_bulk_run_updates = 1'000'000'000;
+  // The disk space that each put of a run leaves free, for checkpoints that share the log's disk.
+  uint64_t checkpoint_bytes_per_bulk_put = 0;
   // No bulk run starts this soon after an ordinary write.
   Duration bulk_quiet_time = std::chrono::seconds(2);
   // The same, after a run was ended by another client's write or by a replaced tree link.

@@ -64,6 +64,12 @@ bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& w
 std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write) {
   if (std::optional<Error> error = CheckStorage()) return error;
   const EntryHeader& last = raft_.log().GetLastHeader();
+  if (static_cast<BulkRole>(write.bulk_role()) == BulkRole::kContinuation &&
+      bulk_admission_.IsBetweenRuns()) {
+    return Error{wire::OVERLOADED,
+                 fmt::format("the next bulk run waits for every replica's checkpoint of version {}",
+                             last.version)};
+  }
   const uint64_t backlog_updates = last.version - last.epoch_version;
   if (backlog_updates > options_.max_backlog_updates && !bulk_admission_.IsRunOpen()) {
     return Error{wire::OVERLOADED,

@@ -39,12 +39,20 @@ void History::AddRequests(std::span<const VersionRange> ranges, std::span<const 
     const auto end = std::find_if(
         begin, records.end(), [&](const Record& record) { return GetBucket(record) != bucket; });
     const std::lock_guard lock(locks_->buckets[bucket]);
-    buckets_[bucket].insert(buckets_[bucket].end(), begin, end);
-    begin = end;
+    for (; begin != end; ++begin) AppendRecord(*begin, buckets_[bucket]);
   }
   const std::lock_guard lock(locks_->ranges);
   ranges_.insert(ranges_.end(), ranges.begin(), ranges.end());
   update_count_ += records.size();
+}
+
+void History::AppendRecord(const Record& record, Bucket& bucket) {
+  constexpr size_t kMaxChunkSizeBits = 13;
+  if (bucket.empty() || bucket.back().size() == bucket.back().capacity()) {
+    const size_t chunk_size = size_t{1} << std::min(bucket.size(), kMaxChunkSizeBits);
+    bucket.emplace_back().reserve(chunk_size);
+  }
+  bucket.back().push_back(record);
 }
 
 // Most sites are known, and are found under the shared lock.
@@ -89,8 +97,8 @@ Version History::CheckVersions() {
 
 std::vector<LinkId> History::SampleLinkIds() const {
   std::vector<LinkId> link_ids;
-  for (const std::vector<Record>& bucket : buckets_) {
-    if (!bucket.empty()) link_ids.push_back(bucket.back().link_id);
+  for (const Bucket& bucket : buckets_) {
+    if (!bucket.empty()) link_ids.push_back(bucket.back().back().link_id);
   }
   return link_ids;
 }

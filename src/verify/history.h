@@ -66,6 +66,9 @@ class History {
     uint32_t site_b;
   };
 
+  // In chunks, because a single growing vector would waste up to half of its memory.
+  using Bucket = std::vector<std::vector<Record>>;
+
   struct Locks {
     std::shared_mutex sites;
     std::mutex ranges;  // Also guards update_count_.
@@ -75,11 +78,12 @@ class History {
   static size_t GetBucket(const Record& record) {
     return MixBits(record.link_id.value) % kBucketCount;
   }
+  static void AppendRecord(const Record& record, Bucket& bucket);
   void AssignSites(std::span<const Update> updates, std::span<Record> records);
 
   std::shared_ptr<Locks> locks_ = std::make_shared<Locks>();  // Keeps a history copyable.
   // By link id, so that the buckets can be replayed independently.
-  std::vector<std::vector<Record>> buckets_{kBucketCount};
+  std::vector<Bucket> buckets_{kBucketCount};
   std::vector<VersionRange> ranges_;
   SiteTable sites_;
   uint64_t update_count_ = 0;

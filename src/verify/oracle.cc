@@ -115,9 +115,42 @@ Oracle::Oracle(History history, std::vector<Version> versions, size_t thread_cou
       states_.begin(), states_.end(),
       [](const LinkState& left, const LinkState& right) { return left.key < right.key; },
       thread_count);
+  if (versions_.size() > 1) DropUnselectableStates();
 }
 
-std::vector<Oracle::LinkState> Oracle::ReplayBucket(std::vector<History::Record> records) const {
+// A state is in no tree if lighter links that hold at every version connect its sites.
+void Oracle::DropUnselectableStates() {
+  constexpr size_t kBlockSize = 1024;
+  size_t kept_count = 0;
+  {
+    OracleTree permanent_tree(sites_);
+    for (size_t begin = 0; begin < states_.size(); begin += kBlockSize) {
+      size_t candidate_end = kept_count;
+      for (const LinkState state :
+           std::span(states_).subspan(begin, std::min(kBlockSize, states_.size() - begin))) {
+        states_[candidate_end] = state;
+        candidate_end +=
+            static_cast<size_t>(!permanent_tree.HaveSameLeader(state.site_a, state.site_b));
+      }
+      for (size_t index = kept_count; index < candidate_end; ++index) {
+        const LinkState state = states_[index];
+        if (permanent_tree.AreConnected(state.site_a, state.site_b)) continue;
+        states_[kept_count++] = state;
+        if (state.end_index - state.begin_index == versions_.size()) {
+          permanent_tree.OfferLink(state.key, state.site_a, state.site_b);
+        }
+      }
+    }
+  }
+  states_.resize(kept_count);
+  if (kept_count < states_.capacity() / 2) states_.shrink_to_fit();
+}
+
+std::vector<Oracle::LinkState> Oracle::ReplayBucket(History::Bucket bucket) const {
+  std::vector<History::Record> records;
+  for (const auto& chunk : std::exchange(bucket, {})) {
+    records.insert(records.end(), chunk.begin(), chunk.end());
+  }
   std::ranges::sort(records, [](const History::Record& left, const History::Record& right) {
     return left.link_id != right.link_id ? left.link_id < right.link_id
                                          : left.version < right.version;

@@ -21,7 +21,10 @@ class OracleTree {
   // Links must be offered in increasing (cost, link id) order.
   void OfferLink(LinkKey key, uint32_t site_a, uint32_t site_b);
 
-  // A sufficient test, without a branch, that OfferLink would reject a link.
+  bool AreConnected(uint32_t site_a, uint32_t site_b) {
+    return FindLeader(site_a) == FindLeader(site_b);
+  }
+  // A sufficient test for AreConnected, without a branch.
   bool HaveSameLeader(uint32_t site_a, uint32_t site_b) const {
     return leaders_[site_a] == leaders_[site_b];
   }
@@ -75,7 +78,8 @@ class Oracle {
     uint32_t end_index;
   };
 
-  std::vector<LinkState> ReplayBucket(std::vector<History::Record> records) const;
+  std::vector<LinkState> ReplayBucket(History::Bucket bucket) const;
+  void DropUnselectableStates();
 
   SiteTable sites_;
   std::vector<Version> versions_;

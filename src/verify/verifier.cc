@@ -85,7 +85,26 @@ void CheckExport(const OracleTree& tree, std::vector<Link>& exported_links) {
   }
 }
 
+void CheckExportChecksum(const OracleTree& tree, uint64_t export_checksum) {
+  uint64_t expected_checksum = 0;
+  for (size_t rank = 0; rank < tree.link_count(); ++rank) {
+    expected_checksum += HashLink(tree.GetLink(rank));
+  }
+  if (export_checksum == expected_checksum) return;
+  throw VerificationFailure(fmt::format("the exported tree has checksum {}, expected {}",
+                                        export_checksum, expected_checksum));
+}
+
 }  // namespace
+
+uint64_t HashLink(const Link& link) {
+  uint64_t hash = 0;
+  for (const uint64_t field : {link.id.value, link.site_a.value, link.site_b.value,
+                               static_cast<uint64_t>(link.cost.key())}) {
+    hash = MixBits(hash + field + 1);
+  }
+  return hash;
+}
 
 void Observations::AddAnswers(std::span<const Query> queries, const QueryResults& results) {
   if (queries.size() != results.results.size()) {
@@ -109,7 +128,11 @@ VerifierReport VerifyObservations(History history, Observations observations,
     const OracleTree tree = oracle.ComputeTree(index);
     CheckAnswers(tree, versions[index], observations.answers.at(versions[index]));
     if (versions[index] != report.last_version) return;
-    CheckExport(tree, observations.exported_links);
+    if (observations.export_checksum) {
+      CheckExportChecksum(tree, *observations.export_checksum);
+    } else {
+      CheckExport(tree, observations.exported_links);
+    }
     report.summary = std::get<TreeSummary>(tree.AnswerQueries({{TotalQuery{}}}).front());
   });
 

@@ -23,7 +23,11 @@ struct Observations {
   // An export taken after the last acknowledgement.
   Version export_version;
   std::vector<Link> exported_links;
+  // If set, it replaces `exported_links`: the sum of their HashLink values.
+  std::optional<uint64_t> export_checksum;
 };
+
+uint64_t HashLink(const Link& link);
 
 struct VerifierOptions {
   // Answers are checked at the last version and at no more than this many earlier ones, spread over

@@ -95,6 +95,24 @@ TEST(BulkRunTest, OrdinaryWriteEndsItAndPreventsTheNext) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, ContinuesWithAnotherRunAfterItsSizeLimit) {
+  ClusterConfig config = MakeBulkConfig();
+  config.options.log.max_bulk_run_updates = 1;  // Each run has two requests.
+  BulkScenario scenario(std::move(config));
+  const uint64_t epoch_count = scenario.CountEpochs();
+  for (int run_index = 0; run_index < 3; ++run_index) {
+    const Version version = scenario.StoreNewLinks(2);
+    const RequestId id = scenario.client().history().AddRequest(scenario.generator().DrawPuts(0),
+                                                                {}, 0, BulkRole::kContinuation);
+    const Result<VersionRange> result = scenario.Write(0, id);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, wire::OVERLOADED);
+    scenario.WaitUntilTruncated(version);
+  }
+  EXPECT_EQ(scenario.CountEpochs(), epoch_count + 3);
+  scenario.CheckAllLinks();
+}
+
 TEST(BulkRunTest, ReplacedTreeLinkLeavesTheRestToOrdinaryEpochs) {
   for (const int earlier_request_count : {0, 40}) {
     BulkScenario scenario;

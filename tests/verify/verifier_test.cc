@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "graph/check.h"
+#include "verify/final_state.h"
 #include "verify/history_files.h"
 
 namespace spantree::verify {
@@ -112,6 +113,24 @@ TEST_F(VerifierTest, RejectsEveryKindOfWrongExport) {
   ExpectFailure("unexpected link 2");
   links = {MakeLink(3, 10, 30, 3), MakeLink(2, 20, 30, 7), MakeLink(2, 20, 30, 7)};
   ExpectFailure("unexpected link 2");
+}
+
+TEST_F(VerifierTest, SavedStateDetectsAChangeOfAnyFieldOfALink) {
+  const Observations original = observations;
+  const auto save_and_read = [&](const Link& first_link) {
+    Observations saved = original;
+    saved.exported_links[0] = first_link;
+    std::istringstream input(FormatFinalState(saved));
+    observations = {};
+    ReadFinalState(input, observations);
+  };
+  save_and_read(original.exported_links[0]);
+  EXPECT_EQ(Verify().checked_answer_count, 2);
+  for (const Link& wrong_link : {MakeLink(1, 20, 30, 7), MakeLink(2, 10, 30, 7),
+                                 MakeLink(2, 30, 20, 7), MakeLink(2, 20, 30, 8)}) {
+    save_and_read(wrong_link);
+    ExpectFailure("checksum");
+  }
 }
 
 TEST_F(VerifierTest, NamesTheLineOfAMalformedRecord) {
