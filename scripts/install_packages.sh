@@ -5,7 +5,7 @@ set -euo pipefail
 packages=(
   cmake g++ mold ninja-build protobuf-compiler python3
   libbenchmark-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev
-  libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libxxhash-dev
+  libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libssl-dev libxxhash-dev
 )
 case "${1:-}" in
   build) ;;

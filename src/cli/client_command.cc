@@ -4,18 +4,30 @@
 #include <cstdio>
 
 #include "format/fields.h"
+#include "format/file_streams.h"
 #include "format/json_responses.h"
+#include "security/tokens.h"
 
 namespace spantree {
 namespace {
 
-constexpr const char* kDefaultEndpoints = "http://127.0.0.1:8000";
+constexpr const char* kDefaultEndpoints = "127.0.0.1:8000";
+constexpr const char* kTokenVariable = "SPANTREE_TOKEN";
 
 struct CommonFlags {
   std::string endpoints = kDefaultEndpoints;
+  std::string ca_file;
+  std::string token_file;
   bool is_json = false;
   double timeout_seconds = 0;
 };
+
+// No flag takes the token itself, because every user of a machine can read a command line.
+std::string ReadToken(const std::string& token_file) {
+  if (!token_file.empty()) return ParseToken(ReadTextFile(token_file), token_file);
+  const char* const value = std::getenv(kTokenVariable);
+  return value == nullptr || *value == '\0' ? "" : ParseToken(value, kTokenVariable);
+}
 
 void AppendFieldLines(const boost::json::object& object, std::string& output) {
   for (const auto& [name, value] : object) {
@@ -39,12 +51,18 @@ CLI::App* ClientCommand::Add(CLI::App& app, const std::string& name, const std::
   command->add_option("--endpoints", flags->endpoints, "Comma-separated HTTP addresses of nodes")
       ->envname("SPANTREE_ENDPOINTS")
       ->capture_default_str();
+  command->add_option("--ca-file", flags->ca_file, "The cluster's CA certificate, for HTTPS")
+      ->envname("SPANTREE_CA_FILE");
+  command->add_option("--token-file", flags->token_file,
+                      "File with the access token; by default the token is $SPANTREE_TOKEN");
   command->add_flag("--json", flags->is_json, "Print JSON");
   command->add_option("--timeout", flags->timeout_seconds, "Seconds to retry without progress")
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
   command->callback([command, flags, body = std::move(body)] {
-    ClientOptions options{.endpoints = ParseEndpoints(flags->endpoints), .distribute_writes = true};
+    const ClientCredentials credentials{flags->ca_file, ReadToken(flags->token_file)};
+    ClientOptions options{.endpoints = ParseEndpoints(flags->endpoints, credentials),
+                          .distribute_writes = true};
     options.retry_timeout = Duration(static_cast<int64_t>(flags->timeout_seconds * 1e6));
     if (const auto version = FindUnsignedOption(*command, "--min-version")) {
       options.min_version = Version(*version);

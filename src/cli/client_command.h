@@ -16,7 +16,7 @@ class ClientCommand {
  public:
   using Body = std::function<void(ClientCommand&)>;
 
-  // Adds a subcommand with --endpoints, --json and --timeout that runs `body`.
+  // Adds a subcommand with --endpoints, the credentials, --json and --timeout that runs `body`.
   static CLI::App* Add(CLI::App& app, const std::string& name, const std::string& description,
                        std::chrono::seconds default_timeout, Body body);
 

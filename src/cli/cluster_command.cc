@@ -30,9 +30,13 @@ void AddClusterCommand(CLI::App& app) {
       ->check(CLI::Range(1, UINT16_MAX))
       ->capture_default_str();
   command.add_option("--roles", options.role_list, kRolesHelp);
+  const CLI::App& security_flags = AddSecurityFlags(command, arguments->node_options.security);
   const CLI::App& tuning_flags = AddTuningFlags(command, arguments->node_options);
-  command.callback([arguments, &tuning_flags] {
+  command.callback([arguments, &security_flags, &tuning_flags] {
     arguments->options.node_flags = GetGivenFlags(tuning_flags);
+    std::ranges::copy(GetGivenFlags(security_flags),
+                      std::back_inserter(arguments->options.node_flags));
+    arguments->options.security_directory = arguments->node_options.security.directory;
     RunLocalCluster(arguments->options);
   });
 }

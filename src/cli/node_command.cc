@@ -70,7 +70,7 @@ void ConfigureProcess() {
                                              : ChooseRoles(options.runtime.peers.size());
   ConfigureProcess();
   const SignalWaiter signals{SIGINT, SIGTERM};
-  const NodeServer server(options);
+  NodeServer server(options);
 
   const Address address{options.runtime.node, ServiceKind::kGateway};
   WriteLogLine(Severity::kInfo, address,
@@ -80,6 +80,7 @@ void ConfigureProcess() {
                            options.runtime.peers[address.node].port));
   WriteLogLine(Severity::kInfo, address,
                fmt::format("stopping on signal {}", signals.WaitForSignal()));
+  server.PrepareForExit();
   // Everything acknowledged is durable, so there is no reason to wait for background work.
   std::_Exit(EXIT_SUCCESS);
 }
@@ -102,8 +103,7 @@ void AddNodeCommand(CLI::App& app) {
       ->capture_default_str();
   command
       .add_option("--listen", options.runtime.listen_address,
-                  "IP address of both ports. There is no authentication: use 0.0.0.0 only on a "
-                  "trusted network")
+                  "IP address of both ports; any but loopback needs --security-dir or --insecure")
       ->capture_default_str();
   command.add_option("--roles", arguments->role_list, kRolesHelp);
   command
@@ -113,6 +113,11 @@ void AddNodeCommand(CLI::App& app) {
   command.add_flag("--force-log-recovery", options.config.options.log.force_recovery,
                    "Form a log without the members that are gone for good. Loses every "
                    "acknowledged write that only they held; use it for one start");
+  CLI::App& security_flags = AddSecurityFlags(command, options.security);
+  security_flags
+      .add_flag("--insecure", options.security.is_insecure,
+                "Listen on any address without TLS or tokens; for a trusted network only")
+      ->excludes("--security-dir");
   AddTuningFlags(command, options);
   command.callback([arguments] { RunNode(*arguments); });
 }

@@ -108,6 +108,18 @@ CLI::App& AddTuningFlags(CLI::App& command, NodeServerOptions& options) {
   return group;
 }
 
+CLI::App& AddSecurityFlags(CLI::App& command, SecurityOptions& options) {
+  CLI::App& group = *command.add_option_group("Security");
+  group
+      .add_option("--security-dir", options.directory,
+                  "This host's directory from `spantree security init`; turns on TLS and tokens")
+      ->check(CLI::ExistingDirectory)
+      ->transform([](const std::string& path) { return std::filesystem::absolute(path).native(); });
+  group.add_option("--allowed-host", options.allowed_hosts,
+                   "A further domain name under which clients may reach a node without TLS");
+  return group;
+}
+
 std::vector<std::string> GetGivenFlags(const CLI::App& group) {
   std::vector<std::string> arguments;
   for (const CLI::Option* option : group.get_options()) {

@@ -7,8 +7,9 @@
 
 namespace spantree {
 
-// Adds flags that store into `options`, and returns their group.
+// Both add flags that store into `options`, and return their group.
 CLI::App& AddTuningFlags(CLI::App& command, NodeServerOptions& options);
+CLI::App& AddSecurityFlags(CLI::App& command, SecurityOptions& options);
 
 // The flags of `group` that the command line contained, as arguments for another process.
 std::vector<std::string> GetGivenFlags(const CLI::App& group);

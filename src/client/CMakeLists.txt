@@ -1,1 +1,1 @@
-spantree_add_library(client DEPENDS spantree_format Boost::url)
+spantree_add_library(client DEPENDS spantree_format spantree_security Boost::url)

@@ -5,25 +5,34 @@
 
 #include "format/fields.h"
 #include "graph/check.h"
+#include "security/hosts.h"
 
 namespace spantree {
 namespace {
 
 constexpr uint16_t kDefaultHttpPort = 80;
+constexpr uint16_t kDefaultHttpsPort = 443;
 
-Endpoint ParseEndpoint(const std::string& text) {
-  const std::string url_text = text.find("://") == text.npos ? "http://" + text : text;
+// Loads `tls` for the first HTTPS endpoint.
+Endpoint ParseEndpoint(const std::string& text, const ClientCredentials& credentials,
+                       TlsContext& tls) {
+  const char* const default_prefix = credentials.ca_file.empty() ? "http://" : "https://";
+  const std::string url_text = text.find("://") == text.npos ? default_prefix + text : text;
   const auto url = boost::urls::parse_uri(url_text);
-  if (!url || url->scheme_id() != boost::urls::scheme::http || url->host().empty() ||
+  const bool is_https = url && url->scheme_id() == boost::urls::scheme::https;
+  if (!url || (!is_https && url->scheme_id() != boost::urls::scheme::http) || url->host().empty() ||
       url->has_userinfo() || url->has_query() || url->path().size() > 1) {
-    throw InputError(fmt::format("endpoint {} is not http://HOST:PORT", QuoteValue(text)));
+    throw InputError(fmt::format("endpoint {} is not http[s]://HOST:PORT", QuoteValue(text)));
   }
+  const uint16_t default_port = is_https ? kDefaultHttpsPort : kDefaultHttpPort;
   // In Boost 1.81, port_number() wraps some values above 65535.
-  const uint64_t port = url->has_port() ? ParseUnsigned("port", url->port()) : kDefaultHttpPort;
+  const uint64_t port = url->has_port() ? ParseUnsigned("port", url->port()) : default_port;
   if (port == 0 || port > UINT16_MAX) {
     throw InputError(fmt::format("endpoint {} has a port outside 1 to 65535", QuoteValue(text)));
   }
-  return {url->host_address(), static_cast<uint16_t>(port)};
+  if (is_https && !tls) tls = LoadClientTlsContext(credentials.ca_file);
+  return {url->host_address(), static_cast<uint16_t>(port), is_https ? tls : nullptr,
+          credentials.token};
 }
 
 }  // namespace
@@ -33,11 +42,19 @@ std::string Endpoint::ToString() const {
   return is_ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
 }
 
-std::vector<Endpoint> ParseEndpoints(std::string_view list) {
+void Endpoint::CheckTokenIsProtected() const {
+  if (token.empty() || tls || IsLoopbackHost(host)) return;
+  throw InputError(fmt::format(
+      "endpoint {0} would receive the token in clear text; use https://{0}", ToString()));
+}
+
+std::vector<Endpoint> ParseEndpoints(std::string_view list, const ClientCredentials& credentials) {
+  TlsContext tls;
   std::vector<Endpoint> endpoints;
   for (size_t start = 0; start <= list.size();) {
     const std::string text(list.substr(start, list.find(',', start) - start));
-    endpoints.push_back(ParseEndpoint(boost::trim_copy(text)));
+    endpoints.push_back(ParseEndpoint(boost::trim_copy(text), credentials, tls));
+    endpoints.back().CheckTokenIsProtected();
     start += text.size() + 1;
   }
   return endpoints;

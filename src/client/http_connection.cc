@@ -5,12 +5,12 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 
 #include "format/fields.h"
+#include "security/socket_stream.h"
 
 namespace spantree {
 namespace {
@@ -35,8 +35,9 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
       : endpoint_(std::move(endpoint)),
         authority_(endpoint_.ToString()),
         resolver_(io_context),
-        socket_(io_context),
+        stream_(tcp::socket(io_context)),
         timer_(io_context) {
+    endpoint_.CheckTokenIsProtected();
     buffer_.reserve(kReadBufferBytes);
   }
 
@@ -46,13 +47,13 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     SetTimeout(timeout);
     WatchDeadline();
     error_code error;
-    if (!socket_.is_open()) error = co_await Connect();
+    if (!stream_.socket().is_open()) error = co_await Connect();
     const bool is_sent = !error;
     if (is_sent) {
       FormatHeader(request);
-      const std::array buffers = {asio::buffer(std::string_view(header_)),
-                                  asio::buffer(request.body)};
-      error = std::get<0>(co_await asio::async_write(socket_, buffers, kAwaitTuple));
+      const std::array<asio::const_buffer, 2> buffers = {asio::buffer(std::string_view(header_)),
+                                                         asio::buffer(request.body)};
+      error = std::get<0>(co_await stream_.WriteAll(buffers, kAwaitTuple));
     }
     HttpResponse response;
     if (!error) error = co_await ReadResponse(request, timeout, response);
@@ -66,7 +67,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   void Close() {
     error_code ignored;
     resolver_.cancel();
-    std::ignore = socket_.close(ignored);
+    std::ignore = stream_.socket().close(ignored);
     ++close_count_;
   }
 
@@ -87,14 +88,22 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   asio::awaitable<error_code> Connect() {
+    stream_.ReleaseTls();
     const uint64_t initial_close_count = close_count_;
     const std::string service = std::to_string(endpoint_.port);
     auto [error, addresses] =
         co_await resolver_.async_resolve(endpoint_.host, service, kAwaitTuple);
     // A lookup that has started cannot be cancelled.
     if (close_count_ != initial_close_count) co_return asio::error::operation_aborted;
-    if (!error) error = std::get<0>(co_await asio::async_connect(socket_, addresses, kAwaitTuple));
-    if (!error) std::ignore = socket_.set_option(tcp::no_delay(true), error);
+    if (!error)
+      error = std::get<0>(co_await asio::async_connect(stream_.socket(), addresses, kAwaitTuple));
+    if (!error) std::ignore = stream_.socket().set_option(tcp::no_delay(true), error);
+    if (!error && endpoint_.tls) {
+      auto tls =
+          std::make_unique<TlsSession>(endpoint_.tls, TlsSession::Side::kClient, endpoint_.host);
+      auto handshake = stream_.StartTls(std::move(tls), kAwaitTuple);
+      error = std::get<0>(co_await std::move(handshake));
+    }
     buffer_.clear();
     co_return error;
   }
@@ -102,6 +111,9 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   void FormatHeader(const HttpRequest& request) {
     header_.assign(request.method).append(" ").append(request.target);
     header_.append(" HTTP/1.1\r\nHost: ").append(authority_);
+    if (!endpoint_.token.empty()) {
+      header_.append("\r\nAuthorization: Bearer ").append(endpoint_.token);
+    }
     if (!request.content_type.empty()) {
       header_.append("\r\nContent-Type: ").append(request.content_type);
     }
@@ -118,7 +130,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     parser.eager(!request.consume_body);
     while (!parser.is_done()) {
       const auto [error, byte_count] =
-          co_await http::async_read_some(socket_, buffer_, parser, kAwaitTuple);
+          co_await http::async_read_some(stream_, buffer_, parser, kAwaitTuple);
       if (error) co_return error;
       auto& message = parser.get();
       response.status = message.result_int();
@@ -140,7 +152,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   Error DescribeFailure(error_code error, bool is_sent) const {
     const std::string reason = has_timed_out_
                                    ? fmt::format("no response for {} ms", timeout_.count() / 1000)
-                                   : error.message();
+                                   : stream_.DescribeError(error);
     if (!is_sent) {
       return {wire::UNAVAILABLE, fmt::format("cannot connect to {}: {}", authority_, reason)};
     }
@@ -151,7 +163,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   Endpoint endpoint_;
   std::string authority_;
   tcp::resolver resolver_;
-  tcp::socket socket_;
+  SocketStream stream_;
   boost::beast::flat_buffer buffer_;
   std::string header_;
   uint64_t close_count_ = 0;

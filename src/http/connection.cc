@@ -1,15 +1,10 @@
 #include "http/connection.h"
 
-#include <poll.h>
-
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/write.hpp>
 #include <boost/beast/http/read.hpp>
-#include <boost/beast/http/status.hpp>
 
-#include "format/fields.h"
-#include "format/text_builder.h"
+#include "http/access_control.h"
 #include "http/router.h"
 
 namespace spantree {
@@ -21,9 +16,12 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
+constexpr size_t kHeaderReadBytes = 4 << 10;
 constexpr size_t kBodyReadBytes = 64 << 10;
 // Only a read, which is safe to refuse after it has run, has a response of this size.
 constexpr size_t kMinRefusableResponseBytes = 64 << 10;
+// Connections above the limit that get an error response. Further ones are closed at once.
+constexpr size_t kMaxExcessConnections = 64;
 constexpr auto kLingerTimeout = std::chrono::seconds(2);
 
 bool IsMalformedRequest(error_code error) {
@@ -31,10 +29,15 @@ bool IsMalformedRequest(error_code error) {
          error != http::error::end_of_stream;
 }
 
-// Browsers send a POST to any origin without asking, if its content type is a simple one.
-bool IsCrossOrigin(const http::request_header<>& header) {
-  const std::string_view origin = header[http::field::origin];
-  return !origin.empty() && !origin.ends_with("://" + std::string(header[http::field::host]));
+std::string_view GetRouteMethod(const http::request_header<>& header) {
+  return header.method() == http::verb::head ? "GET" : header.method_string();
+}
+
+Error DescribeLimit(size_t limit, std::string_view unit) {
+  return {wire::OVERLOADED,
+          fmt::format("the node allows a maximum of {} {}, and three quarters of that per client "
+                      "address",
+                      limit, unit)};
 }
 
 UpdateEncoding FindEncoding(std::string_view content_type) {
@@ -47,14 +50,21 @@ UpdateEncoding FindEncoding(std::string_view content_type) {
 
 }  // namespace
 
-Connection::Connection(ServerContext& context, EventLoop& event_loop, tcp::socket socket)
+Connection::Connection(ServerContext& context, EventLoop& event_loop, tcp::socket socket,
+                       std::shared_ptr<ResourceGauges> client_gauges)
     : context_(context),
       event_loop_(event_loop),
-      connection_reservation_(context.counters.connection_count, 1),
-      socket_(std::move(socket)),
+      client_gauges_(std::move(client_gauges)),
+      stream_(std::move(socket)),
+      // Its limit also bounds chunk extensions and trailers, which Beast does not.
+      read_buffer_(kBodyReadBytes),
       deadline_timer_(event_loop.io_context()) {}
 
 void Connection::Start() {
+  if (!connection_reservation_.TryResize(1)) {
+    if (context_.counters.excess_connection_count >= kMaxExcessConnections) return;
+    excess_connection_.emplace(context_.counters.excess_connection_count);
+  }
   asio::co_spawn(
       event_loop_.io_context(), [self = shared_from_this()] { return self->ServeRequests(); },
       [](const std::exception_ptr& exception) {
@@ -62,13 +72,32 @@ void Connection::Start() {
       });
 }
 
+std::optional<Error> Connection::ReserveBytes(size_t byte_count) {
+  const size_t limit = context_.options.max_buffered_bytes;
+  // A result of any size has to succeed on an idle node.
+  if (result_reservation_.TryResize(std::min(byte_count, limit / 2))) return std::nullopt;
+  return DescribeLimit(limit, "buffered bytes");
+}
+
+std::optional<Error> Connection::ReserveStream() {
+  if (stream_reservation_.TryResize(1)) return std::nullopt;
+  return DescribeLimit(context_.options.max_streams, "watches and exports");
+}
+
+std::optional<Error> Connection::CheckRunning() const {
+  if (!context_.is_draining) return std::nullopt;
+  return Error{wire::UNAVAILABLE, "the node is shutting down"};
+}
+
+void Connection::CloseSocket(bool sends_reset) {
+  error_code ignored;
+  std::ignore = stream_.socket().set_option(tcp::socket::linger(sends_reset, 0), ignored);
+  std::ignore = stream_.socket().close(ignored);  // The destructor would clear SO_LINGER.
+}
+
 void Connection::WatchDeadline() {
   const auto now = Clock::now();
-  if (now >= deadline_) {
-    error_code ignored;
-    std::ignore = socket_.close(ignored);
-    return;
-  }
+  if (now >= deadline_) return CloseSocket(/*sends_reset=*/is_streaming_);
   deadline_timer_.expires_at(std::min(deadline_, now + std::chrono::seconds(1)));
   deadline_timer_.async_wait([weak_self = weak_from_this()](error_code) {
     if (const auto self = weak_self.lock()) self->WatchDeadline();
@@ -77,179 +106,170 @@ void Connection::WatchDeadline() {
 
 Awaitable<> Connection::ServeRequests() {
   error_code ignored;
-  std::ignore = socket_.set_option(tcp::no_delay(true), ignored);
-  std::ignore = socket_.set_option(tcp::socket::keep_alive(true), ignored);
+  std::ignore = stream_.socket().set_option(tcp::no_delay(true), ignored);
+  std::ignore = stream_.socket().set_option(tcp::socket::keep_alive(true), ignored);
+  deadline_ = Clock::now() + context_.options.header_timeout;
   WatchDeadline();
-  const size_t max_connections = context_.options.max_connections;
-  if (connection_reservation_.ExceedsLimit(max_connections)) {
-    const Error error{wire::OVERLOADED,
-                      fmt::format("the node has its maximum of {} connections", max_connections)};
-    co_await RejectRequest(MakeErrorResponse(error));
-    co_return;
+  bool is_open = true;
+  if (context_.options.tls) is_open = co_await AcceptTls();
+  if (is_open && excess_connection_) {
+    is_open =
+        co_await RejectRequest(DescribeLimit(context_.options.max_connections, "connections"));
   }
-  for (bool is_open = true; is_open;) is_open = co_await ServeRequest();
+  while (is_open) {
+    is_open = co_await ServeRequest();
+    body_reservation_.TryResize(0);
+    result_reservation_.TryResize(0);
+    stream_reservation_.TryResize(0);
+    active_request_.reset();
+    deadline_ = Clock::now() + context_.options.idle_timeout;
+  }
+  stream_.ShutDownWrites();
+}
+
+Awaitable<bool> Connection::AcceptTls() {
+  auto handshake = stream_.StartTls(
+      std::make_unique<TlsSession>(context_.options.tls, TlsSession::Side::kServer), kAwaitTuple);
+  const error_code error = std::get<0>(co_await std::move(handshake));
+  if (!stream_.tls()->has_received_plain_http()) co_return !error;
+  stream_.ReleaseTls();
+  const Error refusal{wire::INVALID_ARGUMENT, "this node serves only HTTPS; use https://"};
+  co_return co_await RejectRequest(refusal);
 }
 
 Awaitable<bool> Connection::ServeRequest() {
-  const HttpServerOptions& options = context_.options;
   Parser parser;
   parser.header_limit(kMaxHeaderBytes);
-  parser.body_limit(options.max_body_bytes);
+  parser.body_limit(context_.options.max_body_bytes);
   is_head_request_ = false;
-  deadline_ = Clock::now() + options.idle_timeout;
-  error_code error =
-      std::get<0>(co_await http::async_read_header(socket_, read_buffer_, parser, kAwaitTuple));
-
-  const uint64_t body_bytes =
-      error || parser.is_done() ? 0 : parser.content_length().value_or(options.max_body_bytes);
-  Reservation body_reservation(context_.counters.buffered_bytes, body_bytes);
-  if (body_reservation.ExceedsLimit(options.max_buffered_bytes)) {
-    co_return co_await RejectRequest(DescribeFullBuffers());
+  error_code error;
+  while ((error = ParseHeader(parser)) == http::error::need_more) {
+    const auto [read_error, byte_count] = co_await stream_.async_read_some(
+        read_buffer_.prepare(
+            std::max(kHeaderReadBytes, read_buffer_.capacity() - read_buffer_.size())),
+        kAwaitTuple);
+    if (read_error) co_return false;
+    read_buffer_.commit(byte_count);
   }
-  if (body_bytes > 0) error = co_await ReadBody(parser);
+  if (error) co_return co_await RejectRequest(DescribeReadError(error));
+
+  // Counted before AdmitRequest reads is_draining, so that Drain cannot miss this request.
+  active_request_.emplace(context_.counters.active_request_count);
+  Parser::value_type& message = parser.get();
+  keep_alive_ = message.keep_alive();
+  supports_chunks_ = message.version() >= 11;
+  is_head_request_ = message.method() == http::verb::head;
+  Result<RequestTarget> target = AdmitRequest(parser);
+  if (!target) co_return co_await RejectRequest(target.error());
+  if (!parser.is_done()) error = co_await ReadBody(parser);
   if (IsMalformedRequest(error)) co_return co_await RejectRequest(DescribeReadError(error));
   if (error) co_return false;
-  body_reservation.Shrink(parser.get().body().size());
+  body_reservation_.TryResize(message.body().size());
 
   deadline_ = Clock::time_point::max();
-  co_return co_await DispatchRequest(parser.get());
+  std::optional<Response> response;
+  try {
+    Request request{std::move(*target), FindEncoding(message[http::field::content_type]),
+                    std::move(message.body())};
+    response = co_await RouteRequest(*this, GetRouteMethod(message), request);
+  } catch (const InputError& input_error) {
+    response = MakeErrorResponse({wire::INVALID_ARGUMENT, input_error.what()});
+  }
+  co_return co_await FinishRequest(std::move(response));
+}
+
+// Beast 1.81 applies header_limit to each call of put, so it must get the header in one piece.
+error_code Connection::ParseHeader(Parser& parser) {
+  const std::string_view bytes(static_cast<const char*>(read_buffer_.data().data()),
+                               std::min<size_t>(read_buffer_.size(), kMaxHeaderBytes));
+  if (bytes.find("\r\n\r\n") == bytes.npos) {
+    if (!bytes.empty()) {
+      deadline_ = std::min(deadline_, Clock::now() + context_.options.header_timeout);
+    }
+    // A TLS client would otherwise wait for the timeout.
+    if (bytes.find('\0') != bytes.npos) return http::error::bad_method;
+    return bytes.size() < kMaxHeaderBytes ? http::error::need_more : http::error::header_limit;
+  }
+  error_code error;
+  read_buffer_.consume(parser.put(asio::buffer(bytes), error));
+  return error == http::error::need_more ? http::error::bad_field : error;
+}
+
+Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
+  if (const auto error = CheckRunning()) return *error;
+  const HttpServerOptions& options = context_.options;
+  const http::request_header<>& header = parser.get();
+  RequestTarget target(header.target());
+  const AccessHeaders access_headers{header[http::field::host], header[http::field::origin],
+                                     header["Sec-Fetch-Site"], header[http::field::authorization]};
+  const Access access = GetRequiredAccess(GetRouteMethod(header), target);
+  if (const auto error = CheckAccess(options, access, access_headers)) return *error;
+  if (parser.is_done()) return target;
+  // Otherwise a client without a token could occupy the buffers.
+  if (access == Access::kPublic) return Error{wire::INVALID_ARGUMENT, "this path takes no body"};
+  if (!body_reservation_.TryResize(parser.content_length().value_or(options.max_body_bytes))) {
+    return DescribeLimit(options.max_buffered_bytes, "buffered bytes");
+  }
+  return target;
+} catch (const InputError& error) {
+  return Error{wire::INVALID_ARGUMENT, error.what()};
 }
 
 Awaitable<error_code> Connection::ReadBody(Parser& parser) {
-  deadline_ = Clock::now() + context_.options.transfer_timeout;
   if (boost::iequals(parser.get()[http::field::expect], "100-continue")) {
     const std::array<std::string_view, 3> buffers = {"HTTP/1.1 100 Continue\r\n\r\n"};
     co_await WriteBuffers(buffers);
   }
+  deadline_ = Clock::now() + context_.options.transfer_timeout;
   // Beast reads no more than the buffer's spare capacity, or 512 bytes, at a time.
   read_buffer_.reserve(std::min(kBodyReadBytes, parser.content_length().value_or(kBodyReadBytes)));
-  co_return std::get<0>(co_await http::async_read(socket_, read_buffer_, parser, kAwaitTuple));
+  co_return std::get<0>(co_await http::async_read(stream_, read_buffer_, parser, kAwaitTuple));
 }
 
-Response Connection::DescribeReadError(error_code error) const {
+Error Connection::DescribeReadError(error_code error) const {
+  const auto describe = [](std::string_view part, size_t limit) {
+    return Error{wire::TOO_LARGE, fmt::format("{} exceeds {} bytes", part, limit)};
+  };
   if (error == http::error::body_limit) {
-    return MakeErrorResponse({wire::TOO_LARGE, fmt::format("the request body exceeds {} bytes",
-                                                           context_.options.max_body_bytes)});
+    return describe("the request body", context_.options.max_body_bytes);
   }
-  if (error == http::error::header_limit) {
-    return MakeErrorResponse(
-        {wire::TOO_LARGE, fmt::format("the request header exceeds {} bytes", kMaxHeaderBytes)});
+  if (error == http::error::header_limit) return describe("the request header", kMaxHeaderBytes);
+  if (error == http::error::buffer_overflow) {
+    return describe("a chunk header or the trailer", kBodyReadBytes);
   }
-  return MakeErrorResponse({wire::INVALID_ARGUMENT, "malformed HTTP request: " + error.message()});
+  return {wire::INVALID_ARGUMENT, "malformed HTTP request: " + error.message()};
 }
 
-Response Connection::DescribeFullBuffers() const {
-  return MakeErrorResponse(
-      {wire::OVERLOADED, fmt::format("the requests in progress exceed max_buffered_bytes={}",
-                                     context_.options.max_buffered_bytes)});
-}
-
-Awaitable<bool> Connection::DispatchRequest(Parser::value_type& message) {
-  keep_alive_ = message.keep_alive();
-  supports_chunks_ = message.version() >= 11;
-  is_head_request_ = message.method() == http::verb::head;
-  const std::string_view method = is_head_request_ ? "GET" : message.method_string();
-
-  std::optional<Response> response;
-  try {
-    if (method != "GET" && IsCrossOrigin(message)) {
-      throw InputError(fmt::format("Origin {} differs from Host; cross-origin requests are refused",
-                                   QuoteValue(message[http::field::origin])));
-    }
-    Request request{RequestTarget(message.target()),
-                    FindEncoding(message[http::field::content_type]), std::move(message.body())};
-    response = co_await RouteRequest(*this, method, request);
-  } catch (const InputError& error) {
-    response = MakeErrorResponse({wire::INVALID_ARGUMENT, error.what()});
-  }
-
+Awaitable<bool> Connection::FinishRequest(std::optional<Response> response) {
   if (is_streaming_) {
     // Without chunks, only a reset distinguishes a truncated body from a complete one.
-    error_code ignored;
-    std::ignore = socket_.set_option(tcp::socket::linger(!supports_chunks_, 0), ignored);
-    std::ignore = socket_.close(ignored);  // The destructor would clear SO_LINGER.
+    CloseSocket(/*sends_reset=*/!supports_chunks_);
     co_return false;
   }
+  keep_alive_ = keep_alive_ && !context_.is_draining;
   if (!response) co_return keep_alive_;
-  const size_t response_bytes = response->body.size();
-  const Reservation reservation(context_.counters.buffered_bytes, response_bytes);
-  if (response_bytes >= kMinRefusableResponseBytes &&
-      reservation.ExceedsLimit(context_.options.max_buffered_bytes)) {
-    response = DescribeFullBuffers();
+  if (response->body.size() >= kMinRefusableResponseBytes) {
+    if (const auto error = ReserveBytes(response->body.size()))
+      response = MakeErrorResponse(*error);
   }
   const bool is_written = co_await WriteResponse(*response);
   co_return (is_written && keep_alive_);
 }
 
 // Closing a socket with unread data resets it, and the peer may then lose the response.
-Awaitable<bool> Connection::RejectRequest(Response response) {
+Awaitable<bool> Connection::RejectRequest(Error error) {
   keep_alive_ = false;
+  const Response response = MakeErrorResponse(error);
   co_await WriteResponse(response);
-  error_code error;
-  std::ignore = socket_.shutdown(tcp::socket::shutdown_send, error);
+  active_request_.reset();
+  stream_.ShutDownWrites();
   deadline_ = Clock::now() + kLingerTimeout;
   read_buffer_.clear();
-  while (!error) {
-    error = std::get<0>(
-        co_await socket_.async_read_some(read_buffer_.prepare(kBodyReadBytes), kAwaitTuple));
+  for (error_code read_error; !read_error;) {
+    read_error = std::get<0>(co_await stream_.socket().async_read_some(
+        read_buffer_.prepare(kBodyReadBytes), kAwaitTuple));
   }
   co_return false;
-}
-
-void Connection::FormatHeader(const Response& response, std::optional<size_t> content_length) {
-  ++context_.counters.response_counts[response.status];
-  header_text_.clear();
-  const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
-  AppendText(header_text_, "HTTP/1.1 ", uint64_t{response.status}, " ");
-  header_text_.append(reason).append("\r\nContent-Type: ").append(response.content_type);
-  if (content_length) {
-    AppendText(header_text_, "\r\nContent-Length: ", *content_length);
-  } else if (supports_chunks_) {
-    header_text_ += "\r\nTransfer-Encoding: chunked";
-  }
-  header_text_ += keep_alive_ ? "\r\nConnection: keep-alive\r\n" : "\r\nConnection: close\r\n";
-  header_text_.append(response.extra_headers).append("\r\n");
-}
-
-Awaitable<bool> Connection::WriteResponse(const Response& response) {
-  deadline_ = Clock::now() + context_.options.transfer_timeout;
-  FormatHeader(response, response.body.size());
-  return WriteBuffers({header_text_, is_head_request_ ? std::string_view() : response.body});
-}
-
-Awaitable<bool> Connection::WriteBuffers(std::array<std::string_view, 3> buffers) {
-  const std::array sequence = {asio::buffer(buffers[0]), asio::buffer(buffers[1]),
-                               asio::buffer(buffers[2])};
-  co_return !std::get<0>(co_await asio::async_write(socket_, sequence, kAwaitTuple));
-}
-
-Awaitable<bool> Connection::StartStream(std::string_view content_type, Version version) {
-  is_streaming_ = !is_head_request_;
-  keep_alive_ = keep_alive_ && supports_chunks_;
-  FormatHeader({.content_type = content_type,
-                .extra_headers = fmt::format("Spantree-Version: {}\r\n", version)},
-               std::nullopt);
-  const std::array<std::string_view, 3> buffers = {header_text_};
-  const bool is_written = co_await WriteBuffers(buffers);
-  co_return (is_written && is_streaming_);
-}
-
-Awaitable<bool> Connection::WriteChunk(std::string_view data) {
-  // An empty chunk would end the body.
-  if (data.empty() || !supports_chunks_) return WriteBuffers({data});
-  header_text_ = fmt::format("{:x}\r\n", data.size());
-  return WriteBuffers({header_text_, data, "\r\n"});
-}
-
-Awaitable<> Connection::FinishStream() {
-  const std::array<std::string_view, 3> buffers = {supports_chunks_ ? "0\r\n\r\n" : ""};
-  co_await WriteBuffers(buffers);
-  is_streaming_ = false;
-}
-
-bool Connection::IsPeerConnected() {
-  pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP};
-  return ::poll(&descriptor, 1, 0) <= 0;
 }
 
 }  // namespace spantree

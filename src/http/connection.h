@@ -11,18 +11,29 @@
 #include "http/event_loop.h"
 #include "http/messages.h"
 #include "http/server_context.h"
+#include "security/socket_stream.h"
 
 namespace spantree {
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(ServerContext& context, EventLoop& event_loop, boost::asio::ip::tcp::socket socket);
+  // All connections from one IP address share `client_gauges`.
+  Connection(ServerContext& context, EventLoop& event_loop, boost::asio::ip::tcp::socket socket,
+             std::shared_ptr<ResourceGauges> client_gauges);
 
   // Serves requests until the connection closes.
   void Start();
 
-  // A streamed response. A write returns false once the peer is gone, and waits as long as the peer
-  // does not read. Unless the handler calls FinishStream, the peer sees a truncated response.
+  // Declares the memory that the handler now holds besides the request body, in place of the amount
+  // declared before. A response replaces it. Returns OVERLOADED if the node cannot afford it.
+  std::optional<Error> ReserveBytes(size_t byte_count);
+  // A handler calls this before the work for a streamed response.
+  std::optional<Error> ReserveStream();
+  // Returns UNAVAILABLE once the node is shutting down.
+  std::optional<Error> CheckRunning() const;
+
+  // A streamed response. A write returns false once the peer is gone or has exceeded chunk_timeout.
+  // Unless the handler calls FinishStream, the peer sees a truncated response.
   Awaitable<bool> StartStream(std::string_view content_type, Version version);
   Awaitable<bool> WriteChunk(std::string_view data);
   Awaitable<> FinishStream();
@@ -67,21 +78,30 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<> ServeRequests();
   // These return whether the connection can serve another request.
   Awaitable<bool> ServeRequest();
-  Awaitable<bool> DispatchRequest(Parser::value_type& message);
-  Awaitable<bool> RejectRequest(Response response);
+  Awaitable<bool> FinishRequest(std::optional<Response> response);
+  Awaitable<bool> RejectRequest(Error error);
 
+  Awaitable<bool> AcceptTls();
+  // Returns need_more until the read buffer holds the whole header.
+  boost::system::error_code ParseHeader(Parser& parser);
+  // Decides before the body is read.
+  Result<RequestTarget> AdmitRequest(const Parser& parser);
   Awaitable<boost::system::error_code> ReadBody(Parser& parser);
-  Response DescribeReadError(boost::system::error_code error) const;
-  Response DescribeFullBuffers() const;
+  Error DescribeReadError(boost::system::error_code error) const;
   Awaitable<bool> WriteResponse(const Response& response);
   Awaitable<bool> WriteBuffers(std::array<std::string_view, 3> buffers);
   void FormatHeader(const Response& response, std::optional<size_t> content_length);
   void WatchDeadline();
+  void CloseSocket(bool sends_reset);
 
   ServerContext& context_;
   EventLoop& event_loop_;
-  Reservation connection_reservation_;
-  boost::asio::ip::tcp::socket socket_;
+  const std::shared_ptr<ResourceGauges> client_gauges_;
+  Reservation connection_reservation_{context_.counters.connection_count,
+                                      client_gauges_->connection_count,
+                                      context_.options.max_connections};
+  std::optional<ScopedCount> excess_connection_;
+  SocketStream stream_;
   boost::beast::flat_buffer read_buffer_;
   std::string header_text_;
   // One timer checks the deadline, so that moving it costs nothing per request.
@@ -89,6 +109,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point deadline_ = Clock::time_point::max();
 
   // Of the current request.
+  Reservation body_reservation_{context_.counters.buffered_bytes, client_gauges_->buffered_bytes,
+                                context_.options.max_buffered_bytes};
+  Reservation result_reservation_{context_.counters.buffered_bytes, client_gauges_->buffered_bytes,
+                                  context_.options.max_buffered_bytes};
+  Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
+                                  context_.options.max_streams};
+  std::optional<ScopedCount> active_request_;
   bool keep_alive_ = false;
   bool is_head_request_ = false;
   bool supports_chunks_ = true;

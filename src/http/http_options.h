@@ -4,6 +4,9 @@
 #include <string>
 
 #include "cluster/api.h"
+#include "io/descriptor_limit.h"
+#include "security/tls_context.h"
+#include "security/tokens.h"
 
 namespace spantree {
 
@@ -13,14 +16,25 @@ struct HttpServerOptions {
   size_t thread_count = 1;
   NodeId node = 0;  // Selects the services that /metrics reports.
 
-  size_t max_connections = 4096;
+  TlsContext tls;                    // From LoadHttpsTlsContext, or null for plain HTTP.
+  std::optional<TokenTable> tokens;  // Without it, every request has admin access.
+  // Without TLS, a Host header with any other domain name is refused.
+  std::vector<std::string> allowed_hosts;
+
+  // docs/limits.md describes these.
+  size_t max_connections = std::min<size_t>(4096, GetDescriptorLimit() / 2);
+  size_t max_streams = 256;
   size_t max_body_bytes = 32 << 20;
-  // The bodies of all requests and responses in progress. Further requests get status 429.
+  // The bodies, results and responses of all requests in progress.
   size_t max_buffered_bytes = 256 << 20;
-  // For a connection to deliver the header of its next request.
+  // Between two requests.
   Duration idle_timeout = std::chrono::seconds(60);
+  // For a header that has begun; for the first one and the TLS handshake, since the connection.
+  Duration header_timeout = std::chrono::seconds(10);
   // For a request body or a response, other than a stream, to be transferred.
   Duration transfer_timeout = std::chrono::seconds(30);
+  // For one chunk of a stream to be transferred.
+  Duration chunk_timeout = std::chrono::seconds(60);
   // A watch in progress ends with an error after the cluster is unavailable for this long.
   Duration watch_retry_timeout = std::chrono::seconds(10);
 };

@@ -1,6 +1,8 @@
 #include "http/http_server.h"
 
 #include <deque>
+#include <future>
+#include <map>
 
 #include "http/connection.h"
 
@@ -31,7 +33,32 @@ class HttpServer::Listener {
 
   uint16_t port() const { return port_; }
 
+  size_t Drain(Duration timeout) {
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    context_.is_draining = true;
+    const auto closed = std::make_shared<std::promise<void>>();
+    boost::asio::post(accepting_loop_.io_context(), [this, closed] {
+      acceptor_.close();
+      closed->set_value();
+    });
+    closed->get_future().wait_until(deadline);
+    const std::atomic<uint64_t>& active_count = context_.counters.active_request_count;
+    while (active_count > 0 && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return active_count;
+  }
+
  private:
+  std::shared_ptr<ResourceGauges> GetClientGauges(const boost::asio::ip::address& address) {
+    if (client_gauges_.size() >= 2 * context_.options.max_connections) {
+      std::erase_if(client_gauges_, [](const auto& entry) { return entry.second.expired(); });
+    }
+    std::shared_ptr<ResourceGauges> gauges = client_gauges_[address].lock();
+    if (!gauges) client_gauges_[address] = gauges = std::make_shared<ResourceGauges>();
+    return gauges;
+  }
+
   tcp::acceptor OpenAcceptor() {
     const HttpServerOptions& options = context_.options;
     try {
@@ -47,12 +74,16 @@ class HttpServer::Listener {
   }
 
   void AcceptConnection() {
+    if (!acceptor_.is_open()) return;
     const size_t index = accepted_count_++ % (event_loops_.size() + 1);
     EventLoop& event_loop = index == 0 ? accepting_loop_ : event_loops_[index - 1];
     acceptor_.async_accept(
-        event_loop.io_context(), [&](boost::system::error_code error, tcp::socket socket) {
+        event_loop.io_context(), client_endpoint_,
+        [&](boost::system::error_code error, tcp::socket socket) {
           if (!error) {
-            std::make_shared<Connection>(context_, event_loop, std::move(socket))->Start();
+            std::make_shared<Connection>(context_, event_loop, std::move(socket),
+                                         GetClientGauges(client_endpoint_.address()))
+                ->Start();
             AcceptConnection();
             return;
           }
@@ -70,6 +101,8 @@ class HttpServer::Listener {
   uint16_t port_;
   boost::asio::steady_timer retry_timer_;
   size_t accepted_count_ = 0;
+  tcp::endpoint client_endpoint_;  // Of the pending accept.
+  std::map<boost::asio::ip::address, std::weak_ptr<ResourceGauges>> client_gauges_;
 };
 
 HttpServer::HttpServer(HttpServerOptions options, Api& api, std::function<void(Task)> post_to_api,
@@ -82,5 +115,7 @@ HttpServer::HttpServer(HttpServerOptions options, Api& api, std::function<void(T
 HttpServer::~HttpServer() = default;
 
 uint16_t HttpServer::GetPort() const { return listener_->port(); }
+
+size_t HttpServer::Drain(Duration timeout) { return listener_->Drain(timeout); }
 
 }  // namespace spantree

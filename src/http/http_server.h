@@ -19,6 +19,9 @@ class HttpServer {
   ~HttpServer();
 
   uint16_t GetPort() const;
+  // Stops accepting connections, refuses further requests with status 503 and ends the watches.
+  // Waits up to `timeout` for the requests in progress, and returns the number that remain.
+  size_t Drain(Duration timeout);
 
  private:
   class Listener;

@@ -86,7 +86,10 @@ Error ConvertToPublicError(Error error) {
 
 Response MakeErrorResponse(const Error& error) {
   const Error public_error = ConvertToPublicError(error);
-  return {.body = FormatError(public_error), .status = GetHttpStatus(public_error.code)};
+  return {
+      .body = FormatError(public_error),
+      .status = GetHttpStatus(public_error.code),
+      .extra_headers = error.code == wire::UNAUTHENTICATED ? "WWW-Authenticate: Bearer\r\n" : ""};
 }
 
 }  // namespace spantree

@@ -7,6 +7,8 @@ namespace spantree {
 namespace {
 
 constexpr size_t kMinBulkQueryCount = 1024;
+// A query, its result and the text of that.
+constexpr size_t kBytesPerQuery = sizeof(Query) + sizeof(QueryResult) + 128;
 
 std::optional<QueryResults> TryAnswerLocally(ServerContext& context, std::span<const Query> queries,
                                              std::optional<Version> min_version) {
@@ -67,6 +69,9 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
   auto batch = co_await connection.RunWork<QueriesRequest>(request.body.size() >= kMinBulkBodyBytes,
                                                            [&] { return ParseBatch(request); });
   if (!batch) co_return MakeErrorResponse(batch.error());
+  if (const auto error = connection.ReserveBytes(batch->queries.size() * kBytesPerQuery)) {
+    co_return MakeErrorResponse(*error);
+  }
   const bool is_bulk = batch->queries.size() >= kMinBulkQueryCount;
 
   auto results = co_await connection.RunWork<QueryResults>(is_bulk, [&]() -> Result<QueryResults> {

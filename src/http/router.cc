@@ -33,6 +33,17 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/metrics", Access::kRead, HandleMetrics},
 });
 
+// Returns a route with another method only if the path has none with `method`.
+const Route* FindRoute(std::string_view method, std::string_view path) {
+  const Route* other_route = nullptr;
+  for (const Route& route : kRoutes) {
+    if (route.path.ends_with('/') ? !path.starts_with(route.path) : path != route.path) continue;
+    if (method == route.method) return &route;
+    if (other_route == nullptr) other_route = &route;
+  }
+  return other_route;
+}
+
 HandlerResult ReturnResponse(Response response) { co_return response; }
 
 Response DescribeUnknownPath(std::string_view path) {
@@ -54,15 +65,17 @@ Response DescribeWrongMethod(const Route& route, std::string_view method) {
 
 }  // namespace
 
+Access GetRequiredAccess(std::string_view method, const RequestTarget& target) {
+  const Route* route = FindRoute(method, target.path());
+  return route != nullptr ? route->access : Access::kRead;
+}
+
 HandlerResult RouteRequest(Connection& connection, std::string_view method, Request& request) {
-  const std::string& path = request.target.path();
-  for (const Route& route : kRoutes) {
-    if (route.path.ends_with('/') ? !path.starts_with(route.path) : path != route.path) continue;
-    if (method != route.method) return ReturnResponse(DescribeWrongMethod(route, method));
-    request.target.CheckParameters(route.parameter_names);
-    return route.handle(connection, request);
-  }
-  return ReturnResponse(DescribeUnknownPath(path));
+  const Route* route = FindRoute(method, request.target.path());
+  if (route == nullptr) return ReturnResponse(DescribeUnknownPath(request.target.path()));
+  if (method != route->method) return ReturnResponse(DescribeWrongMethod(*route, method));
+  request.target.CheckParameters(route->parameter_names);
+  return route->handle(connection, request);
 }
 
 }  // namespace spantree

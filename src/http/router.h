@@ -2,6 +2,7 @@
 
 #include "http/event_loop.h"
 #include "http/messages.h"
+#include "security/access.h"
 
 namespace spantree {
 
@@ -10,6 +11,9 @@ class Connection;
 // A handler returns its response, or nullopt if it has streamed one. Before it starts a stream it
 // may throw InputError.
 using HandlerResult = Awaitable<std::optional<Response>>;
+
+// Of the route that RouteRequest selects; kRead if there is none.
+Access GetRequiredAccess(std::string_view method, const RequestTarget& target);
 
 HandlerResult RouteRequest(Connection& connection, std::string_view method, Request& request);
 

@@ -7,12 +7,13 @@
 #include <utility>
 
 #include "http/http_options.h"
+#include "http/reservation.h"
 
 namespace spantree {
 
-struct HttpCounters {
-  std::atomic<uint64_t> connection_count = 0;
-  std::atomic<uint64_t> buffered_bytes = 0;
+struct HttpCounters : ResourceGauges {
+  std::atomic<uint64_t> active_request_count = 0;
+  std::atomic<uint64_t> excess_connection_count = 0;  // Open only to be told of the limit.
   std::atomic<uint64_t> acknowledged_update_count = 0;
   std::atomic<uint64_t> local_query_count = 0;
   std::atomic<uint64_t> forwarded_query_count = 0;
@@ -25,27 +26,9 @@ struct ServerContext {
   std::function<void(Task)> post_to_api;
   LocalQueryFunction try_answer_locally;
   HttpCounters counters;
+  std::atomic<bool> is_draining = false;
   // Parses and encodes large messages, so that small requests do not wait behind them.
   boost::asio::thread_pool bulk_pool{options.thread_count};
-};
-
-// Adds `amount` to a gauge until it is destroyed.
-class Reservation {
- public:
-  Reservation(std::atomic<uint64_t>& gauge, uint64_t amount)
-      : gauge_(gauge), amount_(amount), total_(gauge += amount) {}
-  Reservation(const Reservation&) = delete;
-  Reservation& operator=(const Reservation&) = delete;
-  ~Reservation() { gauge_ -= amount_; }
-
-  void Shrink(uint64_t amount) { gauge_ -= std::exchange(amount_, amount) - amount; }
-  // Whether the gauge was above `limit` just after this reservation.
-  bool ExceedsLimit(uint64_t limit) const { return amount_ > 0 && total_ > limit; }
-
- private:
-  std::atomic<uint64_t>& gauge_;
-  uint64_t amount_;
-  uint64_t total_;
 };
 
 }  // namespace spantree

@@ -9,12 +9,27 @@ namespace {
 using Changes = std::vector<TreeChange>;
 
 constexpr size_t kMinBulkLinkCount = 2048;
+// A Link and its text.
+constexpr size_t kBytesPerLink = 160;
 constexpr auto kWatchRetryInterval = std::chrono::milliseconds(100);
 
+size_t CountLinks(const Changes& changes) {
+  size_t link_count = 0;
+  for (const TreeChange& change : changes) {
+    link_count += change.added.size() + change.removed.size();
+  }
+  return link_count;
+}
+
 Awaitable<Result<Changes>> ReadChanges(Connection& connection, Version from_version) {
-  return connection.CallApi<Changes>([from_version](Api& api, Callback<Changes> callback) {
-    api.ReadChanges(from_version, std::move(callback));
-  });
+  connection.ReserveBytes(0);
+  Result<Changes> changes =
+      co_await connection.CallApi<Changes>([from_version](Api& api, Callback<Changes> callback) {
+        api.ReadChanges(from_version, std::move(callback));
+      });
+  const size_t link_count = changes ? CountLinks(*changes) + changes->size() : 0;
+  if (const auto error = connection.ReserveBytes(link_count * kBytesPerLink)) co_return *error;
+  co_return changes;
 }
 
 Awaitable<Result<Changes>> ReadChangesWithRetries(Connection& connection, Version from_version) {
@@ -22,6 +37,7 @@ Awaitable<Result<Changes>> ReadChangesWithRetries(Connection& connection, Versio
   const auto deadline =
       std::chrono::steady_clock::now() + connection.context().options.watch_retry_timeout;
   for (;;) {
+    if (const auto error = connection.CheckRunning()) co_return *error;
     Result<Changes> changes = co_await ReadChanges(connection, from_version);
     if (changes) co_return changes;
     const wire::ErrorCode code = ConvertToPublicError(changes.error()).code;
@@ -46,10 +62,7 @@ Awaitable<Result<Version>> FindStartVersion(Connection& connection, const Reques
 }
 
 Awaitable<Result<std::string>> FormatChanges(Connection& connection, const Changes& changes) {
-  size_t link_count = 0;
-  for (const TreeChange& change : changes)
-    link_count += change.added.size() + change.removed.size();
-  return connection.RunWork<std::string>(link_count >= kMinBulkLinkCount, [&changes] {
+  return connection.RunWork<std::string>(CountLinks(changes) >= kMinBulkLinkCount, [&changes] {
     std::string lines;
     for (const TreeChange& change : changes) lines += FormatTreeChange(change);
     return lines;
@@ -67,6 +80,7 @@ bool ParseHeartbeat(const RequestTarget& target) {
 }  // namespace
 
 HandlerResult HandleExport(Connection& connection, Request& request) {
+  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
   const auto min_version = request.target.FindUnsigned<Version>("min_version");
   auto page = co_await connection.CallApi<ExportPage>(
       [min_version](Api& api, Callback<ExportPage> callback) {
@@ -96,6 +110,7 @@ HandlerResult HandleExport(Connection& connection, Request& request) {
 }
 
 HandlerResult HandleWatch(Connection& connection, Request& request) {
+  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
   const bool has_heartbeat = ParseHeartbeat(request.target);
   const Result<Version> start_version = co_await FindStartVersion(connection, request.target);
   if (!start_version) co_return MakeErrorResponse(start_version.error());
@@ -113,6 +128,9 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
     }
     is_open = co_await connection.WriteChunk(*lines);
     is_open = is_open && connection.IsPeerConnected();
+    // The next read releases their reservation.
+    changes->clear();
+    std::string().swap(*lines);
     if (is_open) changes = co_await ReadChangesWithRetries(connection, version);
   }
   if (is_open) {

@@ -1,1 +1,1 @@
-spantree_add_library(net DEPENDS spantree_io)
+spantree_add_library(net DEPENDS spantree_io spantree_security)

@@ -9,20 +9,23 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kLongAttemptTimeout = std::chrono::seconds(3);
+constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
 constexpr Duration kMinResolutionInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-Connector::Connector(Reactor& reactor, Address source, HostPort peer,
-                     std::function<void(Socket)> on_connected)
+Connector::Connector(Reactor& reactor, Address source, HostPort peer, TlsContext tls,
+                     std::function<void(SocketStream)> on_connected)
     : source_(source),
       peer_(std::move(peer)),
+      tls_(std::move(tls)),
       on_connected_(std::move(on_connected)),
       resolver_(reactor.io_context()),
       short_attempt_{Socket(reactor.io_context())},
       long_attempt_{Socket(reactor.io_context())} {}
 
 void Connector::StartAttempt() {
+  if (GetMonotonicTime() < next_attempt_time_) return;
   // The previous addresses stay in use meanwhile: a partition may include the name server.
   if (GetMonotonicTime() >= next_resolution_time_) ResolveHost();
   if (!endpoints_.empty()) ConnectSocket();
@@ -34,6 +37,8 @@ void Connector::CancelAttempts() {
     attempt->socket.close();
   }
   long_attempt_deadline_ = {};
+  next_attempt_time_ = {};
+  if (handshaking_stream_) std::exchange(handshaking_stream_, nullptr)->socket().close();
 }
 
 void Connector::ResolveHost() {
@@ -80,8 +85,25 @@ void Connector::ConnectSocket() {
     }
     Socket socket = std::move(attempt.socket);
     CancelAttempts();
-    on_connected_(std::move(socket));
+    tls_ ? StartHandshake(std::move(socket)) : on_connected_(SocketStream(std::move(socket)));
   }));
+}
+
+void Connector::StartHandshake(Socket socket) {
+  handshaking_stream_ = std::make_shared<SocketStream>(std::move(socket));
+  next_attempt_time_ = GetMonotonicTime() + kHandshakeTimeout;
+  handshaking_stream_->StartTls(
+      std::make_unique<TlsSession>(tls_, TlsSession::Side::kClient),
+      [this, stream = handshaking_stream_](error_code error) {
+        if (stream != handshaking_stream_) return;
+        handshaking_stream_.reset();
+        CancelAttempts();
+        if (!error) return on_connected_(std::move(*stream));
+        if (std::exchange(has_reported_tls_error_, true)) return;
+        WriteLogLine(Severity::kWarning, source_,
+                     fmt::format("the TLS handshake with {} port {} failed: {}", peer_.host,
+                                 peer_.port, stream->DescribeError(error)));
+      });
 }
 
 }  // namespace spantree

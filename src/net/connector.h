@@ -1,5 +1,5 @@
-// Establishes TCP connections to one peer. Used on one reactor's thread, and destroyed after the
-// reactor has stopped.
+// Establishes TCP or TLS connections to one peer. Used on one reactor's thread, and destroyed after
+// the reactor has stopped.
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
@@ -7,6 +7,7 @@
 #include "io/lifetime.h"
 #include "net/host_port.h"
 #include "net/reactor.h"
+#include "security/socket_stream.h"
 
 namespace spantree {
 
@@ -14,9 +15,9 @@ class Connector {
  public:
   using Socket = boost::asio::ip::tcp::socket;
 
-  // `source` labels log lines.
-  Connector(Reactor& reactor, Address source, HostPort peer,
-            std::function<void(Socket)> on_connected);
+  // `source` labels log lines. `tls` is null for plaintext connections.
+  Connector(Reactor& reactor, Address source, HostPort peer, TlsContext tls,
+            std::function<void(SocketStream)> on_connected);
 
   // Starts an attempt without blocking. The owner repeats the call at short intervals until
   // `on_connected` runs, because the kernel repeats a lost SYN only after a second.
@@ -31,10 +32,12 @@ class Connector {
 
   void ResolveHost();
   void ConnectSocket();
+  void StartHandshake(Socket socket);
 
   const Address source_;
   const HostPort peer_;
-  const std::function<void(Socket)> on_connected_;
+  const TlsContext tls_;
+  const std::function<void(SocketStream)> on_connected_;
   boost::asio::ip::tcp::resolver resolver_;
   TimePoint next_resolution_time_;
   bool has_reported_resolution_error_ = false;
@@ -46,6 +49,11 @@ class Connector {
   Attempt short_attempt_;
   Attempt long_attempt_;
   TimePoint long_attempt_deadline_;
+
+  // No attempt starts during a TLS handshake, so that a busy peer is not sent more of them.
+  std::shared_ptr<SocketStream> handshaking_stream_;
+  TimePoint next_attempt_time_;
+  bool has_reported_tls_error_ = false;
 };
 
 }  // namespace spantree

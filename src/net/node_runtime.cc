@@ -12,6 +12,7 @@ NodeRuntime::NodeRuntime(NodeRuntimeOptions options, const std::vector<ServiceKi
   if (options_.memory_limit_bytes == 0) options_.memory_limit_bytes = GetMemoryLimitBytes();
   listener_ = std::make_unique<PeerListener>(
       options_.node, HostPort{options_.listen_address, options_.peers.at(options_.node).port},
+      options_.tls,
       [this](AcceptedConnection connection) { HandleConnection(std::move(connection)); });
   for (const ServiceKind kind : kinds) {
     services_[kind] = std::make_unique<ServiceRuntime>(options_, kind, services_, create_service);

@@ -8,6 +8,7 @@
 
 #include "io/runtime.h"
 #include "net/host_port.h"
+#include "security/tls_context.h"
 
 namespace spantree {
 
@@ -22,6 +23,7 @@ struct NodeRuntimeOptions {
   std::string listen_address = "127.0.0.1";
   std::filesystem::path data_directory;
   uint64_t memory_limit_bytes = 0;  // 0 stands for the limit of the machine or control group.
+  TlsContext tls;                   // From LoadPeerTlsContext, or null for plaintext connections.
 };
 
 using ServiceFactory = std::function<std::unique_ptr<Service>(Runtime&)>;

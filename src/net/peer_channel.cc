@@ -48,8 +48,8 @@ PeerChannel::PeerChannel(Reactor& reactor, LocalEndpoint& local, HostPort peer,
     : reactor_(reactor),
       local_(local),
       handshake_(handshake),
-      connector_(reactor, handshake.source, std::move(peer),
-                 [this](tcp::socket socket) { HandleConnected(std::move(socket)); }) {}
+      connector_(reactor, handshake.source, std::move(peer), local.tls,
+                 [this](SocketStream stream) { HandleConnected(std::move(stream)); }) {}
 
 void PeerChannel::Send(const wire::Message& message) {
   if (queued_bytes_ >= kMaxQueuedBytes) return;
@@ -77,7 +77,7 @@ void PeerChannel::Send(const wire::Message& message) {
   }
 }
 
-void PeerChannel::AdoptConnection(tcp::socket socket, uint64_t boot_id) {
+void PeerChannel::AdoptConnection(SocketStream stream, uint64_t boot_id) {
   CloseConnection(accepted_.get());
   // The peer has lost our connection without closing it, as after a power loss or a partition, if
   // it restarted or no longer writes to it. A reply on that connection would be lost.
@@ -86,26 +86,28 @@ void PeerChannel::AdoptConnection(tcp::socket socket, uint64_t boot_id) {
       (!PrefersAcceptedConnection() && initiated_ && initiated_->has_received_data())) {
     CloseConnection(initiated_.get());
   }
-  accepted_ = StartConnection(std::move(socket));
+  accepted_ = StartConnection(std::move(stream));
   if (PrefersAcceptedConnection()) connector_.CancelAttempts();
   WriteFrames();
 }
 
-std::shared_ptr<PeerConnection> PeerChannel::StartConnection(tcp::socket socket) {
-  ConfigureSocket(socket);
+std::shared_ptr<PeerConnection> PeerChannel::StartConnection(SocketStream stream) {
+  ConfigureSocket(stream.socket());
   auto connection = std::make_shared<PeerConnection>(
-      std::move(socket), local_, handshake_.destination,
+      std::move(stream), local_, handshake_.destination,
       [this](PeerConnection& failed) { CloseConnection(&failed); });
-  connection->StartRead();
+  connection->Start();
   return connection;
 }
 
-void PeerChannel::HandleConnected(tcp::socket socket) {
+void PeerChannel::HandleConnected(SocketStream stream) {
   CloseConnection(initiated_.get());
-  initiated_ = StartConnection(std::move(socket));
+  initiated_ = StartConnection(std::move(stream));
   error_code error;
-  if (initiated_->socket().write_some(boost::asio::buffer(EncodeHandshake(handshake_)), error) !=
-      Handshake::kEncodedBytes) {
+  const std::string handshake = EncodeHandshake(handshake_);
+  boost::asio::const_buffer buffer = boost::asio::buffer(handshake);
+  if (initiated_->stream().WriteSome({&buffer, 1}, error) != handshake.size() ||
+      initiated_->stream().HasUnsentBytes()) {
     return CloseConnection(initiated_.get());
   }
   WriteFrames();
@@ -125,21 +127,21 @@ void PeerChannel::CloseConnection(PeerConnection* connection) {
 }
 
 PeerConnection* PeerChannel::SelectWriter() {
-  if (written_bytes_ == 0 && !is_socket_full_) {
+  if (written_bytes_ == 0 && !is_socket_full_ && !HasUnsentBytes()) {
     writer_ = (PrefersAcceptedConnection() && accepted_ ? accepted_ : initiated_).get();
   }
   return writer_;
 }
 
 void PeerChannel::WriteFrames() {
-  while (!queue_.empty() && !is_socket_full_ && SelectWriter() != nullptr) {
+  while ((!queue_.empty() || HasUnsentBytes()) && !is_socket_full_ && SelectWriter() != nullptr) {
     boost::container::static_vector<boost::asio::const_buffer, kMaxFramesPerWrite> buffers;
     for (size_t index = 0; index < std::min(queue_.size(), kMaxFramesPerWrite); ++index) {
       buffers.emplace_back(queue_[index].frame.bytes.get(), queue_[index].frame.byte_count);
     }
-    buffers.front() += written_bytes_;
+    if (!buffers.empty()) buffers.front() += written_bytes_;
     error_code error;
-    ConsumeBytes(writer_->socket().write_some(buffers, error));
+    ConsumeBytes(writer_->stream().WriteSome({buffers.data(), buffers.size()}, error));
     if (error == boost::asio::error::would_block) {
       is_socket_full_ = true;
       writer_->socket().async_wait(tcp::socket::wait_write,

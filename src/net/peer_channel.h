@@ -25,7 +25,7 @@ class PeerChannel {
 
   void Send(const wire::Message& message);
   // Takes a connection that the peer opened in its boot `boot_id`.
-  void AdoptConnection(Connector::Socket socket, uint64_t boot_id);
+  void AdoptConnection(SocketStream stream, uint64_t boot_id);
 
  private:
   struct QueuedFrame {
@@ -34,10 +34,12 @@ class PeerChannel {
   };
 
   bool PrefersAcceptedConnection() const { return handshake_.source < handshake_.destination; }
-  std::shared_ptr<PeerConnection> StartConnection(Connector::Socket socket);
-  void HandleConnected(Connector::Socket socket);
+  std::shared_ptr<PeerConnection> StartConnection(SocketStream stream);
+  void HandleConnected(SocketStream stream);
   // Also drops the message that is partly written to it. Queued messages use another connection.
   void CloseConnection(PeerConnection* connection);
+  // Whether the writer holds encrypted frames that its socket has not taken.
+  bool HasUnsentBytes() const { return writer_ != nullptr && writer_->stream().HasUnsentBytes(); }
   // Null if there is no connection.
   PeerConnection* SelectWriter();
   void WriteFrames();

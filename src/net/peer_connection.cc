@@ -13,25 +13,31 @@ constexpr size_t kMaxRetainedBytes = 1 << 20;
 
 }  // namespace
 
-PeerConnection::PeerConnection(boost::asio::ip::tcp::socket socket, LocalEndpoint& local,
-                               Address peer, std::function<void(PeerConnection&)> on_failure)
-    : socket_(std::move(socket)), local_(local), peer_(peer), on_failure_(std::move(on_failure)) {}
+PeerConnection::PeerConnection(SocketStream stream, LocalEndpoint& local, Address peer,
+                               std::function<void(PeerConnection&)> on_failure)
+    : stream_(std::move(stream)), local_(local), peer_(peer), on_failure_(std::move(on_failure)) {}
+
+void PeerConnection::Start() {
+  if (stream_.tls() == nullptr) return StartRead();
+  // The session may hold records that arrived together with the handshake.
+  boost::asio::post(stream_.get_executor(),
+                    [self = shared_from_this()] { self->HandleRead({}, 0, 0); });
+}
 
 void PeerConnection::StartRead() {
-  const boost::asio::mutable_buffer buffer = PrepareBuffer();
-  socket_.async_read_some(buffer,
-                          [self = shared_from_this(), buffer](error_code error, size_t byte_count) {
-                            self->HandleRead(error, byte_count, buffer.size());
-                          });
+  const boost::asio::mutable_buffer buffer = PrepareInput();
+  socket().async_read_some(
+      buffer, [self = shared_from_this(), buffer](error_code error, size_t byte_count) {
+        self->HandleRead(error, byte_count, buffer.size());
+      });
 }
 
 void PeerConnection::HandleRead(error_code error, size_t byte_count, size_t buffer_bytes) {
-  if (!socket_.is_open()) return;
+  if (!socket().is_open()) return;
   if (error) return on_failure_(*this);
-  has_received_data_ = true;
   try {
     HandleBytes(byte_count, buffer_bytes);
-    if (socket_.is_open()) StartRead();
+    if (socket().is_open()) StartRead();
   } catch (const ProtocolError& protocol_error) {
     WriteLogLine(
         Severity::kWarning, local_.address,
@@ -53,21 +59,37 @@ boost::asio::mutable_buffer PeerConnection::PrepareBuffer() {
   return buffer_.prepare(buffer_.capacity() - buffer_.size());
 }
 
+boost::asio::mutable_buffer PeerConnection::PrepareInput() {
+  const boost::asio::mutable_buffer buffer = PrepareBuffer();
+  return stream_.tls() == nullptr ? buffer : stream_.tls()->PrepareInput(buffer.size());
+}
+
+void PeerConnection::CommitInput(size_t byte_count) {
+  has_received_data_ = has_received_data_ || byte_count > 0;
+  TlsSession* const tls = stream_.tls();
+  if (tls == nullptr) return DispatchMessages(byte_count);
+  tls->CommitInput(byte_count);
+  while (const size_t plaintext_bytes = tls->Decrypt(PrepareBuffer())) {
+    DispatchMessages(plaintext_bytes);
+  }
+  if (tls->error()) throw ProtocolError(stream_.DescribeError(tls->error()));
+}
+
 void PeerConnection::HandleBytes(size_t byte_count, size_t buffer_bytes) {
   // Everything that has arrived is dispatched before any timer runs, but nothing that arrives
   // meanwhile, so that one connection cannot starve the others.
   error_code error;
-  size_t unread_bytes = byte_count == buffer_bytes ? socket_.available(error) : 0;
+  size_t unread_bytes = byte_count == buffer_bytes ? socket().available(error) : 0;
   while (true) {
-    buffer_.commit(byte_count);
-    DispatchMessages();
+    CommitInput(byte_count);
     if (unread_bytes == 0 || error) return;
-    byte_count = socket_.read_some(PrepareBuffer(), error);
+    byte_count = socket().read_some(PrepareInput(), error);
     unread_bytes -= std::min(unread_bytes, byte_count);
   }
 }
 
-void PeerConnection::DispatchMessages() {
+void PeerConnection::DispatchMessages(size_t new_byte_count) {
+  buffer_.commit(new_byte_count);
   while (true) {
     const std::string_view bytes = GetBufferedBytes();
     const size_t frame_bytes = GetFrameBytes(bytes);

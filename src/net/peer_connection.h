@@ -9,12 +9,14 @@
 #include <boost/beast/core/flat_buffer.hpp>
 
 #include "net/frame.h"
+#include "security/socket_stream.h"
 
 namespace spantree {
 
 // The local service of a connection. It outlives the reactor's thread.
 struct LocalEndpoint {
   Address address;
+  TlsContext tls;  // Null for plaintext connections.
   std::unique_ptr<Service> service;
   NetworkCounters counters;
 };
@@ -22,24 +24,29 @@ struct LocalEndpoint {
 class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
  public:
   // `on_failure` runs when a read fails or is malformed, unless Close was called before.
-  PeerConnection(boost::asio::ip::tcp::socket socket, LocalEndpoint& local, Address peer,
+  PeerConnection(SocketStream stream, LocalEndpoint& local, Address peer,
                  std::function<void(PeerConnection&)> on_failure);
 
-  void StartRead();
+  void Start();
   // Discards unsent data.
-  void Close() { socket_.close(); }
+  void Close() { socket().close(); }
 
-  boost::asio::ip::tcp::socket& socket() { return socket_; }
+  boost::asio::ip::tcp::socket& socket() { return stream_.socket(); }
+  SocketStream& stream() { return stream_; }
   bool has_received_data() const { return has_received_data_; }
 
  private:
   std::string_view GetBufferedBytes() const;
   boost::asio::mutable_buffer PrepareBuffer();
+  // Space for bytes from the socket.
+  boost::asio::mutable_buffer PrepareInput();
+  void CommitInput(size_t byte_count);
+  void StartRead();
   void HandleRead(boost::system::error_code error, size_t byte_count, size_t buffer_bytes);
   void HandleBytes(size_t byte_count, size_t buffer_bytes);
-  void DispatchMessages();
+  void DispatchMessages(size_t new_byte_count);
 
-  boost::asio::ip::tcp::socket socket_;
+  SocketStream stream_;
   LocalEndpoint& local_;
   const Address peer_;
   const std::function<void(PeerConnection&)> on_failure_;

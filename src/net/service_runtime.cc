@@ -36,7 +36,7 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
       lanes_{CreateLane(kind, "urgent", 0), CreateLane(kind, "bulk", 0),
              CreateLane(kind, "compute", kComputeNiceIncrement),
              CreateLane(kind, "query", kComputeNiceIncrement)},
-      local_{{options.node, kind}} {
+      local_{{options.node, kind}, options.tls} {
   reactor_.Post([this, create_service] { local_.service = create_service(*this); });
 }
 
@@ -78,9 +78,10 @@ void ServiceRuntime::PostMessage(Address sender, wire::Message message) {
 void ServiceRuntime::PostConnection(AcceptedConnection connection) {
   reactor_.Post([this, accepted = std::make_shared<AcceptedConnection>(std::move(connection))] {
     GetChannel(accepted->handshake.source)
-        .AdoptConnection(
-            {reactor_.io_context(), accepted->protocol, accepted->descriptor.Release()},
-            accepted->handshake.boot_id);
+        .AdoptConnection(SocketStream({reactor_.io_context(), accepted->protocol,
+                                       accepted->descriptor.Release()},
+                                      std::move(accepted->tls)),
+                         accepted->handshake.boot_id);
   });
 }
 

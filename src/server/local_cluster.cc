@@ -63,7 +63,8 @@ std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
   std::vector<LocalNode> nodes(node_count);
   for (size_t id = 0; id < node_count; ++id) {
     LocalNode& node = nodes[id];
-    node.http_url = fmt::format("http://{}:{}", kLoopbackAddress, options.base_port + id);
+    node.http_url = fmt::format("{}://{}:{}", options.security_directory.empty() ? "http" : "https",
+                                kLoopbackAddress, options.base_port + id);
     node.data_directory = directory / fmt::format("node-{}", id);
     node.log_path = directory / fmt::format("node-{}.log", id);
     // clang-format off
@@ -91,6 +92,9 @@ class Supervisor {
  public:
   Supervisor(const LocalClusterOptions& options, const ClusterIdentity& identity)
       : base_port_(options.base_port), nodes_(DescribeNodes(options, identity)) {
+    if (!options.security_directory.empty()) {
+      tls_ = LoadClientTlsContext(options.security_directory / kCaCertificateFileName);
+    }
     // The name must be durable before any node records it.
     if (!ReadClusterFile(options.directory)) WriteClusterFile(options.directory, identity, {});
     for (LocalNode& node : nodes_) {
@@ -107,7 +111,7 @@ class Supervisor {
   // Returns false if a stop signal arrives first.
   bool WaitUntilReady(const SignalWaiter& signals) {
     for (size_t id = 0; id < nodes_.size();) {
-      const bool is_ready = IsNodeReady(base_port_ + id);
+      const bool is_ready = IsNodeReady(base_port_ + id, tls_);
       if (signals.WaitForSignal(is_ready ? Duration::zero() : kPollInterval).value_or(SIGCHLD) !=
           SIGCHLD) {
         return false;
@@ -147,6 +151,7 @@ class Supervisor {
   }
 
   const uint16_t base_port_;
+  TlsContext tls_;  // Null unless the nodes serve HTTPS.
   std::vector<LocalNode> nodes_;
   std::deque<ChildProcess> processes_;  // Indexed by NodeId.
 };

@@ -15,7 +15,8 @@ struct LocalClusterOptions {
   std::optional<std::string> role_list;
   // Node i serves HTTP on base_port + i, and its peers on base_port + node_count + i.
   uint16_t base_port = 8000;
-  std::vector<std::string> node_flags;  // Appended to the command of every node.
+  std::vector<std::string> node_flags;       // Appended to the command of every node.
+  std::filesystem::path security_directory;  // The one in `node_flags`, or empty.
 };
 
 // Starts the nodes, prints "ready" when all of them accept writes, and stops them on SIGINT or

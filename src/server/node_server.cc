@@ -13,6 +13,7 @@ namespace spantree {
 namespace {
 
 constexpr Duration kLockTimeout = std::chrono::seconds(3);
+constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxHttpThreadCount = 8;
 
 FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
@@ -31,8 +32,10 @@ FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
   return lock;
 }
 
-NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options) {
+NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options,
+                                     const NodeCredentials& credentials) {
   NodeRuntimeOptions runtime = options.runtime;
+  runtime.tls = credentials.peer_tls;
   runtime.cluster_id =
       ComputeChecksum(FormatRoleList(options.config.nodes), ComputeChecksum(options.cluster_name));
   return runtime;
@@ -41,23 +44,29 @@ NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options) {
 // These threads answer the queries, so their count bounds the cores that reads can use.
 size_t ChooseHttpThreadCount() { return std::min(GetCoreCount(), kMaxHttpThreadCount); }
 
-HttpServerOptions GetHttpOptions(const NodeServerOptions& options) {
+HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
+                                 const NodeCredentials& credentials) {
   return {.listen_address = options.runtime.listen_address,
           .port = options.http_port,
           .thread_count =
               options.http_thread_count > 0 ? options.http_thread_count : ChooseHttpThreadCount(),
-          .node = options.runtime.node};
+          .node = options.runtime.node,
+          .tls = credentials.https_tls,
+          .tokens = credentials.tokens,
+          .allowed_hosts = options.security.allowed_hosts};
 }
 
 }  // namespace
 
 NodeServer::NodeServer(const NodeServerOptions& options)
-    : directory_lock_(OpenDataDirectory(options)),
+    : credentials_(LoadNodeCredentials(options.security, options.runtime.listen_address)),
+      directory_lock_(OpenDataDirectory(options)),
       node_(options.config),
-      runtime_(GetRuntimeOptions(options), GetServiceKinds(options.config, options.runtime.node),
+      runtime_(GetRuntimeOptions(options, credentials_),
+               GetServiceKinds(options.config, options.runtime.node),
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-          GetHttpOptions(options), WaitForApi(),
+          GetHttpOptions(options, credentials_), WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version);
@@ -65,6 +74,8 @@ NodeServer::NodeServer(const NodeServerOptions& options)
   SetComputeThreadCount(options.compute_thread_count > 0 ? options.compute_thread_count
                                                          : GetCoreCount());
 }
+
+void NodeServer::PrepareForExit() { http_server_.Drain(kDrainTimeout); }
 
 Api& NodeServer::WaitForApi() {
   const auto api = std::make_shared<std::promise<Api&>>();

@@ -5,6 +5,7 @@
 #include "http/http_server.h"
 #include "io/file_descriptor.h"
 #include "net/node_runtime.h"
+#include "security/node_security.h"
 
 namespace spantree {
 
@@ -12,6 +13,7 @@ struct NodeServerOptions {
   std::string cluster_name = "spantree";
   ClusterConfig config;
   NodeRuntimeOptions runtime;  // Its cluster_id is derived from the cluster's name and roles.
+  SecurityOptions security;
   uint16_t http_port = 8000;
   size_t http_thread_count = 0;     // 0 selects a count from the number of cores.
   size_t compute_thread_count = 0;  // 0 selects the number of cores.
@@ -24,11 +26,14 @@ class NodeServer {
   explicit NodeServer(const NodeServerOptions& options);
 
   uint16_t GetHttpPort() const { return http_server_.GetPort(); }
+  // Finishes the requests in progress, within a bounded time. The process may then exit.
+  void PrepareForExit();
 
  private:
   Api& WaitForApi();
 
   // Each member uses those above it.
+  const NodeCredentials credentials_;
   FileDescriptor directory_lock_;
   Node node_;
   NodeRuntime runtime_;

@@ -22,9 +22,9 @@ void CheckPortIsFree(uint16_t port) {
   }
 }
 
-bool IsNodeReady(uint16_t http_port) {
+bool IsNodeReady(uint16_t http_port, const TlsContext& tls) {
   boost::asio::io_context io_context;
-  HttpConnection connection(io_context, {kLoopbackAddress, http_port});
+  HttpConnection connection(io_context, {kLoopbackAddress, http_port, tls});
   const HttpRequest request{.target = "/healthz"};
   bool is_ready = false;
   const auto check_health = [&]() -> boost::asio::awaitable<void> {

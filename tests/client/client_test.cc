@@ -246,13 +246,23 @@ TEST_F(ClientTest, BulkWriteReportsRowsWithAnUnknownOutcome) {
   EXPECT_GE(report.unknown_row_count, 10);
 }
 
+TEST(EndpointTest, TokenNeedsHttpsOrLoopback) {
+  const ClientCredentials credentials{.token = "secret"};
+  const auto endpoints = ParseEndpoints("https://a,localhost:1,127.0.0.2:1,[::1]:1", credentials);
+  EXPECT_EQ(endpoints[0].port, 443);
+  EXPECT_TRUE(endpoints[0].tls && !endpoints[1].tls);
+  for (const char* list : {"a:1", "https://a:1,http://10.0.0.1:1", "localhost.example.com:1"}) {
+    EXPECT_THROW(ParseEndpoints(list, credentials), InputError) << list;
+  }
+}
+
 TEST(EndpointTest, ParsesListsAndRejectsOtherUrls) {
   std::vector<std::string> authorities;
   for (const Endpoint& endpoint : ParseEndpoints("http://a:1/, b:2,http://[::1]:3,c")) {
     authorities.push_back(endpoint.ToString());
   }
   EXPECT_THAT(authorities, ElementsAre("a:1", "b:2", "[::1]:3", "c:80"));
-  for (const char* list : {"", "a:1,", "https://a:1", "a:65536", "a:99999", "a:x", "a:1/v1"}) {
+  for (const char* list : {"", "a:1,", "ftp://a:1", "a:65536", "a:99999", "a:x", "a:1/v1"}) {
     EXPECT_THROW(ParseEndpoints(list), InputError) << list;
   }
 }

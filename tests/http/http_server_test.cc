@@ -1,17 +1,12 @@
 #include <gmock/gmock.h>
 
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
-
 #include "format/content_types.h"
 #include "http/fake_api.h"
+#include "http/raw_connection.h"
 
 namespace spantree {
 namespace {
 
-namespace asio = boost::asio;
-namespace http = boost::beast::http;
 using namespace std::chrono_literals;
 using testing::AllOf;
 using testing::EndsWith;
@@ -20,38 +15,6 @@ using testing::Not;
 using testing::StartsWith;
 
 constexpr std::string_view kGraph = "link_id,site_a,site_b,cost\n1,2,3,4.5\n2,3,4,1\n3,4,5,2\n";
-
-// A blocking connection that sends raw bytes and parses responses with Beast.
-class RawConnection {
- public:
-  explicit RawConnection(const HttpServer& server) {
-    socket_.connect({asio::ip::address_v4::loopback(), server.GetPort()});
-  }
-
-  void Send(std::string_view text) { asio::write(socket_, asio::buffer(text)); }
-  void SendRequest(std::string_view request_line, std::string_view body = "") {
-    Send(fmt::format("{} HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", request_line, body.size(),
-                     body));
-  }
-  // Returns the status and the body, or the transport error.
-  std::string Receive() {
-    boost::system::error_code error;
-    response_ = {};
-    http::read(socket_, buffer_, response_, error);
-    return error ? error.message() : fmt::format("{} {}", response_.result_int(), response_.body());
-  }
-  std::string Call(std::string_view request_line, std::string_view body = "") {
-    SendRequest(request_line, body);
-    return Receive();
-  }
-  std::string GetHeader(std::string_view name) const { return response_[name]; }
-
- private:
-  asio::io_context io_context_;
-  asio::ip::tcp::socket socket_{io_context_};
-  boost::beast::flat_buffer buffer_;
-  http::response<http::string_body> response_;
-};
 
 class HttpServerTest : public testing::Test {
  protected:
@@ -124,8 +87,9 @@ TEST_F(HttpServerTest, RejectsMalformedRequestsWithoutApplyingThem) {
   expect_error("GET /v1/tree/path-max?site_a=1", "", "400", "site_b is missing");
   expect_error("GET /v1/updates", "", "405", "POST");
   expect_error("GET /v2", "", "404", "not_found");
-  connection.Send("POST /v1/sessions HTTP/1.1\r\nHost: a\r\nOrigin: http://b\r\n\r\n");
-  EXPECT_THAT(connection.Receive(), HasSubstr("cross-origin"));
+  EXPECT_THAT(
+      RawConnection(*server).Call("POST /v1/updates", kGraph, "Host: a\r\nOrigin: http://b\r\n"),
+      HasSubstr("cross-origin"));
   connection.Send("NOT HTTP\r\n\r\n");
   EXPECT_THAT(connection.Receive(), StartsWith("400"));
   EXPECT_EQ(api.GetState().updates.size(), 0);
@@ -204,7 +168,9 @@ TEST_F(HttpServerTest, CountsResponsesAgainstTheByteLimit) {
 
 TEST_F(HttpServerTest, ClosesSilentConnections) {
   const auto idle_server = api.StartServer({.idle_timeout = 10ms});
-  EXPECT_EQ(RawConnection(*idle_server).Receive(), "end of stream");
+  RawConnection idle(*idle_server);
+  EXPECT_THAT(idle.Call("GET /healthz"), StartsWith("200"));
+  EXPECT_EQ(idle.Receive(), "end of stream");
   const auto transfer_server = api.StartServer({.transfer_timeout = 10ms});
   RawConnection stalled(*transfer_server);
   stalled.Send("POST /v1/updates HTTP/1.1\r\nContent-Length: 10\r\n\r\nop");

@@ -1,6 +1,7 @@
 #include "net/node_runtime.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
@@ -11,6 +12,9 @@
 
 #include "io/temporary_directory.h"
 #include "net/peer_channel.h"
+#include "net/peer_listener.h"
+#include "net/segment_count.h"
+#include "security/authority_directory.h"
 
 namespace spantree {
 namespace {
@@ -134,6 +138,13 @@ class NodeRuntimeTest : public testing::Test {
             .cluster_id = cluster_id,
             .peers = peers,
             .data_directory = directory_.path() / std::to_string(node)};
+  }
+
+  NodeRuntimeOptions GetTlsOptions(NodeId node, const std::string& authority_name = "authority") {
+    NodeRuntimeOptions options = GetOptions(node);
+    options.tls =
+        LoadPeerTlsContext(InitializeAuthority(directory_.path() / authority_name, {"a"})[0]);
+    return options;
   }
 
   // Repeats a message, since one that is sent to a stopped peer may be lost.
@@ -344,6 +355,83 @@ TEST_F(NodeRuntimeTest, RefusesAnotherClusterAndAMisaddressedConnection) {
   TestNode sender(GetOptions(0));
   sender.Send({1}, 2);
   EXPECT_THAT(receiver.WaitForId(2), ElementsAre(2));
+}
+
+TEST_F(NodeRuntimeTest, TlsDeliversMessagesOfAllSizesInOrderAfterAFullSocket) {
+  TestNode lower(GetTlsOptions(0));
+  TestNode higher(GetTlsOptions(1));
+  std::vector<uint64_t> ids(2000);
+  std::iota(ids.begin(), ids.end(), 1);
+  for (const NodeId destination : {0, 1}) {
+    TestNode& sender = destination == 0 ? higher : lower;
+    TestNode& receiver = destination == 0 ? lower : higher;
+    sender.Send({destination}, 1);
+    ASSERT_THAT(receiver.WaitForId(1), ElementsAre(1));
+    std::promise<void> release = receiver.BlockThread();
+    sender.RunAndWait([&](Runtime& runtime) {
+      for (const uint64_t id : ids) {
+        runtime.Send({destination}, CreateMessage(id, id % 100 == 0 ? id * 1000 : id * 9));
+      }
+    });
+    release.set_value();
+    EXPECT_EQ(receiver.WaitForId(ids.back()), ids);
+  }
+}
+
+TEST_F(NodeRuntimeTest, TlsRefusesAnotherAuthorityAndPlaintextInBothDirections) {
+  TestNode node(GetTlsOptions(1));
+  for (const NodeRuntimeOptions& options : {GetTlsOptions(0, "other"), GetOptions(0)}) {
+    TestNode outsider(options);
+    outsider.Send({1}, 1);
+    node.Send({0}, 1);
+    EXPECT_THAT(node.WaitForId(1, milliseconds(200)), IsEmpty());
+    EXPECT_THAT(outsider.WaitForId(1, {}), IsEmpty());
+  }
+  TestNode member(GetTlsOptions(0));
+  member.Send({1}, 2);
+  EXPECT_THAT(node.WaitForId(2), ElementsAre(2));
+}
+
+TEST_F(NodeRuntimeTest, TlsSendsTheRecordsOfAMessageInOnePacket) {
+  tcp::acceptor acceptor(io_context, GetEndpoint(0));
+  TestNode node(GetTlsOptions(1));
+  node.Send({0}, 1);
+  SocketStream stream(acceptor.accept());
+  stream.StartTls(std::make_unique<TlsSession>(GetTlsOptions(0).tls, TlsSession::Side::kServer),
+                  [](boost::system::error_code error) { EXPECT_FALSE(error); });
+  io_context.run();
+  const auto read_bytes = [&](size_t byte_count) {
+    std::string bytes(byte_count, '\0');
+    boost::asio::async_read(stream, boost::asio::buffer(bytes),
+                            [](boost::system::error_code error, size_t) { EXPECT_FALSE(error); });
+    io_context.restart();
+    io_context.run();
+    return CountReceivedDataSegments(stream.socket().native_handle());
+  };
+  const uint32_t segment_count = read_bytes(Handshake::kEncodedBytes + EncodeMessage(1).size());
+  node.Send({0}, 2, 30'000);
+  EXPECT_EQ(read_bytes(30'000), segment_count + 1);
+}
+
+TEST_F(NodeRuntimeTest, SilentConnectionsAreBoundedAndDoNotKeepAPeerOut) {
+  // The listener derives its limit of 16 from the descriptor limit.
+  rlimit original_limit = {};
+  getrlimit(RLIMIT_NOFILE, &original_limit);
+  const rlimit low_limit = {128, original_limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &low_limit);
+  TestNode node(GetOptions(1));
+  setrlimit(RLIMIT_NOFILE, &original_limit);
+
+  std::vector<tcp::socket> sockets;
+  for (int index = 0; index < 17; ++index) sockets.emplace_back(io_context).connect(GetEndpoint(1));
+  const tcp::socket peer = ConnectAsPeer(1, EncodeMessage(1));
+  EXPECT_THAT(node.WaitForId(1), ElementsAre(1));
+  const auto is_closed = [](tcp::socket& socket) {
+    char byte = 0;
+    return recv(socket.native_handle(), &byte, 1, MSG_DONTWAIT) == 0;
+  };
+  WaitForClose(sockets[1]);
+  EXPECT_EQ(std::ranges::count_if(sockets, is_closed), 2);
 }
 
 TEST_F(NodeRuntimeTest, ReportsAPortThatIsInUse) {

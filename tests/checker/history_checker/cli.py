@@ -9,6 +9,7 @@ import random
 import shlex
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from contextlib import suppress
@@ -22,6 +23,7 @@ from .history import FAULTS_FILE, History, read_history, write_faults
 from .local.cluster import choose_bulk_flags, run_cluster
 from .local.faults import INJECTIONS, FaultInjector
 from .recording.client import LoadOptions
+from .recording.connections import parse_endpoint, set_credentials
 from .recording.recorder import make_manifest, record_history
 from .recording.workload import MAX_SITE_COUNT
 
@@ -50,7 +52,8 @@ def print_report(history: History, report: Report, settle_s: float, series: list
 
 
 def run_record(arguments: argparse.Namespace) -> int:
-    endpoints = [url if "//" in url else f"http://{url}" for url in arguments.endpoints.split(",")]
+    set_credentials(arguments.ca_file, arguments.token_file)
+    endpoints = [parse_endpoint(text) for text in arguments.endpoints.split(",")]
     manifest = make_manifest(endpoints, arguments.seed, arguments.exclusive, arguments.forest_nodes)
     with record_history(arguments.output, manifest, make_load_options(arguments)):
         print(f"recording to {arguments.output} with seed {arguments.seed}", flush=True)
@@ -69,10 +72,21 @@ def run_check(arguments: argparse.Namespace) -> int:
     return print_report(history, report, arguments.settle, arguments.time_series)
 
 
+def create_credentials(binary: Path, directory: Path) -> list[str]:
+    """Creates certificates and tokens for this process, and returns the flags of `cluster up`."""
+    subprocess.run([binary, "security", "init", "--dir", directory], check=True)
+    set_credentials(directory / "ca.crt", directory / "admin.token")
+    return ["--security-dir", str(directory / "hosts/localhost")]
+
+
 def run_local(arguments: argparse.Namespace) -> int:
     directory = arguments.output.resolve()
     directory.mkdir(parents=True)
     print(f"seed {arguments.seed}, record and node logs in {directory}", flush=True)
+    if arguments.tls:
+        arguments.cluster_flags += create_credentials(
+            arguments.binary.resolve(), directory / "security"
+        )
     with run_cluster(
         arguments.binary.resolve(),
         directory / "cluster",
@@ -134,6 +148,7 @@ def make_parser() -> argparse.ArgumentParser:
     add("--nodes", type=int, default=7, help="at least 3")
     add("--base-port", type=int, help="free ports unless given")
     add("--fault-kinds", nargs="+", choices=INJECTIONS, default=list(INJECTIONS))
+    add("--tls", action="store_true", help="use mutual TLS, HTTPS and tokens")
     add("--cluster-flags", type=shlex.split, default=[], help="further flags of `cluster up`")
 
     record = add_command("record", "record a running cluster until --duration or SIGTERM")
@@ -141,6 +156,8 @@ def make_parser() -> argparse.ArgumentParser:
     add_load_arguments(record, duration_s=86400, export_interval_s=300, timeout_s=120)
     add = record.add_argument
     add("--endpoints", required=True, help="URL,URL,...")
+    add("--ca-file", type=Path, help="the CA certificate, or else $SPANTREE_CA_FILE")
+    add("--token-file", type=Path, help="the write token, or else $SPANTREE_TOKEN")
     add("--exclusive", action="store_true", help="the cluster is empty and has no other writer")
     add("--forest-nodes", nargs="*", type=int, default=[], help="indexes into --endpoints")
 

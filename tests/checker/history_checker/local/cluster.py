@@ -16,11 +16,10 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
+from ..recording.connections import create_connection, get_authorization_headers
 from ..recording.transport import NETWORK_ERRORS
 from .shim import Shim, compile_shim
 from .proxy import ProxyNetwork
@@ -91,9 +90,9 @@ class Node:
 
     def fetch_resource(self, target: str) -> bytes | None:
         """Returns the body, or None unless the status is 200."""
-        connection = HTTPConnection(urlsplit(self.endpoint).netloc, timeout=1)
+        connection = create_connection(self.endpoint, timeout_s=1)
         try:
-            connection.request("GET", target)
+            connection.request("GET", target, headers=get_authorization_headers())
             response = connection.getresponse()
             return response.read() if response.status == 200 else None
         except NETWORK_ERRORS:

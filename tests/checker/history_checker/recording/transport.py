@@ -8,9 +8,9 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import urlsplit
 
 from ..history import IDLE_SINCE_KEY, NO_RESPONSE, NOT_SENT, Manifest, Operation, OperationLog
+from .connections import create_connection, get_authorization_headers
 
 # Longer than the limit for a refusal, so that a node that hangs is observed to hang.
 LONG_TIMEOUT_S = 12.0
@@ -70,7 +70,8 @@ class Transport:
             connection.sock.settimeout(timeout_s)
             method = "GET" if request.body is None else "POST"
             body = request.body.encode() if isinstance(request.body, str) else request.body
-            connection.request(method, request.target, body, {"Content-Type": request.content_type})
+            headers = {"Content-Type": request.content_type, **get_authorization_headers()}
+            connection.request(method, request.target, body, headers)
             with connection.getresponse() as response:
                 idle_since = None  # The response header proves that the connection was open.
                 content = (read_success if response.status == 200 else read_json_body)(response)
@@ -99,8 +100,7 @@ class Transport:
             if not poller.poll(0):
                 return connection
         self._close_connection(node)
-        address = urlsplit(self.manifest.endpoints[node]).netloc
-        connection = http.client.HTTPConnection(address, timeout=CONNECT_TIMEOUT_S)
+        connection = create_connection(self.manifest.endpoints[node], CONNECT_TIMEOUT_S)
         self._connections[node] = connection
         connection.connect()
         return connection

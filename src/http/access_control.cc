@@ -1,0 +1,69 @@
+#include "http/access_control.h"
+
+#include <algorithm>
+#include <boost/beast/core/string.hpp>
+
+#include "format/fields.h"
+#include "security/hosts.h"
+
+namespace spantree {
+namespace {
+
+using boost::beast::iequals;
+
+// "[::1]:80" gives "::1".
+std::string GetHostName(std::string_view authority) {
+  if (authority.starts_with('[')) return std::string(authority.substr(1, authority.find(']') - 1));
+  return std::string(authority.substr(0, authority.find(':')));
+}
+
+// After DNS rebinding, a page's requests are same-origin and name its own domain, which has a dot.
+bool IsAllowedHost(const HttpServerOptions& options, std::string_view authority) {
+  const std::string name = GetHostName(authority);
+  return name.find('.') == name.npos || IsIpAddress(name) ||
+         std::ranges::any_of(options.allowed_hosts,
+                             [&](const std::string& allowed) { return iequals(name, allowed); });
+}
+
+bool IsCrossOrigin(Access required, const AccessHeaders& headers) {
+  // The scheme may differ behind a proxy.
+  if (!headers.origin.empty()) return !headers.origin.ends_with("://" + std::string(headers.host));
+  // Elements such as <script> send no Origin. A link to the console has to work.
+  return required != Access::kPublic &&
+         (headers.sec_fetch_site == "cross-site" || headers.sec_fetch_site == "same-site");
+}
+
+std::optional<Error> CheckToken(const TokenTable& tokens, Access required,
+                                std::string_view authorization) {
+  constexpr std::string_view kScheme = "Bearer ";
+  if (!iequals(authorization.substr(0, kScheme.size()), kScheme)) {
+    return Error{wire::UNAUTHENTICATED,
+                 fmt::format("the request needs the {} token, from --token-file or in the header "
+                             "Authorization: Bearer TOKEN",
+                             GetAccessName(required))};
+  }
+  const Access granted = tokens.FindAccess(authorization.substr(kScheme.size()));
+  if (granted >= required) return std::nullopt;
+  if (granted == Access::kPublic) return Error{wire::UNAUTHENTICATED, "the token is unknown"};
+  return Error{wire::FORBIDDEN, fmt::format("the request needs the {} token, not the {} token",
+                                            GetAccessName(required), GetAccessName(granted))};
+}
+
+}  // namespace
+
+std::optional<Error> CheckAccess(const HttpServerOptions& options, Access required,
+                                 const AccessHeaders& headers) {
+  // With TLS, the browser checks the name against the certificate.
+  if (!options.tls && !IsAllowedHost(options, headers.host)) {
+    return Error{wire::FORBIDDEN,
+                 fmt::format("Host {} is not a known name of this node; add it with --allowed-host",
+                             QuoteValue(headers.host))};
+  }
+  if (IsCrossOrigin(required, headers)) {
+    return Error{wire::FORBIDDEN, "cross-origin requests from web pages are refused"};
+  }
+  if (!options.tokens || required == Access::kPublic) return std::nullopt;
+  return CheckToken(*options.tokens, required, headers.authorization);
+}
+
+}  // namespace spantree

@@ -1,0 +1,73 @@
+// The writing half of Connection.
+#include <poll.h>
+
+#include <boost/beast/http/status.hpp>
+
+#include "format/text_builder.h"
+#include "http/connection.h"
+
+namespace spantree {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+
+void Connection::FormatHeader(const Response& response, std::optional<size_t> content_length) {
+  ++context_.counters.response_counts[response.status];
+  header_text_.clear();
+  const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+  AppendText(header_text_, "HTTP/1.1 ", uint64_t{response.status}, " ");
+  header_text_.append(reason).append("\r\nContent-Type: ").append(response.content_type);
+  if (content_length) {
+    AppendText(header_text_, "\r\nContent-Length: ", *content_length);
+  } else if (supports_chunks_) {
+    header_text_ += "\r\nTransfer-Encoding: chunked";
+  }
+  header_text_ += keep_alive_ ? "\r\nConnection: keep-alive\r\n" : "\r\nConnection: close\r\n";
+  header_text_.append(response.extra_headers).append("\r\n");
+}
+
+Awaitable<bool> Connection::WriteResponse(const Response& response) {
+  FormatHeader(response, response.body.size());
+  return WriteBuffers({header_text_, is_head_request_ ? std::string_view() : response.body});
+}
+
+Awaitable<bool> Connection::WriteBuffers(std::array<std::string_view, 3> buffers) {
+  const std::array<asio::const_buffer, 3> sequence = {
+      asio::buffer(buffers[0]), asio::buffer(buffers[1]), asio::buffer(buffers[2])};
+  const HttpServerOptions& options = context_.options;
+  deadline_ = Clock::now() + (is_streaming_ ? options.chunk_timeout : options.transfer_timeout);
+  const bool is_written = !std::get<0>(co_await stream_.WriteAll(sequence, kAwaitTuple));
+  deadline_ = Clock::time_point::max();
+  co_return is_written;
+}
+
+Awaitable<bool> Connection::StartStream(std::string_view content_type, Version version) {
+  is_streaming_ = !is_head_request_;
+  keep_alive_ = keep_alive_ && supports_chunks_;
+  FormatHeader({.content_type = content_type,
+                .extra_headers = fmt::format("Spantree-Version: {}\r\n", version)},
+               std::nullopt);
+  const std::array<std::string_view, 3> buffers = {header_text_};
+  const bool is_written = co_await WriteBuffers(buffers);
+  co_return (is_written && is_streaming_);
+}
+
+Awaitable<bool> Connection::WriteChunk(std::string_view data) {
+  // An empty chunk would end the body.
+  if (data.empty() || !supports_chunks_) return WriteBuffers({data});
+  header_text_ = fmt::format("{:x}\r\n", data.size());
+  return WriteBuffers({header_text_, data, "\r\n"});
+}
+
+Awaitable<> Connection::FinishStream() {
+  const std::array<std::string_view, 3> buffers = {supports_chunks_ ? "0\r\n\r\n" : ""};
+  co_await WriteBuffers(buffers);
+  is_streaming_ = false;
+}
+
+bool Connection::IsPeerConnected() {
+  pollfd descriptor{.fd = stream_.socket().native_handle(), .events = POLLRDHUP};
+  return ::poll(&descriptor, 1, 0) <= 0;
+}
+
+}  // namespace spantree

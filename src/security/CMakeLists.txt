@@ -1,0 +1,1 @@
+spantree_add_library(security DEPENDS spantree_format OpenSSL::SSL)

@@ -1,0 +1,105 @@
+#include "security/authority_directory.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+
+#include "format/fields.h"
+#include "format/file_streams.h"
+#include "io/posix_file_system.h"
+#include "io/temporary_file.h"
+#include "security/certificates.h"
+#include "security/hosts.h"
+#include "security/tls_context.h"
+#include "security/tokens.h"
+
+namespace spantree {
+namespace {
+
+using std::filesystem::path;
+
+constexpr const char* kCaKeyFileName = "ca.key";
+constexpr std::chrono::days kCaValidity(20 * 365);
+constexpr std::chrono::days kNodeValidity(5 * 365);
+
+// While it exists, new files and directories are accessible to their owner only.
+class PrivateUmask {
+ public:
+  ~PrivateUmask() { umask(previous_mask_); }
+
+ private:
+  mode_t previous_mask_ = umask(S_IRWXG | S_IRWXO);
+};
+
+void WriteFile(const path& file_path, std::string_view text) {
+  const std::unique_ptr<FileSystem> file_system = OpenPosixFileSystem(file_path.parent_path());
+  TemporaryFile file(*file_system, file_path.filename());
+  file.Write(0, text);
+  file.Commit(file_path.filename());
+}
+
+std::vector<std::string> ParseHostNames(const std::string& list) {
+  std::vector<std::string> names;
+  boost::split(names, list, boost::is_any_of(","));
+  for (const std::string& name : names) {
+    const bool is_dns_name =
+        boost::is_alnum()(name[0]) &&
+        std::ranges::all_of(name, boost::is_alnum() || boost::is_any_of("-._"));
+    if (!is_dns_name && !IsIpAddress(name)) {
+      throw InputError(
+          fmt::format("host {} is neither a DNS name nor an IP address", QuoteValue(name)));
+    }
+  }
+  // For clients on the node's own machine.
+  for (const char* name : {"localhost", "127.0.0.1", "::1"}) {
+    if (std::ranges::count(names, name) == 0) names.emplace_back(name);
+  }
+  return names;
+}
+
+CertifiedKey LoadOrCreateAuthority(const path& directory) {
+  const path certificate = directory / kCaCertificateFileName;
+  const path key = directory / kCaKeyFileName;
+  // With only one of the files this fails: a new CA would not match the existing nodes.
+  if (exists(certificate) || exists(key)) return {ReadTextFile(certificate), ReadTextFile(key)};
+  CertifiedKey authority = CreateAuthority(kCaValidity);
+  WriteFile(key, authority.private_key);
+  WriteFile(certificate, authority.certificate);
+  return authority;
+}
+
+// Returns their digests.
+std::string LoadOrCreateTokens(const path& directory) {
+  std::string digests;
+  for (const Access access : kTokenLevels) {
+    const path file = directory / fmt::format("{}.token", GetAccessName(access));
+    if (!exists(file)) WriteFile(file, GenerateToken() + '\n');
+    digests += FormatTokenDigestLine(access, ParseToken(ReadTextFile(file), file.native()));
+  }
+  return digests;
+}
+
+}  // namespace
+
+std::vector<path> InitializeAuthority(const path& directory,
+                                      const std::vector<std::string>& hosts) {
+  std::vector<std::vector<std::string>> name_lists;
+  std::ranges::transform(hosts, std::back_inserter(name_lists), ParseHostNames);
+  const PrivateUmask private_umask;
+  const CertifiedKey authority = LoadOrCreateAuthority(directory);
+  const std::string token_digests = LoadOrCreateTokens(directory);
+  std::vector<path> host_directories;
+  for (const std::vector<std::string>& names : name_lists) {
+    const path& host_directory = host_directories.emplace_back(directory / "hosts" / names[0]);
+    const CertifiedKey node = IssueNodeCertificate(authority, names, kNodeValidity);
+    WriteFile(host_directory / kCaCertificateFileName, authority.certificate);
+    WriteFile(host_directory / kNodeCertificateFileName, node.certificate);
+    WriteFile(host_directory / kNodeKeyFileName, node.private_key);
+    WriteFile(host_directory / kTokenDigestsFileName, token_digests);
+  }
+  return host_directories;
+}
+
+}  // namespace spantree

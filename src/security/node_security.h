@@ -1,0 +1,28 @@
+// The credentials of a node, and the rule that it needs them on any address but loopback.
+#pragma once
+
+#include <optional>
+
+#include "security/tls_context.h"
+#include "security/tokens.h"
+
+namespace spantree {
+
+struct SecurityOptions {
+  std::filesystem::path directory;  // Empty for no TLS and no tokens.
+  bool is_insecure = false;         // Permits that on any address.
+  std::vector<std::string> allowed_hosts;
+};
+
+// Either all members are set, or none.
+struct NodeCredentials {
+  TlsContext peer_tls;
+  TlsContext https_tls;
+  std::optional<TokenTable> tokens;
+};
+
+// Throws InputError if a file is invalid, or `listen_address` needs credentials.
+NodeCredentials LoadNodeCredentials(const SecurityOptions& options,
+                                    const std::string& listen_address);
+
+}  // namespace spantree

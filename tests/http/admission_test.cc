@@ -1,0 +1,196 @@
+// Access control, the limits of docs/limits.md, and draining.
+#include <gmock/gmock.h>
+
+#include <list>
+#include <thread>
+
+#include "http/fake_api.h"
+#include "http/raw_connection.h"
+
+namespace spantree {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr std::string_view kUpdate = "op,link_id\ndelete,1\n";
+
+std::string AnnounceBody(RawConnection& connection, size_t byte_count,
+                         std::string_view request_line = "POST /v1/updates") {
+  connection.Send(fmt::format("{} HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n",
+                              request_line, byte_count));
+  return connection.Receive();
+}
+
+std::string GetStatusCode(const HttpServer& server, std::string_view request_line,
+                          std::string_view headers) {
+  return RawConnection(server).Call(request_line, "", headers).substr(0, 3);
+}
+
+class AdmissionTest : public testing::Test {
+ protected:
+  // Its text of about 12 MB exceeds the socket buffers of a client that does not read.
+  void AddLargeChange() {
+    api.Modify([](FakeApi::State& state) {
+      state.changes.push_back({.version = Version(1), .added = std::vector<Link>(250'000)});
+    });
+  }
+
+  FakeApi api;
+};
+
+TEST_F(AdmissionTest, EachTokenGrantsItsLevelAndTheLowerOnes) {
+  std::string digests;
+  for (const Access access : kTokenLevels) {
+    digests += FormatTokenDigestLine(access, fmt::format("{}-secret", GetAccessName(access)));
+  }
+  const auto server = api.StartServer({.tokens = TokenTable(digests)});
+  const std::map<std::string, std::string> expected_statuses = {
+      {"", "200 401 401 401"},
+      {"Bearer", "200 401 401 401"},
+      {"Bearer read-secre", "200 401 401 401"},
+      {"Basic admin-secret", "200 401 401 401"},
+      {"Bearer " + digests.substr(5, 64), "200 401 401 401"},
+      {"Bearer read-secret", "200 404 200 403"},
+      {"bearer write-secret", "200 404 200 200"},
+      {"Bearer admin-secret", "200 404 200 200"}};
+  for (const auto& [authorization, expected] : expected_statuses) {
+    std::string statuses;
+    for (const char* line : {"GET /healthz", "GET /v2", "GET /v1/%74ree", "POST /v1/sessions"}) {
+      statuses += " " + GetStatusCode(*server, line, "Authorization: " + authorization + "\r\n");
+    }
+    EXPECT_EQ(statuses.substr(1), expected) << authorization;
+  }
+  EXPECT_EQ(api.GetState().session_count, 2);
+
+  RawConnection writer(*server), prober(*server);
+  EXPECT_THAT(AnnounceBody(writer, 100), StartsWith("401"));
+  EXPECT_EQ(writer.GetHeader("WWW-Authenticate"), "Bearer");
+  EXPECT_THAT(AnnounceBody(prober, 100, "GET /healthz"), HasSubstr("takes no body"));
+}
+
+TEST_F(AdmissionTest, RefusesOtherOriginsAndUnknownDomainNames) {
+  const auto server = api.StartServer({.allowed_hosts = {"db.example.com"}});
+  const std::map<std::string, std::string> expected_statuses = {
+      {"Host: localhost:8000", "200"},
+      {"Host: 10.1.2.3", "200"},
+      {"Host: [::ffff:10.1.2.3]:80", "200"},
+      {"Host: DB.example.com:80", "200"},
+      {"Host: localhost:80\r\nOrigin: http://localhost:80\r\nSec-Fetch-Site: same-origin", "200"},
+      {"Host: localhost:80\r\nSec-Fetch-Site: none", "200"},
+      {"Host: localhost:80\r\nOrigin: http://localhost:81", "403"},
+      {"Host: localhost:80\r\nOrigin: http://a.localhost:80", "403"},
+      {"Host: localhost:80\r\nOrigin: null", "403"},
+      {"Host: localhost:80\r\nSec-Fetch-Site: cross-site", "403"},
+      {"Host: localhost:80\r\nSec-Fetch-Site: same-site", "403"},
+      {"Host: example.org:80\r\nOrigin: http://example.org:80", "403"},
+      {"Host: 127.0.0.1.example.org", "403"},
+      {"Host: a.db.example.com", "403"}};
+  for (const auto& [headers, expected] : expected_statuses) {
+    for (const char* line : {"GET /v1/tree", "POST /v1/sessions"}) {
+      EXPECT_EQ(GetStatusCode(*server, line, headers + "\r\n"), expected) << line << headers;
+    }
+  }
+  EXPECT_EQ(GetStatusCode(*server, "GET /healthz", "Sec-Fetch-Site: cross-site\r\n"), "200");
+}
+
+TEST_F(AdmissionTest, LimitsAHeaderThatArrivesFieldByField) {
+  const auto server = api.StartServer();
+  RawConnection connection(*server);
+  connection.Send("GET /healthz HTTP/1.1\r\n");
+  for (int index = 0; index < 20; ++index) {
+    connection.Send("Padding: " + std::string(1000, 'x') + "\r\n");
+    RawConnection(*server).Call("GET /healthz");  // Lets the server's only thread read the field.
+  }
+  connection.Send("\r\n");
+  EXPECT_THAT(connection.Receive(), AllOf(StartsWith("413"), HasSubstr("header exceeds 16384")));
+}
+
+TEST_F(AdmissionTest, LimitsChunkExtensionsTrailersAndNesting) {
+  const auto server = api.StartServer();
+  for (const char* prefix : {"1;a=", "0\r\nTrailer: "}) {
+    RawConnection connection(*server);
+    connection.Send("POST /v1/updates HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+    connection.Send(prefix + std::string(70'000, 'x'));
+    EXPECT_THAT(connection.Receive(), StartsWith("413"));
+  }
+  EXPECT_THAT(
+      RawConnection(*server).Call("POST /v1/updates", R"({"updates":)" + std::string(100'000, '[')),
+      StartsWith("400"));
+}
+
+TEST_F(AdmissionTest, OneAddressLeavesAQuarterOfEachLimitToOthers) {
+  const auto server = api.StartServer({.max_connections = 4, .max_buffered_bytes = 400});
+  RawConnection first(*server), second(*server), third(*server), fourth(*server);
+  EXPECT_THAT(fourth.Receive(), AllOf(StartsWith("429"), HasSubstr("4 connections")));
+  EXPECT_EQ(AnnounceBody(first, 300), "100 ");
+  EXPECT_THAT(AnnounceBody(second, 1), HasSubstr("400 buffered bytes"));
+  RawConnection other_client(*server, 2);
+  EXPECT_EQ(AnnounceBody(other_client, 100), "100 ");
+}
+
+TEST_F(AdmissionTest, ClosesConnectionsFarAboveTheLimitWithoutAResponse) {
+  const auto server = api.StartServer({.max_connections = 1});
+  const RawConnection admitted(*server);
+  std::list<RawConnection> refused;
+  while (refused.emplace_back(*server).Receive().starts_with("429")) ASSERT_LT(refused.size(), 200);
+  EXPECT_GT(refused.size(), 64);
+}
+
+TEST_F(AdmissionTest, ClosesAConnectionWithAnIncompleteHeader) {
+  const auto server = api.StartServer({.idle_timeout = 1h, .header_timeout = 1s});
+  RawConnection silent(*server), slow(*server);
+  slow.Send("GET /healthz HTTP/1.1\r\n\r\nGET /hea");
+  slow.Receive();
+  EXPECT_EQ(slow.Receive(), "end of stream");
+  EXPECT_EQ(silent.Receive(), "end of stream");
+}
+
+TEST_F(AdmissionTest, LimitsStreamsAndTheirMemory) {
+  AddLargeChange();
+  const auto server = api.StartServer({.max_streams = 2, .max_buffered_bytes = 1 << 20});
+  RawConnection blocked(*server), idle(*server), refused(*server);
+  blocked.SendRequest("GET /v1/watch?from_version=0");
+  blocked.WaitUntilReadable();
+  EXPECT_THAT(idle.Call("GET /v1/watch?from_version=0"), HasSubstr("1048576 buffered bytes"));
+  idle.SendRequest("GET /v1/watch?from_version=1");
+  idle.WaitUntilReadable();
+  for (const char* line : {"GET /v1/watch", "GET /v1/tree/links"}) {
+    EXPECT_THAT(refused.Call(line), AllOf(StartsWith("429"), HasSubstr("2 watches and exports")));
+  }
+}
+
+TEST_F(AdmissionTest, DisconnectsAReaderThatStalls) {
+  AddLargeChange();
+  const auto server = api.StartServer({.max_streams = 1, .chunk_timeout = 10ms});
+  RawConnection stalled(*server), next(*server);
+  stalled.SendRequest("GET /v1/watch?from_version=0");
+  stalled.WaitUntilReadable();
+  while (next.Call("GET /v1/tree/links").starts_with("429")) std::this_thread::sleep_for(10ms);
+  EXPECT_THAT(stalled.Receive(), HasSubstr("reset"));
+  EXPECT_THAT(next.Call("GET /metrics"), HasSubstr("buffered_bytes 0\n"));
+}
+
+TEST_F(AdmissionTest, DrainFinishesRequestsEndsWatchesAndRefusesNewWork) {
+  const auto server = api.StartServer({.thread_count = 2});
+  RawConnection writer(*server), watcher(*server), idle(*server);
+  EXPECT_THAT(idle.Call("GET /healthz"), StartsWith("200"));
+  EXPECT_EQ(AnnounceBody(writer, kUpdate.size()), "100 ");
+  watcher.SendRequest("GET /v1/watch");
+  watcher.WaitUntilReadable();
+
+  EXPECT_GE(server->Drain(10ms), 1);
+  EXPECT_THAT(watcher.Receive(), AllOf(StartsWith("200"), HasSubstr("shutting down")));
+  EXPECT_THAT(idle.Call("POST /v1/updates", kUpdate), StartsWith("503"));
+  writer.Send(kUpdate);
+  EXPECT_EQ(server->Drain(1h), 0);
+  EXPECT_EQ(api.GetState().updates.size(), 1);
+  EXPECT_THAT(writer.Receive(), StartsWith("200"));
+  EXPECT_EQ(writer.GetHeader("Connection"), "close");
+  EXPECT_THROW(RawConnection{*server}, boost::system::system_error);
+}
+
+}  // namespace
+}  // namespace spantree

@@ -1,0 +1,1 @@
+spantree_add_test(security DEPENDS spantree_security)
