@@ -45,7 +45,7 @@ void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
 Member::Member(Runtime& runtime, const ClusterConfig& config)
     : config_(config),
       rpc_(runtime),
-      log_(rpc_, FindNodes(config, &NodeRoles::log)),
+      log_(rpc_, MakeFoundingMembers(FindNodes(config, &NodeRoles::log))),
       checkpoint_server_(rpc_),
       placement_(GetHomePlacement(config)) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {

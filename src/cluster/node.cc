@@ -32,7 +32,7 @@ class LogRole : public Service {
  public:
   LogRole(Runtime& runtime, const ClusterConfig& config)
       : rpc_(runtime),
-        log_(rpc_, FindNodes(config, &NodeRoles::log), GetLogClients(config),
+        log_(rpc_, MakeFoundingMembers(FindNodes(config, &NodeRoles::log)), GetLogClients(config),
              GetLogOptions(config.options, config.nodes[runtime.GetAddress().node])),
         controller_(rpc_, log_, config) {}
 

@@ -27,8 +27,8 @@ std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded) {
   if (encoded.empty()) return std::make_shared<const Snapshot>();
   wire::LogSnapshot snapshot;
   SPANTREE_CHECK(snapshot.ParseFromString(encoded), "byte_count={}", encoded.size());
-  return std::make_shared<const Snapshot>(
-      Snapshot{DecodeStruct<EntryHeader>(snapshot.last_header()), std::move(encoded)});
+  return std::make_shared<const Snapshot>(Snapshot{
+      DecodeStruct<EntryHeader>(snapshot.last_header()), std::move(encoded), snapshot.members()});
 }
 
 wire::LogPosition EncodePosition(LogPosition position) {

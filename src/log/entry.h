@@ -72,7 +72,8 @@ struct Entry {
 // The state after the entries through `last_header`, which are discarded.
 struct Snapshot {
   EntryHeader last_header;
-  std::string encoded;  // A wire::LogSnapshot; empty for the initial state.
+  std::string encoded;       // A wire::LogSnapshot; empty for the initial state.
+  wire::LogMembers members;  // A copy from `encoded`.
 };
 
 // Returns the entry that follows `previous` and changes neither version nor epoch.

@@ -28,7 +28,7 @@ Duration GetResendInterval(const wire::Message& request, CallKind kind, int earl
 
 }  // namespace
 
-LeaderCaller::LeaderCaller(Rpc& rpc, std::vector<NodeId> members)
+LeaderCaller::LeaderCaller(Rpc& rpc, wire::LogMembers members)
     : rpc_(rpc),
       members_(std::move(members)),
       client_id_(rpc.runtime().GetRandom()),
@@ -49,7 +49,13 @@ void LeaderCaller::Call(wire::Message request, CallKind kind, Callback<wire::Mes
   ScheduleTick();
 }
 
+void LeaderCaller::UpdateMembers(const wire::LogMembers& members) {
+  if (members.revision() > members_.revision()) members_ = members;
+}
+
 void LeaderCaller::HandleHint(NodeId sender, const wire::LeaderHint& hint) {
+  UpdateMembers(hint.members());
+  if (!IsLogMember(members_, sender) && leader_ != sender) return;
   const bool is_from_leader = hint.term() != 0 && hint.leader() == sender;
   const bool was_silent = !leader_ || GetTime() - last_contact_time_ > kMaxSilenceBeforeWrite;
   // Terms restart when all log members are replaced, so a live leader outranks a silent one.
@@ -121,7 +127,8 @@ void LeaderCaller::QueryMembers() {
   next_query_time_ = GetTime() + kQueryInterval;
   wire::Message query;
   query.mutable_log()->mutable_leader_query();
-  for (const NodeId member : members_) rpc_.runtime().Send({member, ServiceKind::kLog}, query);
+  for (const NodeId member : ListLogMembers(members_))
+    rpc_.runtime().Send({member, ServiceKind::kLog}, query);
 }
 
 void LeaderCaller::ScheduleTick() {

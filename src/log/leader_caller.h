@@ -1,4 +1,4 @@
-// Delivers requests to the log's leader, through leader changes and message loss.
+// Delivers requests to the log's leader, through changes of leader and members, and message loss.
 //
 // While calls are open and the leader is silent, it asks the members who leads. That tells a leader
 // which holds a reply back, worth waiting for, from one that is gone. Single-threaded.
@@ -10,6 +10,7 @@
 
 #include "io/lifetime.h"
 #include "io/rpc.h"
+#include "log/members.h"
 
 namespace spantree {
 
@@ -24,12 +25,17 @@ enum class CallKind : uint8_t {
 
 class LeaderCaller {
  public:
-  LeaderCaller(Rpc& rpc, std::vector<NodeId> members);
+  LeaderCaller(Rpc& rpc, wire::LogMembers members);
 
   // `callback` never runs before this returns.
   void Call(wire::Message request, CallKind kind, Callback<wire::Message> callback);
   void HandleHint(NodeId sender, const wire::LeaderHint& hint);
+  // Ignores a list whose revision is not higher than the known one.
+  void UpdateMembers(const wire::LogMembers& members);
+  // Asks the members for the leader and the member list, at most every 100 ms.
+  void QueryMembers();
 
+  const wire::LogMembers& members() const { return members_; }
   std::optional<NodeId> leader() const { return leader_; }
 
  private:
@@ -47,13 +53,12 @@ class LeaderCaller {
   void SendIfDue(uint64_t call_id, OpenCall& call);
   void HandleReply(uint64_t call_id, NodeId member, uint64_t term, Result<wire::Message> reply);
   void CompleteCall(uint64_t call_id, Result<wire::Message> result);
-  void QueryMembers();
   void ScheduleTick();
   void HandleTick();
   std::optional<Error> CheckDeadlines(const OpenCall& call) const;
 
   Rpc& rpc_;
-  const std::vector<NodeId> members_;
+  wire::LogMembers members_;
   const uint64_t client_id_;
   uint64_t last_send_number_ = 0;
   std::optional<NodeId> leader_;  // Elected in term_, and not known to have stepped down.

@@ -64,21 +64,22 @@ ReadResult DecodeReadReply(wire::LogReadReply& reply) {
   return result;
 }
 
-// A node reads from its own replica if it has one; the others spread evenly.
-size_t ChooseHomeReplica(const std::vector<NodeId>& log_nodes, NodeId self) {
-  const auto own = std::ranges::find(log_nodes, self);
-  return own != log_nodes.end() ? own - log_nodes.begin() : self % log_nodes.size();
+// Returns an index into `voters`. A node reads from its own replica if it has one; the others
+// spread evenly.
+size_t ChoosePreferredReplica(std::span<const NodeId> voters, NodeId self,
+                              std::optional<NodeId> leader, bool prefer_leader) {
+  const auto position = std::ranges::find(voters, prefer_leader && leader ? *leader : self);
+  if (position != voters.end()) return position - voters.begin();
+  const size_t index = self % voters.size();
+  if (voters[index] != leader || voters.size() == 1) return index;
+  // The leader is the busiest node, so its readers spread over the followers.
+  return (index + 1 + self / voters.size() % (voters.size() - 1)) % voters.size();
 }
 
 }  // namespace
 
-LogClient::LogClient(Rpc& rpc, std::vector<NodeId> log_nodes)
-    : rpc_(rpc),
-      log_nodes_(std::move(log_nodes)),
-      leader_caller_(rpc, log_nodes_),
-      home_replica_(ChooseHomeReplica(log_nodes_, rpc.runtime().GetAddress().node)),
-      avoided_until_(log_nodes_.size(), rpc.runtime().GetTime()),
-      read_timeout_(kMinReadTimeout) {}
+LogClient::LogClient(Rpc& rpc, wire::LogMembers members)
+    : rpc_(rpc), leader_caller_(rpc, std::move(members)), read_timeout_(kMinReadTimeout) {}
 
 void LogClient::HandleMessage(Address sender, const wire::LogMessage& message) {
   if (message.has_leader_hint()) leader_caller_.HandleHint(sender.node, message.leader_hint());
@@ -150,9 +151,9 @@ void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callba
 }
 
 void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) {
-  const size_t replica = ChooseReadReplica(request.prefer_leader);
+  const NodeId replica = ChooseReadReplica(request.prefer_leader);
   rpc_.Call(
-      {log_nodes_[replica], ServiceKind::kLog}, EncodeReadRequest(request), read_timeout_,
+      {replica, ServiceKind::kLog}, EncodeReadRequest(request), read_timeout_,
       lifetime_.Guard([this, replica, callback = std::move(callback)](Result<wire::Message> reply) {
         HandleReadReply(replica, std::move(reply), callback);
       }));
@@ -160,41 +161,39 @@ void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) 
 
 // Returns the first replica from the preferred one on that is not avoided, or else the one whose
 // penalty ends first.
-size_t LogClient::ChooseReadReplica(bool prefer_leader) const {
-  size_t preferred = home_replica_;
-  if (prefer_leader && leader_caller_.leader()) {
-    preferred = ChooseHomeReplica(log_nodes_, *leader_caller_.leader());
-  } else if (const NodeId self = rpc_.runtime().GetAddress().node;
-             log_nodes_[preferred] == leader_caller_.leader() && log_nodes_[preferred] != self &&
-             log_nodes_.size() > 1) {
-    // The leader is the busiest node, so its readers spread over the followers.
-    preferred += 1 + self / log_nodes_.size() % (log_nodes_.size() - 1);
+NodeId LogClient::ChooseReadReplica(bool prefer_leader) const {
+  const std::span<const NodeId> voters(members().voters().data(), members().voters_size());
+  const size_t preferred = ChoosePreferredReplica(voters, rpc_.runtime().GetAddress().node,
+                                                  leader_caller_.leader(), prefer_leader);
+  for (size_t step = 0; step < voters.size(); ++step) {
+    const NodeId replica = voters[(preferred + step) % voters.size()];
+    const auto penalty = avoided_until_.find(replica);
+    if (penalty == avoided_until_.end() || penalty->second <= rpc_.runtime().GetTime())
+      return replica;
   }
-  for (size_t step = 0; step < log_nodes_.size(); ++step) {
-    const size_t replica = (preferred + step) % log_nodes_.size();
-    if (avoided_until_[replica] <= rpc_.runtime().GetTime()) return replica;
-  }
-  return std::ranges::min_element(avoided_until_) - avoided_until_.begin();
+  return std::ranges::min(voters, {}, [this](NodeId node) { return avoided_until_.at(node); });
 }
 
-void LogClient::HandleReadReply(size_t replica, Result<wire::Message> reply,
+void LogClient::HandleReadReply(NodeId replica, Result<wire::Message> reply,
                                 const Callback<ReadResult>& callback) {
   const TimePoint now = rpc_.runtime().GetTime();
+  std::erase_if(avoided_until_, [&](const auto& item) { return !IsVoter(members(), item.first); });
   if (reply) {
     wire::LogReadReply& read_reply = *reply->mutable_log()->mutable_read_reply();
     read_timeout_ = std::max(kMinReadTimeout, read_timeout_ * 3 / 4);
-    leader_caller_.HandleHint(log_nodes_[replica], read_reply.hint());
+    leader_caller_.HandleHint(replica, read_reply.hint());
     avoided_until_[replica] = read_reply.is_current() ? now : now + kStaleReplicaPenalty;
     if (read_reply.is_current() || !read_reply.updates().empty() || !read_reply.deltas().empty()) {
       return callback(DecodeReadReply(read_reply));
     }
     // An empty result would tell the caller that it has everything.
-    return callback(Error{
-        wire::UNAVAILABLE,
-        fmt::format("the log on node {} has no leader or is behind it", log_nodes_[replica])});
+    return callback(
+        Error{wire::UNAVAILABLE,
+              fmt::format("the log on node {} has no leader or is behind it", replica)});
   }
   const Error error = reply.error();
   if (error.code == wire::HISTORY_TRUNCATED) return callback(error);
+  leader_caller_.QueryMembers();  // The replica may have been removed.
   if (error.code == wire::TIMEOUT) {
     read_timeout_ = std::min(kMaxReadTimeout, read_timeout_ * 2);
     avoided_until_[replica] = now + kSilentReplicaPenalty;

@@ -72,7 +72,12 @@ struct ReadResult {
 
 class LogClient {
  public:
-  LogClient(Rpc& rpc, std::vector<NodeId> log_nodes);
+  // It learns later lists than `members` from the replicas that it can still reach.
+  LogClient(Rpc& rpc, wire::LogMembers members);
+
+  // Passes on a committed list from another source. An older one is ignored.
+  void UpdateMembers(const wire::LogMembers& members) { leader_caller_.UpdateMembers(members); }
+  const wire::LogMembers& members() const { return leader_caller_.members(); }
 
   // Handles a message with a `log` body that is not a reply.
   void HandleMessage(Address sender, const wire::LogMessage& message);
@@ -95,16 +100,14 @@ class LogClient {
 
  private:
   void SendBoundsRequest();
-  size_t ChooseReadReplica(bool prefer_leader) const;
-  void HandleReadReply(size_t replica, Result<wire::Message> reply,
+  NodeId ChooseReadReplica(bool prefer_leader) const;
+  void HandleReadReply(NodeId replica, Result<wire::Message> reply,
                        const Callback<ReadResult>& callback);
 
   Rpc& rpc_;
-  const std::vector<NodeId> log_nodes_;
   LeaderCaller leader_caller_;
   std::vector<Callback<LogBounds>> bounds_callbacks_;  // For the next request.
-  size_t home_replica_;                                // An index into log_nodes_.
-  std::vector<TimePoint> avoided_until_;               // Parallel to log_nodes_.
+  std::map<NodeId, TimePoint> avoided_until_;
   Duration read_timeout_;
   Lifetime lifetime_;
 };

@@ -6,10 +6,10 @@
 
 namespace spantree {
 
-LogService::LogService(Rpc& rpc, std::vector<NodeId> members, std::vector<Address> subscribers,
+LogService::LogService(Rpc& rpc, wire::LogMembers known_members, std::vector<Address> subscribers,
                        const LogOptions& options)
     : context_(std::make_unique<ReplicaContext>(
-          ReplicaContext{rpc, std::move(members), std::move(subscribers), options})) {
+          ReplicaContext{rpc, std::move(known_members), std::move(subscribers), options})) {
   // Corruption found while running is repaired as it is after a restart: recovery keeps the valid
   // prefix, and the member rejoins. The operator's override does not extend to that.
   context_->handle_corruption = [this] {
@@ -28,6 +28,7 @@ LogService::~LogService() = default;
 
 void LogService::StartReplica() {
   Runtime& runtime = context_->rpc.runtime();
+  context_->known_members = GetMembers();
   replica_.reset();
   disk_ = std::make_unique<LogDisk>(runtime, context_->options);
   disk_->Recover([this, &runtime](StoredLog stored) {
@@ -64,6 +65,10 @@ const wire::Placement& LogService::GetPlacement() const {
   return replica_ ? replica_->committed().placement() : wire::Placement::default_instance();
 }
 
+const wire::LogMembers& LogService::GetMembers() const {
+  return replica_ ? replica_->raft().GetCommittedMembers() : context_->known_members;
+}
+
 LogStatus LogService::GetStatus() const {
   return replica_ ? replica_->GetStatus() : LogStatus{"rejoining"};
 }
@@ -79,6 +84,15 @@ void LogService::ProposeTruncation(Version version, Epoch epoch, uint64_t placem
   replica_->UseSequencer([&](Sequencer& sequencer) {
     sequencer.ProposeTruncation(version, epoch, placement_revision);
   });
+}
+
+void LogService::ChangeMembers(const std::vector<NodeId>& target) {
+  if (!replica_) return;
+  replica_->UseRaft([&](Raft& raft) { raft.ChangeMembers({target.begin(), target.end()}); });
+}
+
+void LogService::TransferLeadership(NodeId successor) {
+  if (replica_) replica_->UseRaft([&](Raft& raft) { raft.TransferLeadership(successor); });
 }
 
 void LogService::SetPutRefusal(std::optional<Error> refusal) {

@@ -12,7 +12,7 @@ class Replica;
 struct ReplicaContext;
 
 struct LogStatus {
-  std::string state;  // "leader", "follower", "candidate" or "rejoining".
+  std::string state;  // "leader", "follower", "learner", "candidate" or "rejoining".
   uint64_t term = 0;
   uint64_t commit_index = 0;
   uint64_t disk_bytes = 0;
@@ -22,8 +22,10 @@ struct LogStatus {
 
 class LogService {
  public:
+  // `known_members` is a committed list, which need not contain this node, or the founders. A new
+  // log starts only if all founders have empty logs and know of no committed list.
   // `subscribers` are the services with a LogClient; a new leader announces itself to them.
-  LogService(Rpc& rpc, std::vector<NodeId> members, std::vector<Address> subscribers,
+  LogService(Rpc& rpc, wire::LogMembers known_members, std::vector<Address> subscribers,
              const LogOptions& options);
   ~LogService();
 
@@ -37,6 +39,8 @@ class LogService {
 
   LogBounds GetBounds() const;
   const wire::Placement& GetPlacement() const;
+  // The latest list that this replica knows to be committed.
+  const wire::LogMembers& GetMembers() const;
   LogStatus GetStatus() const;
 
   // The following have an effect on the serving leader only, and may be lost.
@@ -46,6 +50,12 @@ class LogService {
   // Allows all replicas to discard the updates up to `version` and the deltas up to `epoch`. Takes
   // effect if `placement_revision` is the latest revision.
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
+  // Makes the nonempty `target` the voters, one addition or removal at a time, and replaces an
+  // earlier target. Repeat it until GetFinalVoters(GetMembers()) equals `target`. A node's replica
+  // must keep running while IsLogMember(GetMembers(), node).
+  void ChangeMembers(const std::vector<NodeId>& target);
+  // Makes the voter `successor` the leader. Requests wait for at most 300 ms if that fails.
+  void TransferLeadership(NodeId successor);
   // While set, new requests that contain a put are refused with `refusal`.
   void SetPutRefusal(std::optional<Error> refusal);
 

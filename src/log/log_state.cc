@@ -20,6 +20,7 @@ LogState::LogState(const Snapshot& snapshot)
                                           DecodeArray<AppliedWrite>(session.recent_writes())};
   }
   placement_ = state.placement();
+  members_ = snapshot.members;
   last_delta_hash_ = state.last_delta_hash();
   forced_recovery_count_ = state.forced_recovery_count();
 }
@@ -34,10 +35,12 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
     encoded.set_recent_writes(EncodeArray(session.recent_writes));
   }
   *state.mutable_placement() = placement_;
+  *state.mutable_members() = members_;
   state.set_last_delta_hash(last_delta_hash_);
   state.set_forced_recovery_count(forced_recovery_count_);
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
-  return std::make_shared<const Snapshot>(Snapshot{last_header_, state.SerializeAsString()});
+  return std::make_shared<const Snapshot>(
+      Snapshot{last_header_, state.SerializeAsString(), members_});
 }
 
 wire::LogBounds LogState::GetBounds() const {
@@ -82,6 +85,7 @@ void LogState::RecordWrite(const EntryHeader& header) {
 void LogState::ApplyCommand(const Entry& entry) {
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
+  if (command.has_members()) members_ = command.members();
   if (command.has_create_session()) {
     sessions_[SessionId(command.create_session())].last_use = entry.header.log_time;
   } else if (command.has_expire_sessions_before_us()) {

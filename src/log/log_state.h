@@ -50,6 +50,7 @@ class LogState {
   EntryHeader last_header_;
   std::map<SessionId, Session> sessions_;
   wire::Placement placement_;
+  wire::LogMembers members_;
   uint64_t last_delta_hash_ = 0;
   uint64_t forced_recovery_count_ = 0;
   // A snapshot implies its own truncation point, and the entry that allowed it comes after it.

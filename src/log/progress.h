@@ -17,7 +17,11 @@ struct Progress {
 
   static constexpr size_t kMaxInflightRequests = 1024;
   static constexpr size_t kMaxInflightBytes = 8 << 20;
+  // Followers cannot replace a leader that sends but does not receive, so its failure costs this
+  // plus an election timeout, which together must stay below a second.
+  static constexpr int kMaxSilentTicks = 9;
 
+  bool IsResponsive() const { return silent_ticks < kMaxSilentTicks; }
   bool IsWindowFull() const {
     return inflight.size() >= kMaxInflightRequests || inflight_bytes >= kMaxInflightBytes;
   }
@@ -30,7 +34,7 @@ struct Progress {
   const InflightRequest* FindLostRequest() const;
 
   uint64_t boot_nonce = 0;    // 0 until the follower responds.
-  bool is_active = false;     // It has rejoined, and counts toward a majority.
+  bool is_active = false;     // It has rejoined. If it is a voter, it counts toward a majority.
   LogIndex rejoin_index = 0;  // The entry that it must store to rejoin; 0 if there is none.
   bool is_recovery_voter = false;
   bool is_storage_degraded = false;

@@ -25,17 +25,19 @@ Raft::Raft(RaftConfig config, StoredLog stored)
       durable_hard_state_(stored.hard_state),
       commit_index_(log_.GetSnapshotIndex()),
       voted_for_(config_.self) {
-  SPANTREE_CHECK(config_.boot_nonce != 0 && std::ranges::count(config_.members, config_.self) == 1,
-                 "self={} boot_nonce={}", config_.self, config_.boot_nonce);
+  SPANTREE_CHECK(config_.boot_nonce != 0, "self={}", config_.self);
+  // Entries without a term mean that the term file is corrupt, not that the disk is new.
+  hard_state_.has_joined |= term() == 0 && log_.GetLastIndex() > 0;
   hard_state_.term = std::max({term(), log_.GetLastHeader().term, hard_state_.lost_position.term});
   ResetElectionTimer();
-  if (config_.members.size() == 1) StartPreVote();
+  if (GetMembers().voters_size() == 1) StartPreVote();
 }
 
 void Raft::HandleTick() {
   ++uptime_ticks_;
   if (IsLeader()) {
     needs_heartbeat_ = true;
+    AdvanceMemberChange();
     CheckQuorum();
   } else {
     MeasureLag();
@@ -59,10 +61,13 @@ void Raft::HandleMessage(NodeId sender, wire::RaftMessage message) {
   }
 }
 
-RaftOutput Raft::TakeOutput(bool holds_small_entries) {
+RaftOutput Raft::TakeOutput(TimePoint now) {
   if (IsLeader()) {
-    ReleaseEntries(holds_small_entries);
-    for (auto& [follower, progress] : followers_) Replicate(follower, progress);
+    ReleaseEntries(now);
+    for (auto& [follower, progress] : followers_) {
+      Replicate(follower, progress);
+      ContinueTransfer(follower, progress);
+    }
     needs_heartbeat_ = false;
   } else if (leader_) {
     RespondToLeader();
@@ -118,6 +123,7 @@ void Raft::BecomeFollower() {
   votes_.clear();
   recovery_nonces_.clear();
   followers_.clear();
+  transfer_.reset();
 }
 
 void Raft::FinishRejoining() {

@@ -1,6 +1,7 @@
-// Raft with static membership, as a state machine without I/O: ticks, messages and completed writes
-// go in; messages and write batches come out. It has pre-vote, check-quorum, pipelining, read index
-// and snapshots, and no decision that affects safety depends on time.
+// Raft as a state machine without I/O: ticks, messages and completed writes go in; messages and
+// write batches come out. It has pre-vote, check-quorum, pipelining, read index, snapshots,
+// single-server membership changes and leadership transfer. No decision that affects safety depends
+// on time.
 //
 // A member starts as *rejoining*, because its disk may be old, empty or damaged. It stores entries,
 // but counts toward no majority until either
@@ -11,9 +12,12 @@
 
 #include <map>
 #include <random>
+#include <set>
 
+#include "log/members.h"
 #include "log/progress.h"
 #include "log/raft_log.h"
+#include "log/round_pacer.h"
 
 namespace spantree {
 
@@ -21,7 +25,8 @@ inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(50);
 
 struct RaftConfig {
   NodeId self = 0;
-  std::vector<NodeId> members;
+  // A committed list, or the founders. Elections use it only while the log is empty.
+  wire::LogMembers known_members;
   uint64_t boot_nonce = 0;  // Random and nonzero. It also seeds the election timeouts.
   bool force_recovery = false;
 };
@@ -42,6 +47,7 @@ struct RaftOutput {
 
   std::vector<Message> messages;
   std::vector<Load> loads;
+  std::optional<TimePoint> next_round_time;  // When to call Raft::TakeOutput again.
 };
 
 class Raft {
@@ -52,10 +58,8 @@ class Raft {
   void HandleMessage(NodeId sender, wire::RaftMessage message);
   // load.entries is empty if they have been compacted meanwhile.
   void HandleLoadedEntries(const RaftOutput::Load& load);
-  // Everything proposed since the last call goes out together.
-  // While `holds_small_entries`, a round of replication starts only for a delta, a heartbeat or
-  // many bytes.
-  RaftOutput TakeOutput(bool holds_small_entries = false);
+  // Everything proposed since the last round of replication goes out together.
+  RaftOutput TakeOutput(TimePoint now);
 
   // At most one batch may be outstanding. Messages never wait for it, except votes.
   WriteBatch GetWriteBatch() const;
@@ -71,7 +75,6 @@ class Raft {
   Term term() const { return hard_state_.term; }
   std::optional<NodeId> leader() const { return leader_; }
   LogIndex commit_index() const { return commit_index_; }
-  LogIndex released_index() const { return released_index_; }
   bool is_rejoining() const { return is_rejoining_; }
   bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
   bool IsLeader() const { return role_ == RaftRole::kLeader; }
@@ -80,6 +83,11 @@ class Raft {
   bool IsCurrent() const;
   // True if the disk is nearly full, or far behind the log.
   bool IsStorageDegraded() const;
+  // The list that elections and commits use. It may be uncommitted.
+  const wire::LogMembers& GetMembers() const;
+  const wire::LogMembers& GetCommittedMembers() const;
+  // While true, entries that are proposed delay the transfer.
+  bool IsTransferringLeadership() const;
 
   // On the leader only.
 
@@ -92,6 +100,11 @@ class Raft {
   std::vector<NodeId> GetActiveMembers() const;
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
+  // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
+  // effect while a list is uncommitted, or before this leader has committed in its term.
+  void ChangeMembers(const std::set<NodeId>& target);
+  // It has no effect unless `successor` is a voter that keeps up, nor within 2 s of a failed one.
+  void TransferLeadership(NodeId successor);
 
  private:
   struct Vote {
@@ -99,9 +112,14 @@ class Raft {
     bool is_rejoining = false;
     wire::VoteResponse response;
   };
+  struct Transfer {
+    NodeId successor = 0;
+    uint64_t elapsed_ticks = 0;
+    bool is_sent = false;
+  };
 
   // raft.cc
-  size_t GetQuorumSize() const { return config_.members.size() / 2 + 1; }
+  size_t GetQuorumSize() const { return GetMembers().voters_size() / 2 + 1; }
   wire::RaftMessage& AddMessage(NodeId destination);
   void EnterTerm(Term term);
   void BecomeFollower();
@@ -115,9 +133,12 @@ class Raft {
   void StartElection(bool is_recovery);
   void RequestVotes();
   void HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message);
+  bool CanCastOrdinaryVote(NodeId candidate) const;
+  void RecordRecoveryVote(const wire::VoteRequest& request);
   void ResolveSplitVote(NodeId rival, LogPosition rival_position);
   wire::VoteResponse MakeVoteResponse(bool is_pre_vote, bool is_granted,
-                                      LogPosition candidate_position) const;
+                                      LogPosition candidate_position,
+                                      uint64_t candidate_nonce) const;
   void SendDurableVote();
   void HandleVoteResponse(NodeId voter, const wire::RaftMessage& message);
   void CountVotes();
@@ -134,17 +155,28 @@ class Raft {
 
   // raft_leader.cc
   void BecomeLeader();
+  void TrackFollower(NodeId node);
+  void ProposeCommand(const wire::LogCommand& command);
   void CheckQuorum();
   void HandleAppendResponse(NodeId follower, const wire::RaftMessage& message);
   void TrackBoot(NodeId follower, const wire::RaftMessage& message);
   bool IsAdmitted(const Progress& progress) const;
   uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const;
   void AdvanceCommitIndex();
-  void ReleaseEntries(bool holds_small_entries);
+  void ReleaseEntries(TimePoint now);
   void Replicate(NodeId follower, Progress& progress);
   wire::AppendRequest& AddAppendRequest(NodeId follower, Progress& progress);
   void SendSnapshot(NodeId follower, Progress& progress);
   void SendEntries(NodeId follower, Progress& progress, const std::vector<Entry>& entries);
+
+  // raft_membership.cc
+  bool CanChangeMembers() const;
+  void ProposeMembers(wire::LogMembers members);
+  void AdvanceMemberChange();
+  bool IsCaughtUp(NodeId node) const;
+  std::optional<NodeId> FindCaughtUpTarget(bool is_voter) const;
+  std::optional<NodeId> FindRemovableVoter() const;
+  void ContinueTransfer(NodeId follower, Progress& progress);
 
   const RaftConfig config_;
   std::minstd_rand random_;
@@ -167,6 +199,10 @@ class Raft {
   std::optional<wire::VoteResponse> unsent_vote_;  // It waits for the term to be durable.
   std::map<NodeId, Vote> votes_;
   std::map<NodeId, uint64_t> recovery_nonces_;  // The voters of a recovery election, or empty.
+  // The last recovery election that this member voted in, and the nodes that were voters in all
+  // those whose term is above that of the last entry.
+  Term recovery_vote_term_ = 0;
+  std::vector<NodeId> recovery_voters_;
 
   // What a follower has received from the leader of the current term.
   struct FollowerState {
@@ -186,10 +222,10 @@ class Raft {
   std::map<NodeId, Progress> followers_;
   uint64_t last_sequence_ = 0;
   bool needs_heartbeat_ = false;
-  LogIndex released_index_ = 0;  // Later entries wait for the next round of replication.
-  size_t unreleased_bytes_ = 0;
-  bool has_unreleased_delta_ = false;
   bool needs_confirmation_ = false;
+  RoundPacer pacer_;
+  LogIndex catch_up_index_ = 0;
+  std::optional<Transfer> transfer_;
 };
 
 }  // namespace spantree

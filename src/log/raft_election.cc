@@ -43,8 +43,9 @@ bool Raft::HasLiveLeader() const {
 
 void Raft::StartPreVote() {
   BecomeFollower();
-  role_ = RaftRole::kPreCandidate;
   ResetElectionTimer();
+  if (!IsVoter(GetMembers(), config_.self)) return;
+  role_ = RaftRole::kPreCandidate;
   RequestVotes();
   CountVotes();
 }
@@ -57,7 +58,7 @@ void Raft::StartElection(bool is_recovery) {
   EnterTerm(term() + 1);
   role_ = RaftRole::kCandidate;
   voted_for_ = config_.self;
-  hard_state_.has_voted_in_bootstrap |= log_.GetLastIndex() == 0;
+  hard_state_.has_joined = true;  // The pre-vote has shown that this log is complete.
   recovery_nonces_ = std::move(nonces);
   ResetElectionTimer();
   RequestVotes();
@@ -66,9 +67,10 @@ void Raft::StartElection(bool is_recovery) {
 void Raft::RequestVotes() {
   const bool is_pre_vote = role_ == RaftRole::kPreCandidate;
   const LogPosition position = log_.GetLastHeader().GetPosition();
-  votes_[config_.self] = {config_.boot_nonce, is_rejoining_,
-                          MakeVoteResponse(is_pre_vote, /*is_granted=*/true, position)};
-  for (const NodeId member : config_.members) {
+  votes_[config_.self] = {
+      config_.boot_nonce, is_rejoining_,
+      MakeVoteResponse(is_pre_vote, /*is_granted=*/true, position, config_.boot_nonce)};
+  for (const NodeId member : GetMembers().voters()) {
     if (votes_.contains(member) && votes_[member].response.is_granted()) continue;
     if (!recovery_nonces_.empty() && !recovery_nonces_.contains(member)) continue;
     wire::RaftMessage& message = AddMessage(member);
@@ -76,7 +78,9 @@ void Raft::RequestVotes() {
     wire::VoteRequest& request = *message.mutable_vote_request();
     request.set_is_pre_vote(is_pre_vote);
     *request.mutable_last_position() = EncodePosition(position);
-    if (!recovery_nonces_.empty()) request.set_voter_nonce(recovery_nonces_[member]);
+    if (recovery_nonces_.empty()) continue;
+    request.set_voter_nonce(recovery_nonces_[member]);
+    *request.mutable_recovery_voters() = GetMembers().voters();
   }
 }
 
@@ -88,23 +92,45 @@ void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message)
     const bool is_granted = message.term() > term() && is_up_to_date && !HasLiveLeader();
     wire::RaftMessage& response = AddMessage(candidate);
     if (is_granted) response.set_term(message.term());
-    *response.mutable_vote_response() = MakeVoteResponse(true, is_granted, position);
+    response.set_is_rejoining(!CanCastOrdinaryVote(candidate));
+    *response.mutable_vote_response() =
+        MakeVoteResponse(true, is_granted, position, message.boot_nonce());
     return;
   }
-  const bool is_eligible =
-      request.voter_nonce() == 0 ? !is_rejoining_ : request.voter_nonce() == config_.boot_nonce;
+  const bool is_eligible = request.voter_nonce() == 0 ? CanCastOrdinaryVote(candidate)
+                                                      : request.voter_nonce() == config_.boot_nonce;
   if (message.term() == term() && is_eligible && is_up_to_date &&
       voted_for_.value_or(candidate) == candidate) {
     if (!voted_for_) ResetElectionTimer();
     voted_for_ = candidate;
-    hard_state_.has_voted_in_bootstrap |= position.index == 0;
-    unsent_vote_ = MakeVoteResponse(false, true, position);
+    hard_state_.has_joined |= position.index == 0;
+    if (request.voter_nonce() != 0) RecordRecoveryVote(request);
+    unsent_vote_ = MakeVoteResponse(false, true, position, message.boot_nonce());
     SendDurableVote();
   } else {
-    *AddMessage(candidate).mutable_vote_response() = MakeVoteResponse(false, false, position);
+    *AddMessage(candidate).mutable_vote_response() =
+        MakeVoteResponse(false, false, position, message.boot_nonce());
     if (role_ == RaftRole::kCandidate && message.term() == term())
       ResolveSplitVote(candidate, position);
   }
+}
+
+// A recovery election ends the earlier candidacies of its voters only. A candidate of another list
+// may still hold a vote that one of them has forgotten. Once the winner's first entry is here, the
+// comparison of logs refuses that candidate.
+bool Raft::CanCastOrdinaryVote(NodeId candidate) const {
+  return !is_rejoining_ && (log_.GetLastHeader().term >= recovery_vote_term_ ||
+                            std::ranges::binary_search(recovery_voters_, candidate));
+}
+
+void Raft::RecordRecoveryVote(const wire::VoteRequest& request) {
+  const auto& voters = request.recovery_voters();
+  if (log_.GetLastHeader().term >= recovery_vote_term_) {
+    recovery_voters_.assign(voters.begin(), voters.end());
+  }
+  std::erase_if(recovery_voters_,
+                [&](NodeId node) { return !std::ranges::binary_search(voters, node); });
+  recovery_vote_term_ = term();
 }
 
 // Of two candidates in one term, the higher retries early, in case neither wins. It does so only
@@ -117,13 +143,16 @@ void Raft::ResolveSplitVote(NodeId rival, LogPosition rival_position) {
 }
 
 wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
-                                          LogPosition candidate_position) const {
+                                          LogPosition candidate_position,
+                                          uint64_t candidate_nonce) const {
   wire::VoteResponse response;
   response.set_is_pre_vote(is_pre_vote);
   response.set_is_granted(is_granted);
-  response.set_has_empty_log(log_.GetLastIndex() == 0 && hard_state_.lost_position.index == 0 &&
-                             !hard_state_.has_voted_in_bootstrap);
+  response.set_candidate_nonce(candidate_nonce);
+  response.set_has_joined(hard_state_.has_joined);
   response.set_has_lost_entries(hard_state_.lost_position > candidate_position);
+  response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0 &&
+                          !response.has_lost_entries());
   response.set_forces_recovery(config_.force_recovery && is_rejoining_ &&
                                uptime_ticks_ >= kForcedRecoveryDelayTicks);
   return response;
@@ -136,6 +165,7 @@ void Raft::SendDurableVote() {
 
 void Raft::HandleVoteResponse(NodeId voter, const wire::RaftMessage& message) {
   const wire::VoteResponse& response = message.vote_response();
+  if (response.candidate_nonce() != config_.boot_nonce || !IsVoter(GetMembers(), voter)) return;
   if (role_ != (response.is_pre_vote() ? RaftRole::kPreCandidate : RaftRole::kCandidate)) return;
   if (response.is_granted() && message.term() != term() + (response.is_pre_vote() ? 1 : 0)) return;
   if (!response.is_granted() && !response.is_pre_vote()) return;
@@ -164,16 +194,19 @@ bool Raft::HasActiveMajority() const {
 
 bool Raft::HasRecoveryQuorum() const {
   size_t intact_count = 0;
-  bool are_entries_lost = false;
+  size_t founder_count = 0;
   for (const auto& [voter, vote] : votes_) {
     if (!vote.response.is_granted()) return false;
-    are_entries_lost |= vote.response.has_lost_entries();
-    intact_count += !vote.response.has_lost_entries() && !vote.response.has_empty_log();
+    intact_count += vote.response.has_joined() && !vote.response.has_lost_entries();
+    founder_count += vote.response.is_founder();
   }
-  // Lost entries that the candidate lacks were not committed if every majority has an intact voter.
-  const size_t member_count = config_.members.size();
-  return votes_.size() == member_count &&
-         (!are_entries_lost || intact_count > member_count - GetQuorumSize());
+  // Entries that the candidate lacks were not committed if every majority has an intact voter.
+  // During a change that includes the majorities of the lists with one voter more or fewer.
+  const size_t voter_count = GetMembers().voters_size();
+  const size_t min_intact_count =
+      GetMembers().target().empty() ? voter_count - GetQuorumSize() + 1 : GetQuorumSize();
+  return votes_.size() == voter_count &&
+         (intact_count >= min_intact_count || founder_count == voter_count);
 }
 
 bool Raft::CanForceRecovery() const {

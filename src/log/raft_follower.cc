@@ -26,6 +26,9 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
   }
   commit_index_ =
       std::max(commit_index_, std::min(follower_.leader_commit_index, follower_.received_index));
+  if (request.starts_election() && !is_rejoining_ && IsVoter(GetMembers(), config_.self)) {
+    StartElection(/*is_recovery=*/false);
+  }
 }
 
 void Raft::AcceptSnapshot(wire::AppendRequest& request) {
@@ -61,8 +64,11 @@ void Raft::AcceptEntries(wire::AppendRequest& request) {
 void Raft::RespondToLeader() {
   const LogIndex durable_index = std::min(follower_.received_index, log_.durable_index());
   if (is_rejoining_ && follower_.rejoin_index != 0 && durable_index >= follower_.rejoin_index) {
-    FinishRejoining();
-    follower_.needs_response = true;
+    hard_state_.has_joined = true;
+    if (durable_hard_state_.has_joined) {
+      FinishRejoining();
+      follower_.needs_response = true;
+    }
   }
   if (!follower_.needs_response && durable_index <= follower_.reported_index) return;
 

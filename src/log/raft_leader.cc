@@ -7,11 +7,7 @@
 namespace spantree {
 namespace {
 
-// Followers cannot replace a leader that sends but does not receive, so its failure costs this plus
-// an election timeout, which together must stay below a second.
-constexpr int kQuorumTimeoutTicks = 9;
 constexpr size_t kMaxRequestBytes = 1 << 20;
-constexpr size_t kMaxUnreleasedBytes = 64 << 10;
 
 }  // namespace
 
@@ -22,25 +18,38 @@ void Raft::BecomeLeader() {
   FinishRejoining();
   wire::LogCommand command;
   if (!recovery_nonces_.empty() && !HasRecoveryQuorum()) command.set_forced_recovery(true);
-  Propose(MakeEntry(log_.GetLastHeader(), EntryKind::kCommand, command.SerializeAsString()));
-  for (const NodeId member : config_.members) {
-    if (member == config_.self) continue;
-    Progress& progress = followers_[member] = {.next_index = log_.GetLastIndex()};
-    if (recovery_nonces_.contains(member)) {
-      progress.boot_nonce = recovery_nonces_[member];
-      progress.rejoin_index = log_.GetLastIndex();
-      progress.is_recovery_voter = true;
-    }
+  // A forced recovery may have lost lists whose revisions the nodes already know.
+  if (log_.GetLastIndex() == 0 || command.forced_recovery()) {
+    *command.mutable_members() = GetMembers();
+    command.mutable_members()->set_revision(
+        std::max(GetMembers().revision(), config_.known_members.revision()) + 1);
   }
+  ProposeCommand(command);
+  for (const NodeId voter : GetMembers().voters()) TrackFollower(voter);
+  for (auto& [follower, progress] : followers_) {
+    if (!recovery_nonces_.contains(follower)) continue;
+    progress.boot_nonce = recovery_nonces_[follower];
+    progress.rejoin_index = log_.GetLastIndex();
+    progress.is_recovery_voter = true;
+  }
+  catch_up_index_ = log_.GetLastIndex();
   needs_heartbeat_ = true;
+}
+
+void Raft::TrackFollower(NodeId node) {
+  if (node != config_.self)
+    followers_.try_emplace(node, Progress{.next_index = log_.GetLastIndex()});
+}
+
+void Raft::ProposeCommand(const wire::LogCommand& command) {
+  Propose(MakeEntry(log_.GetLastHeader(), EntryKind::kCommand, command.SerializeAsString()));
 }
 
 void Raft::Propose(Entry entry) {
   SPANTREE_CHECK(IsLeader() && entry.header.index == log_.GetLastIndex() + 1,
                  "index={} last_index={}", entry.header.index, log_.GetLastIndex());
   entry.header.term = term();
-  unreleased_bytes_ += entry.GetByteCount();
-  has_unreleased_delta_ |= entry.header.kind == EntryKind::kDelta;
+  pacer_.RecordEntry(entry);
   log_.Append(std::move(entry));
 }
 
@@ -48,8 +57,9 @@ void Raft::CheckQuorum() {
   size_t live_count = 1;
   size_t successor_count = 0;
   for (auto& [follower, progress] : followers_) {
-    if (progress.silent_ticks >= kQuorumTimeoutTicks) continue;
+    if (!progress.IsResponsive()) continue;
     ++progress.silent_ticks;
+    if (!IsVoter(GetMembers(), follower)) continue;
     // An admitted follower needs only time to catch up, and a new election would not help it.
     live_count += progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0;
     successor_count += progress.is_active && !progress.is_storage_degraded;
@@ -60,6 +70,7 @@ void Raft::CheckQuorum() {
 }
 
 void Raft::HandleAppendResponse(NodeId follower, const wire::RaftMessage& message) {
+  if (!followers_.contains(follower)) return;
   TrackBoot(follower, message);
   Progress& progress = followers_.at(follower);
   const wire::AppendResponse& response = message.append_response();
@@ -86,12 +97,13 @@ void Raft::TrackBoot(NodeId follower, const wire::RaftMessage& message) {
   }
   progress.boot_nonce = message.boot_nonce();
   progress.is_active |= !message.is_rejoining();
-  if (progress.is_active || progress.rejoin_index != 0) return;
+  // A new entry would make this leader refuse its successor.
+  if (progress.is_active || progress.rejoin_index != 0 || IsTransferringLeadership()) return;
 
   wire::LogCommand command;
   command.mutable_rejoin()->set_node(follower);
   command.mutable_rejoin()->set_boot_nonce(progress.boot_nonce);
-  Propose(MakeEntry(log_.GetLastHeader(), EntryKind::kCommand, command.SerializeAsString()));
+  ProposeCommand(command);
   progress.rejoin_index = log_.GetLastIndex();
 }
 
@@ -100,11 +112,12 @@ bool Raft::IsAdmitted(const Progress& progress) const {
          (progress.rejoin_index != 0 && progress.rejoin_index <= commit_index_);
 }
 
-// Returns the highest value that a majority of the members has reached, counting only active ones.
+// Returns the highest value that a majority of the voters has reached, counting only active ones.
 uint64_t Raft::GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const {
   boost::container::small_vector<uint64_t, 8> values = {own_value};
+  const wire::LogMembers& members = GetMembers();
   for (const auto& [follower, progress] : followers_) {
-    values.push_back(progress.is_active ? progress.*field : 0);
+    if (IsVoter(members, follower)) values.push_back(progress.is_active ? progress.*field : 0);
   }
   std::ranges::sort(values, std::greater());
   return values[GetQuorumSize() - 1];
@@ -128,7 +141,7 @@ uint64_t Raft::GetConfirmedRound() const {
 std::vector<NodeId> Raft::GetActiveMembers() const {
   std::vector<NodeId> members = {config_.self};
   for (const auto& [follower, progress] : followers_) {
-    if (progress.is_active && progress.silent_ticks < kQuorumTimeoutTicks) {
+    if (progress.is_active && progress.IsResponsive() && IsVoter(GetMembers(), follower)) {
       members.push_back(follower);
     }
   }
@@ -140,24 +153,20 @@ bool Raft::HasStorageQuorum() const {
   size_t healthy_count = 1;
   size_t degraded_count = 0;
   for (const auto& [follower, progress] : followers_) {
-    if (progress.silent_ticks >= kQuorumTimeoutTicks) continue;
+    if (!progress.IsResponsive() || !IsVoter(GetMembers(), follower)) continue;
     ++(progress.is_storage_degraded ? degraded_count : healthy_count);
   }
   return degraded_count == 0 || healthy_count >= GetQuorumSize();
 }
 
-// Small entries and leadership confirmations wait until the previous round commits, and then share
-// one message and one fsync per follower with that commit's notification. A delta is on the
-// critical path of every update.
-void Raft::ReleaseEntries(bool holds_small_entries) {
-  const bool waits = commit_index_ < released_index_ || holds_small_entries;
-  if (waits && unreleased_bytes_ < kMaxUnreleasedBytes && !has_unreleased_delta_ &&
-      !needs_heartbeat_) {
+void Raft::ReleaseEntries(TimePoint now) {
+  const std::optional<TimePoint> time =
+      pacer_.GetNextRoundTime(log_.GetHeader(commit_index_), needs_heartbeat_);
+  if (!time || *time > now) {
+    output_.next_round_time = time;
     return;
   }
-  released_index_ = log_.GetLastIndex();
-  unreleased_bytes_ = 0;
-  has_unreleased_delta_ = false;
+  pacer_.StartRound(now);
   needs_heartbeat_ |= std::exchange(needs_confirmation_, false);
 }
 
@@ -168,7 +177,7 @@ void Raft::Replicate(NodeId follower, Progress& progress) {
       (is_receiving || !progress.IsWindowFull())) {
     SendSnapshot(follower, progress);
   }
-  while (progress.next_index <= released_index_ && !progress.IsWindowFull() &&
+  while (progress.next_index <= pacer_.released_index() && !progress.IsWindowFull() &&
          !progress.is_loading) {
     std::vector<Entry> entries = log_.CopyEntries(progress.next_index, kMaxRequestBytes);
     if (HasAllPayloads(entries)) {
@@ -186,7 +195,7 @@ void Raft::Replicate(NodeId follower, Progress& progress) {
 }
 
 void Raft::HandleLoadedEntries(const RaftOutput::Load& load) {
-  if (!IsLeader() || load.term != term()) return;
+  if (!IsLeader() || load.term != term() || !followers_.contains(load.follower)) return;
   Progress& progress = followers_.at(load.follower);
   progress.is_loading = false;
   if (!load.entries.empty() && load.entries.front().header.index == progress.next_index &&

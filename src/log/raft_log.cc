@@ -15,7 +15,21 @@ RaftLog::RaftLog(std::shared_ptr<const Snapshot> snapshot, std::deque<Entry> dur
       durable_snapshot_(snapshot_),
       entries_(std::move(durable_entries)),
       durable_index_(GetLastIndex()),
-      evicted_index_(durable_index_) {}
+      evicted_index_(durable_index_) {
+  for (const Entry& entry : entries_) RecordMembers(entry);
+}
+
+void RaftLog::RecordMembers(const Entry& entry) {
+  if (entry.header.kind != EntryKind::kCommand) return;
+  wire::LogCommand command;
+  SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
+  if (command.has_members()) member_lists_[entry.header.index] = command.members();
+}
+
+const wire::LogMembers& RaftLog::GetMembers(LogIndex index) const {
+  const auto next = member_lists_.upper_bound(index);
+  return next == member_lists_.begin() ? snapshot_->members : std::prev(next)->second;
+}
 
 const EntryHeader& RaftLog::GetHeader(LogIndex index) const {
   return index == GetSnapshotIndex() ? snapshot_->last_header : GetEntry(index).header;
@@ -55,6 +69,7 @@ void RaftLog::Append(Entry entry) {
                  GetLastIndex());
   while (GetLastIndex() >= index) RemoveLastEntry();
   undurable_bytes_ += entry.GetByteCount();
+  RecordMembers(entry);
   entries_.push_back(std::move(entry));
 }
 
@@ -66,6 +81,7 @@ void RaftLog::RemoveLastEntry() {
     cached_bytes_ -= entries_.back().GetByteCount();
   }
   entries_.pop_back();
+  member_lists_.erase(index);
   durable_index_ = std::min(durable_index_, index - 1);
   evicted_index_ = std::min(evicted_index_, index - 1);
 }
@@ -77,12 +93,14 @@ void RaftLog::Compact(std::shared_ptr<const Snapshot> snapshot) {
                  durable_index_);
   while (evicted_index_ < index) cached_bytes_ -= GetEntry(++evicted_index_).GetByteCount();
   entries_.erase(entries_.begin(), entries_.begin() + (index - GetSnapshotIndex()));
+  member_lists_.erase(member_lists_.begin(), member_lists_.upper_bound(index));
   snapshot_ = std::move(snapshot);
 }
 
 void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   snapshot_ = std::move(snapshot);
   entries_.clear();
+  member_lists_.clear();
   durable_index_ = 0;
   evicted_index_ = GetSnapshotIndex();
   undurable_bytes_ = cached_bytes_ = 0;

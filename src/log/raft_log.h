@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -17,8 +18,9 @@ struct HardState {
   Term term = 0;
   // Where the log ended before corruption shortened it. Zero once the member has rejoined.
   LogPosition lost_position;
-  // This disk has voted in the first election, so an empty log is not a sign of data loss.
-  bool has_voted_in_bootstrap = false;
+  // This disk has voted in the first election, or has held every committed entry at some time.
+  // Otherwise it may have replaced one with entries that it still lacks.
+  bool has_joined = false;
 
   friend bool operator==(const HardState&, const HardState&) = default;
 };
@@ -61,6 +63,8 @@ class RaftLog {
   const EntryHeader& GetHeader(LogIndex index) const;
   const Entry& GetEntry(LogIndex index) const;
   bool Contains(LogPosition position) const;
+  // The last list at or before `index`. Its revision is 0 only if `index` is 0.
+  const wire::LogMembers& GetMembers(LogIndex index) const;
 
   // Returns the first index after the snapshot whose header satisfies the monotonic `predicate`, or
   // the last index plus 1.
@@ -98,10 +102,12 @@ class RaftLog {
  private:
   Entry& GetMutableEntry(LogIndex index) { return entries_[index - GetSnapshotIndex() - 1]; }
   void RemoveLastEntry();
+  void RecordMembers(const Entry& entry);
 
   std::shared_ptr<const Snapshot> snapshot_;
   std::shared_ptr<const Snapshot> durable_snapshot_;
   std::deque<Entry> entries_;
+  std::map<LogIndex, wire::LogMembers> member_lists_;  // Those in entries_.
   LogIndex durable_index_;  // 0 while an installed snapshot is not durable.
   LogIndex evicted_index_;
   uint64_t undurable_bytes_ = 0;  // Of the entries after durable_index_.

@@ -42,6 +42,7 @@ void AddUpdates(const Entry& entry, const wire::LogReadRequest& request,
 
 wire::LeaderHint MakeLeaderHint(const Raft& raft) {
   wire::LeaderHint hint;
+  *hint.mutable_members() = raft.GetCommittedMembers();
   if (raft.leader()) {
     hint.set_term(raft.term());
     hint.set_leader(*raft.leader());

@@ -8,14 +8,11 @@ namespace {
 
 // Entries without updates or deltas are compacted only in batches of this size.
 constexpr uint64_t kMinCompactedCommands = 1024;
-// While an epoch is in progress, new updates have to wait for it anyway. Back-to-back rounds of
-// replication would then use all of a small leader's core for packets.
-constexpr Duration kMinRoundInterval = std::chrono::milliseconds(10);
 constexpr uint64_t kRejoiningWarningIntervalTicks = 200;
 
 RaftConfig MakeRaftConfig(const ReplicaContext& context) {
   Runtime& runtime = context.rpc.runtime();
-  return {runtime.GetAddress().node, context.members, runtime.GetRandom() | 1,
+  return {runtime.GetAddress().node, context.known_members, runtime.GetRandom() | 1,
           context.options.force_recovery};
 }
 
@@ -69,15 +66,19 @@ LogStatus Replica::GetStatus() const {
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {
-    status.state = "follower";
+    status.state = IsVoter(raft_.GetMembers(), runtime_.GetAddress().node) ? "follower" : "learner";
   }
   return status;
 }
 
 void Replica::UseSequencer(const std::function<void(Sequencer&)>& operation) {
-  if (!IsServingLeader()) return;
+  if (!IsServingLeader() || raft_.IsTransferringLeadership()) return;
   operation(*sequencer_);
   ScheduleFlush();
+}
+
+void Replica::UseRaft(const std::function<void(Raft&)>& operation) {
+  UseSequencer([&](Sequencer&) { operation(raft_); });
 }
 
 void Replica::HandleTick() {
@@ -88,11 +89,11 @@ void Replica::HandleTick() {
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();
   if (++tick_count_ % kRejoiningWarningIntervalTicks == 0 && raft_.is_rejoining() &&
-      !raft_.leader()) {
+      !raft_.leader() && IsVoter(raft_.GetMembers(), runtime_.GetAddress().node)) {
     LogWarning(runtime_,
                "the log has no leader; after a majority has restarted it needs all {} members, "
                "with enough undamaged logs. If that is impossible, see --force-log-recovery",
-               context_.members.size());
+               raft_.GetMembers().voters_size());
   }
   CompactLog();
   Flush();
@@ -107,7 +108,7 @@ void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
 
 void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (!replay_filter_.Admit(proposal.client_id(), proposal.send_number())) return;
-  if (sequencer_ && proposal.term() == raft_.term()) {
+  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership()) {
     sequencer_->HandleProposal(caller, std::move(proposal));
     ScheduleFlush();
     return;
@@ -180,11 +181,8 @@ void Replica::ScheduleFlush() {
 }
 
 void Replica::Flush() {
-  const LogIndex released_index = raft_.released_index();
-  const EntryHeader& committed = committed_.last_header();
-  const bool is_busy = committed.epoch_version < committed.version;
-  RaftOutput output = raft_.TakeOutput(is_busy && is_round_recent_);
-  if (raft_.released_index() != released_index) StartRoundInterval();
+  RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
+  if (output.next_round_time) ScheduleRound(*output.next_round_time);
   for (RaftOutput::Message& message : output.messages) {
     transport_.Send(message.destination, std::move(message.body));
   }
@@ -200,11 +198,10 @@ void Replica::Flush() {
   has_caught_up_ = has_caught_up_ || raft_.IsCurrent();
 }
 
-void Replica::StartRoundInterval() {
-  is_round_recent_ = true;
-  round_lifetime_.Renew();
-  runtime_.Schedule(kMinRoundInterval, round_lifetime_.Guard([this] {
-    is_round_recent_ = false;
+void Replica::ScheduleRound(TimePoint time) {
+  if (std::exchange(is_round_scheduled_, true)) return;
+  runtime_.Schedule(std::max(time - runtime_.GetTime(), Duration(0)), lifetime_.Guard([this] {
+    is_round_scheduled_ = false;
     Flush();
   }));
 }

@@ -15,7 +15,7 @@ namespace spantree {
 // The part of a LogService that outlives its replicas.
 struct ReplicaContext {
   Rpc& rpc;
-  std::vector<NodeId> members;
+  wire::LogMembers known_members;
   std::vector<Address> subscribers;
   LogOptions options;
   std::optional<Error> put_refusal;
@@ -34,8 +34,9 @@ class Replica {
   bool IsServingLeader() const;
   LogStatus GetStatus() const;
 
-  // Runs `operation` if this is the serving leader.
+  // These run `operation` if this is the serving leader and it is not transferring leadership.
   void UseSequencer(const std::function<void(Sequencer&)>& operation);
+  void UseRaft(const std::function<void(Raft&)>& operation);
 
  private:
   void HandleTick();
@@ -47,7 +48,7 @@ class Replica {
   void CompactLog();
   void ScheduleFlush();
   void Flush();
-  void StartRoundInterval();
+  void ScheduleRound(TimePoint time);
   void StartWrite();
   void LoadPayloads(std::vector<Entry> entries, std::function<void(std::vector<Entry>)> callback);
 
@@ -66,8 +67,7 @@ class Replica {
   bool is_flush_scheduled_ = false;
   bool is_disk_full_ = false;
   uint64_t tick_count_ = 0;
-  bool is_round_recent_ = false;
-  Lifetime round_lifetime_;
+  bool is_round_scheduled_ = false;
   Lifetime lifetime_;
 };
 

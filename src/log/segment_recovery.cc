@@ -72,8 +72,7 @@ std::vector<uint64_t> SegmentStore::ListSegments() {
 void SegmentStore::RecoverHardState(StoredLog& log) {
   wire::LogTermFile content;
   if (!ParseFile(ReadFile(kTermFileName).value_or(""), content)) return;
-  log.hard_state = {content.term(), DecodePosition(content.lost_position()),
-                    content.has_voted_in_bootstrap()};
+  log.hard_state = {content.term(), DecodePosition(content.lost_position()), content.has_joined()};
 }
 
 bool SegmentStore::RecoverSnapshot(StoredLog& log) {

@@ -78,7 +78,7 @@ void SegmentStore::WriteHardState(const HardState& hard_state) {
   wire::LogTermFile content;
   content.set_term(hard_state.term);
   *content.mutable_lost_position() = EncodePosition(hard_state.lost_position);
-  content.set_has_voted_in_bootstrap(hard_state.has_voted_in_bootstrap);
+  content.set_has_joined(hard_state.has_joined);
   ReplaceFile(kTermFileName, content.SerializeAsString());
 }
 

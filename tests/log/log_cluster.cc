@@ -9,10 +9,9 @@ namespace spantree {
 namespace {
 
 struct MemberService : Service {
-  MemberService(Runtime& runtime, const std::vector<NodeId>& members, const LogOptions& options)
-      : rpc(runtime),
-        log(rpc, members, {{static_cast<NodeId>(members.size()), ServiceKind::kGateway}}, options) {
-  }
+  MemberService(Runtime& runtime, const wire::LogMembers& members, NodeId client,
+                const LogOptions& options)
+      : rpc(runtime), log(rpc, members, {{client, ServiceKind::kGateway}}, options) {}
 
   void HandleMessage(Address sender, wire::Message message) override {
     log.HandleMessage({sender, message.request_id()}, std::move(*message.mutable_log()));
@@ -23,7 +22,7 @@ struct MemberService : Service {
 };
 
 struct ClientService : Service {
-  ClientService(Runtime& runtime, const std::vector<NodeId>& members)
+  ClientService(Runtime& runtime, const wire::LogMembers& members)
       : rpc(runtime), client(rpc, members) {}
 
   void HandleMessage(Address sender, wire::Message message) override {
@@ -60,17 +59,19 @@ void throw_exception_from_error(const Error& error, const boost::source_location
   throw std::runtime_error(fmt::format("{}: {}", wire::ErrorCode_Name(error.code), error.message));
 }
 
-LogCluster::LogCluster(size_t member_count, const LogOptions& options, uint64_t seed)
-    : world_(seed), options_(options), members_(member_count) {
+LogCluster::LogCluster(size_t founder_count, const LogOptions& options, uint64_t seed,
+                       size_t spare_count)
+    : world_(seed), options_(options), members_(founder_count + spare_count) {
   SetMinimumSeverity(Severity::kOff);
   std::iota(members_.begin(), members_.end(), 0);
-  for (size_t index = 0; index < member_count; ++index) {
+  known_members_ = MakeFoundingMembers({members_.begin(), members_.begin() + founder_count});
+  for (size_t index = 0; index < members_.size(); ++index) {
     world_.AddMachine({ServiceKind::kLog}, [this](Runtime& runtime) {
-      return std::make_unique<MemberService>(runtime, members_, options_);
+      return std::make_unique<MemberService>(runtime, known_members_, GetClientNode(), options_);
     });
   }
   world_.AddMachine({ServiceKind::kGateway}, [this](Runtime& runtime) {
-    return std::make_unique<ClientService>(runtime, members_);
+    return std::make_unique<ClientService>(runtime, known_members_);
   });
   for (NodeId node = 0; node <= GetClientNode(); ++node) GetMachine(node).Start();
   WaitUntilSettled();
@@ -112,15 +113,23 @@ NodeId LogCluster::WaitUntilSettled() {
     const std::optional<NodeId> leader = FindLeader();
     if (!leader) return false;
     const LogStatus status = GetService(*leader).GetStatus();
-    return std::ranges::all_of(members_, [&](NodeId member) {
-      if (!GetMachine(member).IsUp()) return true;
-      const LogStatus member_status = GetService(member).GetStatus();
-      return std::ranges::count(status.active_members, member) == 1 &&
-             member_status.state != "rejoining" &&
-             member_status.commit_index == status.commit_index;
-    });
+    const wire::LogMembers& members = GetService(*leader).GetMembers();
+    return members.target().empty() && std::ranges::all_of(members.voters(), [&](NodeId member) {
+             if (!GetMachine(member).IsUp()) return true;
+             const LogStatus member_status = GetService(member).GetStatus();
+             return std::ranges::count(status.active_members, member) == 1 &&
+                    member_status.state != "rejoining" &&
+                    member_status.commit_index == status.commit_index;
+           });
   });
   return *FindLeader();
+}
+
+void LogCluster::ChangeMembers(const std::vector<NodeId>& target) {
+  while (!std::ranges::equal(GetService(WaitUntilSettled()).GetMembers().voters(), target)) {
+    GetService(WaitForLeader()).ChangeMembers(target);
+    world_.RunFor(std::chrono::milliseconds(100));
+  }
 }
 
 void LogCluster::RestartAll(sim::PowerLossMode mode) {

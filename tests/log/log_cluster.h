@@ -1,5 +1,5 @@
 // LogServices and one LogClient in a simulated world, with blocking calls for tests.
-// The members are the nodes 0 to member_count - 1; the client is the next node.
+// The founders are the nodes 0 to founder_count - 1; the spare nodes and the client follow.
 #pragma once
 
 #include "log/log_service.h"
@@ -21,13 +21,17 @@ using Future = std::shared_ptr<std::optional<Result<Value>>>;
 
 class LogCluster {
  public:
-  // Starts all nodes and waits until every member has joined.
-  explicit LogCluster(size_t member_count, const LogOptions& options = {}, uint64_t seed = 1);
+  // Starts all nodes and waits until every founder has joined.
+  explicit LogCluster(size_t founder_count, const LogOptions& options = {}, uint64_t seed = 1,
+                      size_t spare_count = 0);
 
   sim::World& world() { return world_; }
   sim::Network& network() { return world_.network(); }
   // Members read the options when they start.
   LogOptions& options() { return options_; }
+  // The list that nodes get when they start; initially the founders.
+  wire::LogMembers& known_members() { return known_members_; }
+  // The founders and the spare nodes.
   const std::vector<NodeId>& members() const { return members_; }
   NodeId GetClientNode() const { return members_.size(); }
   sim::Machine& GetMachine(NodeId node) { return world_.GetMachine(node); }
@@ -40,8 +44,11 @@ class LogCluster {
   // These throw InvariantViolation after a long timeout.
   void WaitUntil(const std::function<bool()>& condition);
   NodeId WaitForLeader();
-  // Waits until all running members are active and have committed the same entries.
+  // Waits until no change is in progress, and all running voters are active and have committed the
+  // same entries.
   NodeId WaitUntilSettled();
+  // Returns once `target`, in ascending order, are the voters.
+  void ChangeMembers(const std::vector<NodeId>& target);
   NodeId GetOtherMember(NodeId member, size_t distance = 1) const {
     return (member + distance) % members_.size();
   }
@@ -88,6 +95,7 @@ class LogCluster {
   sim::World world_;
   LogOptions options_;
   std::vector<NodeId> members_;
+  wire::LogMembers known_members_;
 };
 
 // The defaults, except that acknowledgements do not wait for epochs.

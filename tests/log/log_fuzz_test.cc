@@ -12,10 +12,13 @@ using namespace std::chrono_literals;
 
 class LogFuzzer {
  public:
-  explicit LogFuzzer(uint64_t seed)
+  // With spare nodes, the leaders also change the members and transfer leadership.
+  LogFuzzer(uint64_t seed, size_t spare_count)
       : random_(seed),
         cluster_(random_.DrawElement<size_t>({1, 2, 3, 3, 3, 5, 5}),
-                 {.segment_bytes = random_.DrawElement<uint64_t>({1, 500, 5000, 1 << 20})}, seed),
+                 {.segment_bytes = random_.DrawElement<uint64_t>({1, 500, 5000, 1 << 20})}, seed,
+                 spare_count),
+        founder_count_(cluster_.members().size() - spare_count),
         session_(cluster_.CreateSession().value()) {}
 
   void Run() {
@@ -34,6 +37,7 @@ class LogFuzzer {
       if (random_.DrawBool() && next_sequence_ - GetFirstOpenSequence() < 32) {
         WriteInSession(next_sequence_++);
       }
+      if (founder_count_ < cluster_.members().size()) ChangeMembers();
       CommitDelta();
       cluster_.world().RunFor(random_.DrawDuration(0ms, 50ms));
     }
@@ -104,6 +108,21 @@ class LogFuzzer {
     }
   }
 
+  // The client gets no list but the founders', and must learn the others from the members.
+  void ChangeMembers() {
+    const std::optional<NodeId> leader = cluster_.FindLeader();
+    if (!leader) return;
+    LogService& service = cluster_.GetService(*leader);
+    cluster_.known_members() = service.GetMembers();
+    if (random_.DrawBool(0.02)) service.TransferLeadership(random_.DrawElement(cluster_.members()));
+    if (!random_.DrawBool(0.1)) return;
+    std::vector<NodeId> target = cluster_.members();
+    const size_t target_size = founder_count_ + random_.DrawBelow(3);
+    while (target.size() > target_size)
+      target.erase(target.begin() + random_.DrawBelow(target.size()));
+    service.ChangeMembers(target);
+  }
+
   void ReadNextRecords() {
     const ReadRequest request = {.after_version = Version(mirror_.size()),
                                  .after_epoch = epoch_,
@@ -154,7 +173,7 @@ class LogFuzzer {
 
   // Only member 0 loses synced data, so that the losses stay on a minority.
   void DamageDisk() {
-    if (cluster_.members().size() < 3) return;
+    if (founder_count_ < 3) return;
     sim::Machine& machine = cluster_.GetMachine(0);
     if (random_.DrawBool(0.3)) {
       machine.disk().FlipRandomBit(ServiceKind::kLog);
@@ -192,6 +211,7 @@ class LogFuzzer {
 
   sim::Random random_;
   LogCluster cluster_;
+  const size_t founder_count_;  // No list has fewer voters.
   SessionId session_;
   uint64_t next_sequence_ = 1;
   uint64_t next_sessionless_id_ = kFirstSessionlessId;
@@ -207,7 +227,11 @@ class LogFuzzer {
 };
 
 TEST(LogFuzzTest, RepliesMatchTheLogThroughRandomFaults) {
-  RunSeeds(200, [](uint64_t seed) { LogFuzzer(seed).Run(); });
+  RunSeeds(200, [](uint64_t seed) { LogFuzzer(seed, /*spare_count=*/0).Run(); });
+}
+
+TEST(LogFuzzTest, RepliesMatchTheLogThroughMemberChanges) {
+  RunSeeds(100, [](uint64_t seed) { LogFuzzer(seed, /*spare_count=*/3).Run(); });
 }
 
 }  // namespace

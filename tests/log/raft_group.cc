@@ -24,9 +24,14 @@ void ApplyBatch(const WriteBatch& batch, StoredLog& disk) {
 
 }  // namespace
 
-RaftGroup::RaftGroup(size_t member_count, uint64_t seed)
-    : member_ids_(member_count), members_(member_count), boot_count_(seed << 32) {
+RaftGroup::RaftGroup(size_t founder_count, uint64_t seed, size_t spare_count)
+    : member_ids_(founder_count + spare_count),
+      members_(member_ids_.size()),
+      boot_count_(seed << 32) {
   std::iota(member_ids_.begin(), member_ids_.end(), 0);
+  const std::vector<NodeId> founders(member_ids_.begin(), member_ids_.begin() + founder_count);
+  known_members_ = MakeFoundingMembers(founders);
+  voter_sets_.insert(founders);
   for (const NodeId node : member_ids_) Restart(node);
 }
 
@@ -40,7 +45,7 @@ std::vector<std::string> RaftGroup::GetCommittedPayloads() const {
 
 void RaftGroup::Restart(NodeId node, bool force_recovery) {
   Member& member = members_[node];
-  const RaftConfig config{node, member_ids_, MixBits(++boot_count_), force_recovery};
+  const RaftConfig config{node, known_members_, MixBits(++boot_count_), force_recovery};
   member = {std::make_unique<Raft>(config, member.disk), member.disk};
   member.boot_term = leaders_.empty() ? 0 : leaders_.rbegin()->first;
   member.boot_commit_index = committed_.size();
@@ -72,6 +77,16 @@ LogIndex RaftGroup::Propose(NodeId leader, std::string payload) {
   return raft.log().GetLastIndex();
 }
 
+void RaftGroup::ChangeMembers(NodeId leader, const std::set<NodeId>& target) {
+  GetRaft(leader).ChangeMembers(target);
+  FinishStep(leader);
+}
+
+void RaftGroup::TransferLeadership(NodeId leader, NodeId successor) {
+  GetRaft(leader).TransferLeadership(successor);
+  FinishStep(leader);
+}
+
 void RaftGroup::StartRead(NodeId leader) {
   Raft& raft = GetRaft(leader);
   members_[leader].reads.push_back({raft.term(), raft.StartConfirmationRound(), committed_.size()});
@@ -82,7 +97,8 @@ void RaftGroup::Compact(NodeId node) {
   Raft& raft = GetRaft(node);
   const LogIndex index = std::min(raft.commit_index(), raft.log().durable_index());
   if (index <= raft.log().GetSnapshotIndex()) return;
-  raft.CompactLog(LogState(Snapshot{raft.log().GetHeader(index)}).MakeSnapshot());
+  raft.CompactLog(LogState(Snapshot{raft.log().GetHeader(index), "", raft.log().GetMembers(index)})
+                      .MakeSnapshot());
   FinishStep(node);
 }
 
@@ -121,7 +137,7 @@ bool RaftGroup::Elect(NodeId candidate, const std::set<NodeId>& nodes) {
 
 void RaftGroup::FinishStep(NodeId node) {
   Member& member = members_[node];
-  for (RaftOutput::Message& message : member.raft->TakeOutput().messages) {
+  for (RaftOutput::Message& message : member.raft->TakeOutput(TimePoint()).messages) {
     packets_.push_back({node, message.destination, std::move(message.body)});
   }
   if (!member.write) {
@@ -160,6 +176,7 @@ void RaftGroup::CheckActiveMember(const Member& member) const {
 
 void RaftGroup::CheckLeader(NodeId node) {
   const Raft& raft = GetRaft(node);
+  voter_sets_.emplace(raft.GetMembers().voters().begin(), raft.GetMembers().voters().end());
   // Election safety.
   const NodeId leader = leaders_.emplace(raft.term(), node).first->second;
   SPANTREE_CHECK(leader == node, "term={} has the leaders {} and {}", raft.term(), leader, node);

@@ -18,10 +18,15 @@ class RaftGroup {
   };
   using PacketFilter = std::function<bool(const Packet&)>;
 
-  // All members start empty.
-  explicit RaftGroup(size_t member_count, uint64_t seed = 0);
+  // All nodes start empty. The spare nodes follow the founders.
+  explicit RaftGroup(size_t founder_count, uint64_t seed = 0, size_t spare_count = 0);
 
+  // All nodes, whether or not a member list contains them.
   const std::vector<NodeId>& members() const { return member_ids_; }
+  // What restarted nodes get as RaftConfig::known_members; initially the founders.
+  wire::LogMembers& known_members() { return known_members_; }
+  // The voters of every list that a leader has used, committed or not.
+  const std::set<std::vector<NodeId>>& voter_sets() const { return voter_sets_; }
   Raft& GetRaft(NodeId node) { return *members_[node].raft; }
   StoredLog& GetDisk(NodeId node) { return members_[node].disk; }
   std::vector<Packet>& packets() { return packets_; }  // In flight.
@@ -37,6 +42,8 @@ class RaftGroup {
   // Completes the write in progress, if any, and starts the next.
   void AdvanceDisk(NodeId node);
   LogIndex Propose(NodeId leader, std::string payload);
+  void ChangeMembers(NodeId leader, const std::set<NodeId>& target);
+  void TransferLeadership(NodeId leader, NodeId successor);
   // Checked when it is confirmed: it must see all that was committed before this call.
   void StartRead(NodeId leader);
   void Compact(NodeId node);
@@ -81,6 +88,8 @@ class RaftGroup {
   void CheckLeader(NodeId node);
 
   std::vector<NodeId> member_ids_;
+  wire::LogMembers known_members_;
+  std::set<std::vector<NodeId>> voter_sets_;
   std::vector<Member> members_;
   std::vector<Packet> packets_;
   uint64_t boot_count_;

@@ -1,7 +1,5 @@
 // Schedules that have broken Raft implementations, and the cases of the rejoining rule.
-#include <gmock/gmock.h>
-
-#include "log/raft_group.h"
+#include "log/raft_scenario.h"
 
 namespace spantree {
 namespace {
@@ -10,22 +8,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Packet = RaftGroup::Packet;
 
-constexpr NodeId kA = 0;
-constexpr NodeId kB = 1;
-constexpr NodeId kC = 2;
-constexpr NodeId kD = 3;
-constexpr NodeId kE = 4;
-
-// A group that A leads, with all members active.
-RaftGroup StartGroup(size_t member_count) {
-  RaftGroup group(member_count);
-  const std::set<NodeId> all(group.members().begin(), group.members().end());
-  EXPECT_TRUE(group.Elect(kA, all));
-  group.RunTicks(all, 2);
-  EXPECT_EQ(group.GetRaft(kA).GetActiveMembers(), group.members());
-  return group;
-}
-
 // "x" is committed on A and B; C has not seen it.
 RaftGroup CommitWithoutC() {
   RaftGroup group = StartGroup(3);
@@ -33,10 +15,6 @@ RaftGroup CommitWithoutC() {
   group.Settle({kA, kB});
   EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x"));
   return group;
-}
-
-bool HasLeader(RaftGroup& group, const std::set<NodeId>& nodes) {
-  return std::ranges::any_of(nodes, [&](NodeId node) { return group.GetRaft(node).IsLeader(); });
 }
 
 void CorruptLastEntry(RaftGroup& group, NodeId node) {
@@ -206,6 +184,24 @@ TEST(RejoiningTest, RecoveryVoteRequestOfAPreviousBootIsRefused) {
   EXPECT_FALSE(group.GetRaft(kA).IsLeader());
   group.RunTicks({kA, kB, kC}, 40);
   EXPECT_TRUE(HasLeader(group, {kA, kB, kC}));
+}
+
+TEST(RejoiningTest, VotesForAPreviousBootOfTheCandidateAreIgnored) {
+  RaftGroup group(3);
+  std::vector<Packet> votes;
+  while (!group.GetRaft(kA).IsLeader()) {
+    group.Tick(kA);
+    group.Settle({kA, kB, kC}, [&](const Packet& packet) {
+      if (packet.body.has_vote_response()) votes.push_back(packet);
+      return true;
+    });
+  }
+  group.GetDisk(kA) = {};
+  group.Restart(kA);
+  group.RunTicks({kA}, 10);
+  for (const Packet& vote : votes) group.Deliver(vote);
+  group.Settle({kA});
+  EXPECT_FALSE(group.GetRaft(kA).IsLeader());
 }
 
 TEST(RejoiningTest, LeaderWithOnlyRejoiningFollowersRecoversThroughAnElection) {

@@ -11,17 +11,22 @@ namespace {
 
 class RaftSimulation {
  public:
-  explicit RaftSimulation(uint64_t seed)
+  // With spare nodes, the leaders also change the members and transfer leadership.
+  RaftSimulation(uint64_t seed, size_t spare_count)
       : random_(seed),
-        group_(random_.DrawElement<size_t>({1, 2, 3, 3, 3, 5, 5}), seed),
+        changes_members_(spare_count > 0),
+        group_(random_.DrawElement<size_t>({1, 2, 3, 3, 3, 5, 5}), seed, spare_count),
+        min_target_size_(group_.members().size() - spare_count),
         old_disks_(group_.members().size()),
         fault_probability_(random_.DrawElement({0.002, 0.01, 0.03})),
         delay_probability_(random_.DrawElement({0.0, 0.02, 0.1})) {}
 
   void Run() {
-    for (int step = 0; step < 8000; ++step) RunRandomStep();
+    for (int step = 0; step < (changes_members_ ? 30'000 : 8000); ++step) RunRandomStep();
     CheckProgress();
   }
+
+  size_t GetVoterSetCount() const { return group_.voter_sets().size(); }
 
  private:
   void RunRandomStep() {
@@ -35,9 +40,34 @@ class RaftSimulation {
       group_.Propose(node, std::to_string(++proposal_count_));
       group_.StartRead(node);
     }
+    if (changes_members_) RunMembershipStep(node);
     if (!group_.packets().empty()) TransmitPacket(TakeRandomPacket(group_.packets()));
     if (!delayed_packets_.empty() && random_.DrawBool(0.02)) {
       group_.Deliver(TakeRandomPacket(delayed_packets_));
+    }
+  }
+
+  void RunMembershipStep(NodeId node) {
+    const Raft& raft = group_.GetRaft(node);
+    if (!raft.IsLeader()) return;
+    // The cluster map follows the log with a delay, but never names the founders after a change.
+    const wire::LogMembers& committed = raft.GetCommittedMembers();
+    if (group_.known_members().revision() == 0 || random_.DrawBool(0.001)) {
+      group_.known_members() = committed;
+    }
+    // A leader with an uncommitted list loses contact with all other nodes but one.
+    if (committed.revision() != raft.GetMembers().revision() && random_.DrawBool(0.02)) {
+      blocked_.clear();
+      Isolate({node, random_.DrawElement(group_.members())});
+    }
+    if (random_.DrawBool(0.002)) {
+      group_.TransferLeadership(node, random_.DrawElement(group_.members()));
+    }
+    if (random_.DrawBool(raft.HasCommittedInTerm() ? 0.01 : 0.1)) {
+      std::set<NodeId> target;
+      const size_t target_size = min_target_size_ + random_.DrawBelow(3);
+      while (target.size() < target_size) target.insert(random_.DrawElement(group_.members()));
+      group_.ChangeMembers(node, target);
     }
   }
 
@@ -107,10 +137,11 @@ class RaftSimulation {
     }
   }
 
-  // Any member may lose its disk, while those that have and are not yet active are a minority.
+  // Any member may lose its disk, while those that have and are not yet active are a minority
+  // of the smallest possible list.
   void LoseDisk(NodeId node) {
     std::erase_if(damaged_, [this](NodeId other) { return !group_.GetRaft(other).is_rejoining(); });
-    if (!damaged_.contains(node) && 2 * (damaged_.size() + 1) >= group_.members().size()) return;
+    if (!damaged_.contains(node) && 2 * (damaged_.size() + 1) >= min_target_size_) return;
     damaged_.insert(node);
     group_.GetDisk(node) = random_.DrawBool(0.7) ? old_disks_[node] : StoredLog();
     group_.Restart(node);
@@ -119,18 +150,24 @@ class RaftSimulation {
   void CheckProgress() {
     const std::set<NodeId> all(group_.members().begin(), group_.members().end());
     group_.RunTicks(all, 200);
-    const std::optional<NodeId> leader = group_.GetRaft(0).leader();
-    ASSERT_TRUE(leader);
+    const auto leader =
+        std::ranges::find_if(all, [this](NodeId node) { return group_.GetRaft(node).IsLeader(); });
+    ASSERT_NE(leader, all.end());
     const LogIndex index = group_.Propose(*leader, "last");
     group_.Settle(all);
-    for (const NodeId node : all) {
+    const wire::LogMembers& members = group_.GetRaft(*leader).GetMembers();
+    EXPECT_TRUE(members.target().empty());
+    EXPECT_GE(members.voters_size(), min_target_size_);
+    for (const NodeId node : members.voters()) {
       EXPECT_EQ(group_.GetRaft(node).commit_index(), index) << "node=" << node;
       EXPECT_FALSE(group_.GetRaft(node).is_rejoining()) << "node=" << node;
     }
   }
 
   sim::Random random_;
+  const bool changes_members_;
   RaftGroup group_;
+  const size_t min_target_size_;
   std::vector<StoredLog> old_disks_;
   const double fault_probability_;
   const double delay_probability_;
@@ -142,7 +179,17 @@ class RaftSimulation {
 };
 
 TEST(RaftSimulationTest, IsSafeUnderFaultsAndMakesProgressAfterThem) {
-  RunSeeds(500, [](uint64_t seed) { RaftSimulation(seed).Run(); });
+  RunSeeds(500, [](uint64_t seed) { RaftSimulation(seed, /*spare_count=*/0).Run(); });
+}
+
+TEST(RaftSimulationTest, IsSafeWhileMemberChangesRaceWithLeaderChanges) {
+  size_t max_voter_set_count = 0;
+  RunSeeds(200, [&](uint64_t seed) {
+    RaftSimulation simulation(seed, /*spare_count=*/2 + seed % 2);
+    simulation.Run();
+    max_voter_set_count = std::max(max_voter_set_count, simulation.GetVoterSetCount());
+  });
+  EXPECT_GT(max_voter_set_count, 1);
 }
 
 }  // namespace

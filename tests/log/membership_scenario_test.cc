@@ -1,0 +1,162 @@
+// Schedules of member changes, and of their interplay with rejoining and recovery elections.
+#include "log/raft_scenario.h"
+
+namespace spantree {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Packet = RaftGroup::Packet;
+
+const auto& GetVoters(RaftGroup& group, NodeId node) {
+  return group.GetRaft(node).GetMembers().voters();
+}
+
+// A commits `target` on `nodes`. The first step of the change waits for A's next tick.
+void StartChange(RaftGroup& group, const std::set<NodeId>& target, const std::set<NodeId>& nodes) {
+  group.known_members() = group.GetRaft(kA).GetCommittedMembers();
+  group.ChangeMembers(kA, target);
+  group.Settle(nodes);
+  EXPECT_THAT(group.GetRaft(kA).GetCommittedMembers().target(), testing::ElementsAreArray(target));
+}
+
+void RestartEmpty(RaftGroup& group, NodeId node) {
+  group.GetDisk(node) = {};
+  group.Restart(node);
+}
+
+TEST(MemberChangeTest, LearnerNeitherDelaysCommitsNorCountsTowardThem) {
+  RaftGroup group = StartGroup(3, 1);
+  StartChange(group, {kA, kB, kD}, {kA, kB, kC});
+  group.Propose(kA, "x");
+  group.RunTicks({kA, kC}, 20);
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kC));
+
+  group.RunTicks({kA, kC, kD}, 1);
+  ASSERT_FALSE(group.GetRaft(kD).is_rejoining());
+  group.Propose(kA, "y");
+  group.Settle({kA, kD});
+  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x"));
+
+  group.RunTicks({kA, kB, kC, kD}, 20);
+  EXPECT_THAT(GetVoters(group, kD), ElementsAre(kA, kB, kD));
+}
+
+TEST(MemberChangeTest, LeaderChangesNothingBeforeItHasCommittedInItsTerm) {
+  RaftGroup group = StartGroup(4, 2);
+  StartChange(group, {kA, kB, kC, kD, kE, kF}, {kA, kB, kC, kD});
+  group.RunTicks({kA, kB, kC, kD, kE, kF}, 1);
+  group.RunTicks({kA, kE}, 1);
+  ASSERT_THAT(GetVoters(group, kE), ElementsAre(kA, kB, kC, kD, kE));
+
+  // If B added F, then B, C and F would be a majority, and so would A, D and E.
+  ASSERT_TRUE(group.Elect(kB, {kB, kC, kD}));
+  group.Propose(kB, "x");
+  group.RunTicks({kB, kC, kF}, 5);
+  EXPECT_THAT(group.GetCommittedPayloads(), IsEmpty());
+  EXPECT_TRUE(group.Elect(kA, {kA, kD, kE}));
+}
+
+TEST(MemberChangeTest, NextStepWaitsForTheCommitAndAnUncommittedStepIsReverted) {
+  RaftGroup group = StartGroup(3, 2);
+  StartChange(group, {kA, kB, kC, kD, kE}, {kA, kB, kC});
+  group.RunTicks({kA, kB, kC, kD, kE}, 1);
+  // After two steps A, D and E would be a majority, while B and C still are one.
+  group.Propose(kA, "x");
+  group.RunTicks({kA, kD, kE}, 5);
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kC, kD));
+
+  ASSERT_TRUE(group.Elect(kB, {kB, kC}));
+  group.RunTicks({kA, kB, kC}, 5);
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kC));
+  EXPECT_THAT(group.GetCommittedPayloads(), IsEmpty());
+}
+
+TEST(MemberChangeTest, VoterIsNotRemovedWhileTheOthersCannotCommit) {
+  RaftGroup group = StartGroup(3);
+  group.RunTicks({kA, kB}, 20);
+  StartChange(group, {kA, kC}, {kA, kB});
+  group.RunTicks({kA, kB}, 20);
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kC));
+  group.RunTicks({kA, kB, kC}, 20);
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kC));
+}
+
+TEST(MemberChangeTest, RemovedMembersDoNotDeposeTheLeader) {
+  RaftGroup group = StartGroup(5);
+  StartChange(group, {kA}, {kA, kB, kC});
+  group.RunTicks({kA, kB, kC}, 20);
+  ASSERT_THAT(GetVoters(group, kA), ElementsAre(kA));
+  const Term term = group.GetRaft(kA).term();
+  group.RunTicks({kB, kC, kD, kE}, 100);
+  group.RunTicks({kA, kB, kC, kD, kE}, 100);
+  EXPECT_FALSE(HasLeader(group, {kB, kC, kD, kE}));
+  EXPECT_EQ(group.GetRaft(kA).term(), term);
+}
+
+TEST(MemberChangeTest, EmptiedFormerFoundersFormNoHistory) {
+  RaftGroup group = StartGroup(3, 3);
+  // C is down throughout, and keeps the founding list.
+  StartChange(group, {kD, kE, kF}, {kA, kB});
+  group.RunTicks({kA, kB, kD, kE, kF}, 40);
+  ASSERT_THAT(GetVoters(group, kD), ElementsAre(kD, kE, kF));
+  group.Restart(kC);
+  for (const NodeId founder : {kA, kB, kC}) {
+    RestartEmpty(group, founder);
+    group.RunTicks({kA, kB, kC}, 100);
+    EXPECT_FALSE(HasLeader(group, {kA, kB, kC})) << "founder=" << founder;
+  }
+}
+
+TEST(MemberChangeTest, HalfOfTheVotersRestoreTheOthersOnlyIfNoChangeIsInProgress) {
+  RaftGroup group = StartGroup(2);
+  RestartEmpty(group, kB);
+  ASSERT_TRUE(group.Elect(kA, {kA, kB}));
+  group.RunTicks({kA, kB}, 5);
+
+  StartChange(group, {kA}, {kA, kB});
+  group.RunTicks({kA, kB}, 5);
+  ASSERT_THAT(GetVoters(group, kA), ElementsAre(kA));
+  RestartEmpty(group, kA);
+  EXPECT_FALSE(group.Elect(kB, {kA, kB}));
+}
+
+TEST(MemberChangeTest, RecoveryElectionVoidsAForgottenVoteForACandidateOfAnotherList) {
+  RaftGroup group = StartGroup(3, 1);
+  StartChange(group, {kA, kB, kC, kD}, {kA, kB, kC});
+  group.RunTicks({kA, kB, kC, kD}, 1);
+  // Only D stores the entry that makes it a voter.
+  group.Tick(kA);
+  for (const Packet& packet : std::exchange(group.packets(), {})) {
+    if (packet.destination == kD) group.Deliver(packet);
+  }
+  group.Settle({kD});
+  group.Restart(kA);
+  ASSERT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kC));
+
+  // C votes for D in two terms, and then loses its disk. B's request is delayed.
+  const Term term = group.GetRaft(kB).term();
+  Packet delayed_request;
+  for (int tick = 0; tick < 100 && group.GetRaft(kC).term() < term + 2; ++tick) {
+    for (const NodeId node : {kB, kC, kD}) group.Tick(node);
+    group.Settle({kB, kC, kD}, [&](const Packet& packet) {
+      if (packet.sender != kD) return packet.body.has_vote_response();
+      if (packet.destination != kB || packet.body.vote_request().is_pre_vote()) return true;
+      delayed_request = packet;
+      return false;
+    });
+  }
+  ASSERT_EQ(delayed_request.body.term(), term + 2);
+  RestartEmpty(group, kC);
+
+  ASSERT_TRUE(group.Elect(kA, {kA, kB, kC}));
+  group.Propose(kA, "x");
+  group.RunTicks({kA, kC}, 3);
+  ASSERT_THAT(group.GetCommittedPayloads(), ElementsAre("x"));
+  group.Deliver(delayed_request);
+  group.Settle({kB, kD});
+  EXPECT_FALSE(group.GetRaft(kD).IsLeader());
+}
+
+}  // namespace
+}  // namespace spantree

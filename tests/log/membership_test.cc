@@ -1,0 +1,91 @@
+// Member changes and leadership transfer of complete LogServices. Durations are simulated time.
+#include <gmock/gmock.h>
+
+#include "log/log_cluster.h"
+
+namespace spantree {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+class MembershipTest : public testing::Test {
+ protected:
+  LogCluster cluster{3, MakeOptionsWithoutEpochs(), /*seed=*/1, /*spare_count=*/3};
+  const NodeId leader = cluster.WaitForLeader();
+  const NodeId follower = (leader + 1) % 3;
+};
+
+TEST_F(MembershipTest, SessionsAndMembersSurviveTheReplacementOfAllFounders) {
+  const SessionId session = cluster.CreateSession().value();
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1)));
+  cluster.TruncateAll();
+  cluster.ChangeMembers({3, 4, 5});
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 2)));
+
+  // The snapshot now holds the only copy of the list.
+  cluster.TruncateAll();
+  cluster.RestartAll();
+  for (const NodeId founder : {0, 1, 2}) cluster.GetMachine(founder).Crash();
+  EXPECT_THAT(cluster.GetService(cluster.WaitUntilSettled()).GetMembers().voters(),
+              ElementsAre(3, 4, 5));
+  EXPECT_EQ(cluster.Write(MakeSessionWrite(session, 1)).value(), MakeRange(1, 1));
+  EXPECT_EQ(cluster.Write(MakeSessionWrite(session, 3)).value(), MakeRange(3, 3));
+  EXPECT_THAT(cluster.ReadLinkIds(Version(2)), ElementsAre(3));
+}
+
+TEST_F(MembershipTest, IdleClientGetsTheListFromItsNodeOnceAllFoundersAreGone) {
+  cluster.ChangeMembers({3, 4, 5});
+  for (const NodeId node : {0U, 1U, 2U, cluster.GetClientNode()}) cluster.GetMachine(node).Crash();
+  cluster.GetMachine(cluster.GetClientNode()).Start();
+  EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(1))), wire::UNAVAILABLE);
+  cluster.GetClient().UpdateMembers(cluster.GetService(3).GetMembers());
+  cluster.GetClient().UpdateMembers(cluster.known_members());
+  EXPECT_TRUE(cluster.Write(MakeWrite(2)));
+  EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(2));
+}
+
+TEST_F(MembershipTest, ReaderLearnsTheListFromRestartedFormerMembers) {
+  cluster.ChangeMembers({3, 4, 5});
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  for (const NodeId node : {cluster.GetClientNode(), 0U, 1U, 2U}) {
+    cluster.GetMachine(node).Crash();
+    cluster.GetMachine(node).Start();
+    cluster.known_members() = cluster.GetService(3).GetMembers();
+  }
+  EXPECT_EQ(cluster.Read({}).value().updates.size(), 1);
+}
+
+TEST_F(MembershipTest, NextLeaderCompletesTheReplacementOfADeadOne) {
+  std::vector<NodeId> target = {0, 1, 2, 3};
+  std::erase(target, leader);
+  cluster.GetService(leader).ChangeMembers(target);
+  cluster.WaitUntil([&] { return !cluster.GetService(leader).GetMembers().target().empty(); });
+  cluster.GetMachine(leader).Crash();
+  EXPECT_EQ(cluster.GetService(cluster.WaitUntilSettled()).GetStatus().active_members, target);
+}
+
+TEST_F(MembershipTest, TransferLeavesNoWriteWithAnUnknownOutcome) {
+  std::vector<Future<VersionRange>> writes;
+  for (uint64_t link_id = 1; link_id <= 100; ++link_id) {
+    if (link_id == 50) cluster.GetService(leader).TransferLeadership(follower);
+    writes.push_back(cluster.StartWrite(MakeWrite(link_id)));
+    cluster.world().RunFor(1ms);
+  }
+  EXPECT_EQ(cluster.FindLeader(), follower);
+  for (const Future<VersionRange>& write : writes) EXPECT_TRUE(cluster.WaitForResult(write));
+  EXPECT_EQ(cluster.ReadLinkIds().size(), writes.size());
+}
+
+TEST_F(MembershipTest, WritesResumeAfterAFailedTransfer) {
+  cluster.GetMachine(follower).Crash();
+  cluster.GetService(leader).TransferLeadership(follower);
+  const Duration start_time = cluster.world().GetTime();
+  EXPECT_TRUE(cluster.Write(MakeWrite(1)));
+  EXPECT_THAT(cluster.world().GetTime() - start_time,
+              testing::AllOf(testing::Gt(200ms), testing::Lt(400ms)));
+  EXPECT_EQ(cluster.FindLeader(), leader);
+}
+
+}  // namespace
+}  // namespace spantree
