@@ -15,6 +15,7 @@ usage: bench/run.sh metro|random|tree-hits|tree-deletes|middle-cuts|single-cuts|
   --roles LIST       the roles of these N nodes, as for 'spantree cluster up'
   --node-cores LIST  confine the nodes to these cores, as for 'taskset -c'
   --second-run ARGS  then run 'spantree bench' with ARGS on the same cluster, into DIR/second
+  --tls              use mutual TLS, HTTPS and tokens
   --base-port P      the cluster uses ports P to P + 4N - 1 (default 17400)
   --binary FILE      (default build/release/bin/spantree)
   --output-dir DIR   keep the results, the records and the nodes' logs there
@@ -38,6 +39,7 @@ node_count=3
 base_port=17400
 binary=$(dirname "$0")/../build/release/bin/spantree
 output_directory=
+uses_tls=false
 cluster_arguments=()
 cluster_prefix=()
 bench_arguments=()
@@ -53,6 +55,7 @@ while [[ $# -gt 0 ]]; do
     --roles) cluster_arguments+=("$1" "${2:?--roles needs a value}") ;;
     --node-cores) cluster_prefix=(taskset -c "${2:?--node-cores needs a value}") ;;
     --second-run) read -ra second_run_arguments <<<"${2:?--second-run needs a value}" ;;
+    --tls) uses_tls=true; shift; continue ;;
     --base-port) base_port=${2:?--base-port needs a value} ;;
     --binary) binary=${2:?--binary needs a value} ;;
     --output-dir) output_directory=${2:?--output-dir needs a value} ;;
@@ -83,6 +86,14 @@ clean_up() {
   rm -rf "$scratch_directory"
 }
 trap clean_up EXIT
+
+create_credentials() {
+  local directory=$scratch_directory/security
+  "$binary" security init --dir "$directory" >/dev/null
+  cluster_arguments+=(--security-dir "$directory/hosts/localhost")
+  SPANTREE_TOKEN=$(<"$directory/write.token")
+  export SPANTREE_TOKEN SPANTREE_CA_FILE=$directory/ca.crt
+}
 
 start_cluster() {
   : >"$cluster_log"
@@ -122,6 +133,7 @@ bench_arguments=("${workload_arguments[@]}" --duration "$duration_s" "${bench_ar
 echo "workload: ${bench_arguments[*]} --nodes $node_count"
 mkdir -p "$output_directory"
 "$binary" generate "${workload_arguments[@]}" --output-dir "$scratch_directory"
+if $uses_tls; then create_credentials; fi
 start_cluster
 import_graph
 # The report's last line is the figure, which counts only once the run is verified.
