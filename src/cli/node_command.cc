@@ -65,19 +65,19 @@ void ConfigureProcess() {
 
 [[noreturn]] void RunNode(const NodeArguments& arguments) {
   NodeServerOptions options = arguments.options;
-  options.runtime.peers = ParsePeers(arguments.peer_list);
-  options.config.nodes = arguments.role_list ? ParseRoleList(*arguments.role_list)
-                                             : ChooseRoles(options.runtime.peers.size());
+  options.peers = ParsePeers(arguments.peer_list);
+  options.roles =
+      arguments.role_list ? ParseRoleList(*arguments.role_list) : ChooseRoles(options.peers.size());
   ConfigureProcess();
   const SignalWaiter signals{SIGINT, SIGTERM};
   NodeServer server(options);
 
   const Address address{options.runtime.node, ServiceKind::kGateway};
-  WriteLogLine(Severity::kInfo, address,
-               fmt::format("started as {}; listening on {}, HTTP port {}, peer port {}",
-                           FormatRoleList({options.config.nodes[address.node]}),
-                           options.runtime.listen_address, server.GetHttpPort(),
-                           options.runtime.peers[address.node].port));
+  WriteLogLine(
+      Severity::kInfo, address,
+      fmt::format("started as {}; listening on {}, HTTP port {}, peer port {}",
+                  FormatRoleList({options.roles[address.node]}), options.runtime.listen_address,
+                  server.GetHttpPort(), options.peers[address.node].port));
   WriteLogLine(Severity::kInfo, address,
                fmt::format("stopping on signal {}", signals.WaitForSignal()));
   server.PrepareForExit();
@@ -110,7 +110,7 @@ void AddNodeCommand(CLI::App& app) {
       .add_option("--cluster-name", options.cluster_name,
                   "Nodes and data directories with another name are refused")
       ->capture_default_str();
-  command.add_flag("--force-log-recovery", options.config.options.log.force_recovery,
+  command.add_flag("--force-log-recovery", options.cluster.log.force_recovery,
                    "Form a log without the members that are gone for good. Loses every "
                    "acknowledged write that only they held; use it for one start");
   CLI::App& security_flags = AddSecurityFlags(command, options.security);

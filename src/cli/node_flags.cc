@@ -103,8 +103,8 @@ CLI::App& AddTuningFlags(CLI::App& command, NodeServerOptions& options) {
       .add_option("--compute-threads", options.compute_thread_count,
                   "Threads of one large computation; the number of cores by default")
       ->check(CLI::Range(1, 256));
-  AddLogFlags(group, options.config.options.log);
-  AddClusterFlags(group, options.config.options);
+  AddLogFlags(group, options.cluster.log);
+  AddClusterFlags(group, options.cluster);
   return group;
 }
 

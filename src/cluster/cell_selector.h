@@ -18,9 +18,10 @@ class CellSelector {
   // Loading slots spread over all forest replicas, and epochs only over the cells.
   enum class Homes : uint8_t { kCells, kAllForests };
 
+  CellSelector(Member& member, Homes homes) : member_(member), homes_(homes) {}
+
   // `shard_rank` is the index of this node among the shard nodes.
-  CellSelector(Member& member, size_t shard_rank, Homes homes)
-      : member_(member), shard_rank_(shard_rank), homes_(homes) {}
+  void SetShardRank(size_t shard_rank) { shard_rank_ = shard_rank; }
 
   // Calls the current cell, and moves on to the next one if it fails. While a cell is silent the
   // next one gets a copy of the idempotent `request`, and the first reply wins: a lost message
@@ -41,7 +42,7 @@ class CellSelector {
   void LeaveCell(Address cell);
 
   Member& member_;
-  const size_t shard_rank_;
+  size_t shard_rank_ = 0;
   const Homes homes_;
   size_t offset_ = 0;  // From the home cell: first the other cells, then the other replicas.
   std::optional<TimePoint> first_failure_time_;  // Since the last reply.

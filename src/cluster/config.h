@@ -1,20 +1,10 @@
-// The static description of a cluster. `nodes` must be the same on every node.
+// The tuning options of a node.
 #pragma once
-
-#include <vector>
 
 #include "log/log_options.h"
 #include "shard/link_store.h"
 
 namespace spantree {
-
-struct NodeRoles {
-  bool log = false;
-  bool forest = false;
-  bool shard = false;
-
-  friend bool operator==(const NodeRoles&, const NodeRoles&) = default;
-};
 
 struct ClusterOptions {
   LogOptions log;
@@ -40,19 +30,5 @@ struct ClusterOptions {
   // Puts are refused while a node uses more than this fraction of its memory.
   double max_memory_utilization = 0.9;
 };
-
-struct ClusterConfig {
-  std::vector<NodeRoles> nodes;  // Indexed by NodeId.
-  ClusterOptions options;
-};
-
-// The default roles for a cluster of `node_count` nodes.
-std::vector<NodeRoles> ChooseRoles(size_t node_count);
-
-// For example FindNodes(config, &NodeRoles::log). In ascending order.
-std::vector<NodeId> FindNodes(const ClusterConfig& config, bool NodeRoles::* role);
-
-// The services that run on `node`; the gateway is always among them.
-std::vector<ServiceKind> GetServiceKinds(const ClusterConfig& config, NodeId node);
 
 }  // namespace spantree

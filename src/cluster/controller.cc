@@ -7,16 +7,13 @@
 #include "io/struct_codec.h"
 
 namespace spantree {
-namespace {
 
-// A slot keeps a majority of three copies. The forest can be recomputed from the slots.
-constexpr int kMinSlotReplicas = 2;
-constexpr int kMinForestReplicas = 1;
-
-}  // namespace
-
-Controller::Controller(Rpc& rpc, LogService& log, const ClusterConfig& config)
-    : rpc_(rpc), log_(log), config_(config), home_(GetHomePlacement(config)) {
+Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconciler& reconciler)
+    : rpc_(rpc),
+      log_(log),
+      context_(context),
+      reconciler_(reconciler),
+      placement_(context.map.GetPlacement()) {
   RunPeriodicTasks();
 }
 
@@ -43,15 +40,27 @@ void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& messa
 bool Controller::RefreshLeadership() {
   if (!log_.IsServingLeader()) return false;
   const uint64_t term = log_.GetStatus().term;
-  if (std::exchange(term_, term) == term) return true;
-  inherited_version_ = log_.GetBounds().last_version;
-  for (NodeId node = 0; node < config_.nodes.size(); ++node) {
-    for (const ServiceKind kind : GetServiceKinds(config_, node)) {
-      if (kind != ServiceKind::kForest && kind != ServiceKind::kShard) continue;
-      services_[{node, kind}] = {.healthy_time = rpc_.runtime().GetTime()};
+  const bool is_new_term = std::exchange(term_, term) != term;
+  if (is_new_term) {
+    inherited_version_ = log_.GetBounds().last_version;
+    services_.clear();
+  }
+  context_.map.Update(rpc_.runtime(), log_.GetPlacement());
+  const auto placement = context_.map.GetPlacement();
+  if (std::exchange(placement_, placement) != placement || is_new_term) RefreshServices();
+  return true;
+}
+
+void Controller::RefreshServices() {
+  std::erase_if(services_,
+                [&](const auto& entry) { return !IsServiceActive(*placement_, entry.first); });
+  for (const wire::NodeInfo& node : placement_->nodes()) {
+    for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
+      if (!IsServiceActive(*placement_, {node.id(), kind})) continue;
+      services_.try_emplace({node.id(), kind},
+                            ServiceState{.healthy_time = rpc_.runtime().GetTime()});
     }
   }
-  return true;
 }
 
 void Controller::HandleReport(const Caller& caller, wire::ServiceReport& report) {
@@ -76,11 +85,12 @@ void Controller::HandleReport(const Caller& caller, wire::ServiceReport& report)
 }
 
 void Controller::RunPeriodicTasks() {
-  rpc_.runtime().Schedule(GetReportInterval(config_), [this] { RunPeriodicTasks(); });
+  rpc_.runtime().Schedule(GetReportInterval(placement_->nodes_size()),
+                          [this] { RunPeriodicTasks(); });
   if (!RefreshLeadership()) return;
   UpdatePutRefusal();
   TruncateLog();
-  ReplaceFailedReplicas();
+  reconciler_.Reconcile(*placement_, std::bind_front(&Controller::GetCondition, this));
 }
 
 void Controller::UpdatePutRefusal() {
@@ -90,7 +100,7 @@ void Controller::UpdatePutRefusal() {
         Error{wire::MEMORY_FULL,
               fmt::format("node {} uses more than {:.0f}% of its memory; only deletes and reprices "
                           "are accepted",
-                          address.node, 100 * config_.options.max_memory_utilization)});
+                          address.node, 100 * context_.options.max_memory_utilization)});
   }
   log_.SetPutRefusal(std::nullopt);
 }
@@ -114,57 +124,19 @@ void Controller::TruncateLog() {
   }
 }
 
-void Controller::ReplaceFailedReplicas() {
-  std::vector<size_t> replica_counts(config_.nodes.size());
-  VisitReplicaSets([&](const wire::ReplicaSet& replicas, ServiceKind, Slot) {
-    for (const NodeId node : replicas.nodes()) ++replica_counts[node];
-  });
-  const std::vector<NodeId> candidates = FindNodes(config_, &NodeRoles::shard);
-  const TimePoint now = rpc_.runtime().GetTime();
-  const Version truncated_version = log_.GetBounds().truncated_version;
-  // The memory of replicas that have been assigned, but are not in their node's report yet.
-  std::vector<uint64_t> reserved_bytes(config_.nodes.size());
-
-  wire::Placement next;
-  bool has_changed = false;
-  VisitReplicaSets([&](const wire::ReplicaSet& current, ServiceKind service, Slot slot) {
-    uint64_t required_bytes = 0;
-    for (const NodeId node : current.nodes()) {
-      if (const wire::ReplicaReport* report = FindReport({node, service}, slot)) {
-        required_bytes = std::max(required_bytes, report->memory_bytes());
-      }
-    }
-    const auto get_condition = [&](NodeId node) {
-      const ServiceState& state = services_.at({node, service});
-      const wire::ReplicaReport* claim = FindClaim({node, service}, slot);
-      return NodeCondition{
-          .is_failed = now - state.healthy_time > config_.options.replacement_timeout,
-          .can_add_replica =
-              IsReachable(state) && !state.report.has_storage_failure() &&
-              state.report.free_memory_bytes() >= reserved_bytes[node] + required_bytes,
-          .has_replica = claim != nullptr && IsServing({node, service}, slot) &&
-                         Version(claim->checkpoint_version()) >= truncated_version,
-          .replica_count = replica_counts[node]};
-    };
-
-    const bool is_forest = service == ServiceKind::kForest;
-    wire::ReplicaSet& planned = is_forest ? *next.mutable_forest() : *next.add_slots();
-    planned = PlanReplicaSet(current, is_forest ? home_.forest() : home_.slots(slot), candidates,
-                             is_forest ? kMinForestReplicas : kMinSlotReplicas, get_condition);
-    for (const NodeId node : planned.nodes()) {
-      if (FindReplica(current, node)) continue;
-      ++replica_counts[node];
-      reserved_bytes[node] += required_bytes;
-    }
-    if (std::ranges::equal(planned.nodes(), current.nodes())) return;
-    has_changed = true;
-    LogInfo(rpc_.runtime(), "moving {} from nodes [{}] to nodes [{}]",
-            is_forest ? "the forest" : fmt::format("slot {}", slot),
-            fmt::join(current.nodes(), " "), fmt::join(planned.nodes(), " "));
-  });
-  if (!has_changed) return;
-  next.set_revision(GetPlacement().revision() + 1);
-  log_.ProposePlacement(std::move(next));
+ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
+  const auto entry = services_.find(address);
+  if (entry == services_.end()) return {};
+  const ServiceState& state = entry->second;
+  const wire::ReplicaReport* report = FindReport(address, slot);
+  const wire::ReplicaReport* claim = FindClaim(address, slot);
+  return {.is_failed =
+              rpc_.runtime().GetTime() - state.healthy_time > context_.options.replacement_timeout,
+          .is_healthy = IsReachable(state) && !state.report.has_storage_failure(),
+          .free_memory_bytes = state.report.free_memory_bytes(),
+          .has_replica = claim != nullptr && IsServing(address, slot) &&
+                         Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
+          .memory_bytes = report != nullptr ? report->memory_bytes() : 0};
 }
 
 wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) const {
@@ -183,7 +155,7 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   };
 
   const LogStatus log_status = log_.GetStatus();
-  for (const NodeId node : FindNodes(config_, &NodeRoles::log)) {
+  for (const NodeId node : placement_->log_members()) {
     if (node == self) {
       auto& metrics = add_service(node, "log", "leader");
       AddMetric(metrics, "term", log_status.term);
@@ -207,10 +179,10 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
       serving_count += is_replica_serving ? 1 : 0;
       is_serving.try_emplace({node, service}, true).first->second &= is_replica_serving;
     }
-    const auto& home = service == ServiceKind::kForest ? home_.forest() : home_.slots(slot);
     if (serving_count == 0) status.set_is_available(false);
     // A larger set is about to lose its substitutes, and with them the exports that they serve.
-    if (serving_count < replicas.nodes_size() || replicas.nodes_size() != home.nodes_size()) {
+    if (serving_count < replicas.nodes_size() ||
+        replicas.nodes_size() != replicas.home_nodes_size()) {
       status.set_is_healthy(false);
     }
   });
@@ -224,7 +196,9 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
       status.set_is_healthy(false);
     }
     if (request.has_node() && request.node() != address.node) continue;
-    if (entry == is_serving.end() && is_forest && !config_.nodes[address.node].forest) continue;
+    if (entry == is_serving.end() && is_forest &&
+        !GetRoles(*FindNode(*placement_, address.node)).forest)
+      continue;
     const char* name = !IsReachable(state)         ? "unreachable"
                        : entry == is_serving.end() ? "replaced"
                        : entry->second             ? "serving"
@@ -234,13 +208,10 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   return status;
 }
 
-const wire::Placement& Controller::GetPlacement() const {
-  return log_.GetPlacement().revision() == 0 ? home_ : log_.GetPlacement();
-}
-
 bool Controller::IsReachable(const ServiceState& state) const {
-  return state.report_time && rpc_.runtime().GetTime() - *state.report_time <
-                                  GetReportTimeout(config_, !state.report.replicas().empty());
+  return state.report_time &&
+         rpc_.runtime().GetTime() - *state.report_time <
+             GetReportTimeout(placement_->nodes_size(), !state.report.replicas().empty());
 }
 
 const wire::ReplicaReport* Controller::FindReport(Address address, Slot slot) const {

@@ -1,19 +1,19 @@
 // Runs beside each log replica and acts on the leader: it collects the reports of all services,
-// replaces failed replicas, truncates the log and answers status requests.
+// drives the reconciler, truncates the log and answers status requests.
 //
 // Its state is soft. A new leader starts without reports, and therefore without claims.
 #pragma once
 
 #include <map>
 
-#include "cluster/placement.h"
-#include "log/log_service.h"
+#include "cluster/cluster_map.h"
+#include "cluster/reconciler.h"
 
 namespace spantree {
 
 class Controller {
  public:
-  Controller(Rpc& rpc, LogService& log, const ClusterConfig& config);
+  Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconciler& reconciler);
 
   void HandleMessage(const Caller& caller, wire::ClusterMessage& message);
 
@@ -27,14 +27,16 @@ class Controller {
   // Forgets the reports of earlier terms. Returns false unless this replica is the serving leader.
   bool RefreshLeadership();
   void RunPeriodicTasks();
-  void ReplaceFailedReplicas();
+  // Starts to track the services that have become active, and forgets the inactive ones.
+  void RefreshServices();
+  ReplicaCondition GetCondition(Address address, Slot slot) const;
   void TruncateLog();
   void UpdatePutRefusal();
 
   void HandleReport(const Caller& caller, wire::ServiceReport& report);
   wire::StatusReply GetStatus(const wire::StatusRequest& request) const;
 
-  const wire::Placement& GetPlacement() const;
+  const wire::Placement& GetPlacement() const { return *placement_; }
   bool IsReachable(const ServiceState& state) const;
   // Null unless the service's last report has this replica.
   const wire::ReplicaReport* FindReport(Address address, Slot slot) const;
@@ -48,8 +50,9 @@ class Controller {
 
   Rpc& rpc_;
   LogService& log_;
-  const ClusterConfig& config_;
-  const wire::Placement home_;
+  NodeContext& context_;
+  Reconciler& reconciler_;
+  std::shared_ptr<const wire::Placement> placement_;
   uint64_t term_ = 0;
   Version inherited_version_;  // Linearizable reads wait for it, as it may have been acknowledged.
   std::map<Address, ServiceState> services_;  // The forest and shard services.

@@ -23,9 +23,8 @@ ForestService::Components::Components(ForestService& service, std::unique_ptr<Fo
       coordinator(service, replica, cell, relay),
       read_server(service, replica) {}
 
-ForestService::ForestService(Runtime& runtime, const ClusterConfig& config,
-                             PublishedView& published_view)
-    : Member(runtime, config), published_view_(published_view) {}
+ForestService::ForestService(Runtime& runtime, NodeContext& context, PublishedView& published_view)
+    : Member(runtime, context), published_view_(published_view) {}
 
 ForestService::~ForestService() { published_view_.Set(nullptr); }
 

@@ -13,7 +13,7 @@ namespace spantree {
 
 class ForestService : public Member {
  public:
-  ForestService(Runtime& runtime, const ClusterConfig& config, PublishedView& published_view);
+  ForestService(Runtime& runtime, NodeContext& context, PublishedView& published_view);
   ~ForestService() override;
 
  private:

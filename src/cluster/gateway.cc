@@ -78,12 +78,11 @@ std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view
   return view->AnswerQueries(queries);
 }
 
-Gateway::Gateway(Runtime& runtime, const ClusterConfig& config, const PublishedView& published_view)
-    : Member(runtime, config),
+Gateway::Gateway(Runtime& runtime, NodeContext& context, const PublishedView& published_view)
+    : Member(runtime, context),
       published_view_(published_view),
       router_(*this),
-      log_members_(FindNodes(config, &NodeRoles::log)),
-      starting_services_(GetServiceKinds(config, node())) {
+      starting_services_(kServiceKinds) {
   std::erase(starting_services_, ServiceKind::kGateway);
 }
 
@@ -159,8 +158,8 @@ void Gateway::GetStatus(Callback<ClusterStatus> callback) {
 // log.
 void Gateway::ConfirmLogMembers(ClusterStatus status, const Callback<ClusterStatus>& callback) {
   const auto result = std::make_shared<ClusterStatus>(std::move(status));
-  const auto pending_count = std::make_shared<size_t>(log_members_.size());
-  for (const NodeId member : log_members_) {
+  const auto pending_count = std::make_shared<size_t>(placement().log_members_size());
+  for (const NodeId member : placement().log_members()) {
     ProbeService({member, ServiceKind::kLog}, [result, pending_count, callback](bool is_known) {
       result->is_healthy &= is_known;
       if (--*pending_count == 0) callback(std::move(*result));

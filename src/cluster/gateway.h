@@ -14,7 +14,7 @@ std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view
 
 class Gateway : public Member, public Api {
  public:
-  Gateway(Runtime& runtime, const ClusterConfig& config, const PublishedView& published_view);
+  Gateway(Runtime& runtime, NodeContext& context, const PublishedView& published_view);
 
   void CreateSession(Callback<SessionId> callback) override;
   void Write(WriteRequest request, Callback<VersionRange> callback) override;
@@ -41,7 +41,6 @@ class Gateway : public Member, public Api {
 
   const PublishedView& published_view_;
   ForestRouter router_;
-  const std::vector<NodeId> log_members_;
   // The services of this node that the leader may still know only from their previous boot.
   std::vector<ServiceKind> starting_services_;
 };

@@ -9,15 +9,14 @@ namespace spantree {
 using std::chrono_literals::operator""ms;
 
 // Reports are most of the leader's messages unless they become rarer as the cluster grows.
-Duration GetReportInterval(const ClusterConfig& config, bool has_replicas) {
-  const size_t node_count = config.nodes.size();
+Duration GetReportInterval(size_t node_count, bool has_replicas) {
   const Duration interval =
       std::max<Duration>(std::clamp<Duration>(8ms * node_count, 250ms, 500ms), 2ms * node_count);
   return has_replicas ? interval : 4 * interval;
 }
 
-Duration GetReportTimeout(const ClusterConfig& config, bool has_replicas) {
-  const Duration interval = GetReportInterval(config, has_replicas);
+Duration GetReportTimeout(size_t node_count, bool has_replicas) {
+  const Duration interval = GetReportInterval(node_count, has_replicas);
   return std::max<Duration>(1500ms, has_replicas ? 3 * interval : interval * 3 / 2);
 }
 
@@ -42,12 +41,12 @@ void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
   rpc.ReplyWithError(caller, {wire::UNAVAILABLE, "the service is starting"});
 }
 
-Member::Member(Runtime& runtime, const ClusterConfig& config)
-    : config_(config),
+Member::Member(Runtime& runtime, NodeContext& context)
+    : context_(context),
       rpc_(runtime),
-      log_(rpc_, MakeFoundingMembers(FindNodes(config, &NodeRoles::log))),
+      log_(rpc_, MakeFoundingMembers(GetLogMembers(*context.map.GetPlacement()))),
       checkpoint_server_(rpc_),
-      placement_(GetHomePlacement(config)) {
+      placement_(context.map.GetPlacement()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {
     runtime.RunInBackground(
         Lane::kBulkDisk, [&files = runtime.GetFileSystem()] { RemoveIncompleteCheckpoints(files); },
@@ -64,7 +63,8 @@ void Member::HandleMessage(Address sender, wire::Message message) {
   } else if (message.has_checkpoint()) {
     checkpoint_server_.HandleRequest(caller, message.checkpoint());
   } else if (message.cluster().has_boot_probe()) {
-    ReplyToBootProbe(rpc_, caller, has_reported_);
+    ReplyToBootProbe(rpc_, caller,
+                     has_reported_ || !IsServiceActive(*placement_, runtime().GetAddress()));
   } else if (message.has_cluster()) {
     HandleClusterMessage(caller, *message.mutable_cluster());
   }
@@ -76,9 +76,13 @@ void Member::RecordStorageFailure(std::string_view cause) {
 }
 
 void Member::SendReport() {
+  if (!has_reported_ && !IsServiceActive(*placement_, runtime().GetAddress())) {
+    placement_ = context_.map.GetPlacement();
+    return runtime().Schedule(250ms, [this] { SendReport(); });
+  }
   wire::Message request;
   wire::ServiceReport& report = *request.mutable_cluster()->mutable_service_report();
-  report.set_placement_revision(placement_.revision());
+  report.set_placement_revision(placement_->revision());
   if (runtime().GetAddress().service != ServiceKind::kGateway) {
     // One failure is reported for less than the replacement timeout, so it replaces nothing.
     report.set_has_storage_failure(
@@ -95,13 +99,14 @@ void Member::SendReport() {
     AddResourceMetrics(*report.mutable_metrics(), runtime().GetResourceUsage());
 
   const Duration interval =
-      GetReportInterval(config_, !report.replicas().empty() || !has_reported_);
+      GetReportInterval(placement_->nodes_size(), !report.replicas().empty() || !has_reported_);
   log_.CallLeader(std::move(request), [this, interval](Result<wire::Message> result) {
     runtime().Schedule(result ? interval : 50ms, [this] { SendReport(); });
     if (!result) return;
     has_reported_ = true;
     const wire::ReportReply& reply = result->cluster().report_reply();
-    if (reply.placement().revision() > placement_.revision()) placement_ = reply.placement();
+    context_.map.Update(runtime(), reply.placement());
+    placement_ = context_.map.GetPlacement();
     HandleReportReply(reply);
     RemoveObsoleteCheckpoints(Version(reply.truncated_version()));
   });
@@ -116,9 +121,9 @@ void Member::RemoveObsoleteCheckpoints(Version truncated_version) {
   if (truncated_version <= truncated_version_) return;
   truncated_version_ = truncated_version;
   std::set<std::string> assigned_names;
-  if (FindReplica(placement_.forest(), node())) assigned_names.emplace(kForestCheckpointName);
+  if (FindReplica(placement_->forest(), node())) assigned_names.emplace(kForestCheckpointName);
   for (Slot slot = 0; slot < slot_count(); ++slot) {
-    if (FindReplica(placement_.slots(slot), node())) {
+    if (FindReplica(placement_->slots(slot), node())) {
       assigned_names.insert(GetSlotCheckpointName(slot));
     }
   }

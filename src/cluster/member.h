@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/config.h"
+#include "cluster/cluster_map.h"
 #include "io/checkpoint_transfer.h"
 #include "io/rpc.h"
 #include "log/log_client.h"
@@ -14,9 +14,9 @@
 namespace spantree {
 
 // Grows with the cluster, so that the controller receives a bounded number of reports per second.
-Duration GetReportInterval(const ClusterConfig& config, bool has_replicas = true);
+Duration GetReportInterval(size_t node_count, bool has_replicas = true);
 // A service is unreachable once its last report is this old.
-Duration GetReportTimeout(const ClusterConfig& config, bool has_replicas);
+Duration GetReportTimeout(size_t node_count, bool has_replicas);
 
 void AddMetric(google::protobuf::RepeatedPtrField<wire::Metric>& metrics, std::string name,
                uint64_t value);
@@ -33,16 +33,16 @@ class Member : public Service {
   NodeId node() const { return runtime().GetAddress().node; }
   Rpc& rpc() { return rpc_; }
   LogClient& log() { return log_; }
-  const ClusterOptions& options() const { return config_.options; }
-  // The home placement until the controller reports a later one.
-  const wire::Placement& placement() const { return placement_; }
-  uint32_t slot_count() const { return placement_.slots_size(); }
+  const ClusterOptions& options() const { return context_.options; }
+  // Changes only before HandleReportReply, or while the service is inactive.
+  const wire::Placement& placement() const { return *placement_; }
+  uint32_t slot_count() const { return placement_->slots_size(); }
 
   // A checkpoint could not be stored. Repeated failures get this node's replicas replaced.
   void RecordStorageFailure(std::string_view cause);
 
  protected:
-  Member(Runtime& runtime, const ClusterConfig& config);
+  Member(Runtime& runtime, NodeContext& context);
 
   virtual void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) = 0;
   virtual void FillReport(wire::ServiceReport& report) = 0;
@@ -53,11 +53,11 @@ class Member : public Service {
   void SendReport();
   void RemoveObsoleteCheckpoints(Version truncated_version);
 
-  const ClusterConfig& config_;
+  NodeContext& context_;
   Rpc rpc_;
   LogClient log_;
   CheckpointServer checkpoint_server_;
-  wire::Placement placement_;
+  std::shared_ptr<const wire::Placement> placement_;
   Version truncated_version_;
   bool has_reported_ = false;
   std::optional<TimePoint> storage_failure_time_;

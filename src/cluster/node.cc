@@ -8,11 +8,12 @@
 namespace spantree {
 namespace {
 
-std::vector<Address> GetLogClients(const ClusterConfig& config) {
+std::vector<Address> GetLogClients(const wire::Placement& placement) {
   std::vector<Address> clients;
-  for (NodeId node = 0; node < config.nodes.size(); ++node) {
-    for (const ServiceKind kind : GetServiceKinds(config, node)) {
-      if (kind != ServiceKind::kLog) clients.push_back({node, kind});
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    for (const ServiceKind kind : kServiceKinds) {
+      if (kind == ServiceKind::kLog || !IsServiceActive(placement, {node.id(), kind})) continue;
+      clients.push_back({node.id(), kind});
     }
   }
   return clients;
@@ -30,11 +31,14 @@ LogOptions GetLogOptions(const ClusterOptions& options, const NodeRoles& roles) 
 // The log role of one node: a log replica and its controller.
 class LogRole : public Service {
  public:
-  LogRole(Runtime& runtime, const ClusterConfig& config)
+  LogRole(Runtime& runtime, NodeContext& context)
       : rpc_(runtime),
-        log_(rpc_, MakeFoundingMembers(FindNodes(config, &NodeRoles::log)), GetLogClients(config),
-             GetLogOptions(config.options, config.nodes[runtime.GetAddress().node])),
-        controller_(rpc_, log_, config) {}
+        log_(rpc_, MakeFoundingMembers(GetLogMembers(*context.map.GetPlacement())),
+             GetLogClients(*context.map.GetPlacement()),
+             GetLogOptions(context.options, GetRoles(*FindNode(*context.map.GetPlacement(),
+                                                               runtime.GetAddress().node)))),
+        reconciler_(rpc_, log_),
+        controller_(rpc_, log_, context, reconciler_) {}
 
   void HandleMessage(Address sender, wire::Message message) override {
     if (rpc_.HandleReply(message)) return;
@@ -51,28 +55,57 @@ class LogRole : public Service {
  private:
   Rpc rpc_;
   LogService log_;
+  Reconciler reconciler_;
   Controller controller_;
+};
+
+// Starts the log role once the map gives it to this node.
+class LogRoleStarter : public Service {
+ public:
+  LogRoleStarter(Runtime& runtime, NodeContext& context) : rpc_(runtime), context_(context) {
+    PollMap();
+  }
+
+  void HandleMessage(Address sender, wire::Message message) override {
+    if (role_) return role_->HandleMessage(sender, std::move(message));
+    if (message.cluster().has_boot_probe()) rpc_.Reply({sender, message.request_id()}, {});
+  }
+
+ private:
+  void PollMap() {
+    Runtime& runtime = rpc_.runtime();
+    if (IsServiceActive(*context_.map.GetPlacement(), runtime.GetAddress())) {
+      role_ = std::make_unique<LogRole>(runtime, context_);
+    } else {
+      runtime.Schedule(std::chrono::milliseconds(250), [this] { PollMap(); });
+    }
+  }
+
+  Rpc rpc_;
+  NodeContext& context_;
+  std::unique_ptr<LogRole> role_;
 };
 
 }  // namespace
 
-Node::Node(ClusterConfig config)
-    : config_(std::move(config)), published_view_(std::make_unique<PublishedView>()) {}
+Node::Node(const ClusterOptions& options, wire::Placement placement)
+    : context_{options, ClusterMap(std::move(placement))},
+      published_view_(std::make_unique<PublishedView>()) {}
 
 Node::~Node() = default;
 
 std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
   switch (runtime.GetAddress().service) {
     case ServiceKind::kLog:
-      return std::make_unique<LogRole>(runtime, config_);
+      return std::make_unique<LogRoleStarter>(runtime, context_);
     case ServiceKind::kForest:
-      return std::make_unique<ForestService>(runtime, config_, *published_view_);
+      return std::make_unique<ForestService>(runtime, context_, *published_view_);
     case ServiceKind::kShard:
-      return std::make_unique<ShardService>(runtime, config_);
+      return std::make_unique<ShardService>(runtime, context_);
     case ServiceKind::kGateway:
       break;
   }
-  auto gateway = std::make_unique<Gateway>(runtime, config_, *published_view_);
+  auto gateway = std::make_unique<Gateway>(runtime, context_, *published_view_);
   api_ = gateway.get();
   return gateway;
 }

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "cluster/api.h"
-#include "cluster/config.h"
+#include "cluster/cluster_map.h"
 
 namespace spantree {
 
@@ -14,11 +14,12 @@ class PublishedView;
 // Must outlive the services that it creates.
 class Node {
  public:
-  explicit Node(ClusterConfig config);
+  // `placement` is the newest map that the node knows at its start.
+  Node(const ClusterOptions& options, wire::Placement placement);
   ~Node();
 
   // Creates and starts the service runtime.GetAddress().service. Call it on that service's thread,
-  // once for each of GetServiceKinds.
+  // once for each of kServiceKinds.
   std::unique_ptr<Service> CreateService(Runtime& runtime);
 
   // Valid while the gateway service exists. Call its methods on the gateway's thread.
@@ -29,8 +30,10 @@ class Node {
   std::optional<QueryResults> TryAnswerQueries(std::span<const Query> queries,
                                                Version min_version) const;
 
+  const ClusterMap& map() const { return context_.map; }
+
  private:
-  ClusterConfig config_;
+  NodeContext context_;
   std::unique_ptr<PublishedView> published_view_;
   Api* api_ = nullptr;
 };

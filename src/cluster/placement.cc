@@ -7,21 +7,28 @@ namespace {
 
 constexpr size_t kReplicasPerSlot = 3;
 
+// A slot keeps a majority of three copies. The forest can be recomputed from the slots.
+constexpr int kMinSlotReplicas = 2;
+constexpr int kMinForestReplicas = 1;
+
 }  // namespace
 
-wire::Placement GetHomePlacement(const ClusterConfig& config) {
-  wire::Placement placement;
-  for (const NodeId node : FindNodes(config, &NodeRoles::forest)) {
-    placement.mutable_forest()->add_nodes(node);
+void InitializePlacement(wire::Placement& placement) {
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+    node.set_id(placement.next_node_id());
+    placement.set_next_node_id(node.id() + 1);
+    if (GetRoles(node).log) placement.add_log_members(node.id());
+    if (GetRoles(node).forest) placement.mutable_forest()->add_nodes(node.id());
   }
-  const std::vector<NodeId> shards = FindNodes(config, &NodeRoles::shard);
+  *placement.mutable_forest()->mutable_home_nodes() = placement.forest().nodes();
+  const std::vector<NodeId> shards = FindNodes(placement, &NodeRoles::shard);
   for (size_t slot = 0; slot < shards.size(); ++slot) {
     wire::ReplicaSet& replicas = *placement.add_slots();
     for (size_t index = 0; index < std::min(kReplicasPerSlot, shards.size()); ++index) {
       replicas.add_nodes(shards[(slot + index) % shards.size()]);
     }
+    *replicas.mutable_home_nodes() = replicas.nodes();
   }
-  return placement;
 }
 
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node) {
@@ -30,22 +37,23 @@ std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node)
   return found - replicas.nodes().begin();
 }
 
-wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current, const wire::ReplicaSet& home,
+wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
                                 const std::function<NodeCondition(NodeId)>& get_condition) {
   wire::ReplicaSet next;
+  *next.mutable_home_nodes() = current.home_nodes();
   const auto is_eligible = [&](NodeId node) {
-    if (next.nodes_size() == home.nodes_size() || FindReplica(next, node)) return false;
+    if (next.nodes_size() == current.home_nodes_size() || FindReplica(next, node)) return false;
     const NodeCondition condition = get_condition(node);
     return FindReplica(current, node) ? !condition.is_failed : condition.can_add_replica;
   };
 
-  for (const wire::ReplicaSet* preferred : {&home, &current}) {
-    for (const NodeId node : preferred->nodes()) {
+  for (const auto* preferred : {&current.home_nodes(), &current.nodes()}) {
+    for (const NodeId node : *preferred) {
       if (is_eligible(node)) next.add_nodes(node);
     }
   }
-  while (next.nodes_size() < home.nodes_size()) {
+  while (next.nodes_size() < current.home_nodes_size()) {
     std::vector<NodeId> eligible;
     std::ranges::copy_if(candidates, std::back_inserter(eligible), is_eligible);
     if (eligible.empty()) break;
@@ -53,16 +61,54 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current, const wire::Rep
         eligible, {}, [&](NodeId node) { return get_condition(node).replica_count; }));
   }
 
-  const bool is_complete = next.nodes_size() >= std::min(min_replica_count, home.nodes_size()) &&
-                           std::ranges::all_of(next.nodes(), [&](NodeId node) {
-                             return FindReplica(current, node) && get_condition(node).has_replica;
-                           });
+  const bool is_complete =
+      next.nodes_size() >= std::min(min_replica_count, current.home_nodes_size()) &&
+      std::ranges::all_of(next.nodes(), [&](NodeId node) {
+        return FindReplica(current, node) && get_condition(node).has_replica;
+      });
   if (!is_complete) {
     for (const NodeId node : current.nodes()) {
       if (!FindReplica(next, node)) next.add_nodes(node);
     }
   }
   return next;
+}
+
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition) {
+  std::vector<size_t> replica_counts(placement.next_node_id());
+  for (const NodeId node : placement.forest().nodes()) ++replica_counts[node];
+  for (const wire::ReplicaSet& replicas : placement.slots()) {
+    for (const NodeId node : replicas.nodes()) ++replica_counts[node];
+  }
+  const std::vector<NodeId> candidates = FindNodes(placement, &NodeRoles::shard);
+  // The memory of replicas that have been assigned, but are not in their node's report yet.
+  std::vector<uint64_t> reserved_bytes(placement.next_node_id());
+
+  const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
+    uint64_t required_bytes = 0;
+    for (const NodeId node : current.nodes()) {
+      required_bytes = std::max(required_bytes, get_condition({node, service}, slot).memory_bytes);
+    }
+    wire::ReplicaSet planned = PlanReplicaSet(
+        current, candidates,
+        service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas, [&](NodeId node) {
+          const ReplicaCondition condition = get_condition({node, service}, slot);
+          const bool has_memory =
+              condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
+          return NodeCondition{condition.is_failed, condition.is_healthy && has_memory,
+                               condition.has_replica, replica_counts[node]};
+        });
+    for (const NodeId node : planned.nodes()) {
+      if (FindReplica(current, node)) continue;
+      ++replica_counts[node];
+      reserved_bytes[node] += required_bytes;
+    }
+    current = std::move(planned);
+  };
+  plan_set(*placement.mutable_forest(), ServiceKind::kForest, 0);
+  for (int slot = 0; slot < placement.slots_size(); ++slot) {
+    plan_set(*placement.mutable_slots(slot), ServiceKind::kShard, slot);
+  }
 }
 
 }  // namespace spantree

@@ -8,12 +8,13 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/config.h"
-#include "wire/placement.pb.h"
+#include "cluster/node_table.h"
+#include "graph/ids.h"
 
 namespace spantree {
 
-wire::Placement GetHomePlacement(const ClusterConfig& config);
+// Completes the first map of a cluster, of which only `nodes` is set.
+void InitializePlacement(wire::Placement& placement);
 
 // The index of `node` in `replicas`. Index 0 is the primary.
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node);
@@ -29,8 +30,22 @@ struct NodeCondition {
 // Returns the next members of a replica set: its home nodes where possible, otherwise the least
 // loaded of `candidates`. A member leaves only when at least `min_replica_count` others remain and
 // all of them have the replica, so no step loses a copy that is still needed.
-wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current, const wire::ReplicaSet& home,
+wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
                                 const std::function<NodeCondition(NodeId)>& get_condition);
+
+// What the reports of a forest or shard service say about it and about one replica.
+struct ReplicaCondition {
+  bool is_failed = false;   // Unreachable or unable to checkpoint for the replacement timeout.
+  bool is_healthy = false;  // Reachable now, and able to checkpoint.
+  uint64_t free_memory_bytes = 0;
+  bool has_replica = false;   // Serves the replica, and claims a checkpoint that the log continues.
+  uint64_t memory_bytes = 0;  // Of the replica.
+};
+// The slot of a forest replica is 0. Must accept any address.
+using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
+
+// Applies PlanReplicaSet to the forest and to each slot.
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition);
 
 }  // namespace spantree

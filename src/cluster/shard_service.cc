@@ -18,17 +18,12 @@ constexpr size_t kMaxEagerResultBytes = 16 << 10;
 constexpr Duration kMaxEagerSearchDuration = std::chrono::milliseconds(5);
 constexpr int kSmoothingSearchCount = 8;
 
-size_t GetShardRank(const ClusterConfig& config, NodeId node) {
-  const std::vector<NodeId> shards = FindNodes(config, &NodeRoles::shard);
-  return std::ranges::find(shards, node) - shards.begin();
-}
-
 }  // namespace
 
-ShardService::ShardService(Runtime& runtime, const ClusterConfig& config)
-    : Member(runtime, config),
-      cells_(*this, GetShardRank(config, node()), CellSelector::Homes::kCells),
-      load_sources_(*this, GetShardRank(config, node()), CellSelector::Homes::kAllForests) {
+ShardService::ShardService(Runtime& runtime, NodeContext& context)
+    : Member(runtime, context),
+      cells_(*this, CellSelector::Homes::kCells),
+      load_sources_(*this, CellSelector::Homes::kAllForests) {
   PollCell();
 }
 
@@ -61,8 +56,11 @@ void ShardService::HandleReportReply(const wire::ReportReply& reply) {
     }
   }
   std::ranges::stable_sort(slot_order_, {}, find_index);
-  cells_.ProbeHomeCell();
-  load_sources_.ProbeHomeCell();
+  const std::vector<NodeId> shards = FindNodes(placement(), &NodeRoles::shard);
+  for (CellSelector* selector : {&cells_, &load_sources_}) {
+    selector->SetShardRank(std::ranges::lower_bound(shards, node()) - shards.begin());
+    selector->ProbeHomeCell();
+  }
 }
 
 void ShardService::PollCell() {

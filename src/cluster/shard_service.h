@@ -10,7 +10,7 @@ namespace spantree {
 
 class ShardService : public Member {
  public:
-  ShardService(Runtime& runtime, const ClusterConfig& config);
+  ShardService(Runtime& runtime, NodeContext& context);
 
  private:
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;

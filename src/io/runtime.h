@@ -1,7 +1,7 @@
 // The only source of time, randomness, messages, threads and files for protocol code, so that the
 // simulator can run that code unchanged.
 //
-// A node runs up to four services. Each has its own Runtime, thread and directory. All methods and
+// A node runs four services. Each has its own Runtime, thread and directory. All methods and
 // callbacks run on that thread, except the `work` of RunInBackground. After a service is destroyed
 // none of its callbacks runs.
 #pragma once
@@ -10,19 +10,27 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
+#include <vector>
 
 #include "io/file_system.h"
 #include "wire/message.pb.h"
 
 namespace spantree {
 
-using NodeId = uint32_t;  // An index into the cluster configuration.
+using NodeId = uint32_t;  // Assigned when the node joins, and never reused.
 using Duration = std::chrono::microseconds;
 // Monotonic, and not comparable between nodes.
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using Task = std::function<void()>;
 
 enum class ServiceKind : uint8_t { kLog, kForest, kShard, kGateway };
+inline const std::vector<ServiceKind> kServiceKinds = {ServiceKind::kLog, ServiceKind::kForest,
+                                                       ServiceKind::kShard, ServiceKind::kGateway};
+
+// Ids from here on are not members. An alias stands for whichever node listens at one address. The
+// receiver of a message to an alias sees a temporary id as the sender, and can only reply to it.
+inline constexpr NodeId kFirstAliasId = 0x8000'0000;
+inline constexpr NodeId kFirstTemporaryId = 0xC000'0000;
 
 struct Address {
   NodeId node = 0;
@@ -64,6 +72,8 @@ class Runtime {
 
   // Never blocks. A message may be lost, delayed, duplicated or reordered, but not altered.
   virtual void Send(Address destination, wire::Message message) = 0;
+  // Applies to all services of the node. Messages to a node without an address may be lost.
+  virtual void SetPeerAddress(NodeId node, const wire::PeerAddress& address) = 0;
   // With a zero delay, `task` runs after the messages that have already arrived.
   virtual void Schedule(Duration delay, Task task) = 0;
   // Runs `work` on another thread, then `done` on the service's thread. An exception that leaves

@@ -14,10 +14,11 @@ constexpr Duration kMinResolutionInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-Connector::Connector(Reactor& reactor, Address source, HostPort peer, TlsContext tls,
+Connector::Connector(Reactor& reactor, Address source,
+                     std::function<std::optional<HostPort>()> find_peer, TlsContext tls,
                      std::function<void(SocketStream)> on_connected)
     : source_(source),
-      peer_(std::move(peer)),
+      find_peer_(std::move(find_peer)),
       tls_(std::move(tls)),
       on_connected_(std::move(on_connected)),
       resolver_(reactor.io_context()),
@@ -26,6 +27,8 @@ Connector::Connector(Reactor& reactor, Address source, HostPort peer, TlsContext
 
 void Connector::StartAttempt() {
   if (GetMonotonicTime() < next_attempt_time_) return;
+  if (!peer_) peer_ = find_peer_();
+  if (!peer_) return;
   // The previous addresses stay in use meanwhile: a partition may include the name server.
   if (GetMonotonicTime() >= next_resolution_time_) ResolveHost();
   if (!endpoints_.empty()) ConnectSocket();
@@ -44,14 +47,14 @@ void Connector::CancelAttempts() {
 void Connector::ResolveHost() {
   next_resolution_time_ = TimePoint::max();
   error_code parse_error;
-  const auto address = boost::asio::ip::make_address(peer_.host, parse_error);
+  const auto address = boost::asio::ip::make_address(peer_->host, parse_error);
   if (!parse_error) {
-    endpoints_ = {{address, peer_.port}};
+    endpoints_ = {{address, peer_->port}};
     return;
   }
   // Asio calls getaddrinfo on a thread of its own.
   resolver_.async_resolve(
-      peer_.host, std::to_string(peer_.port), tcp::resolver::numeric_service,
+      peer_->host, std::to_string(peer_->port), tcp::resolver::numeric_service,
       [this](error_code error, const tcp::resolver::results_type& results) {
         next_resolution_time_ = GetMonotonicTime() + kMinResolutionInterval;
         if (!error) {
@@ -60,7 +63,7 @@ void Connector::ResolveHost() {
           if (is_first_result) ConnectSocket();
         } else if (!std::exchange(has_reported_resolution_error_, true)) {
           WriteLogLine(Severity::kWarning, source_,
-                       fmt::format("cannot resolve host {}: {}", peer_.host, error.message()));
+                       fmt::format("cannot resolve host {}: {}", peer_->host, error.message()));
         }
       });
 }
@@ -101,8 +104,8 @@ void Connector::StartHandshake(Socket socket) {
         if (!error) return on_connected_(std::move(*stream));
         if (std::exchange(has_reported_tls_error_, true)) return;
         WriteLogLine(Severity::kWarning, source_,
-                     fmt::format("the TLS handshake with {} port {} failed: {}", peer_.host,
-                                 peer_.port, stream->DescribeError(error)));
+                     fmt::format("the TLS handshake with {} port {} failed: {}", peer_->host,
+                                 peer_->port, stream->DescribeError(error)));
       });
 }
 

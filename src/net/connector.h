@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
+#include <optional>
 
 #include "io/lifetime.h"
 #include "net/host_port.h"
@@ -15,9 +16,10 @@ class Connector {
  public:
   using Socket = boost::asio::ip::tcp::socket;
 
-  // `source` labels log lines. `tls` is null for plaintext connections.
-  Connector(Reactor& reactor, Address source, HostPort peer, TlsContext tls,
-            std::function<void(SocketStream)> on_connected);
+  // `source` labels log lines. Attempts do nothing until `find_peer` returns the address. `tls` is
+  // null for plaintext connections.
+  Connector(Reactor& reactor, Address source, std::function<std::optional<HostPort>()> find_peer,
+            TlsContext tls, std::function<void(SocketStream)> on_connected);
 
   // Starts an attempt without blocking. The owner repeats the call at short intervals until
   // `on_connected` runs, because the kernel repeats a lost SYN only after a second.
@@ -35,7 +37,8 @@ class Connector {
   void StartHandshake(Socket socket);
 
   const Address source_;
-  const HostPort peer_;
+  const std::function<std::optional<HostPort>()> find_peer_;
+  std::optional<HostPort> peer_;
   const TlsContext tls_;
   const std::function<void(SocketStream)> on_connected_;
   boost::asio::ip::tcp::resolver resolver_;

@@ -11,8 +11,7 @@ NodeRuntime::NodeRuntime(NodeRuntimeOptions options, const std::vector<ServiceKi
     : options_(std::move(options)) {
   if (options_.memory_limit_bytes == 0) options_.memory_limit_bytes = GetMemoryLimitBytes();
   listener_ = std::make_unique<PeerListener>(
-      options_.node, HostPort{options_.listen_address, options_.peers.at(options_.node).port},
-      options_.tls,
+      options_.node, HostPort{options_.listen_address, options_.peer_port}, options_.tls,
       [this](AcceptedConnection connection) { HandleConnection(std::move(connection)); });
   for (const ServiceKind kind : kinds) {
     services_[kind] = std::make_unique<ServiceRuntime>(options_, kind, services_, create_service);
@@ -33,13 +32,16 @@ void NodeRuntime::Stop() {
 
 void NodeRuntime::HandleConnection(AcceptedConnection connection) {
   const Handshake& handshake = connection.handshake;
-  if (handshake.cluster_id != options_.cluster_id ||
-      handshake.source.node >= options_.peers.size()) {
-    throw ProtocolError(fmt::format("its node {} has another cluster name, node count or roles",
-                                    handshake.source.node));
+  // The join protocol compares the cluster names itself, and reports a difference to the sender.
+  const bool is_to_alias = handshake.source.node >= kFirstTemporaryId &&
+                           handshake.destination.service == ServiceKind::kGateway;
+  if (!is_to_alias && options_.node >= kFirstTemporaryId) return;  // This node is still joining.
+  if (!is_to_alias && handshake.cluster_id != options_.cluster_id) {
+    throw ProtocolError(
+        fmt::format("its node {} belongs to another cluster", handshake.source.node));
   }
   const auto entry = services_.find(handshake.destination.service);
-  if (handshake.destination.node != options_.node || entry == services_.end()) {
+  if ((!is_to_alias && handshake.destination.node != options_.node) || entry == services_.end()) {
     throw ProtocolError(fmt::format(
         "node {} expected the {} service of node {} at this address", handshake.source.node,
         GetServiceName(handshake.destination.service), handshake.destination.node));

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "io/runtime.h"
-#include "net/host_port.h"
+#include "net/address_book.h"
 #include "security/tls_context.h"
 
 namespace spantree {
@@ -18,8 +18,10 @@ struct AcceptedConnection;
 
 struct NodeRuntimeOptions {
   NodeId node = 0;
-  uint64_t cluster_id = 0;      // Connections from nodes with another value are refused.
-  std::vector<HostPort> peers;  // Indexed by NodeId; includes this node.
+  uint64_t cluster_id = 0;  // Connections from nodes with another value are refused.
+  NodeId temporary_id = kFirstTemporaryId;  // The sender of this node's messages to an alias.
+  std::shared_ptr<AddressBook> peers = std::make_shared<AddressBook>();
+  uint16_t peer_port = 7000;
   std::string listen_address = "127.0.0.1";
   std::filesystem::path data_directory;
   uint64_t memory_limit_bytes = 0;  // 0 stands for the limit of the machine or control group.

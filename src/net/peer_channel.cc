@@ -43,13 +43,15 @@ tcp_info GetTcpInfo(tcp::socket& socket) {
 
 }  // namespace
 
-PeerChannel::PeerChannel(Reactor& reactor, LocalEndpoint& local, HostPort peer,
+PeerChannel::PeerChannel(Reactor& reactor, LocalEndpoint& local, const AddressBook& peers,
                          const Handshake& handshake)
     : reactor_(reactor),
       local_(local),
       handshake_(handshake),
-      connector_(reactor, handshake.source, std::move(peer), local.tls,
-                 [this](SocketStream stream) { HandleConnected(std::move(stream)); }) {}
+      connector_(
+          reactor, handshake.source,
+          [&peers, node = handshake.destination.node] { return peers.FindAddress(node); },
+          local.tls, [this](SocketStream stream) { HandleConnected(std::move(stream)); }) {}
 
 void PeerChannel::Send(const wire::Message& message) {
   if (queued_bytes_ >= kMaxQueuedBytes) return;

@@ -10,6 +10,7 @@
 #include <deque>
 #include <optional>
 
+#include "net/address_book.h"
 #include "net/connector.h"
 #include "net/peer_connection.h"
 
@@ -21,7 +22,8 @@ inline constexpr size_t kMaxQueuedBytes = 128 << 20;
 class PeerChannel {
  public:
   // `handshake` leads from `local` to the peer.
-  PeerChannel(Reactor& reactor, LocalEndpoint& local, HostPort peer, const Handshake& handshake);
+  PeerChannel(Reactor& reactor, LocalEndpoint& local, const AddressBook& peers,
+              const Handshake& handshake);
 
   void Send(const wire::Message& message);
   // Takes a connection that the peer opened in its boot `boot_id`.
@@ -33,7 +35,10 @@ class PeerChannel {
     TimePoint enqueue_time;
   };
 
-  bool PrefersAcceptedConnection() const { return handshake_.source < handshake_.destination; }
+  bool PrefersAcceptedConnection() const {
+    return handshake_.source < handshake_.destination ||
+           handshake_.destination.node >= kFirstTemporaryId;
+  }
   std::shared_ptr<PeerConnection> StartConnection(SocketStream stream);
   void HandleConnected(SocketStream stream);
   // Also drops the message that is partly written to it. Queued messages use another connection.

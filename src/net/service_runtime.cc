@@ -60,9 +60,9 @@ void ServiceRuntime::Send(Address destination, wire::Message message) {
 }
 
 PeerChannel& ServiceRuntime::GetChannel(Address peer) {
-  const Handshake handshake{options_.cluster_id, boot_id_, local_.address, peer};
-  return channels_.try_emplace(peer, reactor_, local_, options_.peers.at(peer.node), handshake)
-      .first->second;
+  Handshake handshake{options_.cluster_id, boot_id_, local_.address, peer};
+  if (peer.node >= kFirstAliasId) handshake.source.node = options_.temporary_id;
+  return channels_.try_emplace(peer, reactor_, local_, *options_.peers, handshake).first->second;
 }
 
 void ServiceRuntime::PostMessage(Address sender, wire::Message message) {

@@ -34,6 +34,9 @@ class ServiceRuntime final : public Runtime {
   TimePoint GetTime() const override { return GetMonotonicTime(); }
   uint64_t GetRandom() override { return random_engine_(); }
   void Send(Address destination, wire::Message message) override;
+  void SetPeerAddress(NodeId node, const wire::PeerAddress& address) override {
+    options_.peers->AddAddress(node, ToHostPort(address));
+  }
   void Schedule(Duration delay, Task task) override { reactor_.Schedule(delay, std::move(task)); }
   void RunInBackground(Lane lane, Task work, Task done) override;
   FileSystem& GetFileSystem() override { return *file_system_; }

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "cluster/config.h"
+#include "cluster/roles.h"
 
 namespace spantree {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "cluster/placement.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
 #include "io/checksum.h"
@@ -18,17 +19,17 @@ constexpr size_t kMaxHttpThreadCount = 8;
 
 FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
   const NodeRuntimeOptions& runtime = options.runtime;
-  if (runtime.peers.size() != options.config.nodes.size()) {
-    throw InputError(fmt::format("there are {} peers, but roles for {} nodes", runtime.peers.size(),
-                                 options.config.nodes.size()));
+  if (options.peers.size() != options.roles.size()) {
+    throw InputError(fmt::format("there are {} peers, but roles for {} nodes", options.peers.size(),
+                                 options.roles.size()));
   }
-  if (runtime.node >= runtime.peers.size()) {
+  if (runtime.node >= options.peers.size()) {
     throw InputError(fmt::format("node id {} is not an index into the list of {} peers",
-                                 runtime.node, runtime.peers.size()));
+                                 runtime.node, options.peers.size()));
   }
   FileDescriptor lock = LockDirectory(runtime.data_directory, kLockTimeout);
   VerifyIdentity(runtime.data_directory,
-                 {options.cluster_name, FormatRoleList(options.config.nodes), runtime.node});
+                 {options.cluster_name, FormatRoleList(options.roles), runtime.node});
   return lock;
 }
 
@@ -37,8 +38,19 @@ NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options,
   NodeRuntimeOptions runtime = options.runtime;
   runtime.tls = credentials.peer_tls;
   runtime.cluster_id =
-      ComputeChecksum(FormatRoleList(options.config.nodes), ComputeChecksum(options.cluster_name));
+      ComputeChecksum(FormatRoleList(options.roles), ComputeChecksum(options.cluster_name));
+  runtime.peer_port = options.peers[runtime.node].port;
+  for (NodeId node = 0; node < options.peers.size(); ++node) {
+    runtime.peers->AddAddress(node, options.peers[node]);
+  }
   return runtime;
+}
+
+wire::Placement CreatePlacement(const NodeServerOptions& options) {
+  wire::Placement placement;
+  for (const NodeRoles& roles : options.roles) SetRoles(*placement.add_nodes(), roles);
+  InitializePlacement(placement);
+  return placement;
 }
 
 // These threads answer the queries, so their count bounds the cores that reads can use.
@@ -61,9 +73,8 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
 NodeServer::NodeServer(const NodeServerOptions& options)
     : credentials_(LoadNodeCredentials(options.security, options.runtime.listen_address)),
       directory_lock_(OpenDataDirectory(options)),
-      node_(options.config),
-      runtime_(GetRuntimeOptions(options, credentials_),
-               GetServiceKinds(options.config, options.runtime.node),
+      node_(options.cluster, CreatePlacement(options)),
+      runtime_(GetRuntimeOptions(options, credentials_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
           GetHttpOptions(options, credentials_), WaitForApi(),

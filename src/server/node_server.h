@@ -11,7 +11,9 @@ namespace spantree {
 
 struct NodeServerOptions {
   std::string cluster_name = "spantree";
-  ClusterConfig config;
+  ClusterOptions cluster;
+  std::vector<HostPort> peers;
+  std::vector<NodeRoles> roles;
   NodeRuntimeOptions runtime;  // Its cluster_id is derived from the cluster's name and roles.
   SecurityOptions security;
   uint16_t http_port = 8000;

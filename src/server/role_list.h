@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "cluster/config.h"
+#include "cluster/roles.h"
 
 namespace spantree {
 

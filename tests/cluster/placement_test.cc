@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "cluster/roles.h"
+
 namespace spantree {
 namespace {
 
@@ -15,24 +17,26 @@ using ::testing::ElementsAre;
 wire::ReplicaSet MakeReplicaSet(const std::vector<NodeId>& nodes) {
   wire::ReplicaSet replicas;
   for (const NodeId node : nodes) replicas.add_nodes(node);
+  for (const NodeId node : {0, 1, 2}) replicas.add_home_nodes(node);
   return replicas;
 }
 
 TEST(HomePlacementTest, GivesEverySlotDistinctReplicasAndEveryShardEqualLoad) {
   for (const size_t node_count : {1, 2, 3, 5, 6, 7, 9, 16, 17, 64, 1000}) {
     SCOPED_TRACE(node_count);
-    const ClusterConfig config{ChooseRoles(node_count), {}};
-    const wire::Placement placement = GetHomePlacement(config);
+    wire::Placement placement;
+    for (const NodeRoles& roles : ChooseRoles(node_count)) SetRoles(*placement.add_nodes(), roles);
+    InitializePlacement(placement);
     const size_t replica_count = std::min<size_t>(node_count, 3);
     EXPECT_GE(placement.forest().nodes_size(), replica_count);
-    EXPECT_EQ(FindNodes(config, &NodeRoles::log).size(), node_count >= 7 ? 5 : replica_count);
+    EXPECT_EQ(FindNodes(placement, &NodeRoles::log).size(), node_count >= 7 ? 5 : replica_count);
 
     std::map<NodeId, size_t> slot_counts;
     for (const wire::ReplicaSet& replicas : placement.slots()) {
       EXPECT_EQ(std::set(replicas.nodes().begin(), replicas.nodes().end()).size(), replica_count);
       for (const NodeId node : replicas.nodes()) ++slot_counts[node];
     }
-    EXPECT_EQ(slot_counts.size(), FindNodes(config, &NodeRoles::shard).size());
+    EXPECT_EQ(slot_counts.size(), FindNodes(placement, &NodeRoles::shard).size());
     EXPECT_THAT(slot_counts, Each(testing::Pair(testing::_, replica_count)));
   }
 }
@@ -46,9 +50,8 @@ class PlanReplicaSetTest : public testing::Test {
   // The home nodes are 0, 1 and 2; nodes 3 and 4 can replace them.
   static std::vector<NodeId> PlanNodes(const std::vector<NodeId>& current,
                                        const std::vector<NodeCondition>& conditions) {
-    const wire::ReplicaSet next =
-        PlanReplicaSet(MakeReplicaSet(current), MakeReplicaSet({0, 1, 2}), {0, 1, 2, 3, 4}, 2,
-                       [&](NodeId node) { return conditions[node]; });
+    const wire::ReplicaSet next = PlanReplicaSet(MakeReplicaSet(current), {0, 1, 2, 3, 4}, 2,
+                                                 [&](NodeId node) { return conditions[node]; });
     return {next.nodes().begin(), next.nodes().end()};
   }
 };

@@ -134,9 +134,12 @@ class NodeRuntimeTest : public testing::Test {
   }
 
   NodeRuntimeOptions GetOptions(NodeId node, uint64_t cluster_id = kClusterId) {
+    const auto addresses = std::make_shared<AddressBook>();
+    for (NodeId peer = 0; peer < peers.size(); ++peer) addresses->AddAddress(peer, peers[peer]);
     return {.node = node,
             .cluster_id = cluster_id,
-            .peers = peers,
+            .peers = addresses,
+            .peer_port = peers[node].port,
             .data_directory = directory_.path() / std::to_string(node)};
   }
 
@@ -344,7 +347,7 @@ TEST_F(NodeRuntimeTest, LanesAreSerialAndIndependent) {
 TEST_F(NodeRuntimeTest, RefusesAnotherClusterAndAMisaddressedConnection) {
   TestNode receiver(GetOptions(1));
   NodeRuntimeOptions misconfigured = GetOptions(0);
-  misconfigured.peers.push_back(peers[1]);
+  misconfigured.peers->AddAddress(2, peers[1]);
   for (const auto& [options, destination] :
        {std::pair(GetOptions(0, kClusterId + 1), Address{1}), std::pair(misconfigured, Address{2}),
         std::pair(GetOptions(0), Address{1, ServiceKind::kForest})}) {

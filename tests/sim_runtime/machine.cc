@@ -22,6 +22,8 @@ class Machine::ServiceRuntime final : public Runtime {
     machine_.network_.Send({GetAddress(), destination, std::move(message)});
   }
 
+  void SetPeerAddress(NodeId /*node*/, const wire::PeerAddress& /*address*/) override {}
+
   void Schedule(Duration delay, Task task) override {
     // Two more microseconds compensate for rounding, so no timer fires early.
     const bool has_drift = machine_.clock_rate_ != 1 && delay > Duration::zero();

@@ -13,8 +13,7 @@ constexpr Duration kResponseLatency{20};
 SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
     : config_(std::move(config)), nodes_(config_.nodes.size()), world_(seed) {
   for (NodeId node = 0; node < GetNodeCount(); ++node) {
-    world_.AddMachine(GetServiceKinds(config_, node),
-                      [this](Runtime& runtime) { return CreateService(runtime); });
+    world_.AddMachine(kServiceKinds, [this](Runtime& runtime) { return CreateService(runtime); });
   }
   world_.network().SetFilter([this](const Envelope& envelope) { return InspectMessage(envelope); });
 }
@@ -25,8 +24,8 @@ void SimulatedCluster::StartAllNodes() {
 
 std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
   const auto [node, kind] = runtime.GetAddress();
-  const bool is_first_service = kind == GetServiceKinds(config_, node).front();
-  if (is_first_service) nodes_[node] = std::make_unique<Node>(config_);
+  const bool is_first_service = kind == kServiceKinds.front();
+  if (is_first_service) nodes_[node] = std::make_unique<Node>(config_.options, first_placement_);
   return nodes_[node]->CreateService(runtime);
 }
 

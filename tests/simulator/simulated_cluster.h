@@ -7,6 +7,7 @@
 #include "cluster/node.h"
 #include "graph/check.h"
 #include "sim_runtime/world.h"
+#include "simulator/cluster_config.h"
 #include "simulator/export_observer.h"
 #include "simulator/message_observer.h"
 
@@ -68,6 +69,7 @@ class SimulatedCluster {
   void WriteTrace(std::string_view text) const;
 
   ClusterConfig config_;
+  const wire::Placement first_placement_ = CreatePlacement(config_);
   std::vector<std::unique_ptr<Node>> nodes_;  // Outlive the services in `world_`.
   World world_;
   Counters counters_;

@@ -1,4 +1,4 @@
-#include "cluster/config.h"
+#include "cluster/roles.h"
 
 #include <algorithm>
 
@@ -22,25 +22,6 @@ std::vector<NodeRoles> ChooseRoles(size_t node_count) {
                    .shard = node >= first_shard && node < shard_end};
   }
   return roles;
-}
-
-std::vector<NodeId> FindNodes(const ClusterConfig& config, bool NodeRoles::* role) {
-  std::vector<NodeId> nodes;
-  for (NodeId node = 0; node < config.nodes.size(); ++node) {
-    if (config.nodes[node].*role) nodes.push_back(node);
-  }
-  return nodes;
-}
-
-std::vector<ServiceKind> GetServiceKinds(const ClusterConfig& config, NodeId node) {
-  const NodeRoles& roles = config.nodes[node];
-  std::vector<ServiceKind> kinds;
-  if (roles.log) kinds.push_back(ServiceKind::kLog);
-  // On a shard node the forest service is idle until it replaces a failed forest replica.
-  if (roles.forest || roles.shard) kinds.push_back(ServiceKind::kForest);
-  if (roles.shard) kinds.push_back(ServiceKind::kShard);
-  kinds.push_back(ServiceKind::kGateway);
-  return kinds;
 }
 
 }  // namespace spantree

@@ -1,0 +1,32 @@
+// What the services of one node share. Thread-safe.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "cluster/config.h"
+#include "cluster/node_table.h"
+
+namespace spantree {
+
+// The newest placement that any service of the node has received. Its revision never decreases.
+class ClusterMap {
+ public:
+  explicit ClusterMap(wire::Placement placement)
+      : placement_(std::make_shared<const wire::Placement>(std::move(placement))) {}
+
+  std::shared_ptr<const wire::Placement> GetPlacement() const;
+  // Ignores a `placement` that is not newer. Tells `runtime` the addresses of the new nodes.
+  void Update(Runtime& runtime, const wire::Placement& placement);
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const wire::Placement> placement_;
+};
+
+struct NodeContext {
+  const ClusterOptions options;
+  ClusterMap map;
+};
+
+}  // namespace spantree
