@@ -34,6 +34,10 @@ class NullApi : public Api {
                      Callback<QueryResults> callback) override {
     callback(MakeConstantResults(queries, version_));
   }
+  void AnswerAnalysis(const AnalysisQuery&, std::optional<Version>,
+                      Callback<AnalysisResult> callback) override {
+    callback(unsupported_);
+  }
   void StartExport(std::optional<Version>, Callback<ExportPage> callback) override {
     callback(unsupported_);
   }

@@ -1,6 +1,7 @@
-// `spantree total`, `in-tree`, `path-max` and `status`.
+// `spantree total`, `in-tree`, `path-max`, `path`, `link`, `tolerance`, `no-ops` and `status`.
 #include <boost/json.hpp>
 
+#include "cli/analysis_text.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
 #include "format/fields.h"
@@ -9,17 +10,18 @@
 namespace spantree {
 namespace {
 
+using Ids = std::span<const uint64_t>;
+
 constexpr std::chrono::seconds kQueryTimeout(10);
 
 // `make_query` receives the values of the positional arguments `id_names`.
-void AddQueryCommand(CLI::App& app, const std::string& name, const std::string& description,
-                     const std::vector<std::string>& id_names,
-                     Query (*make_query)(std::span<const uint64_t>)) {
+void AddReadCommand(CLI::App& app, const std::string& name, const std::string& description,
+                    const std::vector<std::string>& id_names,
+                    const std::function<void(ClientCommand&, Ids)>& body) {
   const auto ids = std::make_shared<std::vector<uint64_t>>(id_names.size());
-  CLI::App* command = ClientCommand::Add(
-      app, name, description, kQueryTimeout, [ids, make_query](ClientCommand& command) {
-        PrintObject(command, FormatSingleResult(command.AnswerQuery(make_query(*ids))));
-      });
+  CLI::App* command =
+      ClientCommand::Add(app, name, description, kQueryTimeout,
+                         [ids, body](ClientCommand& command) { body(command, *ids); });
   for (size_t index = 0; index < id_names.size(); ++index) {
     const auto parse_id = [ids, index, id_name = id_names[index]](const std::string& text) {
       (*ids)[index] = ParseUnsigned(id_name, text);
@@ -29,6 +31,39 @@ void AddQueryCommand(CLI::App& app, const std::string& name, const std::string& 
         ->required();
   }
   AddMinVersionOption(*command);
+}
+
+void AddQueryCommand(CLI::App& app, const std::string& name, const std::string& description,
+                     const std::vector<std::string>& id_names, Query (*make_query)(Ids)) {
+  AddReadCommand(app, name, description, id_names, [make_query](ClientCommand& command, Ids ids) {
+    PrintObject(command, FormatSingleResult(command.AnswerQuery(make_query(ids))));
+  });
+}
+
+boost::json::value AwaitAnalysis(ClientCommand& command, const AnalysisQuery& query) {
+  return command.Await<boost::json::value>(
+      [&](const auto& callback) { command.client().AnswerAnalysis(query, callback); });
+}
+
+void PrintPath(ClientCommand& command, Ids ids) {
+  const auto path = AwaitAnalysis(command, PathQuery{SiteId(ids[0]), SiteId(ids[1])});
+  WriteOutput(command.is_json() ? serialize(path) + '\n' : FormatPathText(path));
+}
+
+void PrintLink(ClientCommand& command, Ids ids) {
+  const auto batch = AwaitAnalysis(command, LinksQuery{{LinkId(ids[0])}});
+  PrintObject(command, serialize(batch.at("results").at(0)) + '\n');
+}
+
+void PrintTolerance(ClientCommand& command, Ids ids) {
+  const auto batch = AwaitAnalysis(command, LinksQuery{{LinkId(ids[0])}, /*needs_tolerance=*/true});
+  const boost::json::value& tolerance = batch.at("results").at(0);
+  WriteOutput(command.is_json() ? serialize(tolerance) + '\n' : FormatToleranceText(tolerance));
+}
+
+void PrintNoOps(ClientCommand& command, Ids ids) {
+  const NoOpsQuery query{{Version(ids[0]), Version(ids[1])}};
+  PrintObject(command, serialize(AwaitAnalysis(command, query)) + '\n');
 }
 
 void PrintStatus(ClientCommand& command) {
@@ -59,6 +94,13 @@ void AddQueryCommands(CLI::App& app) {
   AddQueryCommand(app, "path-max", "Print the most expensive link on the tree path of two sites",
                   {"site_a", "site_b"},
                   [](auto ids) -> Query { return PathMaxQuery{SiteId(ids[0]), SiteId(ids[1])}; });
+  AddReadCommand(app, "path", "Print the links on the tree path of two sites", {"site_a", "site_b"},
+                 PrintPath);
+  AddReadCommand(app, "link", "Print the sites and the cost of a link", {"link_id"}, PrintLink);
+  AddReadCommand(app, "tolerance", "Print the cost at which a link leaves or enters the tree",
+                 {"link_id"}, PrintTolerance);
+  AddReadCommand(app, "no-ops", "Print the versions that deleted or repriced an absent link",
+                 {"first_version", "version"}, PrintNoOps);
   ClientCommand::Add(app, "status", "Print the state of the cluster and its services",
                      kQueryTimeout, PrintStatus);
 }

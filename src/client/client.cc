@@ -6,6 +6,7 @@
 #include "client/streams.h"
 #include "client/write_session.h"
 #include "format/csv_writer.h"
+#include "format/json_analysis.h"
 #include "format/json_requests.h"
 #include "format/json_responses.h"
 #include "graph/check.h"
@@ -14,6 +15,9 @@ namespace spantree {
 namespace {
 
 using boost::asio::awaitable;
+
+// A node waits up to this long for the shards.
+constexpr Duration kAnalysisAllowance = std::chrono::seconds(1);
 
 // Ends with the character that precedes a further parameter.
 std::string FormatSingleQueryTarget(const Query& query) {
@@ -48,6 +52,32 @@ awaitable<Result<QueryResults>> SendQueries(Transport& transport, std::span<cons
   if (results) transport.RaiseVersionFloor(results->version);
   transport.FinishRead();
   co_return results;
+}
+
+awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
+                                                    const AnalysisQuery& query) {
+  HttpRequest request;
+  std::string body;
+  std::optional<Version> min_version = transport.version_floor();
+  if (const auto* path = std::get_if<PathQuery>(&query)) {
+    request.target = fmt::format("/v1/tree/path?site_a={}&site_b={}", path->site_a, path->site_b);
+  } else if (const auto* links = std::get_if<LinksQuery>(&query)) {
+    body = FormatLinkIds(links->link_ids);
+    request = {"POST", fmt::format("/v1/link-queries?tolerance={}", links->needs_tolerance),
+               "application/json", body};
+  } else {
+    const auto [first, last] = std::get<NoOpsQuery>(query).versions;
+    request.target = fmt::format("/v1/no-ops?first_version={}&version={}", first, last);
+    min_version.reset();
+  }
+  if (min_version) request.target += fmt::format("&min_version={}", *min_version);
+  const auto response = co_await transport.SendWithRetries(
+      request, transport.GetAttemptTimeout(body.size()) + kAnalysisAllowance, nullptr);
+  co_return ParseResponse(response, [&](std::string_view text) {
+    boost::json::value answer = boost::json::parse(text);
+    transport.RaiseVersionFloor(Version(answer.at("version").to_number<uint64_t>()));
+    return answer;
+  });
 }
 
 awaitable<Result<boost::json::value>> FetchStatus(Transport& transport) {
@@ -111,6 +141,12 @@ void Client::AnswerQueries(std::vector<Query> queries, std::optional<Version> mi
           group->Complete(std::move(results), transport);
         });
   });
+}
+
+void Client::AnswerAnalysis(AnalysisQuery query, Callback<boost::json::value> callback) {
+  transport_->Spawn([&transport = *transport_,
+                     query = std::move(query)] { return FetchAnalysis(transport, query); },
+                    std::move(callback));
 }
 
 void Client::Export(std::function<void(std::span<const Link>)> on_links,

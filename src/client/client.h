@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "client/client_options.h"
+#include "graph/analysis.h"
 #include "graph/query.h"
 #include "graph/update.h"
 #include "io/result.h"
@@ -41,6 +42,10 @@ class Client {
   // Answers at `min_version` or later, or linearizably for nullopt, whatever the floor is.
   void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
                      Callback<QueryResults> callback);
+
+  // Answers at the version floor or later, with the body of GET /v1/tree/path,
+  // POST /v1/link-queries or GET /v1/no-ops.
+  void AnswerAnalysis(AnalysisQuery query, Callback<boost::json::value> callback);
 
   // Streams the tree at one version, the floor or later. It fails over only until the first call of
   // `on_links`; after an error the links received are incomplete.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "graph/analysis.h"
 #include "graph/query.h"
 #include "io/result.h"
 #include "log/log_client.h"
@@ -53,6 +54,8 @@ class Api {
   virtual void Write(WriteRequest request, Callback<VersionRange> callback) = 0;
   virtual void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
                              Callback<QueryResults> callback) = 0;
+  virtual void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
+                              Callback<AnalysisResult> callback) = 0;
 
   virtual void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) = 0;
   virtual void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) = 0;

@@ -127,6 +127,14 @@ void Cell::AnswerPollsWithWork() {
   });
 }
 
+void Cell::AdvanceIdleShards() {
+  std::erase_if(polls_, [&](const auto& entry) {
+    if (attempt_ || !feed_.NeedsAdvance(entry.second.request)) return false;
+    AnswerPoll(entry.second);
+    return true;
+  });
+}
+
 void Cell::HandleEpochRequest(NodeId coordinator, const wire::EpochRequest& request) {
   const Epoch base_epoch(request.attempt().base_epoch());
   Subscriber& subscriber = coordinators_[coordinator];

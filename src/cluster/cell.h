@@ -37,6 +37,8 @@ class Cell {
   void RequestOwnAttempt(const wire::EpochRequest& request);
   // The replica has new updates or epochs.
   void HandleProgress();
+  // Between attempts, the shards would otherwise get the last epoch only when their polls expire.
+  void AdvanceIdleShards();
 
   void HandleEpochRequest(NodeId coordinator, const wire::EpochRequest& request);
   void HandleCellResult(const wire::CellResult& result);

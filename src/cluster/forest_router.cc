@@ -17,13 +17,14 @@ constexpr Duration kFailurePenalty = std::chrono::seconds(2);
 
 // A batch of 100,000 queries gets about a second more.
 Duration GetBatchAllowance(const wire::ForestRequest& request) {
+  if (request.has_analysis()) return kSlotQueryTimeout;
   return Duration(request.queries().size() / 2);
 }
 
 // True if a second round over the replicas cannot help, or would only add to their overload.
 bool EndsAfterOneRound(const wire::ForestRequest& request, const Error& error) {
   return error.code == wire::HISTORY_TRUNCATED ||
-         (error.code == wire::OVERLOADED && !request.queries().empty());
+         (error.code == wire::OVERLOADED && (!request.queries().empty() || request.has_analysis()));
 }
 
 }  // namespace
@@ -67,7 +68,9 @@ void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
   read->tried_nodes.push_back(*node);
   ReadAt(*node, read->request, kReplicaTimeout + GetBatchAllowance(read->request),
          [this, read, node = *node](Result<ForestReply> reply) {
-           if (reply) return read->callback(std::move(reply));
+           if (reply || reply.error().code == wire::TOO_LARGE) {
+             return read->callback(std::move(reply));
+           }
            if (reply.error().code == wire::UNAVAILABLE) {
              failure_times_[node] = member_.runtime().GetTime();
            }

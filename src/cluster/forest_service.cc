@@ -21,7 +21,8 @@ ForestService::Components::Components(ForestService& service, std::unique_ptr<Fo
       relay(service, replica),
       cell(service, replica, [this] { coordinator.HandleCoverage(); }),
       coordinator(service, replica, cell, relay),
-      read_server(service, replica) {}
+      read_server(service, replica),
+      slot_query_relay(service, replica, [this] { cell.AdvanceIdleShards(); }) {}
 
 ForestService::ForestService(Runtime& runtime, NodeContext& context, PublishedView& published_view)
     : Member(runtime, context), published_view_(published_view) {}
@@ -98,6 +99,7 @@ void ForestService::HandleProgress() {
   published_view_.Set(replica.CanAnswerReads() ? replica.view() : nullptr);
   components_->cell.HandleProgress();
   components_->coordinator.HandleProgress();
+  components_->slot_query_relay.HandleProgress();
   components_->read_server.HandleProgress();
 }
 
@@ -123,6 +125,7 @@ void ForestService::HandleClusterMessage(const Caller& caller, wire::ClusterMess
     case wire::ClusterMessage::kCellResult:
       return components_->coordinator.HandleCellResult(caller.address.node, message.cell_result());
     case wire::ClusterMessage::kWorkRequest:
+      components_->slot_query_relay.RecordPoll(caller.address.node);
       return cell.HandleWorkRequest(caller, std::move(*message.mutable_work_request()));
     case wire::ClusterMessage::kSlotResult:
       return cell.HandleSlotResult(message.slot_result());
@@ -130,6 +133,14 @@ void ForestService::HandleClusterMessage(const Caller& caller, wire::ClusterMess
       return cell.HandleLabelRequest(caller, message.label_request());
     case wire::ClusterMessage::kRunUpdatesRequest:
       return HandleRunUpdatesRequest(caller, message.run_updates_request());
+    case wire::ClusterMessage::kSlotQuery:
+      return components_->slot_query_relay.HandleQuery(caller.address.node, message.slot_query());
+    case wire::ClusterMessage::kSlotQueryResult:
+      if (caller.address.service == ServiceKind::kShard) {
+        return components_->slot_query_relay.HandleShardResult(message.slot_query_result());
+      }
+      return components_->read_server.analysis_server().HandleCellResult(
+          message.slot_query_result());
     case wire::ClusterMessage::kForestRequest:
       return components_->read_server.HandleRequest(caller,
                                                     std::move(*message.mutable_forest_request()));

@@ -8,6 +8,7 @@
 #include "cluster/forest_rebuild.h"
 #include "cluster/published_view.h"
 #include "cluster/read_server.h"
+#include "cluster/slot_query_relay.h"
 
 namespace spantree {
 
@@ -27,6 +28,7 @@ class ForestService : public Member {
     Cell cell;
     Coordinator coordinator;
     ReadServer read_server;
+    SlotQueryRelay slot_query_relay;
   };
 
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;

@@ -1,5 +1,6 @@
 #include "cluster/gateway.h"
 
+#include "cluster/analysis_codec.h"
 #include "cluster/query_codec.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
@@ -117,6 +118,20 @@ void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> m
     request.set_queries(EncodeQueries(queries));
     router_.Read(std::move(request), MapResult<ForestReply>(callback, [](const ForestReply& reply) {
                    return DecodeQueryResults(reply.message.query_reply());
+                 }));
+  });
+}
+
+void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
+                             Callback<AnalysisResult> callback) {
+  if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) min_version = no_ops->versions.last;
+  ResolveMinVersion(min_version, [this, query, callback](const Result<Version>& version) {
+    if (!version) return callback(version.error());
+    wire::ForestRequest request;
+    request.set_min_version(version->value);
+    *request.mutable_analysis() = EncodeAnalysisQuery(query);
+    router_.Read(std::move(request), MapResult<ForestReply>(callback, [](const ForestReply& reply) {
+                   return DecodeAnalysisResult(reply.message.analysis_reply());
                  }));
   });
 }

@@ -20,6 +20,8 @@ class Gateway : public Member, public Api {
   void Write(WriteRequest request, Callback<VersionRange> callback) override;
   void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
                      Callback<QueryResults> callback) override;
+  void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
+                      Callback<AnalysisResult> callback) override;
   void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override;
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override;
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override;

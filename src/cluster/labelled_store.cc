@@ -17,7 +17,9 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
                  "splice_count={} available={} version={} committed_version={}", splice_count,
                  run.splices.size(), version, run.version);
   for (const Splice& splice : std::span(run.splices).last(splice_count)) links_.ApplySplice(splice);
-  links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels));
+  if (!label_epoch_) no_ops_ = NoOpLog(version);  // The version of the checkpoint.
+  no_ops_.AddBatch(version_, version,
+                   links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
   version_ = version;
   label_epoch_ = run.epoch;
   tour_hash_ = run.tour_hash;

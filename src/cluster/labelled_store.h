@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/no_op_log.h"
 #include "io/lifetime.h"
 #include "io/runtime.h"
 #include "shard/link_store.h"
@@ -28,6 +29,7 @@ class LabelledStore {
 
   LinkStore& links() { return links_; }
   const LinkStore& links() const { return links_; }
+  const NoOpLog& no_ops() const { return no_ops_; }
   Version version() const { return version_; }
   // Absent before the first Advance.
   std::optional<Epoch> label_epoch() const { return label_epoch_; }
@@ -43,6 +45,7 @@ class LabelledStore {
 
   Runtime& runtime_;
   LinkStore links_;
+  NoOpLog no_ops_;
   Version version_;
   std::optional<Epoch> label_epoch_;
   uint64_t tour_hash_ = 0;

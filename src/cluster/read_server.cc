@@ -49,6 +49,7 @@ void ReadServer::HandleProgress() {
     Answer(entry->second.caller, entry->second.request);
   }
   ExpireExports(kExportTimeout);
+  analysis_server_.HandleProgress();
 }
 
 void ReadServer::ScheduleExpiry() {
@@ -73,6 +74,8 @@ void ReadServer::Answer(const Caller& caller, const wire::ForestRequest& request
     SendAnswer(caller, *error);
   } else if (request.has_export_cursor()) {
     SendAnswer(caller, GetExportPage(request.export_cursor()));
+  } else if (request.has_analysis()) {
+    analysis_server_.HandleRequest(caller, request.analysis());
   } else if (request.has_changes_from_version()) {
     SendAnswer(caller, GetChanges(Version(request.changes_from_version())));
   } else if (request.queries().size() < kMinBulkQueryBytes) {

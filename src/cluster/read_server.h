@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "cluster/forest_replica.h"
+#include "cluster/analysis_server.h"
 
 namespace spantree {
 
@@ -13,7 +13,10 @@ inline constexpr Duration kMaxReadWait = std::chrono::milliseconds(250);
 
 class ReadServer {
  public:
-  ReadServer(Member& member, const ForestReplica& replica) : member_(member), replica_(replica) {}
+  ReadServer(Member& member, const ForestReplica& replica)
+      : member_(member), replica_(replica), analysis_server_(member, replica) {}
+
+  AnalysisServer& analysis_server() { return analysis_server_; }
 
   void HandleRequest(const Caller& caller, wire::ForestRequest request);
   // Answers the waiting reads that the replica has reached.
@@ -42,6 +45,7 @@ class ReadServer {
 
   Member& member_;
   const ForestReplica& replica_;
+  AnalysisServer analysis_server_;
   std::multimap<Version, WaitingRead> waiting_reads_;  // By min_version.
   uint64_t waiting_bytes_ = 0;
   uint64_t pending_query_bytes_ = 0;  // On the query lane.

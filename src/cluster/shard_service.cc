@@ -28,6 +28,9 @@ ShardService::ShardService(Runtime& runtime, NodeContext& context)
 }
 
 void ShardService::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
+  if (message.has_slot_task()) {
+    return slot_query_worker_.HandleTask(caller.address.node, message.slot_task());
+  }
   if (!message.has_staging_request()) return;
   wire::Message reply;
   wire::StagingReply& staged = *reply.mutable_cluster()->mutable_staging_reply();
@@ -105,6 +108,7 @@ void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
     if (slot_work.has_attempt_updates()) SearchSlot(cell, work, slot_work, fragments);
   }
   last_run_ = std::move(run);
+  slot_query_worker_.RunTasks();
 }
 
 void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/slot_query_worker.h"
 #include "cluster/slot_replica.h"
 
 namespace spantree {
@@ -27,6 +28,10 @@ class ShardService : public Member {
   CellSelector load_sources_;
   std::map<Slot, std::unique_ptr<SlotReplica>> replicas_;
   std::vector<Slot> slot_order_;  // The primary first, so that each slot has an early result.
+  SlotQueryWorker slot_query_worker_{runtime(), [this](Slot slot) {
+                                       return replicas_.contains(slot) ? replicas_.at(slot)->store()
+                                                                       : nullptr;
+                                     }};
   SpliceRun last_run_{wire::SpliceRun()};
   size_t last_result_bytes_ = 0;
   Duration mean_search_duration_{};

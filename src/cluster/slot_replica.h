@@ -22,6 +22,8 @@ class SlotReplica {
   // Stages the bulk run of `request`, and adds this slot to `reply` if it is at the run's base.
   void StageRun(const wire::StagingRequest& request, wire::StagingReply& reply);
 
+  // Null while loading.
+  LabelledStore* store() { return store_.get(); }
   void FillReport(wire::ReplicaReport& report) const;
   uint64_t GetLinkCount() const { return store_ ? store_->links().GetLinkCount() : 0; }
 

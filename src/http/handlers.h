@@ -19,6 +19,13 @@ HandlerResult HandleInTree(Connection& connection, Request& request);
 HandlerResult HandlePathMax(Connection& connection, Request& request);
 HandlerResult HandleQueries(Connection& connection, Request& request);
 
+// analysis_handlers.cc
+HandlerResult HandlePath(Connection& connection, Request& request);
+HandlerResult HandleLink(Connection& connection, Request& request);
+HandlerResult HandleTolerance(Connection& connection, Request& request);
+HandlerResult HandleLinkQueries(Connection& connection, Request& request);
+HandlerResult HandleNoOps(Connection& connection, Request& request);
+
 // stream_handlers.cc
 HandlerResult HandleExport(Connection& connection, Request& request);
 HandlerResult HandleWatch(Connection& connection, Request& request);

@@ -79,6 +79,14 @@ uint64_t RequestTarget::GetUnsigned(std::string_view name) const {
   return ParseUnsigned(name, FindParameter(name).value_or(""));
 }
 
+bool RequestTarget::GetFlag(std::string_view name) const {
+  const std::string_view text = FindParameter(name).value_or("false");
+  if (text != "true" && text != "false") {
+    throw InputError(fmt::format("{} {} is not true or false", name, QuoteValue(text)));
+  }
+  return text == "true";
+}
+
 Error ConvertToPublicError(Error error) {
   if (error.code >= wire::TIMEOUT) error.code = wire::UNAVAILABLE;
   return error;

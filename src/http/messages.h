@@ -26,6 +26,8 @@ class RequestTarget {
     return FindParameter(name) ? std::optional(Integer(GetUnsigned(name))) : std::nullopt;
   }
   uint64_t GetUnsigned(std::string_view name) const;
+  // False if absent. Throws InputError for a value other than true or false.
+  bool GetFlag(std::string_view name) const;
 
   const std::string& path() const { return path_; }
 
@@ -38,6 +40,7 @@ struct Request {
   RequestTarget target;
   UpdateEncoding encoding = UpdateEncoding::kJson;  // By Content-Type; kJson for an unknown one.
   std::string body;
+  std::string path_argument;  // The path segment that matches the route's {placeholder}.
 };
 
 struct Response {

@@ -54,8 +54,7 @@ HandlerResult HandleTotal(Connection& connection, Request& request) {
 }
 
 HandlerResult HandleInTree(Connection& connection, Request& request) {
-  const std::string_view path = request.target.path();
-  const LinkId link_id(ParseUnsigned("link_id", path.substr(std::strlen("/v1/tree/links/"))));
+  const LinkId link_id(ParseUnsigned("link_id", request.path_argument));
   return AnswerSingleQuery(connection, request, InTreeQuery{link_id});
 }
 

@@ -9,14 +9,14 @@ namespace {
 
 struct Route {
   std::string_view method;
-  std::string_view path;  // With a final slash, a prefix.
+  std::string_view path;  // One segment may be a {placeholder}.
   Access access;
   HandlerResult (*handle)(Connection&, Request&);
   std::array<std::string_view, 4> parameter_names;
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
-    {"GET", "/v1/tree/links/", Access::kRead, HandleInTree, {"min_version"}},
+    {"GET", "/v1/tree/links/{link_id}", Access::kRead, HandleInTree, {"min_version"}},
     {"GET", "/v1/tree/path-max", Access::kRead, HandlePathMax, {"site_a", "site_b", "min_version"}},
     {"GET", "/v1/tree", Access::kRead, HandleTotal, {"min_version"}},
     {"POST", "/v1/queries", Access::kRead, HandleQueries, {"min_version"}},
@@ -28,16 +28,31 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
     {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version"}},
     {"GET", "/v1/watch", Access::kRead, HandleWatch, {"from_version", "min_version", "heartbeat"}},
+    {"GET", "/v1/tree/path", Access::kRead, HandlePath, {"site_a", "site_b", "min_version"}},
+    {"GET", "/v1/links/{link_id}", Access::kRead, HandleLink, {"min_version"}},
+    {"GET", "/v1/links/{link_id}/tolerance", Access::kRead, HandleTolerance, {"min_version"}},
+    {"POST", "/v1/link-queries", Access::kRead, HandleLinkQueries, {"tolerance", "min_version"}},
+    {"GET", "/v1/no-ops", Access::kRead, HandleNoOps, {"first_version", "version"}},
     {"GET", "/v1/status", Access::kRead, HandleStatus},
     {"GET", "/healthz", Access::kPublic, HandleHealth},
     {"GET", "/metrics", Access::kRead, HandleMetrics},
 });
 
+// Returns the segment of `path` for the placeholder of `pattern`, or nullopt if they do not match.
+std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_view path) {
+  const size_t begin = pattern.find('{');
+  if (begin == std::string_view::npos) return path == pattern ? std::optional("") : std::nullopt;
+  if (!path.starts_with(pattern.substr(0, begin))) return std::nullopt;
+  const size_t end = std::min(path.find('/', begin), path.size());
+  if (path.substr(end) != pattern.substr(pattern.find('}') + 1)) return std::nullopt;
+  return path.substr(begin, end - begin);
+}
+
 // Returns a route with another method only if the path has none with `method`.
 const Route* FindRoute(std::string_view method, std::string_view path) {
   const Route* other_route = nullptr;
   for (const Route& route : kRoutes) {
-    if (route.path.ends_with('/') ? !path.starts_with(route.path) : path != route.path) continue;
+    if (!MatchPath(route.path, path)) continue;
     if (method == route.method) return &route;
     if (other_route == nullptr) other_route = &route;
   }
@@ -49,7 +64,7 @@ HandlerResult ReturnResponse(Response response) { co_return response; }
 Response DescribeUnknownPath(std::string_view path) {
   std::string message = fmt::format("path {} is unknown; the paths are", QuoteValue(path));
   for (const Route& route : kRoutes) {
-    message += fmt::format(" {}{}", route.path, route.path.ends_with('/') ? "{link_id}" : "");
+    message += fmt::format(" {}", route.path);
   }
   return MakeErrorResponse({wire::NOT_FOUND, message});
 }
@@ -75,6 +90,7 @@ HandlerResult RouteRequest(Connection& connection, std::string_view method, Requ
   if (route == nullptr) return ReturnResponse(DescribeUnknownPath(request.target.path()));
   if (method != route->method) return ReturnResponse(DescribeWrongMethod(*route, method));
   request.target.CheckParameters(route->parameter_names);
+  request.path_argument = *MatchPath(route->path, request.target.path());
   return route->handle(connection, request);
 }
 

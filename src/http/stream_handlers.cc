@@ -1,5 +1,4 @@
 #include "format/csv_writer.h"
-#include "format/fields.h"
 #include "format/json_responses.h"
 #include "http/handlers.h"
 
@@ -69,14 +68,6 @@ Awaitable<Result<std::string>> FormatChanges(Connection& connection, const Chang
   });
 }
 
-bool ParseHeartbeat(const RequestTarget& target) {
-  const std::string_view text = target.FindParameter("heartbeat").value_or("false");
-  if (text != "true" && text != "false") {
-    throw InputError(fmt::format("heartbeat {} is not true or false", QuoteValue(text)));
-  }
-  return text == "true";
-}
-
 }  // namespace
 
 HandlerResult HandleExport(Connection& connection, Request& request) {
@@ -111,7 +102,7 @@ HandlerResult HandleExport(Connection& connection, Request& request) {
 
 HandlerResult HandleWatch(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
-  const bool has_heartbeat = ParseHeartbeat(request.target);
+  const bool has_heartbeat = request.target.GetFlag("heartbeat");
   const Result<Version> start_version = co_await FindStartVersion(connection, request.target);
   if (!start_version) co_return MakeErrorResponse(start_version.error());
   Version version = *start_version;

@@ -122,8 +122,8 @@ void LinkStore::RelabelIfEager() {
   tiers_.erase(std::remove_if(first_removable, tiers_.end(), is_empty), tiers_.end());
 }
 
-void LinkStore::ApplyUpdates(std::span<const Update> updates,
-                             std::span<const TourPosition> labels) {
+std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
+                                              std::span<const TourPosition> labels) {
   const NetChanges net_changes(tiers_, updates);
   SPANTREE_CHECK(labels.size() == 2 * net_changes.put_count(), "label_count={} put_count={}",
                  labels.size(), net_changes.put_count());
@@ -133,13 +133,14 @@ void LinkStore::ApplyUpdates(std::span<const Update> updates,
       tiers_[change.tier_index].RemoveLink(change.link_index);
     }
   }
-  if (segment.links().empty()) return;
+  if (segment.links().empty()) return net_changes.no_op_indexes();
   if (tiers_.size() > pinned_tier_count_ && tiers_.back().GetStoredCount() == 0) {
     tiers_.back().SetSegment(std::move(segment));
   } else {
     tiers_.emplace_back(Splice(), std::move(segment));
   }
   MergeInForeground();
+  return net_changes.no_op_indexes();
 }
 
 SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments& fragments,
@@ -220,6 +221,18 @@ std::shared_ptr<const LinkSnapshot> LinkStore::TakeSnapshot() {
   auto snapshot = std::make_shared<TierSnapshot>(tiers_);
   last_snapshot_ = snapshot;
   return snapshot;
+}
+
+std::vector<Link> LinkStore::FindLinks(std::span<const LinkId> ids) const {
+  std::vector<uint64_t> hashes(ids.size());
+  std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
+  std::vector<Link> links;
+  for (const Tier& tier : tiers_) {
+    tier.FindLinks(ids, hashes, [&](size_t /*index*/, uint32_t link_index) {
+      links.push_back(tier.segment().links()[link_index]);
+    });
+  }
+  return links;
 }
 
 uint64_t LinkStore::GetLinkCount() const {

@@ -52,8 +52,9 @@ class LinkStore {
   void ApplySplice(const Splice& splice);
   // Applies committed updates in order. `labels` has the current positions of site_a and site_b for
   // each put. A label may be arbitrary if the link is a self-loop, or if it is replaced or deleted
-  // before the next Search.
-  void ApplyUpdates(std::span<const Update> updates, std::span<const TourPosition> labels);
+  // before the next Search. Returns the indexes of the deletes and reprices of absent links.
+  std::vector<uint32_t> ApplyUpdates(std::span<const Update> updates,
+                                     std::span<const TourPosition> labels);
 
   // Evaluates an attempt: the net effect of `updates` on this store, over `fragments`. A
   // non-null `sink` takes the changed links before the search, instead of the result.
@@ -68,6 +69,8 @@ class LinkStore {
   // Whether a job is replacing all tiers. A snapshot taken then keeps the old links in memory.
   bool IsRebuilding() const { return is_rebuilding_; }
 
+  // Omits the links that are absent.
+  std::vector<Link> FindLinks(std::span<const LinkId> ids) const;
   uint64_t GetLinkCount() const;
   size_t GetTierCount() const;
 

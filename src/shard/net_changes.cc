@@ -32,6 +32,9 @@ NetChanges::NetChanges(std::span<const Tier> tiers, std::span<const Update> upda
 
   for (size_t index = 0; index < updates.size(); ++index) {
     NetChange& change = changes_[change_index_by_update[index]];
+    if (!change.after && updates[index].operation != Operation::kPut) {
+      no_op_indexes_.push_back(index);
+    }
     ApplyUpdate(updates[index], change.after);
     if (updates[index].operation == Operation::kPut) change.last_put_index = put_count_++;
   }

@@ -29,6 +29,8 @@ class NetChanges {
   // In the order of each link's first update.
   std::span<const NetChange> changes() const { return changes_; }
   size_t put_count() const { return put_count_; }
+  // Of the deletes and reprices of absent links.
+  const std::vector<uint32_t>& no_op_indexes() const { return no_op_indexes_; }
 
   // Returns null if no update names `id`.
   const NetChange* FindChange(LinkId id) const {
@@ -40,6 +42,7 @@ class NetChanges {
   std::vector<NetChange> changes_;
   boost::unordered_flat_map<LinkId, uint32_t> change_indexes_;
   size_t put_count_ = 0;
+  std::vector<uint32_t> no_op_indexes_;
 };
 
 }  // namespace spantree

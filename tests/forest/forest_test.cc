@@ -9,6 +9,7 @@
 #include "forest/delta.h"
 #include "forest/epoch.h"
 #include "forest/graph_model.h"
+#include "forest/tree_path.h"
 
 namespace spantree {
 namespace {
@@ -99,6 +100,15 @@ TEST_F(ForestTest, DistinguishesEqualDisconnectedAndUnknownSites) {
   EXPECT_EQ(FindPathMax(view, 1, 3), PathMaxResult());
   EXPECT_EQ(FindPathMax(view, 5, 5), PathMaxResult());
   EXPECT_EQ(FindPathMax(view, 1, 9), PathMaxResult());
+}
+
+TEST_F(ForestTest, ListsPathUpToTheLinkLimit) {
+  PutPath(3000);
+  const PathQuery query{SiteId(2500), SiteId(500)};
+  TreePath expected{.connected = true};
+  for (uint64_t id = 2499; id >= 500; --id) expected.links.push_back(MakeLink(id, id, id + 1, 10));
+  EXPECT_EQ(FindTreePath(*forest->GetView(), query, 2000), expected);
+  EXPECT_EQ(FindTreePath(*forest->GetView(), query, 1999), std::nullopt);
 }
 
 TEST_F(ForestTest, RepricesReselectedLinksWithoutSplice) {

@@ -77,6 +77,11 @@ class FakeApi : public Api {
     callback(results);
   }
 
+  void AnswerAnalysis(const AnalysisQuery&, std::optional<Version>,
+                      Callback<AnalysisResult> callback) override {
+    callback(Error{wire::UNAVAILABLE, "FakeApi has no slots"});
+  }
+
   void StartExport(std::optional<Version>, Callback<ExportPage> callback) override {
     ContinueExport({}, std::move(callback));
   }

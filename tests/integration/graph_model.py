@@ -5,7 +5,7 @@ import decimal
 import io
 import random
 from decimal import Decimal
-from typing import Any, Iterable, Mapping, Sequence
+from typing import Any, Iterable, Mapping, Optional, Sequence
 
 import networkx
 
@@ -41,15 +41,18 @@ class GraphModel:
     def __init__(self) -> None:
         self.version = 0
         self.links: dict[str, Link] = {}
+        self.no_op_versions: list[int] = []
 
     def apply_updates(self, updates: Iterable[Update]) -> None:
         """A row without "op" is a put, as in graph.csv."""
         for update in updates:
             self.version += 1
             operation, link_id = update.get("op", "put"), update["link_id"]
-            if operation == "delete":
-                self.links.pop(link_id, None)
-            elif operation == "put" or link_id in self.links:
+            if operation != "put" and link_id not in self.links:
+                self.no_op_versions.append(self.version)
+            elif operation == "delete":
+                del self.links[link_id]
+            else:
                 source = update if operation == "put" else self.links[link_id]
                 self.links[link_id] = {name: source[name] for name in LINK_FIELDS}
                 self.links[link_id]["cost"] = format_cost(Decimal(update["cost"]))
@@ -82,13 +85,17 @@ class ExpectedTree:
             "component_count": len(self._forest) - len(self.links),
         }
 
-    def _find_path_max(self, site_a: str, site_b: str) -> dict[str, Any]:
+    def find_path(self, site_a: str, site_b: str) -> Optional[list[Link]]:
         try:
             path = networkx.shortest_path(self._forest, site_a, site_b)
         except (networkx.NodeNotFound, networkx.NetworkXNoPath):
-            return {"connected": False, "link": None}
-        links = [self._forest.edges[edge]["link"] for edge in zip(path, path[1:])]
-        return {"connected": True, "link": max(links, key=get_order_key, default=None)}
+            return None
+        return [self._forest.edges[edge]["link"] for edge in zip(path, path[1:])]
+
+    def _find_path_max(self, site_a: str, site_b: str) -> dict[str, Any]:
+        links = self.find_path(site_a, site_b)
+        maximum = max(links or [], key=get_order_key, default=None)
+        return {"connected": links is not None, "link": maximum}
 
 
 class UpdateGenerator:

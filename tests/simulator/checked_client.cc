@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulator/analysis_model.h"
+
 namespace spantree::sim {
 namespace {
 
@@ -96,6 +98,44 @@ void CheckedClient::AnswerQueries(NodeId node, const std::vector<Query>& queries
         check(result);
         callback(result);
       });
+}
+
+void CheckedClient::AnswerAnalysis(NodeId node, const AnalysisQuery& query,
+                                   std::optional<Version> min_version,
+                                   Callback<AnalysisResult> callback) {
+  const auto* no_ops = std::get_if<NoOpsQuery>(&query);
+  const Invocation invocation = no_ops != nullptr ? BeginRead("no_ops", node, no_ops->versions.last)
+                                                  : BeginRead("analysis", node, min_version);
+  cluster_.Call<AnalysisResult>(
+      node,
+      [query, min_version](Node& target, auto respond) {
+        target.GetApi().AnswerAnalysis(query, min_version, std::move(respond));
+      },
+      [this, query, invocation,
+       callback = std::move(callback)](const Result<AnalysisResult>& result) {
+        if (result) {
+          CheckSuccess(invocation, result->version);
+          CheckAnalysis(query, *result);
+        } else {
+          CheckReadError(invocation, result.error());
+        }
+        callback(result);
+      });
+}
+
+void CheckedClient::CheckAnalysis(const AnalysisQuery& query, const AnalysisResult& result) {
+  SPANTREE_CHECK(result == AnswerAnalysisByModel(history_.model(), query, result.version),
+                 "wrong answer at version={} to analysis_type={}", result.version, query.index());
+  Counters& counters = cluster_.counters();
+  counters["check.analysis.path_link"] += result.path.links.size();
+  counters["check.analysis.no_op"] += result.no_op_versions.size();
+  for (const LinkDetails& details : result.links) {
+    if (details.swap_link) {
+      ++counters[details.in_tree ? "check.analysis.replacement" : "check.analysis.eviction"];
+    } else if (details.in_tree && std::get<LinksQuery>(query).needs_tolerance) {
+      ++counters["check.analysis.bridge"];
+    }
+  }
 }
 
 void CheckedClient::Export(NodeId node, std::optional<Version> min_version,
@@ -252,7 +292,8 @@ void CheckedClient::CheckError(const Invocation& invocation, const Error& error)
 void CheckedClient::CheckReadError(const Invocation& invocation, const Error& error) {
   CheckError(invocation, error);
   // Both are limits of the API: the length of the history, and the number of concurrent exports.
-  if (invocation.operation == "watch" && error.code == wire::HISTORY_TRUNCATED) return;
+  const bool reads_history = invocation.operation == "watch" || invocation.operation == "no_ops";
+  if (reads_history && error.code == wire::HISTORY_TRUNCATED) return;
   if (invocation.operation == "export" && error.code == wire::OVERLOADED &&
       cluster_.export_observer().last_limit_time() >= invocation.time) {
     return;

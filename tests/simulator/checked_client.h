@@ -44,6 +44,8 @@ class CheckedClient {
   void Write(NodeId node, RequestId id, Callback<VersionRange> callback);
   void AnswerQueries(NodeId node, const std::vector<Query>& queries,
                      std::optional<Version> min_version, Callback<QueryResults> callback);
+  void AnswerAnalysis(NodeId node, const AnalysisQuery& query, std::optional<Version> min_version,
+                      Callback<AnalysisResult> callback);
   // Reads all pages.
   void Export(NodeId node, std::optional<Version> min_version, Callback<TreeSnapshot> callback);
   void ReadChanges(NodeId node, Version from_version, Callback<std::vector<TreeChange>> callback);
@@ -77,6 +79,7 @@ class CheckedClient {
   void CheckReadError(const Invocation& invocation, const Error& error);
   void CheckLocalAnswer(NodeId node, Version version);
   void CheckChange(const TreeChange& change);
+  void CheckAnalysis(const AnalysisQuery& query, const AnalysisResult& result);
   void HandleExportPage(const Invocation& invocation, const ExportPage& page, TreeSnapshot snapshot,
                         const Callback<TreeSnapshot>& callback);
 

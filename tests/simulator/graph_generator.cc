@@ -63,6 +63,22 @@ std::vector<Query> GraphGenerator::DrawQueries() {
   return queries;
 }
 
+AnalysisQuery GraphGenerator::DrawAnalysisQuery(Version max_version) {
+  if (random_.DrawBool(0.2)) return PathQuery{DrawSite(), DrawSite()};
+  if (max_version > Version(0) && random_.DrawBool(0.3)) {
+    const auto draw_version = [this](Version limit) {
+      const auto max_distance = random_.DrawElement<uint64_t>({1, 30, 1000});
+      return Version(limit.value - random_.DrawBelow(std::min(limit.value, max_distance)));
+    };
+    const Version last_version = draw_version(max_version);
+    return NoOpsQuery{{draw_version(last_version), last_version}};
+  }
+  LinksQuery query{std::vector<LinkId>(random_.DrawElement({0, 1, 1, 1, 3, 12})),
+                   random_.DrawBool(0.7)};
+  std::ranges::generate(query.link_ids, [this] { return DrawLinkId(); });
+  return query;
+}
+
 Update GraphGenerator::DrawUpdate() {
   if (random_.DrawBool(shape_.delete_probability)) return Update::MakeDelete(DrawLinkId());
   const Link link = DrawLink(random_.DrawBelow(shape_.link_count));

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "graph/analysis.h"
 #include "graph/query.h"
 #include "graph/update.h"
 #include "sim_runtime/random.h"
@@ -29,6 +30,8 @@ class GraphGenerator {
   // Each put replaces an earlier link with `replacement_probability`, and is otherwise new.
   std::vector<Update> DrawPuts(double replacement_probability);
   std::vector<Query> DrawQueries();
+  // A query for no-ops ends at `max_version` or earlier.
+  AnalysisQuery DrawAnalysisQuery(Version max_version);
 
  private:
   Update DrawUpdate();

@@ -14,9 +14,9 @@ bool Precedes(const Link& left, const Link& right) {
 
 }  // namespace
 
-ModelForest::ModelForest(std::vector<Link> graph_links) {
-  std::ranges::sort(graph_links, Precedes);
-  for (const Link& link : graph_links) {
+ModelForest::ModelForest(std::vector<Link> graph_links) : graph_links_(std::move(graph_links)) {
+  std::ranges::sort(graph_links_, Precedes);
+  for (const Link& link : graph_links_) {
     if (link.site_a == link.site_b) continue;
     vertices_.try_emplace(link.site_a);
     vertices_.try_emplace(link.site_b);
@@ -66,7 +66,12 @@ PathMaxResult ModelForest::FindPathMax(SiteId site_a, SiteId site_b) const {
 }
 
 void Model::AppendRequest(std::span<const Update> updates) {
+  Version version = GetLastVersion();
   for (const auto& [operation, link] : updates) {
+    version = version + 1;
+    if (operation != Operation::kPut && !graph_.contains(link.id)) {
+      no_op_versions_.push_back(version);
+    }
     if (operation == Operation::kPut) graph_[link.id] = link;
     if (operation == Operation::kDelete) graph_.erase(link.id);
     if (operation == Operation::kReprice && graph_.contains(link.id)) {

@@ -16,6 +16,7 @@ class ModelForest {
  public:
   explicit ModelForest(std::vector<Link> graph_links);
 
+  const std::vector<Link>& graph_links() const { return graph_links_; }
   const LinkMap& links() const { return links_; }
   const TreeSummary& summary() const { return summary_; }
   QueryResult AnswerQuery(const Query& query) const;
@@ -32,6 +33,7 @@ class ModelForest {
   SiteId FindRoot(SiteId site) const;
   PathMaxResult FindPathMax(SiteId site_a, SiteId site_b) const;
 
+  std::vector<Link> graph_links_;
   LinkMap links_;
   std::map<SiteId, Vertex> vertices_;
   TreeSummary summary_;
@@ -45,6 +47,7 @@ class Model {
   void AppendRequest(std::span<const Update> updates);
   // Throws InvariantViolation unless `version` is 0 or the last version of a request.
   const ModelForest& GetForest(Version version);
+  const std::vector<Version>& no_op_versions() const { return no_op_versions_; }
 
  private:
   struct Boundary {
@@ -53,6 +56,7 @@ class Model {
   };
 
   LinkMap graph_;
+  std::vector<Version> no_op_versions_;
   std::map<Version, Boundary> boundaries_;
 };
 

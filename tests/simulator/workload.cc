@@ -13,7 +13,8 @@ WorkloadOptions DrawWorkloadOptions(Random& random) {
           .max_write_delay = random.DrawElement({60ms, 150ms, 300ms, 600ms}),
           .max_read_delay = random.DrawElement({40ms, 150ms, 400ms}),
           .max_watch_delay = random.DrawElement({50ms, 500ms, 3000ms}),
-          .burst_probability = random.DrawElement({0.0, 0.02, 0.1})};
+          .burst_probability = random.DrawElement({0.0, 0.02, 0.1}),
+          .has_analysis_queries = random.DrawBool()};
 }
 
 Workload::Workload(CheckedClient& client, const WorkloadOptions& options)
@@ -31,6 +32,9 @@ Workload::Workload(CheckedClient& client, const WorkloadOptions& options)
 void Workload::Start() {
   RunPeriodically(options_.max_write_delay, &Workload::SendWrite);
   RunPeriodically(options_.max_read_delay, &Workload::SendRead);
+  if (options_.has_analysis_queries) {
+    RunPeriodically(2 * options_.max_read_delay, &Workload::SendAnalysisQuery);
+  }
   mirror_.Start();
 }
 
@@ -79,6 +83,12 @@ void Workload::SendRead() {
     return client_.ReadChanges(node, min_version.value_or(Version(0)), kIgnoreResponse);
   }
   client_.AnswerQueries(node, generator_.DrawQueries(), min_version, kIgnoreResponse);
+}
+
+void Workload::SendAnalysisQuery() {
+  const NodeId node = cluster_.DrawNode();
+  const AnalysisQuery query = generator_.DrawAnalysisQuery(client_.floor());
+  client_.AnswerAnalysis(node, query, DrawMinVersion(), kIgnoreResponse);
 }
 
 std::optional<Version> Workload::DrawMinVersion() {

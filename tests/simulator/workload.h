@@ -16,6 +16,7 @@ struct WorkloadOptions {
   Duration max_read_delay = std::chrono::milliseconds(150);
   Duration max_watch_delay = std::chrono::milliseconds(500);
   double burst_probability = 0.02;
+  bool has_analysis_queries = false;
   double bulk_probability = 0;
   double replacement_probability = 0;  // Of a put in a bulk request.
 };
@@ -38,6 +39,7 @@ class Workload {
   void RunPeriodically(Duration max_delay, void (Workload::*operation)());
   void SendWrite();
   void SendRead();
+  void SendAnalysisQuery();
   std::optional<Version> DrawMinVersion();
 
   CheckedClient& client_;

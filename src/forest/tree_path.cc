@@ -1,0 +1,67 @@
+#include "forest/tree_path.h"
+
+namespace spantree {
+namespace {
+
+// The side of `link` that is nearer to the site at `position`.
+int GetNearSide(const TreeLink& link, TourPosition position) {
+  const int child_side = link.GetChildSide();
+  const bool is_below =
+      link.tokens[child_side] < position && position < link.tokens[child_side ^ 1];
+  return is_below ? child_side : child_side ^ 1;
+}
+
+}  // namespace
+
+std::optional<TreePath> FindTreePath(const ForestView& forest, const PathQuery& query,
+                                     size_t max_link_count) {
+  const LayeredTree& tree = forest.tree();
+  const std::vector<TourPosition> ends = tree.FindPositions(std::array{query.site_a, query.site_b});
+  if (ends[0].value == 0 || ends[1].value == 0) return TreePath();
+
+  // A linked list in path order. Element 0 is its head and has no link.
+  struct ListElement {
+    Link link;
+    uint32_t next = 0;
+  };
+  std::vector<ListElement> list(1);
+  std::vector<PathSegment> segments;
+  std::vector<uint32_t> predecessors;  // The list element before each segment.
+  const auto add_segment = [&](TourPosition from, TourPosition to, uint32_t predecessor) {
+    if (from == to) return;
+    segments.push_back({from, to, static_cast<uint32_t>(segments.size())});
+    predecessors.push_back(predecessor);
+  };
+  add_segment(ends[0], ends[1], 0);
+
+  while (!segments.empty()) {
+    const std::vector<PathSegment> batch = std::exchange(segments, {});
+    const std::vector<uint32_t> batch_predecessors = std::exchange(predecessors, {});
+    std::vector<LinkKey> maxima(batch.size(), kEmptyPathKey);
+    tree.RaiseMaxima(batch, maxima);
+    if (maxima[0].cost == kVirtualCost) return TreePath();
+    if (list.size() - 1 + batch.size() > max_link_count) return std::nullopt;
+
+    std::vector<TreeLinkId> ids(batch.size());
+    std::ranges::transform(maxima, ids.begin(), [](LinkKey key) { return GetTreeLinkId(key); });
+    const std::vector<TreeLink> links = tree.GetTreeLinks(tree.LocateLinks(ids));
+    for (const auto& [from, to, index] : batch) {
+      const TreeLink& link = links[index];
+      const uint32_t element = list.size();
+      const uint32_t next = std::exchange(list[batch_predecessors[index]].next, element);
+      list.push_back({link.link, next});
+      const int near_side = GetNearSide(link, from);
+      add_segment(from, link.site_positions[near_side], batch_predecessors[index]);
+      add_segment(link.site_positions[near_side ^ 1], to, element);
+    }
+  }
+
+  TreePath path{.connected = true};
+  path.links.reserve(list.size() - 1);
+  for (uint32_t index = list[0].next; index != 0; index = list[index].next) {
+    path.links.push_back(list[index].link);
+  }
+  return path;
+}
+
+}  // namespace spantree

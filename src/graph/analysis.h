@@ -1,0 +1,57 @@
+// The queries that need more than a lookup in the forest's indexes, and their results.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "graph/update.h"
+
+namespace spantree {
+
+inline constexpr size_t kMaxPathLinkCount = 250'000;
+inline constexpr size_t kMaxLinksPerQuery = 10'000;
+
+struct PathQuery {
+  SiteId site_a;
+  SiteId site_b;
+};
+struct LinksQuery {
+  std::vector<LinkId> link_ids;  // At most kMaxLinksPerQuery, with or without duplicates.
+  bool needs_tolerance = false;
+};
+// A no-op is a delete or a reprice of an absent link.
+struct NoOpsQuery {
+  VersionRange versions;  // From 1 to kMaxUpdatesPerRequest versions, none of them 0.
+};
+using AnalysisQuery = std::variant<PathQuery, LinksQuery, NoOpsQuery>;
+
+struct TreePath {
+  bool connected = false;   // As in PathMaxResult.
+  std::vector<Link> links;  // From site_a to site_b.
+
+  friend bool operator==(const TreePath&, const TreePath&) = default;
+};
+
+struct LinkDetails {
+  std::optional<Link> link;
+  bool in_tree = false;
+  // With needs_tolerance: the link that swaps with `link` when their keys change order. For a tree
+  // link it is the lightest other link across its cut, and a bridge has none. For another link it
+  // is the heaviest on the tree path between its sites, and a self-loop has none.
+  std::optional<Link> swap_link;
+
+  friend bool operator==(const LinkDetails&, const LinkDetails&) = default;
+};
+
+// Only the field for the query's type is set.
+struct AnalysisResult {
+  Version version;
+  TreePath path;
+  std::vector<LinkDetails> links;       // One per link id.
+  std::vector<Version> no_op_versions;  // Ascending.
+
+  friend bool operator==(const AnalysisResult&, const AnalysisResult&) = default;
+};
+
+}  // namespace spantree

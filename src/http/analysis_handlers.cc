@@ -1,0 +1,90 @@
+#include "format/fields.h"
+#include "format/json_analysis.h"
+#include "http/handlers.h"
+
+namespace spantree {
+namespace {
+
+constexpr size_t kMinBulkElementCount = 1024;
+// A link and its JSON text.
+constexpr size_t kBytesPerElement = 200;
+
+HandlerResult AnswerAnalysis(Connection& connection, const Request& request, AnalysisQuery query,
+                             std::function<std::string(const AnalysisResult&)> format_body) {
+  auto call_api = [query = std::move(query),
+                   min_version = request.target.FindUnsigned<Version>("min_version")](
+                      Api& api, Callback<AnalysisResult> callback) {
+    api.AnswerAnalysis(query, min_version, std::move(callback));
+  };
+  const auto result = co_await connection.CallApi<AnalysisResult>(std::move(call_api));
+  if (!result) co_return MakeErrorResponse(result.error());
+  const size_t element_count =
+      result->path.links.size() + result->links.size() + result->no_op_versions.size();
+  if (const auto error = connection.ReserveBytes(element_count * kBytesPerElement)) {
+    co_return MakeErrorResponse(*error);
+  }
+  auto body = co_await connection.RunWork<std::string>(element_count >= kMinBulkElementCount,
+                                                       [&] { return format_body(*result); });
+  co_return Response{std::move(*body)};
+}
+
+HandlerResult AnswerSingleLink(Connection& connection, const Request& request,
+                               bool needs_tolerance) {
+  const LinkId link_id(ParseUnsigned("link_id", request.path_argument));
+  return AnswerAnalysis(
+      connection, request, LinksQuery{{link_id}, needs_tolerance},
+      [=](const AnalysisResult& result) { return FormatSingleLink(result, needs_tolerance); });
+}
+
+HandlerResult RefuseAsTooLarge(std::string message) {
+  co_return MakeErrorResponse({wire::TOO_LARGE, std::move(message)});
+}
+
+}  // namespace
+
+HandlerResult HandlePath(Connection& connection, Request& request) {
+  const PathQuery query{SiteId(request.target.GetUnsigned("site_a")),
+                        SiteId(request.target.GetUnsigned("site_b"))};
+  return AnswerAnalysis(connection, request, query, FormatTreePath);
+}
+
+HandlerResult HandleLink(Connection& connection, Request& request) {
+  return AnswerSingleLink(connection, request, /*needs_tolerance=*/false);
+}
+
+HandlerResult HandleTolerance(Connection& connection, Request& request) {
+  return AnswerSingleLink(connection, request, /*needs_tolerance=*/true);
+}
+
+HandlerResult HandleLinkQueries(Connection& connection, Request& request) {
+  const bool needs_tolerance = request.target.GetFlag("tolerance");
+  auto link_ids = co_await connection.RunWork<std::vector<LinkId>>(
+      request.body.size() >= kMinBulkBodyBytes, [&] { return ParseLinkIds(request.body); });
+  if (!link_ids) co_return MakeErrorResponse(link_ids.error());
+  if (link_ids->size() > kMaxLinksPerQuery) {
+    co_return MakeErrorResponse(
+        {wire::TOO_LARGE, fmt::format("the request has more than {} links", kMaxLinksPerQuery)});
+  }
+  HandlerResult answer = AnswerAnalysis(
+      connection, request, LinksQuery{std::move(*link_ids), needs_tolerance},
+      [=](const AnalysisResult& result) { return FormatLinkBatch(result, needs_tolerance); });
+  co_return co_await std::move(answer);
+}
+
+HandlerResult HandleNoOps(Connection& connection, Request& request) {
+  const VersionRange versions{Version(request.target.GetUnsigned("first_version")),
+                              Version(request.target.GetUnsigned("version"))};
+  if (versions.first == Version(0) || versions.first > versions.last) {
+    throw InputError(fmt::format("first_version {} is not between 1 and version {}", versions.first,
+                                 versions.last));
+  }
+  if (versions.last - versions.first >= kMaxUpdatesPerRequest) {
+    return RefuseAsTooLarge(fmt::format("first_version {} to version {} are more than {} versions",
+                                        versions.first, versions.last, kMaxUpdatesPerRequest));
+  }
+  return AnswerAnalysis(
+      connection, request, NoOpsQuery{versions},
+      [=](const AnalysisResult& result) { return FormatNoOps(result, versions); });
+}
+
+}  // namespace spantree
