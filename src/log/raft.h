@@ -68,7 +68,10 @@ class Raft {
   void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
   // `snapshot` covers committed, durable entries.
   void CompactLog(std::shared_ptr<const Snapshot> snapshot) { log_.Compact(std::move(snapshot)); }
-  void EvictPayloads(uint64_t max_bytes) { log_.EvictPayloads(max_bytes); }
+  // Entries that await their round stay, so that no commit waits behind catch-up reads.
+  void EvictPayloads(uint64_t max_bytes) {
+    log_.EvictPayloads(max_bytes, IsLeader() ? pacer_.released_index() : log_.GetLastIndex());
+  }
 
   const RaftLog& log() const { return log_; }
   RaftRole role() const { return role_; }

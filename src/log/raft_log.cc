@@ -106,8 +106,8 @@ void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   undurable_bytes_ = cached_bytes_ = 0;
 }
 
-void RaftLog::EvictPayloads(uint64_t max_bytes) {
-  while (cached_bytes_ > max_bytes) {
+void RaftLog::EvictPayloads(uint64_t max_bytes, LogIndex max_index) {
+  while (cached_bytes_ > max_bytes && evicted_index_ < max_index) {
     Entry& entry = GetMutableEntry(++evicted_index_);
     cached_bytes_ -= entry.GetByteCount();
     if (entry.header.kind != EntryKind::kCommand) entry.payload.reset();

@@ -92,8 +92,9 @@ class RaftLog {
   void Compact(std::shared_ptr<const Snapshot> snapshot);
   // Replaces the whole log.
   void InstallSnapshot(std::shared_ptr<const Snapshot> snapshot);
-  // Drops the oldest durable payloads until at most `max_bytes` of them remain.
-  void EvictPayloads(uint64_t max_bytes);
+  // Drops the oldest durable payloads until at most `max_bytes` of them remain, but none after
+  // `max_index`.
+  void EvictPayloads(uint64_t max_bytes, LogIndex max_index);
 
   // At most one batch may be outstanding. One that is never marked durable has no effect.
   WriteBatch GetWriteBatch() const;

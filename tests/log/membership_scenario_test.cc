@@ -67,9 +67,10 @@ TEST(MemberChangeTest, NextStepWaitsForTheCommitAndAnUncommittedStepIsReverted) 
   EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kC, kD));
 
   ASSERT_TRUE(group.Elect(kB, {kB, kC}));
+  group.Propose(kB, "y");
   group.RunTicks({kA, kB, kC}, 5);
   EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kC));
-  EXPECT_THAT(group.GetCommittedPayloads(), IsEmpty());
+  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("y"));
 }
 
 TEST(MemberChangeTest, VoterIsNotRemovedWhileTheOthersCannotCommit) {

@@ -111,6 +111,17 @@ TEST(RaftScenarioTest, LeaderCommitsThroughItsFollowersBeforeItsOwnWrite) {
   EXPECT_LT(group.GetRaft(kA).log().durable_index(), index);
 }
 
+TEST(RaftScenarioTest, EntryThatAwaitsItsRoundIsReplicatedWithoutADiskRead) {
+  RaftGroup group = StartGroup(3);
+  group.Propose(kA, "x");
+  group.Propose(kA, "y");
+  group.AdvanceDisk(kA);
+  group.AdvanceDisk(kA);
+  group.GetRaft(kA).EvictPayloads(0);
+  group.Settle({kA, kB, kC});
+  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x", "y"));
+}
+
 TEST(RejoiningTest, BootstrapNeedsAllMembers) {
   RaftGroup group(3);
   group.RunTicks({kA, kB}, 100);
