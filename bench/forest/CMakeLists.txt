@@ -6,3 +6,6 @@ target_link_libraries(forest_benchmark PRIVATE spantree_forest)
 
 add_executable(path_max_benchmark path_max_benchmark.cc)
 target_link_libraries(path_max_benchmark PRIVATE spantree_forest)
+
+add_executable(bulk_benchmark bulk_benchmark.cc)
+target_link_libraries(bulk_benchmark PRIVATE spantree_forest spantree_workload)

@@ -12,9 +12,12 @@ constexpr size_t kLinksPerRead = 1 << 16;
 // Building the forest in vain costs more in a larger graph, so the idle timeout grows with it.
 constexpr uint64_t kSitesPerIdleTimeout = 12'000'000;
 
-// A merge takes O(sites) time, and so does a batch of that size.
+constexpr uint64_t kMaxFullBatchSize = 10'000'000;
+
+// A merge takes O(sites) time, and so does a batch of that size. A large graph has smaller batches,
+// to save memory.
 uint64_t GetBatchSize(uint64_t min_batch_size, uint64_t site_count) {
-  return std::max(min_batch_size, site_count);
+  return std::max({min_batch_size, std::min(site_count, kMaxFullBatchSize), site_count / 2});
 }
 
 }  // namespace
@@ -34,6 +37,7 @@ struct BulkRun::Tree {
 
   void StartKruskal(const ForestView& view) {
     kruskal.emplace();
+    kruskal->ReserveBatch(view.GetSummary().site_count * 33 / 32);
     for (std::optional<uint64_t> cursor = 0; cursor;) {
       std::vector<Link> links;
       cursor = view.ReadLinks(*cursor, kLinksPerRead, links);
@@ -42,12 +46,19 @@ struct BulkRun::Tree {
     kruskal->MergeBatch(ReplacedLinks::kSelect);
   }
 
-  void AddPuts(const ForestView& base, const std::vector<std::string>& records) {
+  void AddPuts(const ForestView& base, std::vector<std::string> records, Version version) {
     if (!kruskal) StartKruskal(forest ? *std::exchange(forest, nullptr)->GetView() : base);
+    if (kruskal->batch_size() == 0) {
+      kruskal->ReserveBatch(
+          std::max(version - merged_version,
+                   GetBatchSize(/*min_batch_size=*/0, kruskal->site_count()) * 9 / 8));
+    }
     std::vector<Link> links;
-    for (const std::string& encoded_puts : records) {
+    for (std::string& encoded_puts : records) {
       links.clear();
-      for (const Update& put : DecodeUpdates(encoded_puts)) links.push_back(put.link);
+      for (const Update& put : DecodeUpdates(std::exchange(encoded_puts, {}))) {
+        links.push_back(put.link);
+      }
       kruskal->AddLinks(links);
     }
   }
@@ -58,7 +69,7 @@ struct BulkRun::Tree {
   }
 
   void BuildForest(Epoch epoch) {
-    forest = Forest::BuildWithoutCopy(kruskal->TakeLinks(), epoch, merged_version);
+    forest = Forest::BuildFromIndexes(kruskal->TakeForest(), epoch, merged_version);
     kruskal.reset();
   }
 };
@@ -114,7 +125,7 @@ void BulkRun::Advance(const std::shared_ptr<const ForestView>& base, bool is_idl
        version = version_]() mutable {
         tree->job_start_time = runtime.GetTime();
         MeasureStage(runtime, tree->add_duration,
-                     [&] { tree->AddPuts(*base, std::exchange(records, {})); });
+                     [&] { tree->AddPuts(*base, std::exchange(records, {}), version); });
         const uint64_t batch_size = GetBatchSize(min_batch_size, tree->kruskal->site_count());
         if (!needs_forest && tree->kruskal->batch_size() < batch_size) return;
         MeasureStage(runtime, tree->merge_duration,

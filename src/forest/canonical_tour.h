@@ -1,12 +1,13 @@
-// The tour of a whole forest at once, in O(links) after one sort.
+// The tour of a whole forest at once, in O(links).
 #pragma once
 
-#include "forest/tree_scan.h"
+#include "forest/base_nodes.h"
+#include "forest/indexed_links.h"
 
 namespace spantree {
 
-// Visits a tour of `tree_links` that is a function of that set alone. The links must have distinct
-// ids and no cycle. Takes about 50 bytes per link besides `tree_links`.
-void ScanCanonicalTour(LargeVector<Link> tree_links, TreeVisitor& visitor);
+// Returns a tour that is a function of the set of links alone, whatever the sites' indexes are.
+// Takes about 20 bytes per site besides `forest` and the result.
+BaseNodes BuildCanonicalTour(const IndexedForest& forest);
 
 }  // namespace spantree

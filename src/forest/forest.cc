@@ -5,6 +5,7 @@
 #include "forest/canonical_tour.h"
 #include "forest/delta.h"
 #include "forest/parallel_tasks.h"
+#include "forest/streaming_kruskal.h"
 #include "forest/tour_splice.h"
 #include "graph/check.h"
 
@@ -131,23 +132,33 @@ Forest::Forest()
                                                LayeredTree{BaseTreeBuilder().Finish(), {}})) {}
 
 std::unique_ptr<Forest> Forest::Build(std::vector<Link> tree_links, Epoch epoch, Version version) {
-  LargeVector<Link> links(tree_links.begin(), tree_links.end());
-  tree_links = std::vector<Link>();
-  return BuildWithoutCopy(std::move(links), epoch, version);
+  const size_t link_count = tree_links.size();
+  StreamingKruskal kruskal;
+  kruskal.AddLinks(std::exchange(tree_links, {}));
+  kruskal.MergeBatch(StreamingKruskal::ReplacedLinks::kRefuse);
+  IndexedForest links = kruskal.TakeForest();
+  SPANTREE_CHECK(links.links.size() == link_count,
+                 "tree_links have a cycle or a repeated id: link_count={}", link_count);
+  return BuildFromIndexes(std::move(links), epoch, version);
 }
 
-std::unique_ptr<Forest> Forest::BuildWithoutCopy(LargeVector<Link> tree_links, Epoch epoch,
+std::unique_ptr<Forest> Forest::BuildFromIndexes(IndexedForest links, Epoch epoch,
                                                  Version version) {
   ForestHeader header = {epoch, version};
   TreeSummary& summary = header.summary;
-  for (const Link& link : tree_links) {
-    summary.total_cost.Add(link.cost);
-    header.tour_hash += XXH3_64bits(&link, sizeof(link));  // A sum, because the order is arbitrary.
-  }
-  summary.link_count = tree_links.size();
-  BaseTreeBuilder builder;
-  ScanCanonicalTour(std::move(tree_links), builder);
-  LayeredTree tree = {builder.Finish(), {}};
+  summary.link_count = links.links.size();
+  const auto summarize_links = [&] {
+    for (size_t index = 0; index < summary.link_count; ++index) {
+      links.PrefetchSites(index, links.site_ids);
+      const Link link = links.GetLink(index);
+      summary.total_cost.Add(link.cost);
+      header.tour_hash += XXH3_64bits(&link, sizeof(link));
+    }
+  };
+  std::optional<BaseNodes> nodes;
+  RunConcurrently(summary.link_count, [&] { nodes = BuildCanonicalTour(links); }, summarize_links);
+  links = IndexedForest();
+  LayeredTree tree = {std::make_shared<const BaseTree>(*std::move(nodes)), {}};
   summary.site_count = tree.base->nodes().size() - 1;
   summary.component_count = summary.site_count - summary.link_count;
   SPANTREE_CHECK(summary.site_count <= kMaxSiteCount, "site_count={}", summary.site_count);

@@ -8,6 +8,7 @@
 
 #include "forest/compactor.h"
 #include "forest/forest_view.h"
+#include "forest/indexed_links.h"
 #include "graph/splice.h"
 
 namespace spantree {
@@ -29,8 +30,8 @@ class Forest {
   // Builds the canonical tour of `tree_links`: a function of that set alone. The links must have
   // distinct ids and no cycle.
   static std::unique_ptr<Forest> Build(std::vector<Link> tree_links, Epoch epoch, Version version);
-  // The same. The forest reuses the pages of `tree_links`.
-  static std::unique_ptr<Forest> BuildWithoutCopy(LargeVector<Link> tree_links, Epoch epoch,
+  // The same, without sorting the links and numbering their sites.
+  static std::unique_ptr<Forest> BuildFromIndexes(IndexedForest links, Epoch epoch,
                                                   Version version);
   // Restores what ForestView::WriteBlocks wrote. Exceptions of `source` propagate.
   static std::unique_ptr<Forest> Restore(const BlockSource& source);

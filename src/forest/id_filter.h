@@ -2,6 +2,8 @@
 // the other ids are false positives, and it is 16 times smaller than an IdMap.
 #pragma once
 
+#include <atomic>
+
 #include "graph/ids.h"
 #include "graph/large_vector.h"
 
@@ -16,7 +18,11 @@ class IdFilter {
     __builtin_prefetch(&words_[GetWordIndex(id)]);
   }
   bool MayContain(uint64_t id) const { return (GetBits(id) & ~words_[GetWordIndex(id)]) == 0; }
-  void Insert(uint64_t id) { words_[GetWordIndex(id)] |= GetBits(id); }
+  // Returns MayContain(id) before the insertion. Insertions may be concurrent.
+  bool Insert(uint64_t id) {
+    const std::atomic_ref word(words_[GetWordIndex(id)]);
+    return (GetBits(id) & ~word.fetch_or(GetBits(id), std::memory_order_relaxed)) == 0;
+  }
 
  private:
   static constexpr size_t kBitsPerId = 12;

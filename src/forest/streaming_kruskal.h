@@ -8,7 +8,7 @@
 #include <span>
 
 #include "forest/id_map.h"
-#include "graph/link.h"
+#include "forest/indexed_links.h"
 
 namespace spantree {
 
@@ -19,6 +19,7 @@ class StreamingKruskal {
   size_t site_count() const { return site_indexes_.size(); }
   size_t batch_size() const { return batch_.size(); }
 
+  void ReserveBatch(size_t put_count) { batch_.reserve(put_count); }
   // Adds puts to the batch.
   void AddLinks(std::span<const Link> links);
   // Merges and empties the batch. With kRefuse it returns false, and keeps the previous forest, if
@@ -28,18 +29,13 @@ class StreamingKruskal {
   // same forest under kSelect.
   bool MergeBatch(ReplacedLinks replaced_links);
   // Requires an empty batch. The object is unusable afterwards.
-  LargeVector<Link> TakeLinks();
+  IndexedForest TakeForest();
 
  private:
-  struct IndexedLink {
-    LinkKey key;
-    uint32_t site_a = 0;
-    uint32_t site_b : 31 = 0;
-    uint32_t is_replaced : 1 = 0;
-  };
-
   void MarkReplacedLinks();
-  void SortBatch();
+  // Returns false if it selects a replaced link.
+  bool MarkSelectedLinks();
+  void KeepSelectedLinks();
 
   IdMap site_indexes_;
   LargeVector<IndexedLink> forest_;

@@ -6,6 +6,8 @@
 #include <map>
 #include <random>
 
+#include "forest/forest.h"
+#include "graph/parallel_for.h"
 #include "graph/union_find.h"
 
 namespace spantree {
@@ -26,6 +28,13 @@ LargeVector<Link> ComputeForest(std::span<const Link> puts, uint64_t site_count)
     if (components.Unite(link.site_a.value, link.site_b.value)) forest.push_back(link);
   }
   return forest;
+}
+
+LargeVector<Link> TakeLinks(StreamingKruskal& kruskal) {
+  const IndexedForest forest = kruskal.TakeForest();
+  LargeVector<Link> links(forest.links.size());
+  for (size_t index = 0; index < links.size(); ++index) links[index] = forest.GetLink(index);
+  return links;
 }
 
 // Merges `puts` in batches of random sizes. Returns the number of puts before a refused batch.
@@ -76,14 +85,50 @@ TEST(StreamingKruskalTest, MatchesKruskalOnEveryAcceptedPrefixInAnyBatches) {
     refusal_count += static_cast<int>(is_refused);
     accepted_repetition_count += static_cast<int>(has_repeated_ids && !is_refused);
     const LargeVector<Link> expected = ComputeForest(prefix, site_count);
-    ASSERT_EQ(checked.TakeLinks(), expected) << "seed=" << seed;
+    ASSERT_EQ(TakeLinks(checked), expected) << "seed=" << seed;
 
     StreamingKruskal unchecked;
     MergePuts(prefix, ReplacedLinks::kSelect, random, unchecked);
-    ASSERT_EQ(unchecked.TakeLinks(), expected) << "seed=" << seed;
+    ASSERT_EQ(TakeLinks(unchecked), expected) << "seed=" << seed;
   }
   EXPECT_GT(refusal_count, 200);
   EXPECT_GT(accepted_repetition_count, 200);
+}
+
+std::string WriteCheckpoint(const Forest& forest) {
+  std::string bytes;
+  forest.GetView()->WriteBlocks([&](std::string_view block) { bytes += block; });
+  return bytes;
+}
+
+TEST(StreamingKruskalTest, LargeBatchesOnSeveralThreadsGiveTheCanonicalTour) {
+  constexpr uint64_t kSiteCount = 60'000;
+  std::mt19937_64 random(1);
+  std::vector<Link> puts(170'000);
+  for (Link& put : puts) {
+    const SiteId site_a(random() % kSiteCount);
+    const SiteId site_b = random() % 4 == 0 ? site_a : SiteId(random() % kSiteCount);
+    const auto cost = static_cast<int64_t>(random() % 2 == 0 ? 7 : random() % 100'000);
+    put = {LinkId(random()), site_a, site_b, Cost::FromDecimal(cost)};
+  }
+  const LargeVector<Link> expected = ComputeForest(puts, kSiteCount);
+
+  SetComputeThreadCount(3);
+  StreamingKruskal kruskal;
+  kruskal.AddLinks(std::span(puts).first(30'000));
+  EXPECT_TRUE(kruskal.MergeBatch(ReplacedLinks::kRefuse));
+  kruskal.AddLinks(puts);
+  kruskal.AddLinks(puts);
+  EXPECT_TRUE(kruskal.MergeBatch(ReplacedLinks::kRefuse));
+  kruskal.AddLinks(std::span(puts).first(30'000));
+  kruskal.AddLinks({{{expected[0].id, SiteId(kSiteCount), SiteId(0), expected[0].cost}}});
+  EXPECT_FALSE(kruskal.MergeBatch(ReplacedLinks::kRefuse));
+  const auto forest = Forest::BuildFromIndexes(kruskal.TakeForest(), Epoch(1), Version(1));
+  SetComputeThreadCount(1);
+
+  const auto expected_forest =
+      Forest::Build({expected.rbegin(), expected.rend()}, Epoch(1), Version(1));
+  EXPECT_TRUE(WriteCheckpoint(*forest) == WriteCheckpoint(*expected_forest));
 }
 
 TEST(StreamingKruskalTest, AcceptsTheSameLinksAgain) {
@@ -93,7 +138,7 @@ TEST(StreamingKruskalTest, AcceptsTheSameLinksAgain) {
   for (int round = 0; round < 2; ++round) {
     EXPECT_EQ(MergePuts(puts, ReplacedLinks::kRefuse, random, kruskal), puts.size());
   }
-  EXPECT_EQ(kruskal.TakeLinks(), ComputeForest(puts, 100));
+  EXPECT_EQ(TakeLinks(kruskal), ComputeForest(puts, 100));
 }
 
 }  // namespace

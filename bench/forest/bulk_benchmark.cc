@@ -1,0 +1,67 @@
+// Times what a forest replica computes during a bulk run, without a cluster.
+#include <sys/resource.h>
+#include <xxhash.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+
+#include "forest/forest.h"
+#include "forest/streaming_kruskal.h"
+#include "workload/workload.h"
+
+namespace spantree {
+namespace {
+
+constexpr uint64_t kPutsPerRecord = 30'000;
+
+double MeasureSeconds(const std::function<void()>& function) {
+  const auto start_time = std::chrono::steady_clock::now();
+  function();
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+}
+
+void RunBenchmark(const workload::SyntheticGraph& graph, uint64_t batch_size) {
+  StreamingKruskal kruskal;
+  double add_s = 0;
+  double merge_s = 0;
+  for (uint64_t row = 0; row < graph.link_count();) {
+    std::vector<Link> links(std::min(kPutsPerRecord, graph.link_count() - row));
+    RunRangesInParallel(links.size(), 1024, [&](size_t begin, size_t end) {
+      for (size_t index = begin; index < end; ++index) links[index] = graph.GetRow(row + index);
+    });
+    row += links.size();
+    kruskal.ReserveBatch(batch_size + kPutsPerRecord);
+    add_s += MeasureSeconds([&] { kruskal.AddLinks(links); });
+    if (kruskal.batch_size() < batch_size && row < graph.link_count()) continue;
+    merge_s +=
+        MeasureSeconds([&] { kruskal.MergeBatch(StreamingKruskal::ReplacedLinks::kSelect); });
+  }
+  std::unique_ptr<Forest> forest;
+  const double build_s = MeasureSeconds(
+      [&] { forest = Forest::BuildFromIndexes(kruskal.TakeForest(), Epoch(1), Version(1)); });
+
+  rusage usage = {};
+  getrusage(RUSAGE_SELF, &usage);
+  uint64_t checksum = 0;
+  forest->GetView()->WriteBlocks([&](std::string_view block) {
+    checksum = XXH3_64bits_withSeed(block.data(), block.size(), checksum);
+  });
+  fmt::print("add_s={:.2f} merge_s={:.2f} build_s={:.2f} peak_bytes_per_site={} checksum={:x}\n",
+             add_s, merge_s, build_s, usage.ru_maxrss * 1024 / graph.site_count(), checksum);
+}
+
+}  // namespace
+}  // namespace spantree
+
+int main(int argc, char** argv) {
+  spantree::workload::WorkloadOptions options{.site_count = 5'000'000, .thread_count = 1};
+  std::optional<uint64_t> batch_size;
+  CLI::App app("Times the streaming Kruskal and the build of a bulk run on the metro graph");
+  app.add_option("--sites", options.site_count);
+  app.add_option("--seed", options.seed);
+  app.add_option("--threads", options.thread_count);
+  app.add_option("--batch-size", batch_size, "Puts per merge; the default is --sites");
+  CLI11_PARSE(app, argc, argv);
+  spantree::SetComputeThreadCount(options.thread_count);
+  spantree::RunBenchmark(*CreateGraph(options), batch_size.value_or(options.site_count));
+}
