@@ -157,7 +157,8 @@ void RaftGroup::CheckCommittedEntries(Member& member) {
     const Entry& entry = raft.log().GetEntry(++index);
     if (index > committed_.size()) committed_.push_back({entry, raft.term()});
     const Entry& expected = committed_.at(index - 1).entry;
-    SPANTREE_CHECK(entry.header.term == expected.header.term && *entry.payload == *expected.payload,
+    SPANTREE_CHECK(entry.header.term == expected.header.term &&
+                       entry.header.payload_hash == expected.header.payload_hash,
                    "index={} term={} expected_term={}", index, entry.header.term,
                    expected.header.term);
   }

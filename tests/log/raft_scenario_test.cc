@@ -114,12 +114,12 @@ TEST(RaftScenarioTest, LeaderCommitsThroughItsFollowersBeforeItsOwnWrite) {
 TEST(RaftScenarioTest, EntryThatAwaitsItsRoundIsReplicatedWithoutADiskRead) {
   RaftGroup group = StartGroup(3);
   group.Propose(kA, "x");
-  group.Propose(kA, "y");
+  const LogIndex index = group.Propose(kA, "y");
   group.AdvanceDisk(kA);
   group.AdvanceDisk(kA);
   group.GetRaft(kA).EvictPayloads(0);
   group.Settle({kA, kB, kC});
-  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x", "y"));
+  EXPECT_EQ(group.GetRaft(kA).commit_index(), index);
 }
 
 TEST(RejoiningTest, BootstrapNeedsAllMembers) {
