@@ -12,11 +12,13 @@ FIRST_SEED ?= 1
 
 # Debian's Python modules are installed for this interpreter only.
 PYTHON := /usr/bin/python3
+# Another Node.js than Debian's does not search Debian's module directory.
+ESLINT := NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/console/assets
 CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 PYTHON_FILES = $(shell find $(wildcard tests bench scripts clients) -name '*.py')
 
 .PHONY: build test demo lint format simulate clean test-release test-sanitize test-python \
-	lint-cxx lint-python build-packages test-packages
+	lint-cxx lint-python lint-javascript build-packages test-packages
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -38,7 +40,7 @@ test-release test-sanitize: test-%: build/%/build.ninja
 test-python: test-packages build
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
 
-lint: lint-python lint-cxx
+lint: lint-javascript lint-python lint-cxx
 
 lint-cxx: test-packages build/release/build.ninja
 	@clang-format-22 --dry-run --Werror $(CXX_FILES)
@@ -50,9 +52,13 @@ lint-python: test-packages
 	@$(PYTHON) -m flake8 $(PYTHON_FILES)
 	$(PYTHON) -m mypy
 
+lint-javascript: test-packages
+	$(ESLINT)
+
 format: test-packages
 	@clang-format-22 -i $(CXX_FILES)
 	@$(PYTHON) -m black --quiet $(PYTHON_FILES)
+	@$(ESLINT) --fix
 
 clean:
 	rm -rf build

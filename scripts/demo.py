@@ -66,15 +66,21 @@ def show_totals(duration_s: int) -> None:
         print("after {version:>9,} updates: {link_count:,} links cost {total_cost}".format(**tree))
 
 
+def find_leader(nodes: Any) -> Any:
+    return nodes[json.loads(run_command("status", "--json"))["leader"]]
+
+
 def run_load(stack: ExitStack, nodes: Any, duration_s: int) -> None:
     print(f"\nNow {UPDATES_PER_SECOND:,} links are added, deleted or repriced every second.")
-    print(f"Try it in another terminal: curl {nodes[0]['http']}/v1/tree\n")
+    follower = nodes[find_leader(nodes)["id"] - 1]
+    print(f"Watch it in the web console: {follower['http']}/")
+    print(f"Try it in another terminal: curl {follower['http']}/v1/tree\n")
     command = [str(BINARY), "bench", *WORKLOAD, "--duration", str(duration_s), "--output-dir=run"]
     command += ["--update-rate", str(UPDATES_PER_SECOND), "--query-rate", "1000"]
     load = start_process(stack, command, stderr=subprocess.STDOUT)
     show_totals(duration_s // 3)
 
-    leader = nodes[json.loads(run_command("status", "--json"))["leader"]]
+    leader = find_leader(nodes)
     print(f"\nKilling node {leader['id']}, the leader. The other two continue.")
     os.kill(leader["pid"], signal.SIGKILL)
     show_totals(duration_s // 3)
@@ -102,6 +108,7 @@ def run_demo() -> None:
         run_load(stack, nodes, arguments.duration)
         print("\nDo the answers given meanwhile match a recomputation by Kruskal?", end="")
         show_command("verify", "graph.csv", "--run", "run")
+        print('\nFor more time in the web console: make demo DEMO_FLAGS="--duration 300"')
 
 
 if __name__ == "__main__":

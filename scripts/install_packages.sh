@@ -11,6 +11,7 @@ case "${1:-}" in
   build) ;;
   test)
     packages+=(
+      chromium chromium-driver eslint node-js-yaml python3-jsonschema python3-selenium python3-yaml
       black clang-format-22 clang-tidy-22 flake8 git mypy python3-networkx python3-pytest
       python3-pytest-xdist
     )

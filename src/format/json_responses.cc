@@ -159,6 +159,22 @@ std::string FormatTreeChange(const TreeChange& change) {
   return output;
 }
 
+std::string FormatTreeChangeSample(TreeChange change, size_t max_link_count) {
+  const std::string counts = fmt::format(R"("removed_count":{},"added_count":{},)",
+                                         change.removed.size(), change.added.size());
+  std::vector<LinkId> ids;
+  std::ranges::transform(change.removed, std::back_inserter(ids), &Link::id);
+  std::ranges::transform(change.added, std::back_inserter(ids), &Link::id);
+  if (ids.size() > max_link_count) {
+    const auto first_omitted = ids.begin() + static_cast<ptrdiff_t>(max_link_count);
+    std::ranges::nth_element(ids, first_omitted);
+    const auto is_omitted = [&](const Link& link) { return link.id >= *first_omitted; };
+    std::erase_if(change.removed, is_omitted);
+    std::erase_if(change.added, is_omitted);
+  }
+  return FormatTreeChange(change).insert(1, counts);
+}
+
 Result<TreeChange> ParseWatchLine(std::string_view json) {
   const json::value document = ParseDocument(json);
   if (document.as_object().contains("error")) return DecodeError(document);

@@ -27,6 +27,9 @@ std::string FormatBatchResults(const QueryResults& results);
 QueryResults ParseQueryResults(std::string_view json);
 
 std::string FormatTreeChange(const TreeChange& change);
+// Adds the counts, and lists at most `max_link_count` links: those with the lowest ids, so that a
+// repriced link is in both lists or in neither.
+std::string FormatTreeChangeSample(TreeChange change, size_t max_link_count);
 // A line of a watch is a change or the final error.
 Result<TreeChange> ParseWatchLine(std::string_view json);
 

@@ -19,6 +19,9 @@ HandlerResult HandleInTree(Connection& connection, Request& request);
 HandlerResult HandlePathMax(Connection& connection, Request& request);
 HandlerResult HandleQueries(Connection& connection, Request& request);
 
+// console_handler.cc
+HandlerResult HandleConsole(Connection& connection, Request& request);
+
 // analysis_handlers.cc
 HandlerResult HandlePath(Connection& connection, Request& request);
 HandlerResult HandleLink(Connection& connection, Request& request);

@@ -12,7 +12,7 @@ struct Route {
   std::string_view path;  // One segment may be a {placeholder}.
   Access access;
   HandlerResult (*handle)(Connection&, Request&);
-  std::array<std::string_view, 4> parameter_names;
+  std::array<std::string_view, 6> parameter_names;
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
@@ -27,13 +27,19 @@ constexpr auto kRoutes = std::to_array<Route>({
      {"session", "sequence", "decimal_separator", "bulk"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
     {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version"}},
-    {"GET", "/v1/watch", Access::kRead, HandleWatch, {"from_version", "min_version", "heartbeat"}},
+    {"GET",
+     "/v1/watch",
+     Access::kRead,
+     HandleWatch,
+     {"from_version", "min_version", "heartbeat", "max_links"}},
     {"GET", "/v1/tree/path", Access::kRead, HandlePath, {"site_a", "site_b", "min_version"}},
     {"GET", "/v1/links/{link_id}", Access::kRead, HandleLink, {"min_version"}},
     {"GET", "/v1/links/{link_id}/tolerance", Access::kRead, HandleTolerance, {"min_version"}},
     {"POST", "/v1/link-queries", Access::kRead, HandleLinkQueries, {"tolerance", "min_version"}},
     {"GET", "/v1/no-ops", Access::kRead, HandleNoOps, {"first_version", "version"}},
     {"GET", "/v1/status", Access::kRead, HandleStatus},
+    {"GET", "/", Access::kPublic, HandleConsole},
+    {"GET", "/console/{file}", Access::kPublic, HandleConsole},
     {"GET", "/healthz", Access::kPublic, HandleHealth},
     {"GET", "/metrics", Access::kRead, HandleMetrics},
 });

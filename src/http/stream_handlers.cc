@@ -60,12 +60,17 @@ Awaitable<Result<Version>> FindStartVersion(Connection& connection, const Reques
   co_return results->version;
 }
 
-Awaitable<Result<std::string>> FormatChanges(Connection& connection, const Changes& changes) {
-  return connection.RunWork<std::string>(CountLinks(changes) >= kMinBulkLinkCount, [&changes] {
-    std::string lines;
-    for (const TreeChange& change : changes) lines += FormatTreeChange(change);
-    return lines;
-  });
+Awaitable<Result<std::string>> FormatChanges(Connection& connection, const Changes& changes,
+                                             std::optional<size_t> max_link_count) {
+  return connection.RunWork<std::string>(
+      CountLinks(changes) >= kMinBulkLinkCount, [&changes, max_link_count] {
+        std::string lines;
+        for (const TreeChange& change : changes) {
+          lines += max_link_count ? FormatTreeChangeSample(change, *max_link_count)
+                                  : FormatTreeChange(change);
+        }
+        return lines;
+      });
 }
 
 }  // namespace
@@ -103,6 +108,7 @@ HandlerResult HandleExport(Connection& connection, Request& request) {
 HandlerResult HandleWatch(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
   const bool has_heartbeat = request.target.GetFlag("heartbeat");
+  const auto max_link_count = request.target.FindUnsigned<size_t>("max_links");
   const Result<Version> start_version = co_await FindStartVersion(connection, request.target);
   if (!start_version) co_return MakeErrorResponse(start_version.error());
   Version version = *start_version;
@@ -111,7 +117,7 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
 
   bool is_open = co_await connection.StartStream("application/x-ndjson", version);
   while (is_open && changes) {
-    Result<std::string> lines = co_await FormatChanges(connection, *changes);
+    Result<std::string> lines = co_await FormatChanges(connection, *changes, max_link_count);
     if (!changes->empty()) {
       version = changes->back().version;
     } else if (has_heartbeat) {

@@ -1,0 +1,74 @@
+// Requests to the node that served the page.
+import { getElement } from "./dom.js";
+
+const TIMEOUT_MS = 10000;
+const TOKEN_KEY = "spantree-token";
+
+export function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+async function askForToken(wasRefused) {
+  const dialog = getElement("token-dialog");
+  getElement("token-error").textContent = wasRefused ? "The node refused this token." : "";
+  if (!dialog.open) dialog.showModal();
+  await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+  const input = getElement("token");
+  if (input.validity.valid) sessionStorage.setItem(TOKEN_KEY, input.value.trim());
+}
+
+// `createSignal` is called for each attempt, so that a timeout excludes the token dialog.
+async function sendRequest(path, parameters, createSignal) {
+  for (;;) {
+    const token = sessionStorage.getItem(TOKEN_KEY);
+    const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      cache: "no-store",
+      signal: createSignal(),
+    }).catch(() => Promise.reject(new Error("the node does not respond")));
+    if (response.ok) return response;
+    const { error } = await response.json();
+    if (response.status !== 401) throw Object.assign(new Error(), error);
+    if (token === sessionStorage.getItem(TOKEN_KEY)) await askForToken(token !== null);
+  }
+}
+
+export async function fetchJson(path, parameters = {}) {
+  const response = await sendRequest(path, parameters, () => AbortSignal.timeout(TIMEOUT_MS));
+  return response.json();
+}
+
+// Yields the objects of a JSON Lines response, and null for a heartbeat. Throws for an error line,
+// and after TIMEOUT_MS without data. Ends when the page is hidden, because all tabs share six
+// connections per node.
+export async function* streamJsonLines(path, parameters) {
+  let controller;
+  let timer;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), TIMEOUT_MS);
+  };
+  try {
+    const response = await sendRequest(path, parameters, () => {
+      controller = new AbortController();
+      restartTimer();
+      return controller.signal;
+    });
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let partialLine = ""; !document.hidden;) {
+      const { done, value } = await reader.read();
+      if (done) return;
+      restartTimer();
+      const lines = (partialLine + value).split("\n");
+      partialLine = lines.pop();
+      for (const line of lines) {
+        const object = JSON.parse(line || "null");
+        if (object && object.error) throw Object.assign(new Error(), object.error);
+        yield object;
+      }
+    }
+  } finally {
+    clearTimeout(timer);
+    controller.abort();
+  }
+}

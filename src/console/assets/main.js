@@ -1,0 +1,82 @@
+// Polls the node, and updates the header, the charts and the nodes.
+import { fetchJson, sleep } from "./api.js";
+import { feed, watchChanges } from "./changes.js";
+import { Chart } from "./chart.js";
+import { formatCount, formatDecimal, getElement } from "./dom.js";
+import { renderNodes } from "./nodes.js";
+import "./queries.js";
+
+const POLL_INTERVAL_MS = 1000;
+
+const costChart = new Chart("total-cost", { startsAtZero: false });
+const updateChart = new Chart("update-rate");
+const changeChart = new Chart("change-rate");
+const lagChart = new Chart("lag");
+
+// Returns a function from a counter to its growth per second, which is NaN at the first call.
+function createRateMeter() {
+  let previous = { count: NaN, time: NaN };
+  return (count) => {
+    const time = performance.now();
+    const rate = 1000 * (count - previous.count) / (time - previous.time);
+    previous = { count, time };
+    return Math.round(rate);
+  };
+}
+
+const measureUpdateRate = createRateMeter();
+const measureEpochRate = createRateMeter();
+const measureChangeRate = createRateMeter();
+
+function setHealth(textContent, tone) {
+  Object.assign(getElement("health"), { textContent, className: `badge ${tone}` });
+}
+
+async function refreshTree() {
+  const tree = await fetchJson("v1/tree");
+  const sites = formatCount(tree.site_count, "site");
+  const components = formatCount(tree.component_count, "component");
+  costChart.addSample(tree.total_cost, `${sites} in ${components}`);
+}
+
+async function refreshStatus() {
+  const status = await fetchJson("v1/status").catch((error) => {
+    setHealth("unreachable", "bad");
+    throw error;
+  });
+  if (status.healthy) setHealth("healthy", "good");
+  else if (status.available) setHealth("degraded", "warning");
+  else setHealth("unavailable", "bad");
+  getElement("cluster-summary").textContent =
+    `Version ${formatDecimal(status.visible_version)} · served by node ${status.node}`;
+
+  lagChart.addSample(status.version - status.visible_version, "updates stored but not yet visible");
+  const updateRate = measureUpdateRate(status.version);
+  const epochs = formatCount(measureEpochRate(status.epoch), "epoch");
+  if (updateRate >= 0) updateChart.addSample(updateRate, `in ${epochs} per second`);
+  renderNodes(status);
+}
+
+function refreshChangeRate() {
+  const rate = measureChangeRate(feed.changeCount);
+  if (feed.error) changeChart.markStale();
+  else if (rate >= 0) changeChart.addSample(rate, "links added or removed; a reprice is both");
+}
+
+async function pollForever(refresh, bannerId, subject, charts) {
+  for (;;) {
+    try {
+      await refresh();
+      getElement(bannerId).textContent = "";
+    } catch (error) {
+      getElement(bannerId).textContent = `Cannot read ${subject}: ${error.message}. Retrying.`;
+      for (const chart of charts) chart.markStale();
+    }
+    await sleep(POLL_INTERVAL_MS);
+  }
+}
+
+pollForever(refreshTree, "tree-error", "the tree", [costChart]);
+pollForever(refreshStatus, "status-error", "the cluster's status", [updateChart, lagChart]);
+setInterval(refreshChangeRate, POLL_INTERVAL_MS);
+watchChanges();

@@ -1,0 +1,135 @@
+"""The web console of a running cluster, in headless Chromium."""
+
+import json
+
+import pytest
+from api_client import open_connection, send_request
+from browser import Browser
+from cluster_processes import run_command
+from graph_model import LINK_FIELDS
+
+
+@pytest.fixture(scope="module")
+def shared_browser():
+    browser = Browser()
+    yield browser
+    browser.driver.quit()
+
+
+@pytest.fixture
+def browser(shared_browser):
+    yield shared_browser
+    shared_browser.driver.get("about:blank")
+    assert shared_browser.read_page_errors() == []
+
+
+def put_links(cluster, *rows):
+    cluster.client.write_updates([{"op": "put", **dict(zip(LINK_FIELDS, row))} for row in rows])
+
+
+def open_console(browser, cluster):
+    browser.driver.get(cluster.endpoints[0])
+    browser.wait_for_text("#health", "healthy")
+    browser.wait_for_text("#change-summary", "0 changes")
+
+
+def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
+    cluster = start_cluster(3)
+    open_console(browser, cluster)
+    large_id = str(2**64 - 1)
+    put_links(cluster, (1, 10, 20, "0.25"), (large_id, 20, 30, "9007199254740993"))
+    put_links(cluster, (3, 10, 30, "1e17"))
+    browser.wait_for_text("#total-cost .value", "9,007,199,254,740,993.25")
+    browser.wait_for_text("#change-rows", f"added\t{large_id}\t20\t30")
+
+    browser.enter_text("#link-id", "3")
+    browser.enter_text("#site-a", "10")
+    browser.enter_text("#site-b", "30")
+    for button, expected in [
+        ("in-tree", "Link 3 is not in the tree. Version 3"),
+        ("tolerance", f"of 9,007,199,254,740,993 or below, it replaces link {large_id}"),
+        ("path-max", "The most expensive link on the path costs 9,007,199,254,740,993."),
+        ("path", "The path has 2 links"),
+    ]:
+        browser.click_element(f"button[value={button}]")
+        browser.wait_for_text("#answer", expected)
+
+    browser.click_element("#pause")
+    put_links(cluster, (1, 10, 20, "0.5"))
+    browser.wait_for_text("#change-summary", "4 changes")
+    assert len(browser.read_texts("#change-rows tr")) == 2
+    browser.click_element("#pause")
+    browser.wait_for_text("#change-rows tr:first-child", "4\trepriced\t1\t10\t20\t0.5")
+
+    cluster.kill_node(2)
+    browser.wait_for_text("#node-rows tr:first-child", "2\tunreachable")
+    browser.wait_for_text("#health", "degraded")
+    cluster.restart_node(2)
+    browser.wait_for_text("#health", "healthy")
+    cluster.kill_node(0)
+    browser.wait_for_text("#status-error", "the node does not respond")
+    browser.wait_for_text("#change-summary", "Reconnecting")
+    cluster.restart_node(0)
+    browser.wait_for_text("#change-summary", "4 changes")
+    browser.wait_for_text("#health", "healthy")
+
+
+def test_large_epoch_is_counted_but_not_transferred(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    for cost in (2, 1):
+        put_links(cluster, *((index, index, index + 1, cost) for index in range(40_000)))
+    browser.wait_for_text("#change-summary", "120,000 changes")
+    assert len(browser.read_texts("#change-rows tr")) == 18
+
+    connection = open_connection(cluster.endpoints[0])
+    connection.request("GET", "/v1/watch?from_version=40000&max_links=5")
+    change = json.loads(connection.getresponse().readline())
+    connection.close()
+    for name in ("removed", "added"):
+        assert change[f"{name}_count"] == 40_000
+        assert sorted(link["link_id"] for link in change[name]) == ["0", "1"]
+
+
+def test_unhealthy_nodes_are_listed_first_among_1000(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    states = {617: "recovering", 950: "unreachable"}
+    status = cluster.client.fetch_json("/v1/status")
+    status["services"] = [
+        {"node": node, "role": "shard", "state": states.get(node, "serving")}
+        for node in range(1000)
+    ]
+    browser.driver.execute_script(
+        """const nodeFetch = fetch;
+        fetch = async (url, options) =>
+          url.startsWith("v1/status") ? Response.json(arguments[0]) : nodeFetch(url, options);""",
+        status,
+    )
+    browser.wait_for_text("#node-summary", "998 healthy · 1 recovering · 1 unreachable")
+    assert len(browser.read_texts("#node-grid span")) == 1000
+    assert browser.read_texts("#node-rows td:first-child") == ["950", "617", *"012345"]
+    browser.enter_text("#node-filter", "61")
+    assert browser.read_texts("#node-rows td:first-child") == ["61"]
+
+
+def test_page_asks_for_a_token(start_cluster, browser, tmp_path):
+    authority = tmp_path / "authority"
+    assert run_command("security", "init", "--dir", authority).returncode == 0
+    cluster = start_cluster(1, "--security-dir", str(authority / "hosts/localhost"))
+    browser.driver.get(cluster.endpoints[0])
+    browser.wait_for_text("dialog[open]", "needs a token")
+    browser.enter_text("#token", "wrong\n")
+    browser.wait_for_text("dialog[open]", "refused this token")
+    browser.enter_text("#token", (authority / "read.token").read_text().strip() + "\n")
+    browser.wait_for_text("#health", "healthy")
+    open_console(browser, cluster)
+    assert browser.read_texts("dialog[open]") == []
+
+
+def test_only_the_compiled_files_are_served(start_cluster):
+    endpoint = start_cluster(1).endpoints[0]
+    policy = send_request(endpoint, "/").headers["Content-Security-Policy"]
+    assert "default-src 'none'" in policy and "unsafe" not in policy
+    for path in ("/console/", "/console/main", "/console/..%2Fassets.cc"):
+        assert send_request(endpoint, path).status == 404
