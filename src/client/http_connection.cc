@@ -41,11 +41,22 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     buffer_.reserve(kReadBufferBytes);
   }
 
+  bool IsReusable() {
+    return stream_.socket().is_open() && Clock::now() <= deadline_ + kMaxIdleTime;
+  }
+
+  asio::awaitable<std::optional<Error>> Open(Duration timeout) {
+    StartTimer(timeout);
+    const error_code error = co_await Connect();
+    StopTimer();
+    if (!error) co_return std::nullopt;
+    Close();
+    co_return DescribeFailure(error, /*is_sent=*/false);
+  }
+
   asio::awaitable<Result<HttpResponse>> Send(const HttpRequest& request, Duration timeout) {
-    if (Clock::now() > deadline_ + kMaxIdleTime) Close();
-    has_timed_out_ = false;
-    SetTimeout(timeout);
-    WatchDeadline();
+    if (!IsReusable()) Close();
+    StartTimer(timeout);
     error_code error;
     if (!stream_.socket().is_open()) error = co_await Connect();
     const bool is_sent = !error;
@@ -57,8 +68,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     }
     HttpResponse response;
     if (!error) error = co_await ReadResponse(request, timeout, response);
-    ++timer_generation_;
-    timer_.cancel();
+    StopTimer();
     if (!error) co_return response;
     Close();
     co_return DescribeFailure(error, is_sent);
@@ -72,6 +82,17 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   }
 
  private:
+  void StartTimer(Duration timeout) {
+    has_timed_out_ = false;
+    SetTimeout(timeout);
+    WatchDeadline();
+  }
+
+  void StopTimer() {
+    ++timer_generation_;
+    timer_.cancel();
+  }
+
   void SetTimeout(Duration timeout) {
     timeout_ = timeout;
     deadline_ = Clock::now() + timeout;
@@ -99,6 +120,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
       error = std::get<0>(co_await asio::async_connect(stream_.socket(), addresses, kAwaitTuple));
     if (!error) std::ignore = stream_.socket().set_option(tcp::no_delay(true), error);
     if (!error && endpoint_.tls) {
+      SetTimeout(timeout_);
       auto tls =
           std::make_unique<TlsSession>(endpoint_.tls, TlsSession::Side::kClient, endpoint_.host);
       auto handshake = stream_.StartTls(std::move(tls), kAwaitTuple);
@@ -184,6 +206,12 @@ asio::awaitable<Result<HttpResponse>> HttpConnection::Send(const HttpRequest& re
                                                            Duration timeout) {
   return stream_->Send(request, timeout);
 }
+
+asio::awaitable<std::optional<Error>> HttpConnection::Open(Duration timeout) {
+  return stream_->Open(timeout);
+}
+
+bool HttpConnection::IsReusable() const { return stream_->IsReusable(); }
 
 void HttpConnection::Close() { stream_->Close(); }
 

@@ -42,7 +42,12 @@ class HttpConnection {
   // not sent; otherwise it is TIMEOUT, or OUTCOME_UNKNOWN for a broken connection.
   boost::asio::awaitable<Result<HttpResponse>> Send(const HttpRequest& request, Duration timeout);
 
-  // A pending Send fails. The next one reconnects.
+  // Connects ahead of Send, and returns the error with which that would fail.
+  boost::asio::awaitable<std::optional<Error>> Open(Duration timeout);
+  // Whether Send would not have to connect.
+  bool IsReusable() const;
+
+  // A pending Open or Send fails. The next call reconnects.
   void Close();
 
  private:

@@ -1,6 +1,6 @@
 #include "client/transport.h"
 
-#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/as_tuple.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
 #include "format/fields.h"
@@ -19,6 +19,7 @@ constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kTimeoutPerBodyByte = 1us;
 constexpr Duration kProbeInterval = 200ms;
 constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kHandshakeDelayPerConnection = 500us;
 
 Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint) {
   try {
@@ -43,7 +44,9 @@ Transport::Transport(asio::io_context& io_context, ClientOptions options)
   SPANTREE_CHECK(!options_.endpoints.empty() && options_.max_concurrent_reads > 0,
                  "endpoint_count={} max_concurrent_reads={}", options_.endpoints.size(),
                  options_.max_concurrent_reads);
-  for (const Endpoint& endpoint : options_.endpoints) pools_.push_back({endpoint});
+  for (const Endpoint& endpoint : options_.endpoints) {
+    pools_.push_back({endpoint, asio::steady_timer(io_context, Clock::time_point::max())});
+  }
 }
 
 Transport::Pool& Transport::SelectPool(Routing routing) {
@@ -82,8 +85,60 @@ void Transport::ProbeIfDue(Pool& pool) {
       });
 }
 
+void Transport::ReportFailure(Pool& pool, const Error& error) {
+  pool.health = Health::kUnresponsive;
+  // They are probably broken too, and each would cost an attempt.
+  pool.idle_connections.clear();
+  ++pool.failure_count;
+  pool.last_failure = error.message;
+  pool.connection_signal.cancel();
+}
+
+// A handshake costs as much as dozens of requests, so a connection for each request of a backlog
+// would increase the backlog (journal/tls.md). The pool grows ever more slowly instead.
+asio::awaitable<Result<bool>> Transport::OpenTlsConnections(Pool& pool, Duration timeout) {
+  auto& busy = pool.busy_connections;
+  asio::steady_timer timer(io_context_);
+  while (pool.waiting_request_count > 0) {
+    timer.expires_after(std::ssize(busy) * kHandshakeDelayPerConnection);
+    co_await timer.async_wait(asio::use_awaitable);
+    if (pool.waiting_request_count == 0 || is_closed_) break;
+    const auto connection = busy.emplace(busy.begin(), io_context_, pool.endpoint);
+    const std::optional<Error> error = co_await connection->Open(timeout);
+    ReleaseConnection(pool, connection);
+    if (error) ReportFailure(pool, *error);
+  }
+  pool.is_opening_connections = false;
+  co_return true;
+}
+
+asio::awaitable<std::optional<Error>> Transport::AwaitTlsConnection(Pool& pool, Duration timeout) {
+  auto& idle = pool.idle_connections;
+  for (const uint64_t failure_count = pool.failure_count; pool.failure_count == failure_count;) {
+    while (!idle.empty() && !idle.front().IsReusable()) idle.pop_front();
+    if (!idle.empty() || is_closed_) co_return std::nullopt;
+    ++pool.waiting_request_count;
+    if (!std::exchange(pool.is_opening_connections, true)) {
+      Spawn<bool>([this, &pool, timeout] { return OpenTlsConnections(pool, timeout); },
+                  [](const Result<bool>&) {});
+    }
+    co_await pool.connection_signal.async_wait(asio::as_tuple(asio::use_awaitable));
+    --pool.waiting_request_count;
+  }
+  co_return Error{wire::UNAVAILABLE, pool.last_failure};
+}
+
+void Transport::ReleaseConnection(Pool& pool, std::list<HttpConnection>::iterator connection) {
+  pool.idle_connections.splice(pool.idle_connections.begin(), pool.busy_connections, connection);
+  if (pool.waiting_request_count > 0) pool.connection_signal.cancel_one();
+}
+
 asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const HttpRequest& request,
                                                             Duration timeout) {
+  if (pool.endpoint.tls && !is_closed_) {
+    const std::optional<Error> error = co_await AwaitTlsConnection(pool, timeout);
+    if (error) co_return *error;
+  }
   if (is_closed_) co_return Error{wire::INTERNAL, "the client is closed"};
   auto& idle = pool.idle_connections;
   auto& busy = pool.busy_connections;
@@ -91,13 +146,11 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
   const auto connection = idle.begin();
   busy.splice(busy.begin(), idle, connection);
   Result<HttpResponse> response = co_await connection->Send(request, timeout);
-  idle.splice(idle.begin(), busy, connection);
+  ReleaseConnection(pool, connection);
 
   has_connected_ = has_connected_ || response || response.error().code != wire::UNAVAILABLE;
   if (!response) {
-    pool.health = Health::kUnresponsive;
-    // They are probably broken too, and each would cost an attempt.
-    idle.clear();
+    ReportFailure(pool, response.error());
     co_return response;
   }
   pool.health = response->status >= 500 ? Health::kUnavailable : Health::kHealthy;
@@ -167,6 +220,7 @@ void Transport::Close() {
   waiting_reads_.clear();
   for (Pool& pool : pools_) {
     pool.idle_connections.clear();
+    pool.connection_signal.cancel();
     for (HttpConnection& connection : pool.busy_connections) connection.Close();
   }
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <list>
 #include <memory>
@@ -71,6 +72,12 @@ class Transport : public std::enable_shared_from_this<Transport> {
 
   struct Pool {
     Endpoint endpoint;
+    // Never expires. Cancelling it wakes the requests that wait for a TLS connection.
+    boost::asio::steady_timer connection_signal;
+    size_t waiting_request_count = 0;
+    uint64_t failure_count = 0;  // A failure also ends the wait of those requests.
+    std::string last_failure;
+    bool is_opening_connections = false;
     std::list<HttpConnection> idle_connections;
     std::list<HttpConnection> busy_connections;
     Health health = Health::kHealthy;
@@ -79,6 +86,11 @@ class Transport : public std::enable_shared_from_this<Transport> {
 
   Pool& SelectPool(Routing routing);
   void ProbeIfDue(Pool& pool);
+  boost::asio::awaitable<Result<bool>> OpenTlsConnections(Pool& pool, Duration timeout);
+  static void ReleaseConnection(Pool& pool, std::list<HttpConnection>::iterator connection);
+  static void ReportFailure(Pool& pool, const Error& error);
+  // Unless it fails or the transport closes, the first idle connection is then open.
+  boost::asio::awaitable<std::optional<Error>> AwaitTlsConnection(Pool& pool, Duration timeout);
   boost::asio::awaitable<Result<HttpResponse>> SendToPool(Pool& pool, const HttpRequest& request,
                                                           Duration timeout);
 

@@ -10,14 +10,10 @@ namespace {
 using std::filesystem::path;
 using std::filesystem::perms;
 
-// AES-128 has 10 rounds, and OpenSSL's first choice, AES-256, has 14.
-constexpr const char* kCipherSuites =
-    "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
-
+// The host's OpenSSL configuration selects the cipher suites and the key exchange.
 TlsContext CreateContext() {
   TlsContext context(SSL_CTX_new(TLS_method()), OpenSslDeleter());
   CheckOpenSsl(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) == 1 &&
-                   SSL_CTX_set_ciphersuites(context.get(), kCipherSuites) == 1 &&
                    SSL_CTX_set_num_tickets(context.get(), 0) == 1,
                "configure TLS");
   // The other side has the CA's certificate already.

@@ -9,6 +9,8 @@
 #include "format/csv_writer.h"
 #include "format/random_updates.h"
 #include "http/fake_api.h"
+#include "io/temporary_directory.h"
+#include "security/authority_directory.h"
 
 namespace spantree {
 namespace {
@@ -176,6 +178,31 @@ TEST_F(ClientTest, ReportsUnreachableEndpoints) {
   const Error error = Write(GenerateUpdates(1, 1)).error();
   EXPECT_EQ(error.code, wire::UNAVAILABLE);
   EXPECT_THAT(error.message, HasSubstr("cannot connect to 127.0.0.1"));
+}
+
+TEST_F(ClientTest, ConcurrentReadsShareOneHandshakeAndLeaveASilentEndpoint) {
+  const TemporaryDirectory directory;
+  const auto host_directory = InitializeAuthority(directory.path(), {"localhost"})[0];
+  const TlsContext tls = LoadClientTlsContext(host_directory / kCaCertificateFileName);
+  const auto server = api.StartServer({.tls = LoadHttpsTlsContext(host_directory)});
+  tcp::acceptor silent(io_context, {asio::ip::address_v4::loopback(), 0});
+  client.emplace(io_context,
+                 ClientOptions{.endpoints = {{"127.0.0.1", silent.local_endpoint().port(), tls},
+                                             {"127.0.0.1", server->GetPort(), tls}}});
+  int answer_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    client->AnswerQueries({TotalQuery{}}, [&](const Result<QueryResults>& results) {
+      EXPECT_TRUE(results);
+      ++answer_count;
+    });
+  }
+  while (answer_count < 200) io_context.run_one();
+
+  silent.non_blocking(true);
+  int connection_count = 0;
+  for (boost::system::error_code error; silent.accept(error).is_open();) ++connection_count;
+  // Half of the reads chose this endpoint. Its further connections are health probes.
+  EXPECT_THAT(connection_count, testing::AllOf(testing::Ge(1), testing::Le(20)));
 }
 
 TEST_F(ClientTest, NoCallbackRunsAfterDestruction) {
