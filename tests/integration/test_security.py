@@ -88,7 +88,7 @@ def test_every_route_needs_its_token(cluster, authority):
     routes = re.findall(r'\{"([A-Z]+)",\s+"(/v1/[^"]*|/metrics)"', router)
     assert len(routes) >= 10
     for method, path in routes:
-        is_write = method != "GET" and path != "/v1/queries"
+        is_write = method != "GET" and not path.endswith("queries")
         required_index = 2 if path.startswith("/v1/admin/") else int(is_write)
         statuses = []
         for token in ["unknown", *(read_token(authority, level) for level in TOKEN_LEVELS)]:
@@ -97,7 +97,7 @@ def test_every_route_needs_its_token(cluster, authority):
             )
             with closing(connection):
                 # The parameter makes a permitted request fail before it has an effect.
-                target = f"{path}?unknown=1"
+                target = re.sub(r"\{\w+\}", "1", path) + "?unknown=1"
                 connection.request(method, target, headers={"Authorization": f"Bearer {token}"})
                 statuses.append(connection.getresponse().status)
         assert statuses == [401] + [403] * required_index + [400] * (3 - required_index), path
