@@ -13,10 +13,11 @@ LogDisk::LogDisk(Runtime& runtime, const LogOptions& options)
       reserved_bytes_(options.min_free_disk_bytes / 16),
       store_(std::make_shared<SegmentStore>(runtime.GetFileSystem(), options.segment_bytes)) {}
 
-void LogDisk::Recover(std::function<void(StoredLog)> callback) {
+void LogDisk::Recover(bool erases_log, std::function<void(StoredLog)> callback) {
   const auto log = std::make_shared<StoredLog>();
   runtime_.RunInBackground(
-      Lane::kUrgentDisk, [store = store_, log] { *log = store->Recover(); },
+      Lane::kUrgentDisk,
+      [store = store_, log, erases_log] { *log = erases_log ? store->Erase() : store->Recover(); },
       lifetime_.Guard([this, log, callback = std::move(callback)] {
         byte_count_ = store_->GetByteCount();
         callback(std::move(*log));

@@ -12,7 +12,7 @@ class LogDisk {
  public:
   LogDisk(Runtime& runtime, const LogOptions& options);
 
-  void Recover(std::function<void(StoredLog)> callback);
+  void Recover(bool erases_log, std::function<void(StoredLog)> callback);
 
   // False during a write, and for a moment after one that found no space.
   bool CanWrite() const { return !is_writing_; }

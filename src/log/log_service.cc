@@ -26,12 +26,12 @@ LogService::LogService(Rpc& rpc, wire::LogMembers known_members, std::vector<Add
 
 LogService::~LogService() = default;
 
-void LogService::StartReplica() {
+void LogService::StartReplica(bool erases_log) {
   Runtime& runtime = context_->rpc.runtime();
   context_->known_members = GetMembers();
   replica_.reset();
   disk_ = std::make_unique<LogDisk>(runtime, context_->options);
-  disk_->Recover([this, &runtime](StoredLog stored) {
+  disk_->Recover(erases_log, [this, &runtime](StoredLog stored) {
     if (stored.hard_state.lost_position != LogPosition()) {
       LogWarning(runtime, "the log is corrupt after index {}; the rest must come from the peers",
                  stored.GetLastHeader().index);
@@ -47,6 +47,19 @@ void LogService::HandleMessage(const Caller& caller, wire::LogMessage message) {
     context_->rpc.ReplyWithError(caller, MakeRejoiningError(context_->rpc.runtime()));
   } else if (caller.request_id != 0) {
     context_->rpc.Reply(caller, MakeRedirect({}, /*is_outcome_unknown=*/true));
+  }
+}
+
+void LogService::UpdateMembers(const wire::LogMembers& members) {
+  if (members.revision() > context_->known_members.revision()) context_->known_members = members;
+  if (!replica_) return;
+  replica_->UpdateKnownMembers();
+  // With a leader it may be a learner again, in a later list that it has not yet received.
+  const Raft& raft = replica_->raft();
+  if (raft.log().GetLastIndex() > 0 && !raft.leader() &&
+      raft.IsRemovedSince(raft.GetMembers().revision())) {
+    LogInfo(context_->rpc.runtime(), "no longer a log member; erasing the log");
+    StartReplica(/*erases_log=*/true);
   }
 }
 

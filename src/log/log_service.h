@@ -31,6 +31,9 @@ class LogService {
 
   // Handles a message with a `log` body that is not a reply.
   void HandleMessage(const Caller& caller, wire::LogMessage message);
+  // Passes on a committed list from another source. Call it periodically: once it shows that this
+  // node has been removed, the replica erases its log.
+  void UpdateMembers(const wire::LogMembers& members);
 
   // True if this replica leads and has committed an entry in its term.
   bool IsServingLeader() const;
@@ -61,7 +64,7 @@ class LogService {
 
  private:
   // Reads the disk and starts a new boot of this member.
-  void StartReplica();
+  void StartReplica(bool erases_log = false);
 
   const std::unique_ptr<ReplicaContext> context_;
   std::unique_ptr<LogDisk> disk_;

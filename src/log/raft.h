@@ -66,6 +66,8 @@ class Raft {
   void HandleDurableBatch(const WriteBatch& batch);
   // A member whose disk is nearly full leaves leadership to the others if they can commit alone.
   void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
+  // Takes a committed list from another source. An older one than known_members is ignored.
+  void UpdateKnownMembers(const wire::LogMembers& members);
   // `snapshot` covers committed, durable entries.
   void CompactLog(std::shared_ptr<const Snapshot> snapshot) { log_.Compact(std::move(snapshot)); }
   // Entries that await their round stay, so that no commit waits behind catch-up reads.
@@ -89,6 +91,8 @@ class Raft {
   // The list that elections and commits use. It may be uncommitted.
   const wire::LogMembers& GetMembers() const;
   const wire::LogMembers& GetCommittedMembers() const;
+  // True if a committed list of at least `revision` is known to lack this node.
+  bool IsRemovedSince(uint64_t revision) const;
   // While true, entries that are proposed delay the transfer.
   bool IsTransferringLeadership() const;
 
@@ -181,7 +185,7 @@ class Raft {
   std::optional<NodeId> FindRemovableVoter() const;
   void ContinueTransfer(NodeId follower, Progress& progress);
 
-  const RaftConfig config_;
+  RaftConfig config_;
   std::minstd_rand random_;
   RaftLog log_;
   HardState hard_state_;

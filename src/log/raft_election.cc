@@ -77,6 +77,7 @@ void Raft::RequestVotes() {
     if (is_pre_vote) message.set_term(term() + 1);
     wire::VoteRequest& request = *message.mutable_vote_request();
     request.set_is_pre_vote(is_pre_vote);
+    request.set_members_revision(GetMembers().revision());
     *request.mutable_last_position() = EncodePosition(position);
     if (recovery_nonces_.empty()) continue;
     request.set_voter_nonce(recovery_nonces_[member]);
@@ -86,6 +87,8 @@ void Raft::RequestVotes() {
 
 void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message) {
   const wire::VoteRequest& request = message.vote_request();
+  // This takes over from the comparison of logs once a removed member has erased its own.
+  if (IsRemovedSince(request.members_revision())) return;
   const LogPosition position = DecodePosition(request.last_position());
   const bool is_up_to_date = position >= log_.GetLastHeader().GetPosition();
   if (request.is_pre_vote()) {

@@ -25,6 +25,17 @@ const wire::LogMembers& Raft::GetCommittedMembers() const {
   return members.revision() > config_.known_members.revision() ? members : config_.known_members;
 }
 
+void Raft::UpdateKnownMembers(const wire::LogMembers& members) {
+  if (members.revision() <= config_.known_members.revision()) return;
+  config_.known_members = members;
+  if (log_.GetLastIndex() == 0 && role_ != RaftRole::kFollower) BecomeFollower();
+}
+
+bool Raft::IsRemovedSince(uint64_t revision) const {
+  return revision <= config_.known_members.revision() &&
+         !IsLogMember(config_.known_members, config_.self);
+}
+
 // Until the leader has committed in its term, another change of the same list, by an earlier
 // leader, can still win an election, and the majorities of the two results need not intersect.
 bool Raft::CanChangeMembers() const {

@@ -28,6 +28,7 @@ class Replica {
   Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored);
 
   void HandleMessage(const Caller& caller, wire::LogMessage message);
+  void UpdateKnownMembers() { raft_.UpdateKnownMembers(context_.known_members); }
 
   const Raft& raft() const { return raft_; }
   const LogState& committed() const { return committed_; }

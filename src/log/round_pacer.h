@@ -9,8 +9,8 @@ namespace spantree {
 
 class RoundPacer {
  public:
-  // While an epoch is in progress, new updates have to wait for it anyway. Back-to-back rounds
-  // would then use all of a small leader's core for packets.
+  // While an epoch is in progress, new updates have to wait for it anyway. Fewer rounds then
+  // save the leader packets, and delay only acknowledgements.
   static constexpr Duration kMinRoundInterval = std::chrono::milliseconds(10);
   static constexpr size_t kMaxUnreleasedBytes = 64 << 10;
 

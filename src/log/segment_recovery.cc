@@ -54,6 +54,13 @@ StoredLog SegmentStore::Recover() {
   return log;
 }
 
+StoredLog SegmentStore::Erase() {
+  StoredLog log = Recover();
+  WriteBatch batch{HardState(), StoredLog().snapshot, /*discards_entries=*/true};
+  if (Write(batch, /*reserved_bytes=*/0)) log = {};
+  return log;
+}
+
 std::optional<std::string> SegmentStore::ReadFile(const std::string& name) {
   const std::shared_ptr<File> file = file_system_.OpenFile(name);
   if (!file) return std::nullopt;

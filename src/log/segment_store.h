@@ -20,6 +20,8 @@ class SegmentStore {
   // Call it first. Removes a torn tail. If synced bytes are corrupt, it records where the log ended
   // in hard_state.lost_position, and keeps the entries before them.
   StoredLog Recover();
+  // Like Recover, but discards everything if there is space to record that.
+  StoredLog Erase();
 
   // Makes `batch` durable and sets the locations of its entries. Returns false, without writing, if
   // its entries would leave less than `reserved_bytes` free. After an exception the store refuses

@@ -110,10 +110,16 @@ class LogFuzzer {
 
   // The client gets no list but the founders', and must learn the others from the members.
   void ChangeMembers() {
+    const NodeId node = random_.DrawElement(cluster_.members());
+    if (cluster_.GetMachine(node).IsUp() && !cluster_.GetMachine(node).is_paused()) {
+      cluster_.GetService(node).UpdateMembers(cluster_.known_members());
+    }
     const std::optional<NodeId> leader = cluster_.FindLeader();
     if (!leader) return;
     LogService& service = cluster_.GetService(*leader);
-    cluster_.known_members() = service.GetMembers();
+    if (cluster_.known_members().revision() == 0 || random_.DrawBool(0.2)) {
+      cluster_.known_members() = service.GetMembers();
+    }
     if (random_.DrawBool(0.02)) service.TransferLeadership(random_.DrawElement(cluster_.members()));
     if (!random_.DrawBool(0.1)) return;
     std::vector<NodeId> target = cluster_.members();

@@ -109,6 +109,19 @@ TEST(MemberChangeTest, EmptiedFormerFoundersFormNoHistory) {
   }
 }
 
+TEST(MemberChangeTest, MemberThatKnowsOfItsRemovalCompletesNoRecoveryElection) {
+  RaftGroup group = StartGroup(3, 3);
+  const StoredLog old_disk = group.GetDisk(kB);
+  StartChange(group, {kD, kE, kF}, {kA, kB});
+  group.RunTicks({kA, kB, kD, kE, kF}, 40);
+  group.GetDisk(kB) = old_disk;
+  group.Restart(kB);
+  group.known_members() = group.GetRaft(kD).GetCommittedMembers();
+  RestartEmpty(group, kA);
+  group.RunTicks({kA, kB, kC}, 100);
+  EXPECT_FALSE(HasLeader(group, {kA, kB, kC}));
+}
+
 TEST(MemberChangeTest, HalfOfTheVotersRestoreTheOthersOnlyIfNoChangeIsInProgress) {
   RaftGroup group = StartGroup(2);
   RestartEmpty(group, kB);

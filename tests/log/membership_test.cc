@@ -56,6 +56,24 @@ TEST_F(MembershipTest, ReaderLearnsTheListFromRestartedFormerMembers) {
   EXPECT_EQ(cluster.Read({}).value().updates.size(), 1);
 }
 
+TEST_F(MembershipTest, OnlyARemovedMemberErasesItsLog) {
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  cluster.ChangeMembers({1, 2, 3});
+  const wire::LogMembers without_node_0 = cluster.GetService(3).GetMembers();
+  const auto update_members = [&] {
+    cluster.world().RunFor(1s);
+    cluster.GetService(0).UpdateMembers(without_node_0);
+    cluster.world().RunFor(1s);
+  };
+  update_members();
+  EXPECT_EQ(cluster.GetService(0).GetStatus().disk_bytes, 0);
+
+  cluster.ChangeMembers({0, 1, 2});
+  cluster.world().Isolate({0});
+  update_members();
+  EXPECT_EQ(cluster.GetService(0).GetBounds().last_version, Version(1));
+}
+
 TEST_F(MembershipTest, NextLeaderCompletesTheReplacementOfADeadOne) {
   std::vector<NodeId> target = {0, 1, 2, 3};
   std::erase(target, leader);
