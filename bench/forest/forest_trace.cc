@@ -143,6 +143,8 @@ int main(int argc, char** argv) {
   app.add_option("output", options.output_path)->required();
   app.add_option("--workload", options.workload.kind, "burst records the bursts alone")
       ->transform(CLI::CheckedTransformer(spantree::workload::GetWorkloadNames()));
+  app.add_option("--graph", options.workload.topology, "Another graph than the workload's default")
+      ->transform(CLI::CheckedTransformer(spantree::workload::GetTopologyNames()));
   app.add_option("--sites", options.workload.site_count);
   app.add_option("--seed", options.workload.seed);
   app.add_option("--epoch-size", options.epoch_size)->check(CLI::PositiveNumber);
