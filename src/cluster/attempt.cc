@@ -4,7 +4,8 @@
 
 #include "cluster/certificate_merge.h"
 #include "cluster/tour_codec.h"
-#include "graph/array_codec.h"
+#include "graph/check.h"
+#include "graph/link_codec.h"
 
 namespace spantree {
 
@@ -67,15 +68,15 @@ void Attempt::AddSlotResult(const wire::SlotResult& result) {
   }
   if (!classified_links_.contains(result.slot())) {
     if (result.part() == wire::SlotResult::CERTIFICATE) return;
-    ClassifyLinks(*base_, cuts_, DecodeArray<Link>(result.changed_links()),
+    ClassifyLinks(*base_, cuts_, DecodeList<Link>(result.changed_links()),
                   classified_links_[result.slot()]);
   }
   if (result.part() == wire::SlotResult::CHANGED_LINKS) return;
   Candidates candidates = std::move(classified_links_.extract(result.slot()).mapped());
   is_covered_[result.slot()] = true;
-  covered_slots_.push_back(
-      {result.slot(), result.is_from_secondary(), EncodeArray(candidates.light),
-       DecodeArray<CrossingLink>(result.certificate()), std::move(candidates.crossing)});
+  covered_slots_.push_back({result.slot(), result.is_from_secondary(), EncodeList(candidates.light),
+                            DecodeList<CrossingLink>(result.certificate()),
+                            std::move(candidates.crossing)});
 }
 
 void Attempt::AddCellResult(const wire::CellResult& result) {
@@ -87,7 +88,7 @@ void Attempt::AddCellResult(const wire::CellResult& result) {
     covered_slots_.push_back({slot.slot(), slot.is_from_secondary(), slot.light_links(), {}, {}});
   }
   if (covered_slots_.size() > previous_count) {
-    covered_slots_.back().certificate = DecodeArray<CrossingLink>(result.crossing_links());
+    covered_slots_.back().certificate = DecodeList<CrossingLink>(result.crossing_links());
   }
 }
 
@@ -114,14 +115,17 @@ wire::CellResult Attempt::MergeResults(size_t skipped_count) const {
     slot.set_is_from_secondary(covered.is_from_secondary);
     slot.set_light_links(covered.light_links);
   }
-  result.set_crossing_links(EncodeArray(MergeCrossingLinks(skipped_count)));
+  result.set_crossing_links(EncodeList(MergeCrossingLinks(skipped_count)));
   return result;
 }
 
 Candidates Attempt::MergeCandidates() const {
-  std::string light_links;
-  for (const CoveredSlot& covered : covered_slots_) light_links += covered.light_links;
-  return {MergeCrossingLinks(0), DecodeArray<Link>(light_links)};
+  std::vector<Link> light_links;
+  for (const CoveredSlot& covered : covered_slots_) {
+    const std::vector<Link> links = DecodeList<Link>(covered.light_links);
+    light_links.insert(light_links.end(), links.begin(), links.end());
+  }
+  return {MergeCrossingLinks(0), std::move(light_links)};
 }
 
 std::string Attempt::PlanDelta(Candidates candidates) const {

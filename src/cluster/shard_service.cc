@@ -5,7 +5,7 @@
 #include "cluster/placement.h"
 #include "cluster/stage_timer.h"
 #include "cluster/tour_codec.h"
-#include "graph/array_codec.h"
+#include "graph/link_codec.h"
 
 namespace spantree {
 namespace {
@@ -124,7 +124,7 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
     sink = [&](const std::vector<Link>& changed_links) {
       wire::SlotResult first_part = result;
       first_part.set_part(wire::SlotResult::CHANGED_LINKS);
-      first_part.set_changed_links(EncodeArray(changed_links));
+      first_part.set_changed_links(EncodeList(changed_links));
       SendResult(cell, std::move(first_part));
     };
   }
@@ -132,8 +132,8 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
   const SearchResult found =
       replicas_.at(result.slot())
           ->Search(slot_work.attempt_updates(), Version(work.attempt().version()), fragments, sink);
-  result.set_certificate(EncodeArray(found.certificate));
-  result.set_changed_links(EncodeArray(found.changed_links));
+  result.set_certificate(EncodeList(found.certificate));
+  result.set_changed_links(EncodeList(found.changed_links));
   SendResult(cell, std::move(result));
 
   const Duration duration = runtime().GetTime() - start_time;

@@ -1,10 +1,9 @@
 #include "cluster/tour_codec.h"
 
-#include <google/protobuf/io/coded_stream.h>
-
 #include <numeric>
 
 #include "graph/check.h"
+#include "graph/link_codec.h"
 #include "graph/radix_sort.h"
 
 namespace spantree {
@@ -12,52 +11,75 @@ namespace {
 
 using Step = StepFunction::Step;
 
-class VarintWriter {
+// Predicts the rank of a piece from those of the two pieces before it. The tour resumes after a
+// piece that has moved away, so the next rank is close to the one before that piece's.
+class RankPredictor {
  public:
-  explicit VarintWriter(size_t max_value_count) : bytes_(kMaxVarintBytes * max_value_count, 0) {}
-
-  void Write(uint64_t value) {
-    auto* const begin = reinterpret_cast<uint8_t*>(bytes_.data());
-    size_ =
-        google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value, begin + size_) - begin;
+  uint64_t EncodeRank(uint32_t rank) {
+    const uint64_t code =
+        std::min(2 * EncodeZigZag(rank - ranks_[0]), 2 * EncodeZigZag(rank - ranks_[1]) + 1);
+    ranks_ = {uint64_t{rank} + 1, ranks_[0]};
+    return code;
   }
 
-  std::string CopyBytes() const { return bytes_.substr(0, size_); }
-
- private:
-  static constexpr size_t kMaxVarintBytes = 10;
-
-  std::string bytes_;
-  size_t size_ = 0;
-};
-
-class VarintReader {
- public:
-  explicit VarintReader(std::string_view bytes)
-      : stream_(reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int>(bytes.size())) {}
-
-  uint64_t Read() {
-    uint64_t value = 0;
-    const bool is_read = stream_.ReadVarint64(&value);
-    SPANTREE_CHECK(is_read, "truncated varint at offset={}", stream_.CurrentPosition());
-    return value;
+  uint32_t DecodeRank(uint64_t code) {
+    const auto rank = static_cast<uint32_t>(ranks_[code % 2] + DecodeZigZag(code / 2));
+    ranks_ = {uint64_t{rank} + 1, ranks_[0]};
+    return rank;
   }
 
  private:
-  google::protobuf::io::CodedInputStream stream_;
+  std::array<uint64_t, 2> ranks_{};
 };
 
-// How a step's fragment follows from the previous step's.
-enum class Transition : uint8_t { kNewFragment, kParent, kExplicit };
-constexpr int kTransitionBits = 2;
+// Consecutive dearer links share the key of the heaviest of them.
+size_t CountLinksPerBound(size_t dearer_link_count) { return dearer_link_count / 64 + 1; }
+
+void WriteDearerLinks(std::span<const CrossingLink> links, ColumnWriter& writer) {
+  const size_t links_per_bound = CountLinksPerBound(links.size());
+  std::vector<LinkKey> bounds;
+  for (size_t first = 0; first < links.size(); first += links_per_bound) {
+    bounds.push_back(GetKey(links[std::min(first + links_per_bound, links.size()) - 1].link));
+  }
+  WriteList(bounds, writer);
+  writer.WriteValue(links.size());
+  WriteFragmentColumns(links, writer);
+}
+
+std::vector<CrossingLink> ReadDearerLinks(ColumnReader& reader) {
+  const std::vector<LinkKey> bounds = ReadList<LinkKey>(reader);
+  std::vector<CrossingLink> links(reader.ReadValue());
+  ReadFragmentColumns(reader, links);
+  for (size_t index = 0; index < links.size(); ++index) {
+    const auto [cost, id] = bounds.at(index / CountLinksPerBound(links.size()));
+    links[index].link = {.id = id, .cost = cost};
+  }
+  return links;
+}
 
 // The nesting of the fragments seen so far, which encoder and decoder both track.
 class FragmentNesting {
  public:
-  uint32_t GetTarget(Transition transition) const {
-    if (transition == Transition::kNewFragment) return next_fragment_;
-    return ancestors_.empty() ? 0 : ancestors_.back();
+  uint64_t EncodeFragment(uint32_t fragment) {
+    uint64_t code = kFirstExplicitCode + fragment;
+    if (fragment == GetParent()) code = kParentCode;
+    if (fragment == next_fragment_) code = kNewFragmentCode;
+    MoveTo(fragment);
+    return code;
   }
+
+  uint32_t DecodeFragment(uint64_t code) {
+    const uint32_t implied_fragment = code == kParentCode ? GetParent() : next_fragment_;
+    MoveTo(code < kFirstExplicitCode ? implied_fragment : code - kFirstExplicitCode);
+    return current_;
+  }
+
+ private:
+  static constexpr uint64_t kNewFragmentCode = 0;
+  static constexpr uint64_t kParentCode = 1;
+  static constexpr uint64_t kFirstExplicitCode = 2;
+
+  uint32_t GetParent() const { return ancestors_.empty() ? 0 : ancestors_.back(); }
 
   void MoveTo(uint32_t fragment) {
     if (fragment == next_fragment_) {
@@ -88,29 +110,33 @@ std::string EncodeSplice(const Splice& splice) {
   for (uint32_t rank = 0; rank < steps.size(); ++rank) ranks[targets[rank].value] = rank;
 
   // The last piece is unbounded and does not move.
-  VarintWriter writer(2 * steps.size());
-  writer.Write(steps.size() - 1);
-  for (size_t index = 0; index + 1 < steps.size(); ++index) {
-    writer.Write(steps[index + 1].start - steps[index].start);
-    writer.Write(ranks[index]);
-  }
-  return writer.CopyBytes();
+  ColumnWriter writer;
+  const size_t piece_count = steps.size() - 1;
+  writer.WriteValue(piece_count);
+  RankPredictor predictor;
+  writer.WriteColumn(piece_count, [&](size_t index) { return predictor.EncodeRank(ranks[index]); });
+  writer.WriteColumn(piece_count,
+                     [&](size_t index) { return steps[index + 1].start - steps[index].start; });
+  return std::move(writer).TakeBytes();
 }
 
 Splice DecodeSplice(std::string_view encoded) {
-  VarintReader reader(encoded);
-  const size_t piece_count = reader.Read();
+  ColumnReader reader(encoded);
+  const size_t piece_count = reader.ReadValue();
   std::vector<Step> steps = StepFunction::ReserveSteps(piece_count + 1);
+  RankPredictor predictor;
+  reader.ReadColumn(piece_count, [&](size_t, uint64_t code) {
+    const uint32_t rank = predictor.DecodeRank(code);
+    SPANTREE_CHECK(rank < piece_count, "rank={} piece_count={}", rank, piece_count);
+    steps.push_back({0, rank});
+  });
   std::vector<uint32_t> targets(piece_count);  // By rank: first the lengths, then the starts.
   uint32_t start = 0;
-  for (size_t index = 0; index < piece_count; ++index) {
-    const auto length = static_cast<uint32_t>(reader.Read());
-    const auto rank = static_cast<uint32_t>(reader.Read());
-    SPANTREE_CHECK(rank < piece_count, "rank={} piece_count={}", rank, piece_count);
-    targets[rank] = length;
-    steps.push_back({start, rank});
+  reader.ReadColumn(piece_count, [&](size_t index, uint64_t length) {
+    targets[steps[index].value] = length;
+    steps[index].start = start;
     start += length;
-  }
+  });
   std::exclusive_scan(targets.begin(), targets.end(), targets.begin(), 0U);
   for (Step& step : steps) step.value = targets[step.value] - step.start;
   steps.push_back({start, 0});
@@ -119,68 +145,34 @@ Splice DecodeSplice(std::string_view encoded) {
 
 std::string EncodeFragments(const Fragments& fragments) {
   const std::span<const Step> steps = fragments.by_position.steps();
-  VarintWriter writer(4 + 2 * steps.size() + 4 * fragments.dearer_links.size());
-  writer.Write(fragments.count);
-  writer.Write(fragments.tour_length);
-
-  writer.Write(steps.size());
+  ColumnWriter writer;
+  writer.WriteValue(fragments.count);
+  writer.WriteValue(fragments.tour_length);
+  writer.WriteValue(steps.size());
+  writer.WriteColumn(steps.size() - 1,
+                     [&](size_t index) { return steps[index + 1].start - steps[index].start; });
   FragmentNesting nesting;
-  uint32_t start = 0;
-  for (const Step step : steps) {
-    Transition transition = Transition::kExplicit;
-    for (const Transition implicit : {Transition::kNewFragment, Transition::kParent}) {
-      if (nesting.GetTarget(implicit) == step.value) transition = implicit;
-    }
-    writer.Write(uint64_t{step.start - start} << kTransitionBits |
-                 static_cast<uint8_t>(transition));
-    if (transition == Transition::kExplicit) writer.Write(step.value);
-    nesting.MoveTo(step.value);
-    start = step.start;
-  }
-
-  writer.Write(fragments.dearer_links.size());
-  uint64_t cost_key = 0;
-  for (const CrossingLink& dearer : fragments.dearer_links) {
-    const auto next_cost_key = static_cast<uint64_t>(dearer.link.cost.key());
-    writer.Write(next_cost_key - cost_key);
-    cost_key = next_cost_key;
-    writer.Write(dearer.link.id.value);
-    writer.Write(dearer.fragment_a);
-    writer.Write(dearer.fragment_b);
-  }
-  return writer.CopyBytes();
+  writer.WriteColumn(steps.size(),
+                     [&](size_t index) { return nesting.EncodeFragment(steps[index].value); });
+  WriteDearerLinks(fragments.dearer_links, writer);
+  return std::move(writer).TakeBytes();
 }
 
 Fragments DecodeFragments(std::string_view encoded) {
-  VarintReader reader(encoded);
+  ColumnReader reader(encoded);
   Fragments fragments;
-  fragments.count = reader.Read();
-  fragments.tour_length = reader.Read();
-
-  const size_t step_count = reader.Read();
-  std::vector<Step> steps = StepFunction::ReserveSteps(step_count);
+  fragments.count = reader.ReadValue();
+  fragments.tour_length = reader.ReadValue();
+  std::vector<Step> steps(reader.ReadValue());
+  reader.ReadColumn(steps.size() - 1, [&](size_t index, uint64_t length) {
+    steps[index + 1].start = steps[index].start + length;
+  });
   FragmentNesting nesting;
-  uint32_t start = 0;
-  for (size_t index = 0; index < step_count; ++index) {
-    const uint64_t code = reader.Read();
-    const auto transition = static_cast<Transition>(code % (1 << kTransitionBits));
-    start += code >> kTransitionBits;
-    const uint32_t fragment =
-        transition == Transition::kExplicit ? reader.Read() : nesting.GetTarget(transition);
-    nesting.MoveTo(fragment);
-    steps.push_back({start, fragment});
-  }
+  reader.ReadColumn(steps.size(), [&](size_t index, uint64_t code) {
+    steps[index].value = nesting.DecodeFragment(code);
+  });
   fragments.by_position = StepFunction(std::move(steps));
-
-  fragments.dearer_links.resize(reader.Read());
-  uint64_t cost_key = 0;
-  for (CrossingLink& dearer : fragments.dearer_links) {
-    cost_key += reader.Read();
-    dearer.link.cost = Cost::FromKey(static_cast<int64_t>(cost_key));
-    dearer.link.id = LinkId(reader.Read());
-    dearer.fragment_a = reader.Read();
-    dearer.fragment_b = reader.Read();
-  }
+  fragments.dearer_links = ReadDearerLinks(reader);
   return fragments;
 }
 

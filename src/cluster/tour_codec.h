@@ -1,5 +1,5 @@
 // The wire form of splices and fragments. Every shard receives all of them, so their size bounds
-// its traffic: about 4 bytes per splice piece, 4 per cut, and 20 more per dearer link.
+// its traffic: about 2.3 bytes per splice piece, 3 per cut, and 3 more per dearer link.
 #pragma once
 
 #include <string>
@@ -15,8 +15,8 @@ std::string EncodeSplice(const Splice& splice);
 Splice DecodeSplice(std::string_view encoded);
 
 // Per step: the length of its predecessor, and whether it enters a new fragment or returns to the
-// parent. The sites of the dearer links are omitted, since a search reads only their keys and
-// fragments; they decode as 0.
+// parent. A search needs only an upper bound on the key of a dearer link, so each decodes with one
+// of at most 64 keys, none lighter than its own, and without sites.
 std::string EncodeFragments(const Fragments& fragments);
 Fragments DecodeFragments(std::string_view encoded);
 

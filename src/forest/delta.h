@@ -24,8 +24,8 @@ struct Delta {
   friend bool operator==(const Delta&, const Delta&) = default;
 };
 
-// A format version byte, the tour hash and a flag byte, then each array as a 32-bit count and its
-// elements. The log supplies the checksum.
+// A format version byte, then the fields as columns (graph/link_codec.h). The log supplies the
+// checksum.
 std::string EncodeDelta(const Delta& delta);
 Delta DecodeDelta(std::string_view encoded);
 

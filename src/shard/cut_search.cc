@@ -120,18 +120,19 @@ class CutSearch {
     runs_[first_rank + rank_offset].candidates.push_back(candidate);
   }
 
+  // They are marked as self-loops, which no stored link between two fragments is.
   void AddDearerLinks() {
     if (runs_.empty()) return;
-    for (const CrossingLink& link : fragments_.dearer_links) AddCandidate(link, 0);
+    for (CrossingLink bound : fragments_.dearer_links) {
+      bound.link.site_b = bound.link.site_a;
+      AddCandidate(bound, 0);
+    }
   }
 
-  // The forest has them already. Both lists are in LinkKey order.
+  // The forest has them already.
   void RemoveDearerLinks() {
-    const auto get_key = [](const CrossingLink& crossing) { return GetKey(crossing.link); };
-    std::vector<CrossingLink> certificate;
-    std::ranges::set_difference(result_.certificate, fragments_.dearer_links,
-                                std::back_inserter(certificate), {}, get_key, get_key);
-    result_.certificate = std::move(certificate);
+    std::erase_if(result_.certificate,
+                  [](const CrossingLink& crossing) { return IsSelfLoop(crossing.link); });
   }
 
   // Returns false if a flat scan is estimated to be faster.

@@ -23,7 +23,8 @@ class Tier;
 
 struct SearchResult {
   // The minimum spanning forest over the fragments of the links whose Change is kNone or kDearer,
-  // at their new costs. Fragments::dearer_links take part in it but are omitted.
+  // at their new costs. Fragments::dearer_links take part in it, with their keys or with upper
+  // bounds on them, but are omitted unless this store has them.
   std::vector<CrossingLink> certificate;
   // The links whose Change is kCheaper or kNewSites, in their new state, without self-loops.
   std::vector<Link> changed_links;

@@ -33,13 +33,23 @@ TEST(TourCodecTest, FragmentsRoundTrip) {
                       .cost = Cost::FromKey(static_cast<int64_t>(random()))};
       fragments.dearer_links.push_back({link, draw_fragment(), draw_fragment()});
     }
+    std::ranges::sort(fragments.dearer_links, IsLighter, &CrossingLink::link);
     fragments.by_position = StepFunction(std::move(steps));
 
     const Fragments decoded = DecodeFragments(EncodeFragments(fragments));
     EXPECT_EQ(decoded.count, fragments.count);
     EXPECT_EQ(decoded.tour_length, fragments.tour_length);
     EXPECT_TRUE(std::ranges::equal(decoded.by_position.steps(), fragments.by_position.steps()));
-    EXPECT_EQ(decoded.dearer_links, fragments.dearer_links);
+    const std::vector<CrossingLink>& links = fragments.dearer_links;
+    ASSERT_EQ(decoded.dearer_links.size(), links.size());
+    for (size_t index = 0; index < links.size(); ++index) {
+      const auto& [bound, fragment_a, fragment_b] = decoded.dearer_links[index];
+      EXPECT_EQ(fragment_a, links[index].fragment_a);
+      EXPECT_EQ(fragment_b, links[index].fragment_b);
+      EXPECT_GE(GetKey(bound), GetKey(links[index].link));
+      const size_t last_index = std::min(index + links.size() / 64, links.size() - 1);
+      EXPECT_LE(GetKey(bound), GetKey(links[last_index].link));
+    }
   }
 }
 

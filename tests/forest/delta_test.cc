@@ -25,8 +25,15 @@ TEST(DeltaTest, RoundTrips) {
 }
 
 TEST(DeltaTest, HasDocumentedSize) {
-  EXPECT_EQ(EncodeDelta({}).size(), 34U);
-  EXPECT_EQ(EncodeDelta(MakeDelta()).size(), 34U + 2 * 8 + 32 + 16 + 3 * 8);
+  constexpr uint64_t kSwapCount = 1000;
+  Delta delta;
+  for (uint64_t index = 0; index < kSwapCount; ++index) {
+    delta.removed_links.emplace_back(MixBits(4 * index));
+    delta.added_links.push_back({LinkId(MixBits(4 * index + 1)), SiteId(MixBits(4 * index + 2)),
+                                 SiteId(MixBits(4 * index + 3)),
+                                 Cost::FromDecimal(static_cast<int64_t>(index * index))});
+  }
+  EXPECT_LE(EncodeDelta(delta).size(), kSwapCount * (8 + 27));
 }
 
 TEST(DeltaTest, RejectsWrongLength) {

@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "graph/check.h"
+#include "graph/link_codec.h"
+
+namespace spantree {
+namespace {
+
+// Covers constant blocks, common divisors, common and individual widths, and all 64 widths.
+std::vector<uint64_t> DrawColumn(std::mt19937_64& random) {
+  std::vector<uint64_t> values(random() % (3 * kColumnBlockSize));
+  const uint64_t minimum = random() % 2 * random();
+  const uint64_t divisor = random() % 2 == 0 ? 1 : random() % 20;
+  const uint64_t min_shift = random() % 64;
+  const uint64_t shift_count = random() % 2 == 0 ? 1 : 64 - min_shift;
+  for (uint64_t& value : values) {
+    const uint64_t shift = min_shift + random() % shift_count;
+    value = minimum + divisor * (random() >> shift);
+  }
+  return values;
+}
+
+TEST(ColumnCodecTest, ColumnsRoundTrip) {
+  std::mt19937_64 random(1);
+  std::vector<std::vector<uint64_t>> columns(3000);
+  ColumnWriter writer;
+  for (std::vector<uint64_t>& column : columns) {
+    column = DrawColumn(random);
+    writer.WriteValue(column.size());
+    writer.WriteColumn(column.size(), [&](size_t index) { return column[index]; });
+  }
+  const std::string encoded = std::move(writer).TakeBytes();
+  ColumnReader reader(encoded);
+  for (const std::vector<uint64_t>& expected : columns) {
+    std::vector<uint64_t> column(reader.ReadValue());
+    reader.ReadColumn(column.size(), [&](size_t index, uint64_t value) { column[index] = value; });
+    ASSERT_EQ(column, expected);
+  }
+  reader.CheckEnd();
+}
+
+TEST(ColumnCodecTest, ArbitraryLinksRoundTripAndTruncationIsRejected) {
+  std::mt19937_64 random(2);
+  for (const size_t link_count : {0, 1, 2, 300}) {
+    std::vector<CrossingLink> links(link_count);
+    for (CrossingLink& link : links) {
+      link = {{LinkId(random()), SiteId(random()), SiteId(random()),
+               Cost::FromKey(static_cast<int64_t>(random()))},
+              static_cast<uint32_t>(random()),
+              static_cast<uint32_t>(random())};
+    }
+    const std::string encoded = EncodeList(links);
+    EXPECT_EQ(DecodeList<CrossingLink>(encoded), links);
+    if (link_count == 0) continue;
+    EXPECT_THROW(DecodeList<CrossingLink>(encoded.substr(0, encoded.size() - 1)),
+                 InvariantViolation);
+  }
+}
+
+TEST(ColumnCodecTest, DenseIdsAndShortCostsTakeFewBytes) {
+  std::vector<Link> links;
+  for (uint64_t id = 1'000'000; id < 1'001'000; ++id) {
+    links.push_back({LinkId(id), SiteId(id), SiteId(id + 1),
+                     Cost::FromDecimal(static_cast<int64_t>(100 + MixBits(id) % 100), -2)});
+  }
+  EXPECT_LT(EncodeList(links).size(), 5 * links.size());
+}
+
+}  // namespace
+}  // namespace spantree
