@@ -17,6 +17,8 @@ class DeltaRelay {
   void HandleProposal(wire::DeltaProposal proposal);
 
  private:
+  bool IsLarge(const wire::DeltaProposal& proposal) const;
+
   Member& member_;
   ForestReplica& replica_;
   Lifetime lifetime_;

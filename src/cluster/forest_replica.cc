@@ -12,6 +12,8 @@ constexpr Duration kLogContactTimeout = std::chrono::seconds(1);
 constexpr Duration kDeltaRetryDelay = std::chrono::milliseconds(20);
 constexpr uint64_t kCheckpointBytesPerSite = 64;
 constexpr uint64_t kMemoryBytesPerSite = 200;
+// In larger epochs the leader's bytes matter more than the hop that reading from it saves.
+constexpr uint64_t kMaxLeaderFedEpochUpdates = 16'384;
 
 std::vector<Link> GetTreeLinks(const ForestView& view) {
   std::vector<Link> links;
@@ -41,8 +43,10 @@ void ForestReplica::ReadLog(Epoch after_epoch) {
       .after_version = history_.last_version(),
       .after_epoch = after_epoch,
       // Every cell is on the critical path, but the leader cannot feed many.
-      .prefer_leader = has_caught_up_ && (last_coordinator_ == member_.node() ||
-                                          member_.placement().forest().nodes_size() <= 4)};
+      .prefer_leader =
+          has_caught_up_ && last_epoch_update_count_ <= kMaxLeaderFedEpochUpdates &&
+          (last_coordinator_ == member_.node() || member_.placement().forest().nodes_size() <= 4),
+      .known_payload = expected_payload_};
   bulk_follower_.LimitRead(*view_, request);
   member_.log().Read(request, lifetime_.Guard([this](Result<ReadResult> records) {
     if (!ContinuesReplica(records)) return Task(listener_.on_log_discontinued)();
@@ -110,9 +114,14 @@ void ForestReplica::ApplyDelta(const DeltaRecord& delta) {
 }
 
 void ForestReplica::PublishEpoch(const AppliedDelta& applied) {
+  last_epoch_update_count_ = forest_->GetView()->GetVersion() - view_->GetVersion();
   view_ = forest_->GetView();
   history_.AddEpoch(*view_, &applied.splice, applied.change);
   tree_change_count_ += applied.change.removed.size() + applied.change.added.size();
+}
+
+void ForestReplica::ExpectDelta(const wire::DeltaProposal& proposal) {
+  expected_payload_ = std::make_shared<const KnownPayload>(proposal.payload());
 }
 
 void ForestReplica::PrepareDelta(const wire::DeltaProposal& proposal) {

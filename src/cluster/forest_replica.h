@@ -37,6 +37,8 @@ class ForestReplica {
   // CanAnswerReads, with a reachable log.
   bool IsCurrent() const;
 
+  // Keeps the payload of `proposal`, so that the log need not send it if it commits that delta.
+  void ExpectDelta(const wire::DeltaProposal& proposal);
   // Applies an uncommitted delta on a view that stays private until the delta is committed, and is
   // discarded if another one is. Does nothing unless the delta continues view().
   void PrepareDelta(const wire::DeltaProposal& proposal);
@@ -76,6 +78,8 @@ class ForestReplica {
   std::unique_ptr<Forest> forest_;
   std::shared_ptr<const ForestView> view_;
   std::optional<PreparedDelta> prepared_;  // If set, `forest_` is one epoch ahead of `view_`.
+  std::shared_ptr<const KnownPayload> expected_payload_;
+  uint64_t last_epoch_update_count_ = 0;
   EpochHistory history_;
   BulkFollower bulk_follower_;
   std::optional<NodeId> last_coordinator_;

@@ -1,5 +1,6 @@
 #include "log/log_client.h"
 
+#include "io/checksum.h"
 #include "log/messages.h"
 #include "log/packed_puts.h"
 
@@ -43,6 +44,7 @@ wire::Message EncodeReadRequest(const ReadRequest& request) {
   read.set_after_version(request.after_version.value);
   if (request.through_version) read.set_through_version(request.through_version->value);
   if (request.after_epoch) read.set_after_epoch(request.after_epoch->value);
+  if (request.known_payload) read.set_known_delta_checksum(request.known_payload->checksum);
   if (request.filter) {
     read.set_slot(request.filter->slot);
     read.set_slot_count(request.filter->slot_count);
@@ -50,7 +52,7 @@ wire::Message EncodeReadRequest(const ReadRequest& request) {
   return message;
 }
 
-ReadResult DecodeReadReply(wire::LogReadReply& reply) {
+ReadResult DecodeReadReply(wire::LogReadReply& reply, const KnownPayload* known_payload) {
   ReadResult result{.bounds = DecodeBounds(reply.bounds())};
   for (wire::UpdateRecord& record : *reply.mutable_updates()) {
     result.updates.push_back({Version(record.from_version()), Version(record.version()),
@@ -58,6 +60,7 @@ ReadResult DecodeReadReply(wire::LogReadReply& reply) {
                               static_cast<BulkRole>(record.bulk_role())});
   }
   for (wire::DeltaRecord& record : *reply.mutable_deltas()) {
+    if (record.omits_payload()) record.set_payload(known_payload->bytes);
     result.deltas.push_back({Epoch(record.epoch()), Version(record.version()), record.coordinator(),
                              std::move(*record.mutable_payload())});
   }
@@ -77,6 +80,9 @@ size_t ChoosePreferredReplica(std::span<const NodeId> voters, NodeId self,
 }
 
 }  // namespace
+
+KnownPayload::KnownPayload(std::string payload_bytes)
+    : bytes(std::move(payload_bytes)), checksum(ComputeChecksum(bytes)) {}
 
 LogClient::LogClient(Rpc& rpc, wire::LogMembers members)
     : rpc_(rpc), leader_caller_(rpc, std::move(members)), read_timeout_(kMinReadTimeout) {}
@@ -152,11 +158,11 @@ void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callba
 
 void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) {
   const NodeId replica = ChooseReadReplica(request.prefer_leader);
-  rpc_.Call(
-      {replica, ServiceKind::kLog}, EncodeReadRequest(request), read_timeout_,
-      lifetime_.Guard([this, replica, callback = std::move(callback)](Result<wire::Message> reply) {
-        HandleReadReply(replica, std::move(reply), callback);
-      }));
+  rpc_.Call({replica, ServiceKind::kLog}, EncodeReadRequest(request), read_timeout_,
+            lifetime_.Guard([this, replica, known_payload = request.known_payload,
+                             callback = std::move(callback)](Result<wire::Message> reply) {
+              HandleReadReply(replica, std::move(reply), known_payload.get(), callback);
+            }));
 }
 
 // Returns the first replica from the preferred one on that is not avoided, or else the one whose
@@ -175,6 +181,7 @@ NodeId LogClient::ChooseReadReplica(bool prefer_leader) const {
 }
 
 void LogClient::HandleReadReply(NodeId replica, Result<wire::Message> reply,
+                                const KnownPayload* known_payload,
                                 const Callback<ReadResult>& callback) {
   const TimePoint now = rpc_.runtime().GetTime();
   std::erase_if(avoided_until_, [&](const auto& item) { return !IsVoter(members(), item.first); });
@@ -184,7 +191,7 @@ void LogClient::HandleReadReply(NodeId replica, Result<wire::Message> reply,
     leader_caller_.HandleHint(replica, read_reply.hint());
     avoided_until_[replica] = read_reply.is_current() ? now : now + kStaleReplicaPenalty;
     if (read_reply.is_current() || !read_reply.updates().empty() || !read_reply.deltas().empty()) {
-      return callback(DecodeReadReply(read_reply));
+      return callback(DecodeReadReply(read_reply, known_payload));
     }
     // An empty result would tell the caller that it has everything.
     return callback(

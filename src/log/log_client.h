@@ -1,6 +1,7 @@
 // Access to the replicated log from any service. It finds the leader and follows leader changes.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -54,12 +55,21 @@ struct SlotFilter {
   uint32_t slot_count = 1;
 };
 
+// A delta payload that a reader has already, so that the log need not send it.
+struct KnownPayload {
+  explicit KnownPayload(std::string payload_bytes);
+
+  std::string bytes;
+  uint64_t checksum;
+};
+
 struct ReadRequest {
   Version after_version;                   // A request boundary.
   std::optional<Version> through_version;  // A request boundary.
   std::optional<Epoch> after_epoch;        // If absent, no deltas are returned.
   std::optional<SlotFilter> filter;        // Omits the updates of other slots.
   bool prefer_leader = false;              // The leader learns of a commit one hop earlier.
+  std::shared_ptr<const KnownPayload> known_payload;
 };
 
 // A bounded prefix, in log order, of the requested committed records. Both lists are gapless.
@@ -102,7 +112,7 @@ class LogClient {
   void SendBoundsRequest();
   NodeId ChooseReadReplica(bool prefer_leader) const;
   void HandleReadReply(NodeId replica, Result<wire::Message> reply,
-                       const Callback<ReadResult>& callback);
+                       const KnownPayload* known_payload, const Callback<ReadResult>& callback);
 
   Rpc& rpc_;
   LeaderCaller leader_caller_;

@@ -1,5 +1,6 @@
 #include "log/read_server.h"
 
+#include "io/checksum.h"
 #include "log/packed_puts.h"
 
 namespace spantree {
@@ -13,12 +14,14 @@ Version GetFromVersion(const EntryHeader& header) {
   return Version(header.version.value - header.update_count);
 }
 
-void AddDelta(const Entry& entry, wire::LogReadReply& reply) {
+void AddDelta(const Entry& entry, const wire::LogReadRequest& request, wire::LogReadReply& reply) {
   wire::DeltaRecord& delta = *reply.add_deltas();
   delta.set_epoch(entry.header.epoch.value);
   delta.set_version(entry.header.epoch_version.value);
   delta.set_coordinator(entry.header.coordinator);
-  delta.set_payload(*entry.payload);
+  delta.set_omits_payload(request.has_known_delta_checksum() &&
+                          request.known_delta_checksum() == ComputeChecksum(*entry.payload));
+  if (!delta.omits_payload()) delta.set_payload(*entry.payload);
 }
 
 void AddUpdates(const Entry& entry, const wire::LogReadRequest& request,
@@ -152,7 +155,7 @@ void ReadServer::SendEntries(const Read& read, const std::vector<Entry>& entries
   wire::LogReadReply& reply = *message.mutable_log()->mutable_read_reply();
   for (const Entry& entry : entries) {
     if (entry.header.kind == EntryKind::kDelta) {
-      AddDelta(entry, reply);
+      AddDelta(entry, read.request, reply);
     } else {
       AddUpdates(entry, read.request, reply);
     }
