@@ -58,7 +58,7 @@ class Benchmark {
     std::shared_ptr<const ForestView> view = forest_->GetView();
     EpochCuts cuts;
     double epoch_ms = MeasureStage("FindCuts", [&] { cuts = FindCuts(*view, epoch.updates); });
-    Candidates candidates = epoch.LabelCertificate(*view, cuts);
+    Candidates candidates = epoch.LabelCertificate(*view);
     epoch_ms += MeasureStage("ClassifyLinks",
                              [&] { ClassifyLinks(*view, cuts, epoch.changed_links, candidates); });
     light_link_count_ += candidates.light.size();

@@ -74,7 +74,7 @@ class Recorder {
       epoch.certificate.push_back(crossing.link);
     }
     epoch.changed_links = std::move(result.changed_links);
-    Candidates candidates = {.crossing = std::move(result.certificate)};
+    Candidates candidates = {.crossing = store_.LabelCertificate(result.certificate)};
     ClassifyLinks(*view, cuts, epoch.changed_links, candidates);
     const std::string delta = PlanDelta(*view, cuts, std::move(candidates));
     store_.ApplySplice(

@@ -83,7 +83,7 @@ class Comparison {
   void ApplyEpoch(const TraceEpoch& epoch) {
     const std::shared_ptr<const ForestView> view = forest_->GetView();
     const EpochCuts cuts = FindCuts(*view, epoch.updates);
-    Candidates candidates = epoch.LabelCertificate(*view, cuts);
+    Candidates candidates = epoch.LabelCertificate(*view);
     ClassifyLinks(*view, cuts, epoch.changed_links, candidates);
     const std::string delta = PlanDelta(*view, cuts, std::move(candidates));
     TreeChange change;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "forest/epoch.h"
+#include "forest/link_ends.h"
 #include "graph/array_codec.h"
 #include "graph/query.h"
 
@@ -21,20 +22,9 @@ struct TraceEpoch {
   std::vector<LinkId> in_tree_queries;
   std::vector<PathMaxQuery> path_max_queries;
 
-  // Fragment numbers depend on the tour, so the file does not store them.
-  Candidates LabelCertificate(const ForestView& view, const EpochCuts& cuts) const {
-    std::vector<SiteId> sites;
-    for (const Link& link : certificate) sites.insert(sites.end(), {link.site_a, link.site_b});
-    const std::vector<TourPosition> positions = view.GetPositions(sites);
-    const auto get_fragment = [&](size_t end) {
-      return cuts.fragments.by_position.GetValue(positions[end].value);
-    };
-    Candidates candidates;
-    for (size_t end = 0; end < sites.size(); end += 2) {
-      candidates.crossing.push_back(
-          {certificate[end / 2], get_fragment(end), get_fragment(end + 1)});
-    }
-    return candidates;
+  // Labels depend on the tour, so the file does not store them.
+  Candidates LabelCertificate(const ForestView& view) const {
+    return {.crossing = LabelLinks(view.tree(), certificate)};
   }
 };
 

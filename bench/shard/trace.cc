@@ -61,9 +61,11 @@ TracedEpoch RunEpoch(const std::vector<Update>& updates, Forest& forest,
     results[slot] = stores[slot].Search(epoch.slots[slot].updates, cuts.fragments);
   });
   Candidates candidates;
-  for (const SearchResult& result : results) {
+  for (size_t slot = 0; slot < stores.size(); ++slot) {
+    const SearchResult& result = results[slot];
     epoch.certificate_hashes.push_back(HashCertificate(result.certificate));
-    std::ranges::copy(result.certificate, std::back_inserter(candidates.crossing));
+    std::ranges::copy(stores[slot].LabelCertificate(result.certificate),
+                      std::back_inserter(candidates.crossing));
     ClassifyLinks(*base_view, cuts, result.changed_links, candidates);
   }
   const std::string delta = PlanDelta(*base_view, cuts, std::move(candidates));

@@ -2,12 +2,19 @@
 
 #include <algorithm>
 
-#include "cluster/certificate_merge.h"
 #include "cluster/tour_codec.h"
 #include "graph/check.h"
 #include "graph/link_codec.h"
 
 namespace spantree {
+namespace {
+
+template <class Element>
+void AppendElements(const std::vector<Element>& elements, std::vector<Element>& output) {
+  output.insert(output.end(), elements.begin(), elements.end());
+}
+
+}  // namespace
 
 Attempt::Attempt(std::shared_ptr<const ForestView> base, std::span<const Update> updates,
                  uint32_t slot_count)
@@ -50,7 +57,7 @@ std::vector<Slot> Attempt::ListMissingSlots() const {
 std::vector<Slot> Attempt::ListLateSlots() const {
   std::vector<Slot> slots;
   for (const CoveredSlot& covered : covered_slots_) {
-    if (covered.is_from_secondary) slots.push_back(covered.slot);
+    if (covered.result.is_from_secondary()) slots.push_back(covered.slot());
   }
   return slots;
 }
@@ -74,9 +81,13 @@ void Attempt::AddSlotResult(const wire::SlotResult& result) {
   if (result.part() == wire::SlotResult::CHANGED_LINKS) return;
   Candidates candidates = std::move(classified_links_.extract(result.slot()).mapped());
   is_covered_[result.slot()] = true;
-  covered_slots_.push_back({result.slot(), result.is_from_secondary(), EncodeList(candidates.light),
-                            DecodeList<CrossingLink>(result.certificate()),
-                            std::move(candidates.crossing)});
+  CoveredSlot& covered = covered_slots_.emplace_back();
+  covered.result.set_slot(result.slot());
+  covered.result.set_is_from_secondary(result.is_from_secondary());
+  covered.result.set_light_links(EncodeList(candidates.light));
+  covered.result.set_unlabelled_light_links(EncodeList(candidates.unlabelled_light));
+  covered.crossing_links = DecodeList<LabelledLink>(result.certificate());
+  AppendElements(candidates.crossing, covered.crossing_links);
 }
 
 void Attempt::AddCellResult(const wire::CellResult& result) {
@@ -85,47 +96,42 @@ void Attempt::AddCellResult(const wire::CellResult& result) {
   for (const wire::CellResult::Slot& slot : result.slots()) {
     if (IsCovered(slot.slot())) continue;
     is_covered_[slot.slot()] = true;
-    covered_slots_.push_back({slot.slot(), slot.is_from_secondary(), slot.light_links(), {}, {}});
+    covered_slots_.push_back({slot, {}});
   }
   if (covered_slots_.size() > previous_count) {
-    covered_slots_.back().certificate = DecodeList<CrossingLink>(result.crossing_links());
+    covered_slots_.back().crossing_links = DecodeList<LabelledLink>(result.crossing_links());
   }
 }
 
-// Sparsification: the merged certificate has at most one link per cut.
-std::vector<CrossingLink> Attempt::MergeCrossingLinks(size_t skipped_count) const {
-  std::vector<std::span<const CrossingLink>> certificates;
-  std::vector<CrossingLink> heavy_links;
+std::vector<LabelledLink> Attempt::ListCrossingLinks(size_t skipped_count) const {
+  std::vector<LabelledLink> links;
   for (const CoveredSlot& covered : std::span(covered_slots_).subspan(skipped_count)) {
-    certificates.emplace_back(covered.certificate);
-    heavy_links.insert(heavy_links.end(), covered.heavy_links.begin(), covered.heavy_links.end());
+    AppendElements(covered.crossing_links, links);
   }
-  UnionFind groups(cuts_.fragments.count);
-  KeepSpanningForest(heavy_links, groups);
-  certificates.emplace_back(heavy_links);
-  return MergeCertificates(std::move(certificates), cuts_.fragments.count);
+  return links;
 }
 
 wire::CellResult Attempt::MergeResults(size_t skipped_count) const {
   wire::CellResult result;
   *result.mutable_attempt() = id_;
   for (const CoveredSlot& covered : std::span(covered_slots_).subspan(skipped_count)) {
-    wire::CellResult::Slot& slot = *result.add_slots();
-    slot.set_slot(covered.slot);
-    slot.set_is_from_secondary(covered.is_from_secondary);
-    slot.set_light_links(covered.light_links);
+    *result.add_slots() = covered.result;
   }
-  result.set_crossing_links(EncodeList(MergeCrossingLinks(skipped_count)));
+  // Sparsification: the merged certificate has at most one link per cut.
+  std::vector<LabelledLink> links = ListCrossingLinks(skipped_count);
+  KeepSpanningForest(links, cuts_.fragments);
+  result.set_crossing_links(EncodeList(links));
   return result;
 }
 
 Candidates Attempt::MergeCandidates() const {
-  std::vector<Link> light_links;
+  Candidates candidates = {.crossing = ListCrossingLinks(0)};
   for (const CoveredSlot& covered : covered_slots_) {
-    const std::vector<Link> links = DecodeList<Link>(covered.light_links);
-    light_links.insert(light_links.end(), links.begin(), links.end());
+    AppendElements(DecodeList<LabelledLink>(covered.result.light_links()), candidates.light);
+    AppendElements(DecodeList<Link>(covered.result.unlabelled_light_links()),
+                   candidates.unlabelled_light);
   }
-  return {MergeCrossingLinks(0), std::move(light_links)};
+  return candidates;
 }
 
 std::string Attempt::PlanDelta(Candidates candidates) const {

@@ -55,15 +55,14 @@ class Attempt {
 
  private:
   struct CoveredSlot {
-    Slot slot = 0;
-    bool is_from_secondary = false;
-    std::string light_links;
+    wire::CellResult::Slot result;
     // A cell's merged certificate is stored with the last slot that it covers.
-    std::vector<CrossingLink> certificate;
-    std::vector<CrossingLink> heavy_links;
+    std::vector<LabelledLink> crossing_links;
+
+    Slot slot() const { return result.slot(); }
   };
 
-  std::vector<CrossingLink> MergeCrossingLinks(size_t skipped_count) const;
+  std::vector<LabelledLink> ListCrossingLinks(size_t skipped_count) const;
 
   const std::shared_ptr<const ForestView> base_;
   const EpochCuts cuts_;

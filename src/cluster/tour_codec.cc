@@ -43,13 +43,20 @@ void WriteDearerLinks(std::span<const CrossingLink> links, ColumnWriter& writer)
   }
   WriteList(bounds, writer);
   writer.WriteValue(links.size());
-  WriteFragmentColumns(links, writer);
+  writer.WriteColumn(links.size(), [&](size_t index) { return links[index].fragment_a; });
+  writer.WriteColumn(links.size(), [&](size_t index) {
+    return EncodeZigZag(uint64_t{links[index].fragment_b} - links[index].fragment_a);
+  });
 }
 
 std::vector<CrossingLink> ReadDearerLinks(ColumnReader& reader) {
   const std::vector<LinkKey> bounds = ReadList<LinkKey>(reader);
   std::vector<CrossingLink> links(reader.ReadValue());
-  ReadFragmentColumns(reader, links);
+  reader.ReadColumn(links.size(),
+                    [&](size_t index, uint64_t value) { links[index].fragment_a = value; });
+  reader.ReadColumn(links.size(), [&](size_t index, uint64_t value) {
+    links[index].fragment_b = links[index].fragment_a + DecodeZigZag(value);
+  });
   for (size_t index = 0; index < links.size(); ++index) {
     const auto [cost, id] = bounds.at(index / CountLinksPerBound(links.size()));
     links[index].link = {.id = id, .cost = cost};

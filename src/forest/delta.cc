@@ -14,7 +14,7 @@ void VisitArrays(DeltaType& delta, Visit visit) {
   visit(delta.added_links);
   visit(delta.repriced_links);
   visit(delta.removed_virtual_links);
-  visit(delta.added_virtual_links);
+  visit(delta.new_sites);
   visit(delta.reclaimed_sites);
 }
 

@@ -5,20 +5,20 @@
 #include <string_view>
 #include <vector>
 
-#include "graph/link.h"
+#include "graph/labelled_link.h"
 
 namespace spantree {
 
-// New sites are implied: they are the unknown sites of `added_links`, in order of appearance. A
-// moved link is both removed and added.
+// A moved link is both removed and added.
 struct Delta {
   uint64_t base_tour_hash = 0;
   bool has_cuts = false;  // If false, no path maximum rises.
   std::vector<LinkId> removed_links;
-  std::vector<Link> added_links;
+  // Real and virtual, labelled in the base tour. new_sites[i] is at the tour's length plus i.
+  std::vector<LabelledLink> added_links;
   std::vector<LinkKey> repriced_links;
   std::vector<SiteId> removed_virtual_links;
-  std::vector<SiteId> added_virtual_links;
+  std::vector<SiteId> new_sites;
   std::vector<SiteId> reclaimed_sites;
 
   friend bool operator==(const Delta&, const Delta&) = default;

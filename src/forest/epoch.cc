@@ -23,15 +23,11 @@
 namespace spantree {
 namespace {
 
-struct Insertion {
-  Link link;
-  std::array<TourPosition, 2> positions;  // As LinkEnds::positions.
-};
-
 // The links that steps 4 and 5 may add.
 struct Insertions {
-  std::vector<Link> links;  // The light ones, then the replacements; both in LinkKey order.
-  LinkEnds ends;
+  // The light ones, then the replacements; both in LinkKey order. Labelled as in a Delta.
+  std::vector<LabelledLink> links;
+  std::vector<SiteId> new_sites;
   // Per link and side: its fragment, or for a new site the fragment count plus its index.
   std::vector<std::array<uint32_t, 2>> pieces;
   uint32_t piece_count = 0;
@@ -39,7 +35,7 @@ struct Insertions {
 
 // The outcome of steps 4 to 6, with virtual links.
 struct Swaps {
-  std::vector<Link> added;
+  std::vector<LabelledLink> added;
   std::vector<LinkKey> evicted;
   std::vector<LinkKey> repriced;
   std::vector<SiteId> reclaimed_sites;
@@ -162,7 +158,7 @@ Candidates ClassifyBatch(const LayeredTree& tree, const EpochCuts& cuts,
     const PathSegment segment = {positions[2 * index], positions[2 * index + 1], index};
     maxima[index] = GetKey(batch[index]);
     if (segment.from.value == 0 || segment.to.value == 0) {
-      candidates.light.push_back(batch[index]);
+      candidates.unlabelled_light.push_back(batch[index]);
     } else {
       segments.push_back(segment);
     }
@@ -172,9 +168,13 @@ Candidates ClassifyBatch(const LayeredTree& tree, const EpochCuts& cuts,
     const uint32_t fragment_a = cuts.fragments.by_position.GetValue(from.value);
     const uint32_t fragment_b = cuts.fragments.by_position.GetValue(to.value);
     if (maxima[index] != GetKey(batch[index])) {
-      candidates.light.push_back(batch[index]);
+      if (cuts.links.empty()) {
+        candidates.unlabelled_light.push_back(batch[index]);  // `tree` may have an older tour.
+      } else {
+        candidates.light.push_back({GetKey(batch[index]), {from, to}});
+      }
     } else if (fragment_a != fragment_b) {
-      candidates.crossing.push_back({batch[index], fragment_a, fragment_b});
+      candidates.crossing.push_back({GetKey(batch[index]), {from, to}});
     }
   }
   return candidates;
@@ -186,71 +186,82 @@ uint32_t GetPiece(const Fragments& fragments, TourPosition position) {
              : fragments.count + position.value - fragments.tour_length;
 }
 
+void SortLabelledLinks(std::vector<LabelledLink>& links) {
+  SortByKey(links, [](const LabelledLink& link) { return link.key; });
+}
+
+// A slot with wrong labels must not get a wrong delta into the log.
+void VerifyLabels(const LayeredTree& tree, std::span<LabelledLink> links) {
+  const std::vector<SiteId> sites = tree.FindSites(ListEndPositions(links));
+  for (size_t end = 0; end < sites.size(); end += 2) {
+    auto& [key, positions, site_hash] = links[end / 2];
+    SPANTREE_CHECK(site_hash == 0 || site_hash == HashSites(sites[end], sites[end + 1]),
+                   "mislabelled certificate: link_id={} positions={},{}", key.id, positions[0],
+                   positions[1]);
+    site_hash = 0;
+  }
+}
+
 // Step 4. Light links must stay out of it: contracting a fragment is valid only for links that are
 // heavier than their tree path.
-Insertions ApplyCutRule(const ForestView& forest, const Fragments& fragments,
-                        Candidates candidates) {
+void ApplyCutRule(const ForestView& forest, const EpochCuts& cuts,
+                  std::vector<LabelledLink>& links) {
+  for (const auto& [link, fragment_a, fragment_b] : cuts.fragments.dearer_links) {
+    links.push_back(
+        {GetKey(link), cuts.links[std::max(fragment_a, fragment_b) - 1].site_positions});
+  }
+  KeepSpanningForest(links, cuts.fragments);
+  VerifyLabels(forest.tree(), links);
+}
+
+Insertions ListInsertions(const ForestView& forest, const EpochCuts& cuts, Candidates candidates) {
+  const Fragments& fragments = cuts.fragments;
   Insertions insertions = {.links = std::move(candidates.light)};
-  std::vector<Link>& links = insertions.links;
-  const auto select_replacements = [&] {
-    std::ranges::copy(fragments.dearer_links, std::back_inserter(candidates.crossing));
-    UnionFind groups(fragments.count);
-    KeepSpanningForest(candidates.crossing, groups);
-  };
+  std::vector<LabelledLink>& links = insertions.links;
   const auto sort_light_links = [&] {
-    SortByKey(links, [](const Link& link) { return GetKey(link); });
+    std::vector<Link>& unlabelled = candidates.unlabelled_light;
+    SortByKey(unlabelled, [](const Link& link) { return GetKey(link); });
+    auto [positions, new_sites] = ResolveLinkEnds(forest.tree(), fragments.tour_length, unlabelled);
+    insertions.new_sites = std::move(new_sites);
+    for (size_t end = 0; end < positions.size(); end += 2) {
+      links.push_back({GetKey(unlabelled[end / 2]), {positions[end], positions[end + 1]}});
+    }
+    SortLabelledLinks(links);
     links.erase(std::unique(links.begin(), links.end()), links.end());
   };
-  RunConcurrently(std::min(candidates.crossing.size(), links.size()), select_replacements,
-                  sort_light_links);
-  const size_t light_count = links.size();
-  links.reserve(light_count + candidates.crossing.size());
-  for (const CrossingLink& replacement : candidates.crossing) links.push_back(replacement.link);
+  RunConcurrently(
+      std::min(candidates.crossing.size(), links.size()),
+      [&] { ApplyCutRule(forest, cuts, candidates.crossing); }, sort_light_links);
+  links.insert(links.end(), candidates.crossing.begin(), candidates.crossing.end());
 
-  insertions.ends = ResolveLinkEnds(forest.tree(), fragments.tour_length, links);
-  const std::vector<TourPosition>& positions = insertions.ends.positions;
-  insertions.piece_count = fragments.count + insertions.ends.new_sites.size();
+  insertions.piece_count = fragments.count + insertions.new_sites.size();
   insertions.pieces.reserve(links.size());
-  for (size_t end = 0; end < positions.size(); end += 2) {
+  for (const LabelledLink& link : links) {
     insertions.pieces.push_back(
-        {GetPiece(fragments, positions[end]), GetPiece(fragments, positions[end + 1])});
-  }
-  // A slot with wrong labels must not get a wrong delta into the log.
-  for (size_t index = 0; index < candidates.crossing.size(); ++index) {
-    const auto& [link, fragment_a, fragment_b] = candidates.crossing[index];
-    const auto [piece_a, piece_b] = insertions.pieces[light_count + index];
-    SPANTREE_CHECK(std::minmax(fragment_a, fragment_b) == std::minmax(piece_a, piece_b),
-                   "mislabelled certificate: link_id={} fragments={},{} expected={},{}", link.id,
-                   fragment_a, fragment_b, piece_a, piece_b);
+        {GetPiece(fragments, link.positions[0]), GetPiece(fragments, link.positions[1])});
   }
   return insertions;
 }
 
 // Step 5 needs only the insertions that may close a cycle over the pieces, which this returns. The
 // others go straight to `swaps`.
-std::vector<Insertion> SelectCyclicInsertions(const Insertions& insertions, Swaps& swaps) {
+std::vector<LabelledLink> SelectCyclicInsertions(const Insertions& insertions, Swaps& swaps) {
   const std::vector<bool> is_pendant = FindPendantEdges(insertions.piece_count, insertions.pieces);
-  const std::vector<TourPosition>& positions = insertions.ends.positions;
-  std::vector<Insertion> cyclic;
+  std::vector<LabelledLink> cyclic;
   cyclic.reserve(insertions.links.size());
   swaps.added.reserve(insertions.links.size());
   for (size_t index = 0; index < insertions.links.size(); ++index) {
-    const Link& link = insertions.links[index];
-    if (is_pendant[index]) {
-      swaps.added.push_back(link);
-    } else {
-      cyclic.push_back({link, {positions[2 * index], positions[2 * index + 1]}});
-    }
+    (is_pendant[index] ? swaps.added : cyclic).push_back(insertions.links[index]);
   }
   return cyclic;
 }
 
 // A cheaper tree link with no end of `cyclic` below it is on none of their cycles, and is repriced
 // at once. Each other one joins them and evicts its old state, which step 7 turns into a reprice.
-void AddCheaperLinks(const EpochCuts& cuts, std::vector<Insertion>& cyclic, Swaps& swaps) {
+void AddCheaperLinks(const EpochCuts& cuts, std::vector<LabelledLink>& cyclic, Swaps& swaps) {
   auto steps = StepFunction::ReserveSteps(2 * cyclic.size() + 1);
   steps.push_back({0, 0});
-  for (const Insertion& insertion : cyclic) {
+  for (const LabelledLink& insertion : cyclic) {
     for (const TourPosition position : insertion.positions) {
       steps.push_back({position.value, static_cast<uint32_t>(steps.size())});
     }
@@ -261,15 +272,15 @@ void AddCheaperLinks(const EpochCuts& cuts, std::vector<Insertion>& cyclic, Swap
     if (last_end.FindStep(link.tokens[0].value) == last_end.FindStep(link.tokens[1].value)) {
       swaps.repriced.push_back(GetKey(link.link));
     } else {
-      cyclic.push_back({link.link, link.site_positions});
+      cyclic.push_back({GetKey(link.link), link.site_positions});
     }
   }
 }
 
 // Step 5: Kruskal's algorithm on `insertions` and the compressed path tree of their sites.
 void ApplyCycleRule(const ForestView& forest, const Fragments& fragments, size_t new_site_count,
-                    std::vector<Insertion> insertions, Swaps& swaps) {
-  SortByKey(insertions, [](const Insertion& insertion) { return GetKey(insertion.link); });
+                    std::vector<LabelledLink> insertions, Swaps& swaps) {
+  SortLabelledLinks(insertions);
   const uint32_t end_count = 2 * insertions.size();
   // Node i is end i; the nodes of the new sites follow.
   std::vector<uint32_t> nodes(end_count);
@@ -296,8 +307,8 @@ void ApplyCycleRule(const ForestView& forest, const Fragments& fragments, size_t
     }
   };
   for (size_t index = 0; index < insertions.size(); ++index) {
-    const Link& link = insertions[index].link;
-    unite_edges_below(GetKey(link));
+    const LabelledLink& link = insertions[index];
+    unite_edges_below(link.key);
     if (components.Unite(nodes[2 * index], nodes[2 * index + 1])) swaps.added.push_back(link);
   }
   unite_edges_below({kVirtualCost, LinkId(~uint64_t{0})});
@@ -318,9 +329,18 @@ std::vector<bool> FindFragmentsWithLinks(const EpochCuts& cuts) {
   return has_links;
 }
 
+// The site of `piece` that was nearest to the root.
+TreeSite GetTopSite(const EpochCuts& cuts, const Insertions& insertions, uint32_t piece) {
+  if (piece >= cuts.fragments.count) {
+    const uint32_t index = piece - cuts.fragments.count;
+    return {insertions.new_sites[index], TourPosition(cuts.fragments.tour_length + index)};
+  }
+  const TreeLink& cut = cuts.links[piece - 1];
+  return {GetSite(cut.link, cut.GetChildSide()), cut.site_positions[cut.GetChildSide()]};
+}
+
 // Step 6. The cycle rule preserves connectivity, so rejected insertions may count here too.
 void AttachComponents(const EpochCuts& cuts, const Insertions& insertions, Swaps& swaps) {
-  const uint32_t fragment_count = cuts.fragments.count;
   const uint32_t piece_count = insertions.piece_count;
   std::vector<bool> has_links = FindFragmentsWithLinks(cuts);
   has_links.resize(piece_count);
@@ -331,11 +351,9 @@ void AttachComponents(const EpochCuts& cuts, const Insertions& insertions, Swaps
   }
   for (uint32_t piece = 1; piece < piece_count; ++piece) {
     if (components.FindRoot(piece) != piece) continue;
-    const SiteId site = piece < fragment_count ? GetSite(cuts.links[piece - 1].link,
-                                                         cuts.links[piece - 1].GetChildSide())
-                                               : insertions.ends.new_sites[piece - fragment_count];
+    const auto [site, position] = GetTopSite(cuts, insertions, piece);
     if (has_links[piece]) {
-      swaps.added.push_back(MakeVirtualLink(site));
+      swaps.added.push_back({GetKey(MakeVirtualLink(site)), {position, TourPosition()}});
     } else {
       swaps.reclaimed_sites.push_back(site);
     }
@@ -347,31 +365,27 @@ Delta ReduceToDelta(const EpochCuts& cuts, Swaps swaps) {
   Delta delta = {.has_cuts = !cuts.links.empty(),
                  .repriced_links = std::move(swaps.repriced),
                  .reclaimed_sites = std::move(swaps.reclaimed_sites)};
-  const auto get_added_id = [&](uint32_t index) { return GetTreeLinkId(swaps.added[index]); };
+  const auto get_added_id = [&](uint32_t index) { return GetTreeLinkId(swaps.added[index].key); };
   const IdDirectory added_directory(0, swaps.added.size(), get_added_id);
   std::vector<bool> is_in_place(swaps.added.size());
-  // `cut_link` is null for an evicted link. That cannot have moved, since moved links are cut.
-  const auto remove_link = [&](TreeLinkId id, const Link* cut_link) {
+  // `cut` is null for an evicted link. That cannot have moved, since moved links are cut.
+  const auto remove_link = [&](TreeLinkId id, const TreeLink* cut) {
     const uint32_t index = added_directory.FindIndex(id, get_added_id);
     if (index != IdDirectory::kNotFound &&
-        (!cut_link || ClassifyChange(*cut_link, swaps.added[index]) != Change::kNewSites)) {
+        (!cut || cut->site_positions == swaps.added[index].positions)) {
       is_in_place[index] = true;
-      if (!id.is_virtual) delta.repriced_links.push_back(GetKey(swaps.added[index]));
+      if (!id.is_virtual) delta.repriced_links.push_back(swaps.added[index].key);
     } else if (id.is_virtual) {
       delta.removed_virtual_links.emplace_back(id.id.value);
     } else {
       delta.removed_links.push_back(id.id);
     }
   };
-  for (const TreeLink& cut : cuts.links) remove_link(cut.GetId(), &cut.link);
+  for (const TreeLink& cut : cuts.links) remove_link(cut.GetId(), &cut);
   for (const LinkKey key : swaps.evicted) remove_link(GetTreeLinkId(key), nullptr);
+  delta.added_links.reserve(swaps.added.size());
   for (size_t index = 0; index < swaps.added.size(); ++index) {
-    if (is_in_place[index]) continue;
-    if (IsVirtual(swaps.added[index])) {
-      delta.added_virtual_links.push_back(swaps.added[index].site_a);
-    } else {
-      delta.added_links.push_back(swaps.added[index]);
-    }
+    if (!is_in_place[index]) delta.added_links.push_back(swaps.added[index]);
   }
   return delta;
 }
@@ -404,21 +418,36 @@ void ClassifyLinks(const ForestView& forest, const EpochCuts& cuts,
     batches[begin / kTaskSize] =
         ClassifyBatch(tree, cuts, changed_links.subspan(begin, end - begin));
   });
-  for (const auto& [crossing, light] : batches) {
+  for (const auto& [crossing, light, unlabelled_light] : batches) {
+    std::ranges::copy(unlabelled_light, std::back_inserter(candidates.unlabelled_light));
     candidates.crossing.insert(candidates.crossing.end(), crossing.begin(), crossing.end());
     candidates.light.insert(candidates.light.end(), light.begin(), light.end());
   }
 }
 
+void KeepSpanningForest(std::vector<LabelledLink>& links, const Fragments& fragments) {
+  SortLabelledLinks(links);
+  std::vector<uint32_t> ends(2 * links.size());
+  fragments.by_position.GetValues(
+      ends.size(), [&](size_t end) { return links[end / 2].positions[end % 2].value; },
+      [&](size_t end, uint32_t fragment) { ends[end] = fragment; });
+  UnionFind groups(fragments.count);
+  size_t kept_count = 0;
+  for (size_t end = 0; end < ends.size(); end += 2) {
+    if (groups.Unite(ends[end], ends[end + 1])) links[kept_count++] = links[end / 2];
+  }
+  links.resize(kept_count);
+}
+
 std::string PlanDelta(const ForestView& forest, const EpochCuts& cuts, Candidates candidates) {
-  const Insertions insertions = ApplyCutRule(forest, cuts.fragments, std::move(candidates));
+  const Insertions insertions = ListInsertions(forest, cuts, std::move(candidates));
   Swaps swaps;
-  std::vector<Insertion> cyclic = SelectCyclicInsertions(insertions, swaps);
+  std::vector<LabelledLink> cyclic = SelectCyclicInsertions(insertions, swaps);
   AddCheaperLinks(cuts, cyclic, swaps);
-  ApplyCycleRule(forest, cuts.fragments, insertions.ends.new_sites.size(), std::move(cyclic),
-                 swaps);
+  ApplyCycleRule(forest, cuts.fragments, insertions.new_sites.size(), std::move(cyclic), swaps);
   AttachComponents(cuts, insertions, swaps);
   Delta delta = ReduceToDelta(cuts, std::move(swaps));
+  delta.new_sites = insertions.new_sites;
   delta.base_tour_hash = forest.GetTourHash();
   return EncodeDelta(delta);
 }

@@ -7,6 +7,7 @@
 
 #include "forest/forest_view.h"
 #include "graph/fragments.h"
+#include "graph/labelled_link.h"
 #include "graph/update.h"
 
 namespace spantree {
@@ -20,10 +21,11 @@ struct EpochCuts {
   ChangeTable<TreeLink> cheaper_links;
 };
 
-// The links that may enter the tree. Both lists may contain duplicates, in any order.
+// The links that may enter the tree. All lists may contain duplicates, in any order.
 struct Candidates {
-  std::vector<CrossingLink> crossing;  // Unchanged or heavy: for the cut rule.
-  std::vector<Link> light;             // For the cycle rule.
+  std::vector<LabelledLink> crossing;  // Unchanged or heavy: for the cut rule.
+  std::vector<LabelledLink> light;     // For the cycle rule.
+  std::vector<Link> unlabelled_light;  // The same, with sites that may be new.
 };
 
 EpochCuts FindCuts(const ForestView& forest, std::span<const Update> updates);
@@ -32,6 +34,9 @@ EpochCuts FindCuts(const ForestView& forest, std::span<const Update> updates);
 // EpochCuts::cheaper_links.
 void ClassifyLinks(const ForestView& forest, const EpochCuts& cuts,
                    std::span<const Link> changed_links, Candidates& candidates);
+
+// Removes from `links` all but their minimum spanning forest over `fragments`, in LinkKey order.
+void KeepSpanningForest(std::vector<LabelledLink>& links, const Fragments& fragments);
 
 // Returns the encoded delta, which is never empty. `candidates` must cover every slot.
 std::string PlanDelta(const ForestView& forest, const EpochCuts& cuts, Candidates candidates);

@@ -44,11 +44,17 @@ ResolvedDelta ResolveDelta(const ForestView& view, const Delta& delta) {
   ids.clear();
   for (const LinkKey key : delta.repriced_links) ids.push_back({key.id});
   resolved.repriced_links = GetLinks(view.tree(), ids);
-  resolved.added_links = delta.added_links;
-  for (const SiteId site : delta.added_virtual_links) {
-    resolved.added_links.push_back(MakeVirtualLink(site));
+  resolved.added_ends = {ListEndPositions(delta.added_links), delta.new_sites};
+  const std::vector<SiteId> sites = view.tree().FindSites(resolved.added_ends.positions);
+  const auto get_site = [&, tour_length = view.GetTourLength()](size_t end) {
+    const uint32_t position = resolved.added_ends.positions[end].value;
+    return position < tour_length ? sites[end] : delta.new_sites.at(position - tour_length);
+  };
+  resolved.added_links.reserve(delta.added_links.size());
+  for (size_t end = 0; end < sites.size(); end += 2) {
+    const auto [cost, id] = delta.added_links[end / 2].key;
+    resolved.added_links.push_back({id, get_site(end), get_site(end + 1), cost});
   }
-  resolved.added_ends = ResolveLinkEnds(view.tree(), view.GetTourLength(), resolved.added_links);
   return resolved;
 }
 
@@ -107,7 +113,10 @@ TourChange BuildTourChange(const ForestView& view, const Delta& delta,
 
 // Returns the changes of real links, and applies them to `summary`.
 TreeChange SummarizeDelta(const Delta& delta, const ResolvedDelta& resolved, TreeSummary& summary) {
-  TreeChange change = {.added = delta.added_links};
+  TreeChange change;
+  change.added.reserve(resolved.added_links.size() + resolved.repriced_links.size());
+  change.removed.reserve(resolved.removed_links.size() + resolved.repriced_links.size());
+  std::ranges::remove_copy_if(resolved.added_links, std::back_inserter(change.added), IsVirtual);
   for (const TreeLink& removed : resolved.removed_links) {
     if (!IsVirtual(removed.link)) change.removed.push_back(removed.link);
   }

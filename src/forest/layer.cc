@@ -14,7 +14,9 @@ constexpr PackedKey kUnknownMaximum = PackKey(kEmptyPathKey);
 }  // namespace
 
 Layer::Layer(TourChange change, const Layer* predecessor, const LowerPathQuery& query_lower_paths)
-    : change_(std::move(change)) {
+    : change_(std::move(change)),
+      site_by_position_(0, change_.sites.entries().size(),
+                        [this](uint32_t entry) { return GetSiteKey(entry); }) {
   BuildFragments();
   if (predecessor != nullptr) CopyParentMaxima(*predecessor);
   ComputeParentMaxima(query_lower_paths);

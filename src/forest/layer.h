@@ -26,6 +26,16 @@ class Layer {
 
   const TourChange& change() const { return change_; }
 
+  // Calls `on_found(index in positions, site)` for each upper position of a site that this layer
+  // adds.
+  template <class OnFound>
+  void FindAddedSites(std::span<const TourPosition> positions, OnFound on_found) const {
+    const auto sites = change_.sites.entries();
+    site_by_position_.FindIndexes(
+        positions, sites.data(), [this](uint32_t entry) { return GetSiteKey(entry); },
+        [&](size_t index, uint32_t entry) { on_found(index, sites[entry].id); });
+  }
+
   // Accounts in `maxima` for all of `segments` but the paths that it puts in `lower_segments`.
   void ReduceSegments(std::span<const PathSegment> segments, std::span<LinkKey> maxima,
                       std::vector<PathSegment>& lower_segments) const;
@@ -68,6 +78,11 @@ class Layer {
   // value of the step before.
   static constexpr uint32_t kLeafFlag = uint32_t{1} << 31;
 
+  // The position of an entry of change_.sites. Tombstones get distinct ones outside the tour.
+  TourPosition GetSiteKey(uint32_t entry) const {
+    const TreeSite& site = change_.sites.entries()[entry];
+    return site.IsPresent() ? site.position : TourPosition(~entry);
+  }
   const TreeLink& GetLink(uint32_t link_end) const { return change_.links.entries()[link_end / 2]; }
   LinkKey GetLinkKey(uint32_t link_end) const { return GetKey(GetLink(link_end).link); }
   // The lower position of the site at `link_end`.
@@ -98,6 +113,7 @@ class Layer {
   }
 
   TourChange change_;
+  IdDirectory site_by_position_;
   StepFunction fragment_by_position_;  // By upper position.
   LargeVector<Fragment> fragments_;    // In preorder.
 };

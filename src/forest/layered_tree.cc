@@ -77,6 +77,31 @@ std::vector<TourPosition> LayeredTree::FindPositions(std::span<const SiteId> sit
   return result;
 }
 
+std::vector<SiteId> LayeredTree::FindSites(std::vector<TourPosition> positions) const {
+  std::vector<SiteId> result(positions.size());
+  const BaseNodes& nodes = base->nodes();
+  RunRangesInParallel(positions.size(), kTaskSize, [&](size_t begin, size_t end) {
+    const auto batch = std::span(positions).subspan(begin, end - begin);
+    SiteId* const sites = &result[begin];
+    for (const auto& layer : std::views::reverse(layers)) {
+      layer->FindAddedSites(batch, [&](size_t index, SiteId site) {
+        sites[index] = site;
+        batch[index] = TourPosition();
+      });
+      layer->change().inverse_splice.TranslateAll(
+          batch.size(), [&](size_t index) -> auto& { return batch[index]; });
+    }
+    for (TourPosition& position : batch) {
+      if (position > nodes[nodes.size() - 1].position) position = TourPosition();
+    }
+    for (size_t index = 0; index < batch.size(); ++index) {
+      nodes.PrefetchNodes(index, batch.size(), [&](size_t next) { return batch[next]; });
+      if (batch[index] != TourPosition()) sites[index] = nodes[nodes.GetNodeAt(batch[index])].site;
+    }
+  });
+  return result;
+}
+
 std::vector<LinkLocation> LayeredTree::LocateLinks(std::span<const TreeLinkId> link_ids) const {
   std::vector<LinkLocation> result(link_ids.size());
   RunRangesInParallel(link_ids.size(), 4 * kTaskSize, [&](size_t begin, size_t end) {

@@ -29,6 +29,9 @@ struct LayeredTree {
 
   // The position of an absent site is 0.
   std::vector<TourPosition> FindPositions(std::span<const SiteId> sites) const;
+  // The inverse of FindPositions. The site is 0 for the root, and arbitrary for any other position
+  // that is not the token of a site.
+  std::vector<SiteId> FindSites(std::vector<TourPosition> positions) const;
   // Returns one element per id, absent if it is not a tree link.
   std::vector<LinkLocation> LocateLinks(std::span<const TreeLinkId> ids) const;
   // `location` must be present.

@@ -14,17 +14,32 @@ std::vector<TourPosition> FindEndPositions(const LayeredTree& tree, std::span<co
   return tree.FindPositions(sites);
 }
 
+std::vector<TourPosition> ListEndPositions(std::span<const LabelledLink> links) {
+  std::vector<TourPosition> positions(2 * links.size());
+  for (size_t end = 0; end < positions.size(); ++end)
+    positions[end] = links[end / 2].positions[end % 2];
+  return positions;
+}
+
+std::vector<LabelledLink> LabelLinks(const LayeredTree& tree, std::span<const Link> links) {
+  const std::vector<TourPosition> positions = FindEndPositions(tree, links);
+  std::vector<LabelledLink> labelled_links;
+  for (const Link& link : links) {
+    const size_t end = 2 * labelled_links.size();
+    labelled_links.push_back(
+        {GetKey(link), {positions[end], positions[end + 1]}, HashSites(link.site_a, link.site_b)});
+  }
+  return labelled_links;
+}
+
 LinkEnds ResolveLinkEnds(const LayeredTree& tree, uint32_t tour_length,
                          std::span<const Link> links) {
   LinkEnds ends = {FindEndPositions(tree, links), {}};
   boost::unordered_flat_map<SiteId, uint32_t> new_site_indexes;
   new_site_indexes.reserve(std::ranges::count(ends.positions, TourPosition()));
   for (size_t end = 0; end < ends.positions.size(); ++end) {
-    const Link& link = links[end / 2];
-    if (end % 2 == 1 && IsVirtual(link)) {
-      ends.positions[end] = TourPosition();
-    } else if (ends.positions[end] == TourPosition()) {
-      const SiteId site = GetSite(link, end % 2);
+    if (ends.positions[end] == TourPosition()) {
+      const SiteId site = GetSite(links[end / 2], end % 2);
       const auto [entry, is_new] = new_site_indexes.try_emplace(site, ends.new_sites.size());
       if (is_new) ends.new_sites.push_back(site);
       ends.positions[end] = TourPosition(tour_length + entry->second);

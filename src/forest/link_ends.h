@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "forest/layered_tree.h"
+#include "graph/labelled_link.h"
 
 namespace spantree {
 
@@ -16,6 +17,10 @@ struct LinkEnds {
 
 // The position of an unknown site is 0.
 std::vector<TourPosition> FindEndPositions(const LayeredTree& tree, std::span<const Link> links);
+
+std::vector<TourPosition> ListEndPositions(std::span<const LabelledLink> links);
+// Labels `links` as a slot does.
+std::vector<LabelledLink> LabelLinks(const LayeredTree& tree, std::span<const Link> links);
 
 LinkEnds ResolveLinkEnds(const LayeredTree& tree, uint32_t tour_length,
                          std::span<const Link> links);

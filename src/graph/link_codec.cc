@@ -6,23 +6,38 @@
 namespace spantree {
 namespace {
 
+// Orders signed differences. Unlike EncodeZigZag, it preserves their common divisor.
+constexpr uint64_t kCostBias = uint64_t{1} << 63;
+
+uint64_t GetBits(const auto& id) { return id.value; }
+uint64_t GetBits(uint16_t hash) { return hash; }
+void SetBits(auto& id, uint64_t bits) { id.value = bits; }
+void SetBits(uint16_t& hash, uint64_t bits) { hash = bits; }
+
 // Both directions have the same methods, so that TransferColumns states each layout once.
 template <class Element>
 struct ListWriter {
   const std::vector<Element>& elements;
   ColumnWriter& writer;
 
-  void TransferIds(auto get_id) const {
+  void TransferField(auto get_field) const {
     writer.WriteColumn(elements.size(),
-                       [&](size_t index) { return get_id(elements[index]).value; });
+                       [&](size_t index) { return GetBits(get_field(elements[index])); });
   }
-  void TransferCosts(auto get_link) const {
-    writer.WriteColumn(elements.size(), [&, previous_key = uint64_t{0}](size_t index) mutable {
-      const auto key = static_cast<uint64_t>(get_link(elements[index]).cost.key());
-      return EncodeZigZag(key - std::exchange(previous_key, key));
+  void TransferDifference(auto get_field, auto get_base) const {
+    writer.WriteColumn(elements.size(), [&](size_t index) {
+      return EncodeZigZag(GetBits(get_field(elements[index])) - GetBits(get_base(elements[index])));
     });
   }
-  void TransferFragments() const { WriteFragmentColumns(elements, writer); }
+  void TransferCosts(auto get_key) const {
+    if (elements.empty()) return;
+    auto previous_key = static_cast<uint64_t>(get_key(elements[0]).cost.key());
+    writer.WriteValue(previous_key);
+    writer.WriteColumn(elements.size(), [&](size_t index) {
+      const auto key = static_cast<uint64_t>(get_key(elements[index]).cost.key());
+      return key - std::exchange(previous_key, key) + kCostBias;
+    });
+  }
 };
 
 template <class Element>
@@ -30,61 +45,55 @@ struct ListReader {
   std::vector<Element>& elements;
   ColumnReader& reader;
 
-  void TransferIds(auto get_id) const {
-    reader.ReadColumn(elements.size(),
-                      [&](size_t index, uint64_t value) { get_id(elements[index]).value = value; });
+  void TransferField(auto get_field) const {
+    reader.ReadColumn(elements.size(), [&](size_t index, uint64_t value) {
+      SetBits(get_field(elements[index]), value);
+    });
   }
-  void TransferCosts(auto get_link) const {
-    reader.ReadColumn(elements.size(),
-                      [&, key = uint64_t{0}](size_t index, uint64_t value) mutable {
-                        key += DecodeZigZag(value);
-                        get_link(elements[index]).cost = Cost::FromKey(static_cast<int64_t>(key));
-                      });
+  void TransferDifference(auto get_field, auto get_base) const {
+    reader.ReadColumn(elements.size(), [&](size_t index, uint64_t value) {
+      SetBits(get_field(elements[index]), GetBits(get_base(elements[index])) + DecodeZigZag(value));
+    });
   }
-  void TransferFragments() const { ReadFragmentColumns(reader, elements); }
+  void TransferCosts(auto get_key) const {
+    if (elements.empty()) return;
+    uint64_t key = reader.ReadValue();
+    reader.ReadColumn(elements.size(), [&](size_t index, uint64_t value) {
+      key += value - kCostBias;
+      get_key(elements[index]).cost = Cost::FromKey(static_cast<int64_t>(key));
+    });
+  }
 };
 
 void TransferKeys(const auto& list, auto get_key) {
-  list.TransferIds([&](auto& element) -> auto& { return get_key(element).id; });
+  list.TransferField([&](auto& element) -> auto& { return get_key(element).id; });
   list.TransferCosts(get_key);
 }
 
-void TransferLinks(const auto& list, auto get_link) {
-  TransferKeys(list, get_link);
-  list.TransferIds([&](auto& element) -> auto& { return get_link(element).site_a; });
-  list.TransferIds([&](auto& element) -> auto& { return get_link(element).site_b; });
+void TransferEnds(const auto& list, auto get_end_a, auto get_end_b) {
+  list.TransferField(get_end_a);
+  list.TransferDifference(get_end_b, get_end_a);
 }
 
 template <class Element>
 void TransferColumns(const auto& list) {
-  if constexpr (std::is_same_v<Element, CrossingLink>) {
-    TransferLinks(list, std::mem_fn(&CrossingLink::link));
-    list.TransferFragments();
+  if constexpr (std::is_same_v<Element, LabelledLink>) {
+    TransferKeys(list, std::mem_fn(&LabelledLink::key));
+    TransferEnds(
+        list, [](auto& link) -> auto& { return link.positions[0]; },
+        [](auto& link) -> auto& { return link.positions[1]; });
+    list.TransferField(std::mem_fn(&LabelledLink::site_hash));
   } else if constexpr (std::is_same_v<Element, Link>) {
-    TransferLinks(list, std::identity());
+    TransferKeys(list, std::identity());
+    TransferEnds(list, std::mem_fn(&Link::site_a), std::mem_fn(&Link::site_b));
   } else if constexpr (std::is_same_v<Element, LinkKey>) {
     TransferKeys(list, std::identity());
   } else {
-    list.TransferIds(std::identity());
+    list.TransferField(std::identity());
   }
 }
 
 }  // namespace
-
-void WriteFragmentColumns(std::span<const CrossingLink> links, ColumnWriter& writer) {
-  writer.WriteColumn(links.size(), [&](size_t index) { return links[index].fragment_a; });
-  writer.WriteColumn(links.size(), [&](size_t index) {
-    return EncodeZigZag(uint64_t{links[index].fragment_b} - links[index].fragment_a);
-  });
-}
-
-void ReadFragmentColumns(ColumnReader& reader, std::span<CrossingLink> links) {
-  reader.ReadColumn(links.size(),
-                    [&](size_t index, uint64_t value) { links[index].fragment_a = value; });
-  reader.ReadColumn(links.size(), [&](size_t index, uint64_t value) {
-    links[index].fragment_b = links[index].fragment_a + DecodeZigZag(value);
-  });
-}
 
 template <class Element>
 void WriteList(const std::vector<Element>& elements, ColumnWriter& writer) {
@@ -103,11 +112,11 @@ template void WriteList(const std::vector<LinkId>&, ColumnWriter&);
 template void WriteList(const std::vector<SiteId>&, ColumnWriter&);
 template void WriteList(const std::vector<LinkKey>&, ColumnWriter&);
 template void WriteList(const std::vector<Link>&, ColumnWriter&);
-template void WriteList(const std::vector<CrossingLink>&, ColumnWriter&);
+template void WriteList(const std::vector<LabelledLink>&, ColumnWriter&);
 template std::vector<LinkId> ReadList(ColumnReader&);
 template std::vector<SiteId> ReadList(ColumnReader&);
 template std::vector<LinkKey> ReadList(ColumnReader&);
 template std::vector<Link> ReadList(ColumnReader&);
-template std::vector<CrossingLink> ReadList(ColumnReader&);
+template std::vector<LabelledLink> ReadList(ColumnReader&);
 
 }  // namespace spantree

@@ -5,15 +5,11 @@
 #include <vector>
 
 #include "graph/column_codec.h"
-#include "graph/fragments.h"
+#include "graph/labelled_link.h"
 
 namespace spantree {
 
-// Only fragment_a and fragment_b of each link.
-void WriteFragmentColumns(std::span<const CrossingLink> links, ColumnWriter& writer);
-void ReadFragmentColumns(ColumnReader& reader, std::span<CrossingLink> links);
-
-// Element is LinkId, SiteId, LinkKey, Link or CrossingLink.
+// Element is LinkId, SiteId, LinkKey, Link or LabelledLink.
 template <class Element>
 void WriteList(const std::vector<Element>& elements, ColumnWriter& writer);
 template <class Element>

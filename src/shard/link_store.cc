@@ -161,6 +161,28 @@ SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments&
   return {std::move(cuts.certificate), std::move(changed_links), cuts.examined_count};
 }
 
+std::vector<LabelledLink> LinkStore::LabelCertificate(
+    std::span<const CrossingLink> certificate) const {
+  std::vector<LabelledLink> links;
+  std::vector<LinkId> ids;
+  std::vector<uint64_t> hashes;
+  for (const auto& [link, fragment_a, fragment_b] : certificate) {
+    links.push_back({GetKey(link), {}, HashSites(link.site_a, link.site_b)});
+    hashes.push_back(IdIndex::HashId(ids.emplace_back(link.id)));
+  }
+  for (const Tier& tier : tiers_) {
+    if (tier.splice().piece_count() > 1) {
+      tier.splice().TranslateAll(
+          2 * links.size(), [&](size_t end) -> auto& { return links[end / 2].positions[end % 2]; });
+    }
+    tier.FindLinks(ids, hashes, [&](size_t index, uint32_t link_index) {
+      const Label label = (*tier.segment().labels)[link_index];
+      links[index].positions = {label.position_a, label.position_b};
+    });
+  }
+  return links;
+}
+
 void LinkStore::MergeInForeground() {
   const auto first_index = SelectForegroundMerge(tiers_, pinned_tier_count_);
   if (!first_index) return;

@@ -12,6 +12,7 @@
 
 #include "graph/background.h"
 #include "graph/fragments.h"
+#include "graph/labelled_link.h"
 #include "graph/splice.h"
 #include "graph/update.h"
 #include "shard/relabel_policy.h"
@@ -62,6 +63,9 @@ class LinkStore {
   SearchResult Search(std::span<const Update> updates, const Fragments& fragments,
                       SearchMode mode = SearchMode::kAutomatic,
                       const ChangedLinksSink& sink = nullptr);
+
+  // Returns the links of a certificate of this store with their current labels.
+  std::vector<LabelledLink> LabelCertificate(std::span<const CrossingLink> certificate) const;
 
   // Returns a job if compaction is due and none is running. Results never depend on when it runs.
   std::optional<BackgroundJob> StartCompaction();

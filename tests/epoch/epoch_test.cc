@@ -83,8 +83,8 @@ class EpochHarness {
       const SearchResult result =
           stores_[slot].Search(SelectUpdates(updates, slot), cuts.fragments, mode_);
       do {
-        candidates.crossing.insert(candidates.crossing.end(), result.certificate.begin(),
-                                   result.certificate.end());
+        std::ranges::copy(stores_[slot].LabelCertificate(result.certificate),
+                          std::back_inserter(candidates.crossing));
         ClassifyLinks(*DrawView(), cuts, result.changed_links, candidates);
       } while (generator_.DrawBelow(4) == 0);
     }

@@ -12,10 +12,10 @@ Delta MakeDelta() {
   return {.base_tour_hash = 0x0123456789abcdef,
           .has_cuts = true,
           .removed_links = {LinkId(1), LinkId(~uint64_t{0})},
-          .added_links = {{LinkId(2), SiteId(3), SiteId(4), Cost::FromDecimal(-5)}},
+          .added_links = {{{Cost::FromDecimal(-5), LinkId(2)}, {TourPosition(3), TourPosition(4)}}},
           .repriced_links = {{Cost::FromDecimal(6), LinkId(7)}},
           .removed_virtual_links = {SiteId(8)},
-          .added_virtual_links = {SiteId(9)},
+          .new_sites = {SiteId(9)},
           .reclaimed_sites = {SiteId(10)}};
 }
 
@@ -26,14 +26,16 @@ TEST(DeltaTest, RoundTrips) {
 
 TEST(DeltaTest, HasDocumentedSize) {
   constexpr uint64_t kSwapCount = 1000;
+  constexpr uint32_t kTourLength = 15'000'001;
   Delta delta;
   for (uint64_t index = 0; index < kSwapCount; ++index) {
     delta.removed_links.emplace_back(MixBits(4 * index));
-    delta.added_links.push_back({LinkId(MixBits(4 * index + 1)), SiteId(MixBits(4 * index + 2)),
-                                 SiteId(MixBits(4 * index + 3)),
-                                 Cost::FromDecimal(static_cast<int64_t>(index * index))});
+    delta.added_links.push_back(
+        {{Cost::FromDecimal(static_cast<int64_t>(index * index)), LinkId(MixBits(4 * index + 1))},
+         {TourPosition(MixBits(4 * index + 2) % kTourLength),
+          TourPosition(MixBits(4 * index + 3) % kTourLength)}});
   }
-  EXPECT_LE(EncodeDelta(delta).size(), kSwapCount * (8 + 27));
+  EXPECT_LE(EncodeDelta(delta).size(), kSwapCount * (8 + 17));
 }
 
 TEST(DeltaTest, RejectsWrongLength) {

@@ -9,6 +9,7 @@
 #include "forest/delta.h"
 #include "forest/epoch.h"
 #include "forest/graph_model.h"
+#include "forest/link_ends.h"
 #include "forest/tree_path.h"
 
 namespace spantree {
@@ -43,9 +44,7 @@ class ForestTest : public testing::Test {
         ClassifyLinks(*view, cuts, std::span(&link, 1), candidates);
         continue;
       }
-      const auto positions = view->GetPositions(std::array{link.site_a, link.site_b});
-      candidates.crossing.push_back({link, cuts.fragments.by_position.GetValue(positions[0].value),
-                                     cuts.fragments.by_position.GetValue(positions[1].value)});
+      candidates.crossing.push_back(LabelLinks(view->tree(), std::span(&link, 1))[0]);
     }
     return PlanDelta(*view, cuts, std::move(candidates));
   }
@@ -153,17 +152,20 @@ TEST_F(ForestTest, RejectsDeltaOfAnotherEpochAndStaysUnchanged) {
 
 TEST_F(ForestTest, RejectsDeltaThatYieldsNoTree) {
   PutPath(4);
-  const Delta delta = {.base_tour_hash = forest->GetView()->GetTourHash(),
-                       .removed_links = {LinkId(3)},
-                       .added_links = {MakeLink(9, 0, 2, 1)}};
+  const Delta delta = {
+      .base_tour_hash = forest->GetView()->GetTourHash(),
+      .removed_links = {LinkId(3)},
+      .added_links = LabelLinks(forest->GetView()->tree(), std::array{MakeLink(9, 0, 2, 1)})};
   EXPECT_THAT([&] { forest->ApplyDelta(EncodeDelta(delta), Version(5)); },
               ThrowsMessage<InvariantViolation>(HasSubstr("yields no tree")));
 }
 
-TEST_F(ForestTest, RejectsCertificateWithWrongFragments) {
+TEST_F(ForestTest, RejectsCertificateWithWrongLabel) {
   PutPath(4);
   const EpochCuts cuts = FindCuts(*forest->GetView(), std::array{Update::MakeDelete(LinkId(3))});
-  const Candidates candidates = {.crossing = {{MakeLink(9, 0, 2, 20), 0, 1}}};
+  Candidates candidates = {
+      .crossing = LabelLinks(forest->GetView()->tree(), std::array{MakeLink(9, 0, 2, 20)})};
+  candidates.crossing[0].positions[1] = forest->GetView()->GetPositions(std::array{SiteId(4)})[0];
   EXPECT_THAT([&] { PlanDelta(*forest->GetView(), cuts, candidates); },
               ThrowsMessage<InvariantViolation>(HasSubstr("mislabelled certificate")));
 }

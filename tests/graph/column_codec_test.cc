@@ -44,18 +44,21 @@ TEST(ColumnCodecTest, ColumnsRoundTrip) {
 TEST(ColumnCodecTest, ArbitraryLinksRoundTripAndTruncationIsRejected) {
   std::mt19937_64 random(2);
   for (const size_t link_count : {0, 1, 2, 300}) {
-    std::vector<CrossingLink> links(link_count);
-    for (CrossingLink& link : links) {
-      link = {{LinkId(random()), SiteId(random()), SiteId(random()),
-               Cost::FromKey(static_cast<int64_t>(random()))},
-              static_cast<uint32_t>(random()),
-              static_cast<uint32_t>(random())};
+    std::vector<Link> links;
+    std::vector<LabelledLink> labelled_links;
+    const auto draw_position = [&] { return TourPosition(static_cast<uint32_t>(random())); };
+    while (links.size() < link_count) {
+      links.push_back({LinkId(random()), SiteId(random()), SiteId(random()),
+                       Cost::FromKey(static_cast<int64_t>(random()))});
+      labelled_links.push_back({GetKey(links.back()),
+                                {draw_position(), draw_position()},
+                                static_cast<uint16_t>(random())});
     }
+    EXPECT_EQ(DecodeList<LabelledLink>(EncodeList(labelled_links)), labelled_links);
     const std::string encoded = EncodeList(links);
-    EXPECT_EQ(DecodeList<CrossingLink>(encoded), links);
+    EXPECT_EQ(DecodeList<Link>(encoded), links);
     if (link_count == 0) continue;
-    EXPECT_THROW(DecodeList<CrossingLink>(encoded.substr(0, encoded.size() - 1)),
-                 InvariantViolation);
+    EXPECT_THROW(DecodeList<Link>(encoded.substr(0, encoded.size() - 1)), InvariantViolation);
   }
 }
 
