@@ -14,7 +14,7 @@ throughput however the rest overlaps. Locally that is 0.43 to 0.45 µs per `metr
 The coordinator relays the planned delta, replicas apply it on a private view, and the next epoch's request
 confirms it. Commit and apply then take their maximum instead of their sum.
 
-Its own gain is not measured. Locally, three alternating runs had a p99.9 lag of
+Its own gain was measured later, in [own-gains.md](own-gains.md). Locally, three alternating runs had a p99.9 lag of
 344, 54 and 844 ms without it and 328, 248 and 1415 with it, following the machine's load. By the stage times of the
 one-core machines it should save the 3 to 7 ms of an apply per epoch. Each replica receives the delta twice.
 

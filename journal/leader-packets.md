@@ -34,7 +34,7 @@ firm evidence of a change's own gain.
 
 An alternating comparison of pacing alone was started twice and gave no result. The first script
 restarted the nodes during its own runs. The second hit the reload loop described in
-[fault-runs.md](fault-runs.md).
+[fault-runs.md](fault-runs.md). The third found no gain in lag: [own-gains.md](own-gains.md).
 
 ## What gained nothing
 

@@ -22,6 +22,7 @@ the removal itself would have let recovery and removal race for segment names.
 
 The second build also drops checkpoints from the page cache and has other changes, so this is not the gain of this
 change alone. In its first run the longest acknowledgement took 37 ms, against 318 to 441 ms.
+[own-gains.md](own-gains.md) has the change by itself.
 
 ## Long runs are worse than short ones
 
