@@ -26,9 +26,11 @@ paths:
       operationId: applyUpdates
       summary: Store up to 100,000 updates atomically
       parameters:
+        - $ref: "#/components/parameters/Names"
         - {name: session, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: sequence, in: query, schema: {type: integer, minimum: 1}}
         - {name: bulk, in: query, schema: {enum: ["true", last, "false"]}}
+        - {name: columns, in: query, schema: {type: string}}
         - {name: decimal_separator, in: query, schema: {enum: [point, comma]}}
       requestBody:
         required: true
@@ -94,8 +96,9 @@ paths:
       operationId: getPathMax
       summary: The most expensive link on the tree path between two sites
       parameters:
-        - {name: site_a, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
-        - {name: site_b, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - $ref: "#/components/parameters/Names"
+        - {name: site_a, in: query, required: true, schema: {$ref: "#/components/schemas/Site"}}
+        - {name: site_b, in: query, required: true, schema: {$ref: "#/components/schemas/Site"}}
         - $ref: "#/components/parameters/MinVersion"
       responses:
         "200":
@@ -109,6 +112,7 @@ paths:
       operationId: answerQueries
       summary: Answer up to 100,000 queries at one version
       parameters:
+        - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
       requestBody:
         required: true
@@ -147,6 +151,7 @@ paths:
       operationId: exportTree
       summary: Stream the tree at one version
       parameters:
+        - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
       responses:
         "200":
@@ -162,6 +167,7 @@ paths:
       operationId: watchTree
       summary: Stream the changes of the tree
       parameters:
+        - $ref: "#/components/parameters/Names"
         - name: from_version
           in: query
           description: By default the current version, read with min_version if that is given
@@ -182,6 +188,71 @@ paths:
                 oneOf:
                   - $ref: "#/components/schemas/TreeChange"
                   - $ref: "#/components/schemas/Error"
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites:
+    get:
+      operationId: getSites
+      summary: The names of all sites, or of those in a comma-separated list
+      parameters:
+        - {name: site_ids, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Sites"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/add:
+    post:
+      operationId: addSites
+      summary: Store site names
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sites]
+              additionalProperties: false
+              properties:
+                sites:
+                  type: array
+                  items:
+                    type: object
+                    required: [name]
+                    additionalProperties: false
+                    properties:
+                      name: {type: string, minLength: 1, maxLength: 255}
+      responses:
+        "200": {$ref: "#/components/responses/Sites"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs:
+    post:
+      operationId: startJob
+      summary: Start or resume a job in a session, and end its previous session
+      parameters:
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: min_update_count, in: query, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: The number of updates that the job has stored
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [update_count]
+                properties:
+                  update_count: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/finish:
+    post:
+      operationId: finishJob
+      summary: Remove the job of a session
+      parameters:
+        - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: The session has no job
+          content:
+            application/json:
+              schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -222,12 +293,33 @@ paths:
               schema: {type: string}
 components:
   parameters:
+    Names:
+      name: names
+      in: query
+      description: Sites in the body of an update, and in a response, may be names
+      schema: {type: boolean, default: false}
     MinVersion:
       name: min_version
       in: query
       description: Answer at this version or later from any replica; if absent, linearizably
       schema: {$ref: "#/components/schemas/Count"}
   responses:
+    Sites:
+      description: Named sites
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [sites]
+            properties:
+              sites:
+                type: array
+                items:
+                  type: object
+                  required: [site_id, name]
+                  properties:
+                    site_id: {$ref: "#/components/schemas/Id"}
+                    name: {type: string}
     Error:
       description: >-
         4xx is final, except 429. After 429 and 503 the attempt was not applied. After 504, retry
@@ -242,14 +334,19 @@ components:
       oneOf:
         - $ref: "#/components/schemas/Id"
         - $ref: "#/components/schemas/Count"
+    Site: {type: string, minLength: 1, maxLength: 255, description: An id or a name}
+    SiteInput:
+      anyOf:
+        - $ref: "#/components/schemas/Site"
+        - $ref: "#/components/schemas/IdInput"
     Decimal: {type: string, pattern: "^-?[0-9]+(\\.[0-9]*[1-9])?$"}
     Link:
       type: object
       required: [link_id, site_a, site_b, cost]
       properties:
         link_id: {$ref: "#/components/schemas/Id"}
-        site_a: {$ref: "#/components/schemas/Id"}
-        site_b: {$ref: "#/components/schemas/Id"}
+        site_a: {$ref: "#/components/schemas/Site"}
+        site_b: {$ref: "#/components/schemas/Site"}
         cost: {$ref: "#/components/schemas/Decimal"}
     Update:
       type: object
@@ -259,8 +356,8 @@ components:
       properties:
         op: {enum: [put, delete, reprice]}
         link_id: {$ref: "#/components/schemas/IdInput"}
-        site_a: {$ref: "#/components/schemas/IdInput"}
-        site_b: {$ref: "#/components/schemas/IdInput"}
+        site_a: {$ref: "#/components/schemas/SiteInput"}
+        site_b: {$ref: "#/components/schemas/SiteInput"}
         cost:
           type: [string, number]
           description: Up to 17 significant digits; zero, or a magnitude of 1e-20 to 1e20
@@ -272,8 +369,8 @@ components:
       properties:
         type: {enum: [total, in_tree, path_max]}
         link_id: {$ref: "#/components/schemas/IdInput"}
-        site_a: {$ref: "#/components/schemas/IdInput"}
-        site_b: {$ref: "#/components/schemas/IdInput"}
+        site_a: {$ref: "#/components/schemas/SiteInput"}
+        site_b: {$ref: "#/components/schemas/SiteInput"}
     TotalResult:
       type: object
       required: [version, total_cost, link_count, site_count, component_count]

@@ -6,6 +6,7 @@ packages=(
   cmake g++ mold ninja-build protobuf-compiler python3
   libbenchmark-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev
   libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libssl-dev libxxhash-dev
+  zlib1g-dev
 )
 case "${1:-}" in
   build) ;;
@@ -13,7 +14,7 @@ case "${1:-}" in
     packages+=(
       chromium chromium-driver eslint node-js-yaml python3-jsonschema python3-selenium python3-yaml
       black clang-format-22 clang-tidy-22 flake8 git mypy python3-networkx python3-pytest
-      python3-pytest-xdist
+      python3-build python3-pandas python3-pytest-xdist python3-setuptools python3-pip python3-wheel
     )
     ;;
   *)

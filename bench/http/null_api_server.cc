@@ -25,6 +25,9 @@ QueryResults MakeConstantResults(std::span<const Query> queries, Version version
 class NullApi : public Api {
  public:
   void CreateSession(Callback<SessionId> callback) override { callback(SessionId(1)); }
+  void CallCatalog(wire::CatalogRequest, Callback<wire::CatalogReply> callback) override {
+    callback(unsupported_);
+  }
   void Write(WriteRequest request, Callback<VersionRange> callback) override {
     const Version first = version_ + 1;
     version_ = version_ + request.update_count;

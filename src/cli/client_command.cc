@@ -78,6 +78,12 @@ QueryResults ClientCommand::AnswerQuery(const Query& query) {
       [&](const auto& callback) { client_.AnswerQueries({query}, callback); });
 }
 
+boost::json::value ClientCommand::SendRequest(const std::string& method, const std::string& target,
+                                              const std::string& body) {
+  return Await<boost::json::value>(
+      [&](const auto& callback) { client_.SendRequest(method, target, body, callback); });
+}
+
 void ClientCommand::ThrowError(const Error& error) {
   throw std::runtime_error(fmt::format("{}: {}", GetErrorCodeName(error.code), error.message));
 }

@@ -31,6 +31,8 @@ class ClientCommand {
     return std::move(*result);
   }
   QueryResults AnswerQuery(const Query& query);
+  boost::json::value SendRequest(const std::string& method, const std::string& target,
+                                 const std::string& body = "");
 
   boost::asio::io_context& io_context() { return io_context_; }
   const ClientOptions& options() const { return options_; }

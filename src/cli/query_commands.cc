@@ -2,8 +2,8 @@
 #include <boost/json.hpp>
 
 #include "cli/analysis_text.h"
-#include "cli/client_command.h"
 #include "cli/commands.h"
+#include "cli/site_name_client.h"
 #include "format/fields.h"
 #include "format/json_responses.h"
 
@@ -14,29 +14,38 @@ using Ids = std::span<const uint64_t>;
 
 constexpr std::chrono::seconds kQueryTimeout(10);
 
-// `make_query` receives the values of the positional arguments `id_names`.
+// `fetch_answer` receives the values of the positional arguments `id_names`.
 void AddReadCommand(CLI::App& app, const std::string& name, const std::string& description,
                     const std::vector<std::string>& id_names,
-                    const std::function<void(ClientCommand&, Ids)>& body) {
-  const auto ids = std::make_shared<std::vector<uint64_t>>(id_names.size());
-  CLI::App* command =
-      ClientCommand::Add(app, name, description, kQueryTimeout,
-                         [ids, body](ClientCommand& command) { body(command, *ids); });
-  for (size_t index = 0; index < id_names.size(); ++index) {
-    const auto parse_id = [ids, index, id_name = id_names[index]](const std::string& text) {
-      (*ids)[index] = ParseUnsigned(id_name, text);
-    };
-    command->add_option_function<std::string>(id_names[index], parse_id)
-        ->type_name("UINT")
+                    const std::function<boost::json::value(ClientCommand&, Ids)>& fetch_answer,
+                    std::string (*format_text)(const boost::json::value&) = nullptr) {
+  const auto run_query = [=, &app](ClientCommand& command) {
+    const CLI::App& flags = *app.get_subcommand(name);
+    SiteNameClient names(command.options(), flags.count("--site-ids") == 0);
+    std::vector<uint64_t> ids;
+    for (const std::string& id_name : id_names) {
+      const auto text = flags.get_option(id_name)->as<std::string>();
+      ids.push_back(id_name.starts_with("site_") ? names.ResolveSite(id_name, text).value
+                                                 : ParseUnsigned(id_name, text));
+    }
+    const std::string json = names.InsertNames(serialize(fetch_answer(command, ids))) + '\n';
+    if (format_text == nullptr || command.is_json()) return PrintObject(command, json);
+    WriteOutput(format_text(boost::json::parse(json)));
+  };
+  CLI::App* command = ClientCommand::Add(app, name, description, kQueryTimeout, run_query);
+  for (const std::string& id_name : id_names) {
+    command->add_option(id_name)
+        ->type_name(id_name.starts_with("site_") ? "ID|NAME" : "UINT")
         ->required();
   }
+  command->add_flag("--site-ids", kSiteIdsDescription);
   AddMinVersionOption(*command);
 }
 
 void AddQueryCommand(CLI::App& app, const std::string& name, const std::string& description,
                      const std::vector<std::string>& id_names, Query (*make_query)(Ids)) {
   AddReadCommand(app, name, description, id_names, [make_query](ClientCommand& command, Ids ids) {
-    PrintObject(command, FormatSingleResult(command.AnswerQuery(make_query(ids))));
+    return boost::json::parse(FormatSingleResult(command.AnswerQuery(make_query(ids))));
   });
 }
 
@@ -45,25 +54,21 @@ boost::json::value AwaitAnalysis(ClientCommand& command, const AnalysisQuery& qu
       [&](const auto& callback) { command.client().AnswerAnalysis(query, callback); });
 }
 
-void PrintPath(ClientCommand& command, Ids ids) {
-  const auto path = AwaitAnalysis(command, PathQuery{SiteId(ids[0]), SiteId(ids[1])});
-  WriteOutput(command.is_json() ? serialize(path) + '\n' : FormatPathText(path));
+boost::json::value FetchPath(ClientCommand& command, Ids ids) {
+  return AwaitAnalysis(command, PathQuery{SiteId(ids[0]), SiteId(ids[1])});
 }
 
-void PrintLink(ClientCommand& command, Ids ids) {
-  const auto batch = AwaitAnalysis(command, LinksQuery{{LinkId(ids[0])}});
-  PrintObject(command, serialize(batch.at("results").at(0)) + '\n');
+boost::json::value FetchLink(ClientCommand& command, Ids ids) {
+  return AwaitAnalysis(command, LinksQuery{{LinkId(ids[0])}}).at("results").at(0);
 }
 
-void PrintTolerance(ClientCommand& command, Ids ids) {
-  const auto batch = AwaitAnalysis(command, LinksQuery{{LinkId(ids[0])}, /*needs_tolerance=*/true});
-  const boost::json::value& tolerance = batch.at("results").at(0);
-  WriteOutput(command.is_json() ? serialize(tolerance) + '\n' : FormatToleranceText(tolerance));
+boost::json::value FetchTolerance(ClientCommand& command, Ids ids) {
+  const LinksQuery query{{LinkId(ids[0])}, /*needs_tolerance=*/true};
+  return AwaitAnalysis(command, query).at("results").at(0);
 }
 
-void PrintNoOps(ClientCommand& command, Ids ids) {
-  const NoOpsQuery query{{Version(ids[0]), Version(ids[1])}};
-  PrintObject(command, serialize(AwaitAnalysis(command, query)) + '\n');
+boost::json::value FetchNoOps(ClientCommand& command, Ids ids) {
+  return AwaitAnalysis(command, NoOpsQuery{{Version(ids[0]), Version(ids[1])}});
 }
 
 void PrintStatus(ClientCommand& command) {
@@ -95,12 +100,12 @@ void AddQueryCommands(CLI::App& app) {
                   {"site_a", "site_b"},
                   [](auto ids) -> Query { return PathMaxQuery{SiteId(ids[0]), SiteId(ids[1])}; });
   AddReadCommand(app, "path", "Print the links on the tree path of two sites", {"site_a", "site_b"},
-                 PrintPath);
-  AddReadCommand(app, "link", "Print the sites and the cost of a link", {"link_id"}, PrintLink);
+                 FetchPath, FormatPathText);
+  AddReadCommand(app, "link", "Print the sites and the cost of a link", {"link_id"}, FetchLink);
   AddReadCommand(app, "tolerance", "Print the cost at which a link leaves or enters the tree",
-                 {"link_id"}, PrintTolerance);
+                 {"link_id"}, FetchTolerance, FormatToleranceText);
   AddReadCommand(app, "no-ops", "Print the versions that deleted or repriced an absent link",
-                 {"first_version", "version"}, PrintNoOps);
+                 {"first_version", "version"}, FetchNoOps);
   ClientCommand::Add(app, "status", "Print the state of the cluster and its services",
                      kQueryTimeout, PrintStatus);
 }

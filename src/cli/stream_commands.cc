@@ -1,43 +1,101 @@
 // `spantree export` and `spantree watch`.
-#include "cli/client_command.h"
 #include "cli/commands.h"
+#include "cli/site_name_client.h"
 #include "format/csv_writer.h"
+#include "format/geojson.h"
+#include "format/input_file.h"
 #include "format/json_responses.h"
 
 namespace spantree {
 namespace {
 
-void ExportTree(ClientCommand& command) {
-  ProgressReporter progress("exporting");
-  uint64_t link_count = 0;
-  // Nothing is printed until the export has started.
-  std::string text(command.is_json() ? R"({"links":[)" : kGraphCsvHeader);
-  const auto print_links = [&](std::span<const Link> links) {
-    if (command.is_json()) {
-      for (const Link& link : links) {
-        if (link_count > 0 || &link != links.data()) text += ',';
-        AppendLinkJson(link, text);
-      }
-    } else {
-      AppendGraphCsvRows(links, text);
+struct ExportFlags {
+  std::string format;
+  std::string sites_path;
+  std::string column_mapping;
+  bool prints_site_ids = false;
+};
+
+// Formats a tree part by part.
+class TreeFormatter {
+ public:
+  TreeFormatter(const ExportFlags& flags, bool is_json)
+      : is_json_(is_json || !flags.sites_path.empty()) {
+    if (!flags.format.empty() && (flags.format == "geojson") == flags.sites_path.empty()) {
+      throw InputError("--format geojson needs --sites FILE, and no other format accepts it");
     }
-    WriteOutput(text);
-    text.clear();
-    link_count += links.size();
-    progress.Update(link_count, std::nullopt);
+    text_ = is_json_ ? R"({"links":[)" : kGraphCsvHeader;
+    if (flags.sites_path.empty()) return;
+    try {
+      geojson_writer_.emplace(InputFile(flags.sites_path).stream(), flags.column_mapping);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}: {}", flags.sites_path, error.what()));
+    }
+    text_ = R"({"type":"FeatureCollection","features":[)";
+  }
+
+  std::string FormatLinks(std::span<const Link> links, const SiteNameTable& names) {
+    if (!is_json_) AppendNamedCsvRows(links, names, text_);
+    for (size_t index = 0; is_json_ && index < links.size(); ++index) {
+      if (link_count_ + index > 0) text_ += ',';
+      if (!geojson_writer_) {
+        AppendLinkJson(links[index], text_);
+      } else if (!geojson_writer_->AppendFeature(links[index], names, text_ += '\n') &&
+                 ++unlocated_count_ == 1) {
+        AppendNamedCsvRows(links.subspan(index, 1), names, first_unlocated_row_);
+      }
+    }
+    link_count_ += links.size();
+    if (is_json_ && !geojson_writer_ && !names.lines().empty())
+      text_ = InsertSiteNames(text_, names);
+    return std::exchange(text_, {});
+  }
+
+  void PrintEnd(Version version) const {
+    WriteOutput(is_json_ ? fmt::format("{}],\"version\":{}}}\n", text_, version) : text_);
+    fmt::print(stderr, "exported {} links at version {}\n", link_count_, version);
+    if (unlocated_count_ == 0) return;
+    fmt::print(stderr,
+               "warning: {} links have a null geometry, because the sites file lacks a site or has "
+               "its name twice; the first is {}",
+               unlocated_count_, first_unlocated_row_);
+  }
+
+  uint64_t link_count() const { return link_count_; }
+
+ private:
+  bool is_json_;
+  std::optional<GeoJsonWriter> geojson_writer_;
+  std::string text_;  // The header is not printed until the export has started.
+  uint64_t link_count_ = 0;
+  uint64_t unlocated_count_ = 0;
+  std::string first_unlocated_row_;
+};
+
+void ExportTree(ClientCommand& command, const ExportFlags& flags) {
+  TreeFormatter formatter(flags, command.is_json());
+  SiteNameClient names(command.options());
+  // Names are stored before their links, so one fetch after the export's start has them all.
+  bool needs_names = !flags.prints_site_ids;
+  ProgressReporter progress("exporting");
+  const auto print_links = [&](std::span<const Link> links) {
+    if (needs_names && !FindNamedSites(links).empty()) {
+      names.FetchAllNames();
+      needs_names = false;
+    }
+    WriteOutput(formatter.FormatLinks(links, names.fetched_names()));
+    progress.Update(formatter.link_count(), std::nullopt);
   };
-  const auto version = command.Await<Version>(
-      [&](const auto& callback) { command.client().Export(print_links, callback); });
-  if (command.is_json()) text += fmt::format("],\"version\":{}}}\n", version);
-  WriteOutput(text);
-  fmt::print(stderr, "exported {} links at version {}\n", link_count, version);
+  formatter.PrintEnd(command.Await<Version>(
+      [&](const auto& callback) { command.client().Export(print_links, callback); }));
 }
 
-std::string DescribeChange(const TreeChange& change) {
+std::string DescribeChange(const TreeChange& change, SiteNameClient& names) {
   std::string text = fmt::format("version {} to {}: total_cost {}\n", change.from_version,
                                  change.version, change.total_cost.ToString());
   const auto append_links = [&](std::string_view prefix, const std::vector<Link>& links) {
-    for (const Link& link : links) AppendGraphCsvRows({&link, 1}, text.append(prefix));
+    const SiteNameTable& table = names.FetchNames(FindNamedSites(links));
+    for (const Link& link : links) AppendNamedCsvRows({&link, 1}, table, text.append(prefix));
   };
   append_links("- ", change.removed);
   append_links("+ ", change.added);
@@ -54,8 +112,10 @@ void WatchTree(ClientCommand& command, const CLI::App& flags) {
     return !until_version || version.value < *until_version;
   };
   if (!should_continue(from_version)) return;
+  SiteNameClient names(command.options(), flags.count("--site-ids") == 0);
   const auto print_change = [&](const TreeChange& change) {
-    WriteOutput(command.is_json() ? FormatTreeChange(change) : DescribeChange(change));
+    WriteOutput(command.is_json() ? names.InsertNames(FormatTreeChange(change))
+                                  : DescribeChange(change, names));
     return should_continue(change.version);
   };
   command.Await<Version>(
@@ -65,12 +125,25 @@ void WatchTree(ClientCommand& command, const CLI::App& flags) {
 }  // namespace
 
 void AddStreamCommands(CLI::App& app) {
-  AddMinVersionOption(*ClientCommand::Add(app, "export", "Print the tree as graph.csv",
-                                          std::chrono::seconds(10), ExportTree));
+  const auto flags = std::make_shared<ExportFlags>();
+  CLI::App& export_command = *ClientCommand::Add(
+      app, "export", "Print the tree as graph.csv or GeoJSON", std::chrono::seconds(10),
+      [flags](ClientCommand& command) { ExportTree(command, *flags); });
+  AddMinVersionOption(export_command);
+  export_command.add_option("--format", flags->format, "By default csv, or geojson with --sites")
+      ->check(CLI::IsMember({"csv", "geojson"}));
+  export_command.add_option("--sites", flags->sites_path,
+                            "A CSV file with site_id or name, longitude and latitude");
+  export_command.add_option("--columns", flags->column_mapping, "The titles in the sites file")
+      ->type_name("FIELD=TITLE,...")
+      ->needs("--sites");
+  export_command.add_flag("--site-ids", flags->prints_site_ids, kSiteIdsDescription);
+
   CLI::App* watch = ClientCommand::Add(
       app, "watch", "Print every change of the tree, across node failures",
       std::chrono::seconds(60),
       [&app](ClientCommand& command) { WatchTree(command, *app.get_subcommand("watch")); });
+  watch->add_flag("--site-ids", kSiteIdsDescription);
   watch->add_option("--from-version", "Start after this version; by default the current one")
       ->type_name("UINT");
   watch->add_option("--until-version", "Exit after the change that includes this version")

@@ -4,8 +4,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "graph/check.h"
-
 namespace spantree {
 namespace {
 
@@ -53,8 +51,10 @@ class BulkWriter {
       Batch batch{reader_.ReadUpdates(options_.rows_per_request - prefix.size())};
       batch.updates.insert(batch.updates.begin(), prefix.begin(), prefix.end());
       batch.is_last = prefetched_rows_.empty() && reader_.IsAtEnd();
+      parsed_row_count_ += batch.updates.size();
+      if (options_.on_rows_parsed) options_.on_rows_parsed(parsed_row_count_);
       return batch;
-    } catch (const InputError& error) {
+    } catch (const std::runtime_error& error) {
       return {.error = error.what()};
     }
   }
@@ -117,6 +117,7 @@ class BulkWriter {
   const BulkWriteOptions& options_;
   std::span<const Update> prefetched_rows_ = options_.prefetched_rows;
   BulkWriteReport report_;
+  uint64_t parsed_row_count_ = 0;
   uint64_t sent_row_count_ = 0;
   uint64_t last_unknown_row_ = 0;
   size_t pending_request_count_ = 0;

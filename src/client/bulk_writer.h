@@ -25,6 +25,8 @@ struct BulkWriteOptions {
   std::span<const Update> prefetched_rows;
   // The rows after this many are sent as a bulk run.
   std::optional<uint64_t> bulk_start_row;
+  // Called on the parser's thread before the rows are sent. A std::runtime_error ends the input.
+  std::function<void(uint64_t parsed_row_count)> on_rows_parsed;
   // Called after each acknowledgement.
   std::function<void(uint64_t stored_row_count)> on_progress;
   // Polled before each request. If it returns true, only the pending requests are completed.

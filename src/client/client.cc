@@ -80,10 +80,9 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
   });
 }
 
-awaitable<Result<boost::json::value>> FetchStatus(Transport& transport) {
-  const HttpRequest request{.target = "/v1/status"};
-  const auto response =
-      co_await transport.SendWithRetries(request, transport.GetAttemptTimeout(0), nullptr);
+awaitable<Result<boost::json::value>> FetchJson(Transport& transport, HttpRequest request) {
+  const auto response = co_await transport.SendWithRetries(
+      request, transport.GetAttemptTimeout(request.body.size()), nullptr);
   co_return ParseResponse(response, [](std::string_view body) { return boost::json::parse(body); });
 }
 
@@ -117,6 +116,8 @@ void Client::WriteInBulk(std::span<const Update> updates, BulkRole role,
   write_session_->Write(FormatWriteBody(updates, transport_->options().update_encoding),
                         updates.size(), role, std::move(callback));
 }
+
+void Client::UseOnlySession(SessionId session) { write_session_->UseOnlySession(session); }
 
 void Client::AnswerQueries(std::vector<Query> queries, Callback<QueryResults> callback) {
   AnswerQueries(std::move(queries), GetVersionFloor(), std::move(callback));
@@ -166,8 +167,17 @@ void Client::Watch(std::optional<Version> from_version,
 }
 
 void Client::GetStatus(Callback<boost::json::value> callback) {
-  transport_->Spawn([&transport = *transport_] { return FetchStatus(transport); },
-                    std::move(callback));
+  SendRequest("GET", "/v1/status", "", std::move(callback));
+}
+
+void Client::SendRequest(std::string method, std::string target, std::string body,
+                         Callback<boost::json::value> callback) {
+  transport_->Spawn(
+      [&transport = *transport_, method = std::move(method), target = std::move(target),
+       body = std::move(body)] {
+        return FetchJson(transport, {method, target, body.empty() ? "" : "application/json", body});
+      },
+      std::move(callback));
 }
 
 std::optional<Version> Client::GetVersionFloor() const { return transport_->version_floor(); }

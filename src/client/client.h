@@ -34,6 +34,9 @@ class Client {
   // Like Write, but puts may join a bulk run (docs/import.md). They are durable on success, and
   // visible only after the run has ended. `role` is kEnd for the last request, else kContinuation.
   void WriteInBulk(std::span<const Update> updates, BulkRole role, Callback<VersionRange> callback);
+  // Writes in `session`, which is unused, until a write fails; its expiry is such a failure. No
+  // write may be pending.
+  void UseOnlySession(SessionId session);
 
   // Answers at the version floor or later; linearizably while there is no floor. The floor includes
   // this client's writes, so a read after a write waits until that write is visible. One query is
@@ -61,6 +64,9 @@ class Client {
   // "version", "visible_version", "epoch", "truncated_version", "services": [{"node", "role",
   // "state", "metrics": {name: number}}]}.
   void GetStatus(Callback<boost::json::value> callback);
+  // Sends any idempotent request whose response is JSON, with retries.
+  void SendRequest(std::string method, std::string target, std::string body,
+                   Callback<boost::json::value> callback);
 
   // The highest version of any response so far.
   std::optional<Version> GetVersionFloor() const;

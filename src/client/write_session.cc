@@ -42,6 +42,13 @@ void WriteSession::Write(std::string body, size_t update_count, BulkRole bulk_ro
   Advance();
 }
 
+void WriteSession::UseOnlySession(SessionId session) {
+  SPANTREE_CHECK(writes_.empty(), "pending_write_count={}", writes_.size());
+  session_ = session;
+  first_sequence_ = 1;
+  renews_session_ = false;
+}
+
 void WriteSession::Advance() {
   for (; !writes_.empty() && writes_.front().state == State::kAcknowledged; ++first_sequence_) {
     writes_.pop_front();
@@ -133,7 +140,7 @@ void WriteSession::ResolveFailure() {
   session_.reset();
   first_sequence_ = 1;
   retry_state_ = {};
-  if (has_expired_while_idle) {
+  if (has_expired_while_idle && renews_session_) {
     for (PendingWrite& write : writes_) write.may_be_applied = false;
     OpenSession();
     return;

@@ -51,6 +51,7 @@ class Api {
   virtual ~Api() = default;
 
   virtual void CreateSession(Callback<SessionId> callback) = 0;
+  virtual void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) = 0;
   virtual void Write(WriteRequest request, Callback<VersionRange> callback) = 0;
   virtual void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
                              Callback<QueryResults> callback) = 0;

@@ -4,6 +4,7 @@
 #include "cluster/query_codec.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
+#include "log/catalog.h"
 
 namespace spantree {
 namespace {
@@ -93,6 +94,23 @@ void Gateway::HandleReportReply(const wire::ReportReply& reply) {
 
 void Gateway::CreateSession(Callback<SessionId> callback) {
   log().CreateSession(std::move(callback));
+}
+
+void Gateway::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
+  wire::CatalogReply cached;
+  if (AppendSiteNames(cached_site_names_, request.find_site_names(),
+                      *cached.mutable_site_names())) {
+    return callback(std::move(cached));
+  }
+  log().CallCatalog(
+      std::move(request), [this, callback = std::move(callback)](Result<wire::CatalogReply> reply) {
+        try {
+          if (reply) cached_site_names_.AddLines(reply->site_names());
+        } catch (const InputError&) {
+          cached_site_names_ = {};  // It had names that a forced recovery has dropped.
+        }
+        callback(std::move(reply));
+      });
 }
 
 void Gateway::Write(WriteRequest request, Callback<VersionRange> callback) {

@@ -5,6 +5,7 @@
 #include "cluster/api.h"
 #include "cluster/forest_router.h"
 #include "cluster/published_view.h"
+#include "graph/site_names.h"
 
 namespace spantree {
 
@@ -17,6 +18,7 @@ class Gateway : public Member, public Api {
   Gateway(Runtime& runtime, NodeContext& context, const PublishedView& published_view);
 
   void CreateSession(Callback<SessionId> callback) override;
+  void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) override;
   void Write(WriteRequest request, Callback<VersionRange> callback) override;
   void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
                      Callback<QueryResults> callback) override;
@@ -41,6 +43,7 @@ class Gateway : public Member, public Api {
   // `callback` gets true if `service` is running and the leader knows its current boot.
   void ProbeService(Address service, std::function<void(bool)> callback);
 
+  SiteNameTable cached_site_names_;
   const PublishedView& published_view_;
   ForestRouter router_;
   // The services of this node that the leader may still know only from their previous boot.

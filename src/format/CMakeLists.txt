@@ -1,1 +1,1 @@
-spantree_add_library(format DEPENDS spantree_io Boost::json)
+spantree_add_library(format DEPENDS spantree_io Boost::json ZLIB::ZLIB)

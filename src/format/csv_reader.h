@@ -1,14 +1,14 @@
-// Reads graph.csv and updates.csv; the header decides which. docs/cli.md lists the accepted
+// Reads graph.csv and updates.csv; the header decides which. docs/files.md lists the accepted
 // dialects. A value is read exactly or rejected with an InputError that names the line, the column
 // and the value. Memory use is independent of the input size.
 #pragma once
 
-#include <array>
 #include <istream>
+#include <optional>
 #include <string_view>
 #include <vector>
 
-#include "format/csv_tokenizer.h"
+#include "format/csv_header.h"
 #include "format/fields.h"
 #include "format/plain_csv_row.h"
 
@@ -19,16 +19,28 @@ enum class DecimalSeparator : uint8_t { kDetect, kPoint, kComma };
 // Accepts "point" and "comma". Throws InputError.
 DecimalSeparator ParseDecimalSeparator(std::string_view text);
 
+struct CsvOptions {
+  DecimalSeparator decimal_separator = DecimalSeparator::kDetect;
+  std::string column_mapping;  // As in CsvHeader.
+  // If set, a graph.csv may lack link ids, and its rows are numbered from here.
+  std::optional<LinkId> first_link_id;
+  // If set, sites may be names, which are added to this table.
+  SiteNameTable* site_names = nullptr;
+  // If true, that holds only if both sites of the first put resemble names.
+  bool detects_site_names = false;
+};
+
 struct RowSummary {
   uint64_t row_count = 0;
   bool has_only_puts = true;
+  std::vector<LinkId> link_ids;  // Of the last call of SkipRows.
 };
 
 class CsvReader {
  public:
   // Both constructors read the header. `input` and `text` must outlive the reader.
-  explicit CsvReader(std::istream& input, DecimalSeparator separator = DecimalSeparator::kDetect);
-  explicit CsvReader(std::string_view text, DecimalSeparator separator = DecimalSeparator::kDetect);
+  explicit CsvReader(std::istream& input, CsvOptions options = {});
+  explicit CsvReader(std::string_view text, CsvOptions options = {});
 
   // Returns the next rows: fewer than `max_count` only at the end of the input. A row of graph.csv
   // is a put.
@@ -39,23 +51,28 @@ class CsvReader {
   // True if no byte remains.
   bool IsAtEnd() { return tokenizer_.IsAtEnd(); }
 
+  // Throws an InputError for the last row. `message` starts with the name of a field, if any.
+  [[noreturn]] void RejectRow(std::string_view message) const;
+
+  bool HasField(UpdateField field) const { return header_.HasField(field); }
   // The line on which the last row returned, or else the header, starts. The first line is 1.
   uint64_t line_number() const { return line_number_; }
   uint64_t consumed_bytes() const { return tokenizer_.consumed_bytes(); }
 
  private:
-  void ReadHeader();
+  void CheckHeader();
   bool ReadRow(Update& update);
   PlainCsvDialect GetPlainDialect() const;
   bool ConsumePlainRow(size_t length);
   Update ParseRow();
+  SiteNameTable* SelectSiteNames(std::string_view site_a, std::string_view site_b);
   std::string_view NormalizeCost(std::string_view text);
 
   CsvTokenizer tokenizer_;
-  DecimalSeparator decimal_separator_;
-  std::array<size_t, kUpdateFieldNames.size()> column_indices_{};  // By UpdateField.
-  size_t column_count_ = 0;
-  bool has_canonical_columns_ = false;
+  CsvOptions options_;
+  CsvHeader header_;
+  bool allows_plain_rows_ = false;
+  bool has_read_put_ = false;
   uint64_t row_count_ = 0;
   uint64_t line_number_ = 0;
   std::string normalized_cost_;

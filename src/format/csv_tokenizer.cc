@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/replace.hpp>
 #include <experimental/simd>
 
 #include "graph/check.h"
@@ -80,6 +81,7 @@ bool CsvTokenizer::ReadRecord() {
   if (unread_.empty()) return false;
   line_number_ = next_line_number_++;
   fields_.clear();
+  unescaped_fields_.clear();
 
   const char* cursor = unread_.begin();
   const char* const end = unread_.substr(0, kMaxRecordBytes + 1).end();
@@ -111,6 +113,12 @@ void CsvTokenizer::UnreadRecord() {
   next_line_number_ = line_number_;
 }
 
+std::string_view CsvTokenizer::UnescapeQuotes(std::string_view field) {
+  if (field.find('"') == field.npos) return field;
+  boost::replace_all(unescaped_fields_.emplace_front(field), R"("")", R"(")");
+  return unescaped_fields_.front();
+}
+
 std::string_view CsvTokenizer::ReadQuotedField(const char*& cursor, const char* end) {
   const char* const opening_quote = cursor++;
   const uint64_t initial_line_number = next_line_number_;
@@ -127,7 +135,7 @@ std::string_view CsvTokenizer::ReadQuotedField(const char*& cursor, const char* 
     const char* const closing_quote = cursor;
     cursor = FindFieldEnd(closing_quote + 1, end, delimiter_);
     if (TrimSpaces({closing_quote + 1, cursor}).empty()) {
-      return TrimSpaces({opening_quote + 1, closing_quote});
+      return UnescapeQuotes(TrimSpaces({opening_quote + 1, closing_quote}));
     }
     // Within one line the quotes are literal text. Across lines they would hide whole rows.
     if (next_line_number_ == initial_line_number) return {opening_quote, cursor};

@@ -2,6 +2,7 @@
 // field are dropped.
 #pragma once
 
+#include <forward_list>
 #include <istream>
 #include <span>
 #include <string>
@@ -37,7 +38,7 @@ class CsvTokenizer {
 
   void set_delimiter(char delimiter) { delimiter_ = delimiter; }
   char delimiter() const { return delimiter_; }
-  // Valid until the next call of a non-const method. A doubled quote stays doubled.
+  // Valid until the next call of a non-const method.
   std::span<const std::string_view> fields() const { return fields_; }
   std::string_view record_text() const { return record_text_; }
   // The line on which the last record starts.
@@ -48,6 +49,7 @@ class CsvTokenizer {
   void RefillBuffer();
   void CheckSignature();
   std::string_view ReadQuotedField(const char*& cursor, const char* end);
+  std::string_view UnescapeQuotes(std::string_view field);
 
   std::istream* input_ = nullptr;  // Null once it is exhausted.
   std::string buffer_;
@@ -56,6 +58,7 @@ class CsvTokenizer {
   uint64_t loaded_bytes_ = 0;
   char delimiter_ = ',';
   std::vector<std::string_view> fields_;
+  std::forward_list<std::string> unescaped_fields_;
   uint64_t line_number_ = 0;
   uint64_t next_line_number_ = 1;
 };

@@ -9,11 +9,19 @@
 
 namespace spantree {
 
+class SiteNameTable;
+
 inline constexpr std::string_view kGraphCsvHeader = "link_id,site_a,site_b,cost\n";
 inline constexpr std::string_view kUpdatesCsvHeader = "op,link_id,site_a,site_b,cost\n";
 
 // Both append rows without a header.
 void AppendGraphCsvRows(std::span<const Link> links, std::string& output);
 void AppendUpdatesCsvRows(std::span<const Update> updates, std::string& output);
+
+// Like AppendGraphCsvRows, with the names of sites. An apostrophe guards a name that a spreadsheet
+// would evaluate, that is, one that starts with = + - or @ after any apostrophes.
+void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
+                        std::string& output);
+std::string_view RemoveFormulaGuard(std::string_view field);
 
 }  // namespace spantree

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/site_fields.h"
 #include "graph/check.h"
 #include "graph/decimal_digits.h"
 
@@ -18,10 +19,14 @@ constexpr uint64_t kMaxExactDouble = (uint64_t{1} << 53) - 1;
   const bool may_be_rounded =
       suffix == ".0" || (suffix.size() < text.size() && suffix.find_first_of("eE") != suffix.npos &&
                          suffix.find_first_not_of("0123456789.,eE+") == suffix.npos);
-  throw InputError(fmt::format(
-      "{} {} is not an unsigned 64-bit integer{}", field_name, QuoteValue(text),
-      may_be_rounded ? "; floating-point notation may have lost digits, so store the value as text"
-                     : ""));
+  std::string_view advice;
+  if (may_be_rounded) {
+    advice = "; floating-point notation may have lost digits, so store the value as text";
+  } else if ((field_name == "site_a" || field_name == "site_b") && ResemblesSiteName(text)) {
+    advice = "; if it is a name, pass --site-names (HTTP: names=true)";
+  }
+  throw InputError(fmt::format("{} {} is not an unsigned 64-bit integer{}", field_name,
+                               QuoteValue(text), advice));
 }
 
 Operation ParseOperation(std::string_view text) {
@@ -50,21 +55,18 @@ uint64_t ParseUnsigned(std::string_view field_name, std::string_view text) {
   return value;
 }
 
-Update ParseUpdate(std::span<const std::string_view> fields) {
+Update ParseUpdate(std::span<const std::string_view> fields, SiteNameTable* site_names) {
   Update update{.operation = ParseOperation(fields[kOpField])};
-  const auto parse_id = [&](UpdateField field) {
-    return ParseUnsigned(kUpdateFieldNames[field], fields[field]);
-  };
   const auto check_unused = [&](UpdateField field) {
     if (fields[field].empty()) return;
     throw InputError(fmt::format("{} {} must be empty for op {}", kUpdateFieldNames[field],
                                  QuoteValue(fields[field]), fields[kOpField]));
   };
 
-  update.link.id = LinkId(parse_id(kLinkIdField));
+  update.link.id = LinkId(ParseUnsigned("link_id", fields[kLinkIdField]));
   if (update.operation == Operation::kPut) {
-    update.link.site_a = SiteId(parse_id(kSiteAField));
-    update.link.site_b = SiteId(parse_id(kSiteBField));
+    update.link.site_a = ParseSite("site_a", fields[kSiteAField], site_names);
+    update.link.site_b = ParseSite("site_b", fields[kSiteBField], site_names);
   } else {
     check_unused(kSiteAField);
     check_unused(kSiteBField);

@@ -1,5 +1,5 @@
-// The text fields that CSV, JSON and URLs share. Every parser throws an InputError that names the
-// field and its value; the caller adds the row.
+// The text fields that CSV, JSON and URLs share. Every parser throws an InputError that starts with
+// the field's name and its value; the caller adds the row.
 #pragma once
 
 #include <array>
@@ -10,6 +10,8 @@
 #include "graph/update.h"
 
 namespace spantree {
+
+class SiteNameTable;
 
 enum UpdateField : uint8_t { kOpField, kLinkIdField, kSiteAField, kSiteBField, kCostField };
 inline constexpr std::array<std::string_view, 5> kUpdateFieldNames = {"op", "link_id", "site_a",
@@ -22,7 +24,7 @@ std::string QuoteValue(std::string_view text);
 
 uint64_t ParseUnsigned(std::string_view field_name, std::string_view text);
 
-// `fields` is indexed by UpdateField; an absent field is empty.
-Update ParseUpdate(std::span<const std::string_view> fields);
+// `fields` is indexed by UpdateField; an absent field is empty. `site_names` is as in ParseSite.
+Update ParseUpdate(std::span<const std::string_view> fields, SiteNameTable* site_names = nullptr);
 
 }  // namespace spantree

@@ -2,6 +2,7 @@
 
 #include "format/fields.h"
 #include "format/json_table.h"
+#include "format/site_fields.h"
 #include "format/text_builder.h"
 #include "graph/check.h"
 
@@ -16,14 +17,16 @@ constexpr std::array<std::string_view, 1> kQueriesScalarNames = {"min_version"};
 constexpr std::array<std::string_view, 4> kQueryFieldNames = {"type", "link_id", "site_a",
                                                               "site_b"};
 
-Query ParseQuery(Columns columns) {
+Query ParseQuery(Columns columns, SiteResolver* resolver) {
   const std::string_view type = columns[0];
-  const auto parse_id = [&](UpdateField field) {
-    return ParseUnsigned(kQueryFieldNames[field], columns[field]);
+  const auto parse_site = [&](UpdateField field) {
+    return resolver != nullptr ? resolver->ResolveSite(kQueryFieldNames[field], columns[field])
+                               : ParseSite(kQueryFieldNames[field], columns[field], nullptr);
   };
-  if (type == "in_tree") return InTreeQuery{LinkId(parse_id(kLinkIdField))};
+  if (type == "in_tree")
+    return InTreeQuery{LinkId(ParseUnsigned("link_id", columns[kLinkIdField]))};
   if (type == "path_max") {
-    return PathMaxQuery{SiteId(parse_id(kSiteAField)), SiteId(parse_id(kSiteBField))};
+    return PathMaxQuery{parse_site(kSiteAField), parse_site(kSiteBField)};
   }
   if (type == "total") return TotalQuery{};
   throw InputError(fmt::format("type {} is not total, in_tree or path_max", QuoteValue(type)));
@@ -55,21 +58,21 @@ void AppendQuery(const Query& query, std::string& output) {
 
 }  // namespace
 
-UpdatesRequest ParseUpdatesRequest(std::string_view json) {
+UpdatesRequest ParseUpdatesRequest(std::string_view json, SiteNameTable* site_names) {
   UpdatesRequest request;
   const std::vector<std::string> scalars = ParseJsonTable(
       json, {kUpdatesScalarNames, "updates", kUpdateFieldNames, kMaxUpdatesPerRequest},
-      [&](Columns columns) { request.updates.push_back(ParseUpdate(columns)); });
+      [&](Columns columns) { request.updates.push_back(ParseUpdate(columns, site_names)); });
   if (!scalars[0].empty()) request.session = SessionId(ParseUnsigned("session", scalars[0]));
   if (!scalars[1].empty()) request.sequence = ParseUnsigned("sequence", scalars[1]);
   return request;
 }
 
-QueriesRequest ParseQueriesRequest(std::string_view json) {
+QueriesRequest ParseQueriesRequest(std::string_view json, SiteResolver* resolver) {
   QueriesRequest request;
   const std::vector<std::string> scalars = ParseJsonTable(
       json, {kQueriesScalarNames, "queries", kQueryFieldNames, kMaxQueriesPerRequest},
-      [&](Columns columns) { request.queries.push_back(ParseQuery(columns)); });
+      [&](Columns columns) { request.queries.push_back(ParseQuery(columns, resolver)); });
   if (!scalars[0].empty()) request.min_version = Version(ParseUnsigned("min_version", scalars[0]));
   return request;
 }

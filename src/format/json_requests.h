@@ -13,6 +13,9 @@
 
 namespace spantree {
 
+class SiteNameTable;
+struct SiteResolver;
+
 struct UpdatesRequest {
   std::optional<SessionId> session;
   std::optional<uint64_t> sequence;
@@ -25,8 +28,8 @@ struct QueriesRequest {
 };
 
 // Both stop after the first row above the per-request limit, which the caller enforces.
-UpdatesRequest ParseUpdatesRequest(std::string_view json);
-QueriesRequest ParseQueriesRequest(std::string_view json);
+UpdatesRequest ParseUpdatesRequest(std::string_view json, SiteNameTable* site_names = nullptr);
+QueriesRequest ParseQueriesRequest(std::string_view json, SiteResolver* resolver = nullptr);
 
 std::string FormatUpdatesRequest(const UpdatesRequest& request);
 std::string FormatQueriesRequest(std::span<const Query> queries);

@@ -61,7 +61,7 @@ constexpr size_t kMaxCostLength = 17;
 
 }  // namespace
 
-size_t MeasurePlainCsvRow(std::string_view text, PlainCsvDialect dialect) {
+size_t MeasurePlainCsvRow(std::string_view text, PlainCsvDialect dialect, LinkId& link_id) {
   // Three ids with their commas take at most 63 bytes. A cost is searched in 32 more.
   if (dialect.has_op_column || text.size() < 128) return 0;
   const char* const row = text.data();
@@ -82,7 +82,8 @@ size_t MeasurePlainCsvRow(std::string_view text, PlainCsvDialect dialect) {
   }
   if (length > kMaxCostLength) return 0;
   if (cost[length] == '\r') ++length;
-  return cost[length] == '\n' ? start + length + 1 : 0;
+  link_id = {};
+  return cost[length] == '\n' && ConsumeDigits(text, link_id.value) ? start + length + 1 : 0;
 }
 
 size_t ParsePlainCsvRow(std::string_view text, PlainCsvDialect dialect, Update& update) {

@@ -17,8 +17,8 @@ struct PlainCsvDialect {
 // Returns 0 for a row that is incomplete or not plain, and so for every invalid row.
 size_t ParsePlainCsvRow(std::string_view text, PlainCsvDialect dialect, Update& update);
 
-// Checks the first row of `text` without converting its digits. Returns what ParsePlainCsvRow
+// Checks the first row of `text` and converts only its `link_id`. Returns what ParsePlainCsvRow
 // returns, or 0 for some plain rows too: all with an op column, and those near the end of `text`.
-size_t MeasurePlainCsvRow(std::string_view text, PlainCsvDialect dialect);
+size_t MeasurePlainCsvRow(std::string_view text, PlainCsvDialect dialect, LinkId& link_id);
 
 }  // namespace spantree

@@ -1,6 +1,7 @@
 #include "format/fields.h"
 #include "format/json_analysis.h"
 #include "http/handlers.h"
+#include "http/site_names.h"
 
 namespace spantree {
 namespace {
@@ -43,9 +44,11 @@ HandlerResult RefuseAsTooLarge(std::string message) {
 }  // namespace
 
 HandlerResult HandlePath(Connection& connection, Request& request) {
-  const PathQuery query{SiteId(request.target.GetUnsigned("site_a")),
-                        SiteId(request.target.GetUnsigned("site_b"))};
-  return AnswerAnalysis(connection, request, query, FormatTreePath);
+  const auto sites = co_await ResolveSiteParameters(connection, request.target);
+  if (!sites) co_return MakeErrorResponse(sites.error());
+  HandlerResult answer =
+      AnswerAnalysis(connection, request, PathQuery{(*sites)[0], (*sites)[1]}, FormatTreePath);
+  co_return co_await std::move(answer);
 }
 
 HandlerResult HandleLink(Connection& connection, Request& request) {

@@ -13,6 +13,14 @@ inline constexpr size_t kMinBulkBodyBytes = 64 << 10;
 HandlerResult HandleCreateSession(Connection& connection, Request& request);
 HandlerResult HandleUpdates(Connection& connection, Request& request);
 
+// catalog_handlers.cc
+HandlerResult HandleGetSites(Connection& connection, Request& request);
+HandlerResult HandleAddSites(Connection& connection, Request& request);
+HandlerResult HandleStartJob(Connection& connection, Request& request);
+HandlerResult HandleFinishJob(Connection& connection, Request& request);
+// Replaces the site ids in the JSON response of `handler` by their names.
+HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler);
+
 // query_handlers.cc
 HandlerResult HandleTotal(Connection& connection, Request& request);
 HandlerResult HandleInTree(Connection& connection, Request& request);

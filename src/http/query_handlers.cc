@@ -2,6 +2,7 @@
 #include "format/json_requests.h"
 #include "format/json_responses.h"
 #include "http/handlers.h"
+#include "http/site_names.h"
 
 namespace spantree {
 namespace {
@@ -37,8 +38,8 @@ HandlerResult AnswerSingleQuery(Connection& connection, const Request& request, 
   co_return Response{FormatSingleResult(*results)};
 }
 
-Result<QueriesRequest> ParseBatch(const Request& request) {
-  QueriesRequest batch = ParseQueriesRequest(request.body);
+Result<QueriesRequest> ParseBatch(const Request& request, SiteResolver& resolver) {
+  QueriesRequest batch = ParseQueriesRequest(request.body, &resolver);
   if (batch.queries.size() > kMaxQueriesPerRequest) {
     return Error{wire::TOO_LARGE,
                  fmt::format("the request has more than {} queries", kMaxQueriesPerRequest)};
@@ -59,14 +60,16 @@ HandlerResult HandleInTree(Connection& connection, Request& request) {
 }
 
 HandlerResult HandlePathMax(Connection& connection, Request& request) {
-  const PathMaxQuery query{SiteId(request.target.GetUnsigned("site_a")),
-                           SiteId(request.target.GetUnsigned("site_b"))};
-  return AnswerSingleQuery(connection, request, query);
+  const auto sites = co_await ResolveSiteParameters(connection, request.target);
+  if (!sites) co_return MakeErrorResponse(sites.error());
+  const PathMaxQuery query{(*sites)[0], (*sites)[1]};
+  co_return co_await AnswerSingleQuery(connection, request, query);
 }
 
 HandlerResult HandleQueries(Connection& connection, Request& request) {
-  auto batch = co_await connection.RunWork<QueriesRequest>(request.body.size() >= kMinBulkBodyBytes,
-                                                           [&] { return ParseBatch(request); });
+  auto batch = co_await ParseWithSiteNames<QueriesRequest>(
+      connection, request.body.size() >= kMinBulkBodyBytes,
+      [&](SiteResolver& resolver) { return ParseBatch(request, resolver); });
   if (!batch) co_return MakeErrorResponse(batch.error());
   if (const auto error = connection.ReserveBytes(batch->queries.size() * kBytesPerQuery)) {
     co_return MakeErrorResponse(*error);

@@ -17,25 +17,45 @@ struct Route {
 
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/tree/links/{link_id}", Access::kRead, HandleInTree, {"min_version"}},
-    {"GET", "/v1/tree/path-max", Access::kRead, HandlePathMax, {"site_a", "site_b", "min_version"}},
+    {"GET",
+     "/v1/tree/path-max",
+     Access::kRead,
+     HandlePathMax,
+     {"site_a", "site_b", "min_version", "names"}},
     {"GET", "/v1/tree", Access::kRead, HandleTotal, {"min_version"}},
-    {"POST", "/v1/queries", Access::kRead, HandleQueries, {"min_version"}},
+    {"POST", "/v1/queries", Access::kRead, HandleQueries, {"min_version", "names"}},
     {"POST",
      "/v1/updates",
      Access::kWrite,
      HandleUpdates,
-     {"session", "sequence", "decimal_separator", "bulk"}},
+     {"session", "sequence", "decimal_separator", "bulk", "names", "columns"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
-    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version"}},
+    {"POST", "/v1/jobs", Access::kWrite, HandleStartJob, {"key", "session", "min_update_count"}},
+    {"POST", "/v1/jobs/finish", Access::kWrite, HandleFinishJob, {"session"}},
+    {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids"}},
+    {"POST", "/v1/sites/add", Access::kWrite, HandleAddSites},
+    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version", "names"}},
     {"GET",
      "/v1/watch",
      Access::kRead,
      HandleWatch,
-     {"from_version", "min_version", "heartbeat", "max_links"}},
-    {"GET", "/v1/tree/path", Access::kRead, HandlePath, {"site_a", "site_b", "min_version"}},
-    {"GET", "/v1/links/{link_id}", Access::kRead, HandleLink, {"min_version"}},
-    {"GET", "/v1/links/{link_id}/tolerance", Access::kRead, HandleTolerance, {"min_version"}},
-    {"POST", "/v1/link-queries", Access::kRead, HandleLinkQueries, {"tolerance", "min_version"}},
+     {"from_version", "min_version", "heartbeat", "max_links", "names"}},
+    {"GET",
+     "/v1/tree/path",
+     Access::kRead,
+     HandlePath,
+     {"site_a", "site_b", "min_version", "names"}},
+    {"GET", "/v1/links/{link_id}", Access::kRead, HandleLink, {"min_version", "names"}},
+    {"GET",
+     "/v1/links/{link_id}/tolerance",
+     Access::kRead,
+     HandleTolerance,
+     {"min_version", "names"}},
+    {"POST",
+     "/v1/link-queries",
+     Access::kRead,
+     HandleLinkQueries,
+     {"tolerance", "min_version", "names"}},
     {"GET", "/v1/no-ops", Access::kRead, HandleNoOps, {"first_version", "version"}},
     {"GET", "/v1/status", Access::kRead, HandleStatus},
     {"GET", "/", Access::kPublic, HandleConsole},
@@ -97,7 +117,8 @@ HandlerResult RouteRequest(Connection& connection, std::string_view method, Requ
   if (method != route->method) return ReturnResponse(DescribeWrongMethod(*route, method));
   request.target.CheckParameters(route->parameter_names);
   request.path_argument = *MatchPath(route->path, request.target.path());
-  return route->handle(connection, request);
+  if (!request.target.GetFlag("names")) return route->handle(connection, request);
+  return InsertNamesInResponse(connection, route->handle(connection, request));
 }
 
 }  // namespace spantree

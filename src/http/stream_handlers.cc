@@ -1,6 +1,7 @@
 #include "format/csv_writer.h"
 #include "format/json_responses.h"
 #include "http/handlers.h"
+#include "http/site_names.h"
 
 namespace spantree {
 namespace {
@@ -87,8 +88,12 @@ HandlerResult HandleExport(Connection& connection, Request& request) {
   bool is_open = co_await connection.StartStream("text/csv", page->version);
   std::string text(kGraphCsvHeader);
   while (is_open && page) {
+    std::vector<SiteId> named_sites;
+    if (request.target.GetFlag("names")) named_sites = FindNamedSites(page->links);
+    const auto names = co_await FetchSiteNames(connection, std::move(named_sites));
+    if (!names) break;
     co_await connection.RunWork<bool>(page->links.size() >= kMinBulkLinkCount, [&] {
-      AppendGraphCsvRows(page->links, text);
+      AppendNamedCsvRows(page->links, *names, text);
       return true;
     });
     is_open = co_await connection.WriteChunk(text);
@@ -118,6 +123,11 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
   bool is_open = co_await connection.StartStream("application/x-ndjson", version);
   while (is_open && changes) {
     Result<std::string> lines = co_await FormatChanges(connection, *changes, max_link_count);
+    if (request.target.GetFlag("names")) lines = co_await InsertStoredNames(connection, *lines);
+    if (!lines) {
+      changes = lines.error();
+      break;
+    }
     if (!changes->empty()) {
       version = changes->back().version;
     } else if (has_heartbeat) {

@@ -2,17 +2,19 @@
 #include "format/json_requests.h"
 #include "format/json_responses.h"
 #include "http/handlers.h"
+#include "http/site_names.h"
 
 namespace spantree {
 namespace {
 
 // `curl -d` labels every body as a form, so any body but text/csv may be JSON or CSV.
-UpdatesRequest ParseTextBody(const Request& request) {
+UpdatesRequest ParseTextBody(const Request& request, SiteNameTable& names) {
+  CsvOptions options{.site_names = request.target.GetFlag("names") ? &names : nullptr};
   const std::string_view body = request.body;
   const size_t start = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
   if (start == body.npos) throw InputError("the body is empty; expected JSON or CSV");
   if (request.encoding != UpdateEncoding::kCsv && (body[start] == '{' || body[start] == '[')) {
-    return ParseUpdatesRequest(body);
+    return ParseUpdatesRequest(body, options.site_names);
   }
   if (body.find_first_of("\r\n") == body.npos) {
     throw InputError(fmt::format(
@@ -20,8 +22,11 @@ UpdatesRequest ParseTextBody(const Request& request) {
         "breaks from a file, --data-binary keeps them",
         QuoteValue(body)));
   }
-  const auto separator = request.target.FindParameter("decimal_separator");
-  CsvReader reader(body, separator ? ParseDecimalSeparator(*separator) : DecimalSeparator::kDetect);
+  if (const auto separator = request.target.FindParameter("decimal_separator")) {
+    options.decimal_separator = ParseDecimalSeparator(*separator);
+  }
+  options.column_mapping = request.target.FindParameter("columns").value_or("");
+  CsvReader reader(body, options);
   return {.updates = reader.ReadUpdates(kMaxUpdatesPerRequest + 1)};
 }
 
@@ -34,9 +39,9 @@ BulkRole ParseBulkParameter(const RequestTarget& target) {
       fmt::format("bulk {} is invalid; expected true, last or false", QuoteValue(value)));
 }
 
-Result<WriteRequest> ParseWriteRequest(Request& request) {
+Result<WriteRequest> ParseWriteRequest(Request& request, SiteNameTable& names) {
   const bool is_binary = request.encoding == UpdateEncoding::kBinary;
-  const UpdatesRequest body = is_binary ? UpdatesRequest() : ParseTextBody(request);
+  const UpdatesRequest body = is_binary ? UpdatesRequest() : ParseTextBody(request, names);
   const size_t update_count =
       is_binary ? ValidateEncodedUpdates(request.body) : body.updates.size();
   if (update_count > kMaxUpdatesPerRequest) {
@@ -67,11 +72,16 @@ HandlerResult HandleUpdates(Connection& connection, Request& request) {
   // Validating the largest valid binary body takes less than 1 ms.
   const size_t max_inline_bytes =
       request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
+  SiteNameTable names;
   auto write = co_await connection.RunWork<WriteRequest>(
-      request.body.size() >= max_inline_bytes, [&] { return ParseWriteRequest(request); });
+      request.body.size() >= max_inline_bytes, [&] { return ParseWriteRequest(request, names); });
   if (!write) co_return MakeErrorResponse(write.error());
   // An acknowledgement may take seconds.
   std::string().swap(request.body);
+  if (!names.lines().empty()) {
+    const auto reply = co_await StoreSiteNames(connection, names);
+    if (!reply) co_return MakeErrorResponse(reply.error());
+  }
 
   auto call = [write = std::move(*write)](Api& api, Callback<VersionRange> callback) mutable {
     api.Write(std::move(write), std::move(callback));

@@ -119,6 +119,14 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
                       }));
 }
 
+void LogClient::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
+  wire::Message message;
+  *message.mutable_log()->mutable_proposal()->mutable_catalog() = std::move(request);
+  leader_caller_.Call(
+      std::move(message), CallKind::kRepeatable,
+      DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::catalog_reply)));
+}
+
 void LogClient::CommitDelta(DeltaRecord delta, Callback<Epoch> callback) {
   wire::Message message;
   wire::DeltaRecord& record = *message.mutable_log()->mutable_proposal()->mutable_delta();

@@ -95,6 +95,8 @@ class LogClient {
   void CreateSession(Callback<SessionId> callback);
   // Any error but OUTCOME_UNKNOWN means that this call applied nothing, and never will.
   void Write(WriteRequest request, Callback<VersionRange> callback);
+  // See log/catalog.h. After an error the request may have taken effect, and can be repeated.
+  void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback);
   // Commits `delta` if the last epoch is delta.epoch - 1; otherwise the error is STALE_EPOCH. After
   // any other error the outcome is unknown.
   void CommitDelta(DeltaRecord delta, Callback<Epoch> callback);

@@ -15,6 +15,7 @@ LogState::LogState(const Snapshot& snapshot)
       truncated_epoch_(last_header_.epoch) {
   wire::LogSnapshot state;
   SPANTREE_CHECK(state.ParseFromString(snapshot.encoded), "index={}", last_header_.index);
+  catalog_ = Catalog(state.catalog());
   for (const wire::LogSnapshot::Session& session : state.sessions()) {
     sessions_[SessionId(session.id())] = {session.last_sequence(), Duration(session.last_use_us()),
                                           DecodeArray<AppliedWrite>(session.recent_writes())};
@@ -27,6 +28,7 @@ LogState::LogState(const Snapshot& snapshot)
 
 std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   wire::LogSnapshot state;
+  *state.mutable_catalog() = catalog_.MakeSnapshot();
   for (const auto& [id, session] : sessions_) {
     wire::LogSnapshot::Session& encoded = *state.add_sessions();
     encoded.set_id(id.value);
@@ -77,6 +79,7 @@ void LogState::RecordWrite(const EntryHeader& header) {
                  session.last_sequence);
   session.last_sequence = header.sequence;
   session.last_use = header.log_time;
+  catalog_.CountUpdates(header.session, header.update_count);
   std::vector<AppliedWrite>& writes = session.recent_writes;
   if (writes.size() == kSessionWindow) writes.erase(writes.begin());
   writes.push_back({{last_header_.version + 1, header.version}, header.payload_hash});
@@ -90,7 +93,13 @@ void LogState::ApplyCommand(const Entry& entry) {
     sessions_[SessionId(command.create_session())].last_use = entry.header.log_time;
   } else if (command.has_expire_sessions_before_us()) {
     const Duration limit(command.expire_sessions_before_us());
-    std::erase_if(sessions_, [&](const auto& session) { return session.second.last_use < limit; });
+    std::erase_if(sessions_, [&](const auto& session) {
+      if (session.second.last_use >= limit) return false;
+      catalog_.HandleExpiry(session.first);
+      return true;
+    });
+  } else if (command.has_catalog()) {
+    sessions_.erase(catalog_.Apply(command.catalog()));
   } else if (command.has_forced_recovery()) {
     ++forced_recovery_count_;
   } else if (command.has_placement()) {

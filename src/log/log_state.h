@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "graph/update.h"
+#include "log/catalog.h"
 #include "log/entry.h"
 
 namespace spantree {
@@ -36,6 +37,7 @@ class LogState {
   std::shared_ptr<const Snapshot> MakeSnapshot() const;
 
   const EntryHeader& last_header() const { return last_header_; }
+  const Catalog& catalog() const { return catalog_; }
   const std::map<SessionId, Session>& sessions() const { return sessions_; }
   const wire::Placement& placement() const { return placement_; }
   uint64_t last_delta_hash() const { return last_delta_hash_; }
@@ -48,6 +50,7 @@ class LogState {
   void ApplyCommand(const Entry& entry);
 
   EntryHeader last_header_;
+  Catalog catalog_;
   std::map<SessionId, Session> sessions_;
   wire::Placement placement_;
   wire::LogMembers members_;

@@ -43,6 +43,8 @@ void Sequencer::HandleProposal(const Caller& caller, wire::Proposal proposal) {
     ResumeEarlyWrites(session);
   } else if (proposal.has_delta()) {
     CommitDelta(caller, std::move(*proposal.mutable_delta()));
+  } else if (proposal.has_catalog()) {
+    HandleCatalogRequest(caller, std::move(*proposal.mutable_catalog()));
   } else {
     CreateSession(caller);
   }

@@ -52,6 +52,9 @@ class Sequencer {
   void ExpireSessions();
   void CommitDelta(const Caller& caller, wire::DeltaRecord delta);
 
+  // sequencer_catalog.cc
+  void HandleCatalogRequest(const Caller& caller, wire::CatalogRequest request);
+
   // sequencer_writes.cc
   void HandleWrite(const Caller& caller, wire::WriteProposal write);
   bool CheckSequence(const Caller& caller, const wire::WriteProposal& write);

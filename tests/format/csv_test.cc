@@ -16,7 +16,7 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 std::vector<Update> ReadAll(std::string_view text, DecimalSeparator separator = {}) {
-  return CsvReader(text, separator).ReadUpdates(SIZE_MAX);
+  return CsvReader(text, {separator}).ReadUpdates(SIZE_MAX);
 }
 
 void ExpectError(const std::string& text, const std::string& expected) {

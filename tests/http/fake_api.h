@@ -55,6 +55,11 @@ class FakeApi : public Api {
         std::move(try_answer_locally));
   }
 
+  // The catalog is always empty.
+  void CallCatalog(wire::CatalogRequest, Callback<wire::CatalogReply> callback) override {
+    callback(wire::CatalogReply());
+  }
+
   void CreateSession(Callback<SessionId> callback) override {
     if (InjectError("CreateSession", callback)) return;
     const SessionId session(++state_.session_count);

@@ -19,8 +19,9 @@ CLIENT_BUFFER_BYTES = 4 << 20
 
 
 def write_graph(cluster, links):
+    """With an op column, a link id may repeat."""
     path = cluster.directory / "graph.csv"
-    path.write_text(format_csv(links, LINK_FIELDS))
+    path.write_text(format_csv(({"op": "put", **link} for link in links), ("op", *LINK_FIELDS)))
     return path
 
 
@@ -210,9 +211,9 @@ def test_interrupted_import_resumes_without_repeating_a_row(start_cluster):
     process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
     wait_until(lambda: get_stored_version(cluster) > 0, "the import has started")
     process.send_signal(signal.SIGINT)
-    match = re.search(r"--skip-rows (\d+)", process.communicate(timeout=TIMEOUT_S)[1])
-    assert match and process.returncode == 1
-    flags = ["--bulk", "--batch-rows", ROWS_PER_REQUEST, "--skip-rows", match[1]]
+    assert "same command again" in process.communicate(timeout=TIMEOUT_S)[1]
+    assert process.returncode == 1
+    flags = ["--bulk", "--batch-rows", ROWS_PER_REQUEST]
     assert cluster.run_json_command("import", path, *flags)["version"] == len(links)
     cluster.model.apply_updates(links)
     verify_tree_layers(cluster)

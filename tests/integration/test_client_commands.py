@@ -2,8 +2,6 @@
 
 import json
 import random
-import re
-import signal
 import subprocess
 
 from cluster_processes import BINARY, TIMEOUT_S, wait_until
@@ -15,11 +13,10 @@ def format_path_graph(link_count):
     return HEADER + "".join(f"{index},{index},{index + 1},1\n" for index in range(link_count))
 
 
-def start_command(cluster, *arguments, stdout=subprocess.PIPE):
+def start_command(cluster, *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE):
     command = [str(argument) for argument in (BINARY, *arguments)]
     command += ["--endpoints", ",".join(cluster.endpoints)]
-    pipe = subprocess.PIPE
-    return subprocess.Popen(command, stdin=pipe, stdout=stdout, stderr=pipe, text=True)
+    return subprocess.Popen(command, stdin=stdin, stdout=stdout, stderr=subprocess.PIPE, text=True)
 
 
 def test_malformed_row_stops_a_file_before_sending_and_a_pipe_at_its_request(
@@ -40,29 +37,15 @@ def test_malformed_row_stops_a_file_before_sending_and_a_pipe_at_its_request(
     assert cluster.run_json_command("total")["version"] == 20
 
 
-def test_interrupted_import_resumes_without_repeating_a_row(start_cluster, tmp_path):
-    cluster = start_cluster(1)
-    row_count = 300_000
-    path = tmp_path / "graph.csv"
-    path.write_text(format_path_graph(row_count))
-    process = start_command(cluster, "import", path, "--batch-rows", 1)
-    wait_until(lambda: cluster.run_json_command("total")["version"] > 0, "the import has started")
-    process.send_signal(signal.SIGINT)
-    match = re.search(r"--skip-rows (\d+)", process.communicate(timeout=TIMEOUT_S)[1])
-    assert match and process.returncode == 1
-    result = cluster.run_json_command("import", path, "--skip-rows", match[1])
-    assert (result["version"], result["total_cost"]) == (row_count, str(row_count))
-
-
 def test_bulk_import_takes_one_epoch_and_matches_ordinary_puts(start_cluster, tmp_path):
     generator = random.Random(1)
     rows = [
-        f"{link_id},{generator.randrange(2000)},{generator.randrange(2000)},"
+        f"put,{link_id},{generator.randrange(2000)},{generator.randrange(2000)},"
         f"{generator.randrange(-50, 5000) / 100}\n"
         for link_id in [*range(20_000), *range(0, 20_000, 7)]
     ]
     path = tmp_path / "graph.csv"
-    path.write_text(HEADER + "".join(rows))
+    path.write_text("op," + HEADER + "".join(rows))
     cluster = start_cluster(3)
     bulk_result = cluster.run_json_command("import", path, "--bulk", "--batch-rows", 3000)
     assert cluster.run_json_command("status")["epoch"] == 1

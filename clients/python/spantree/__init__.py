@@ -1,0 +1,46 @@
+"""Client for spantree, a service for the exact minimum spanning forest of a changing graph."""
+
+from ._client import Client
+from ._errors import SpantreeError, WriteError
+from ._model import (
+    Delete,
+    InTree,
+    InTreeQuery,
+    Link,
+    LinkDetails,
+    Path,
+    PathMax,
+    PathMaxQuery,
+    Put,
+    Reprice,
+    Site,
+    Tolerance,
+    Total,
+    TotalQuery,
+    Tree,
+    TreeChange,
+    WriteResult,
+)
+
+__all__ = [
+    "Client",
+    "Delete",
+    "InTree",
+    "InTreeQuery",
+    "Link",
+    "LinkDetails",
+    "Path",
+    "PathMax",
+    "PathMaxQuery",
+    "Put",
+    "Reprice",
+    "Site",
+    "SpantreeError",
+    "Tolerance",
+    "Total",
+    "TotalQuery",
+    "Tree",
+    "TreeChange",
+    "WriteError",
+    "WriteResult",
+]

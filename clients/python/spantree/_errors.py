@@ -1,0 +1,25 @@
+class SpantreeError(Exception):
+    """A refusal, or a failure that outlasted the timeout. `code` is as in the HTTP API."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class WriteError(SpantreeError):
+    """The first `stored_count` updates are stored, the next `unknown_count` may be, no others."""
+
+    def __init__(
+        self, code: str, message: str, stored_count: int = 0, unknown_count: int = 0
+    ) -> None:
+        super().__init__(code, message)
+        self.stored_count = stored_count
+        self.unknown_count = unknown_count
+
+    def __str__(self) -> str:
+        counts = f"stored_count={self.stored_count}, unknown_count={self.unknown_count}"
+        return f"{super().__str__()} ({counts})"

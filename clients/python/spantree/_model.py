@@ -1,0 +1,146 @@
+"""Updates, queries and answers. Every answer is exact at its `version`."""
+
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any, NamedTuple
+
+# An id or a name. A string of decimal digits without a leading zero is an id.
+Site = int | str
+# A float stands for its shortest decimal form: 0.1 is exactly 0.1.
+CostLike = Decimal | int | float | str
+
+
+class Link(NamedTuple):
+    link_id: int
+    site_a: Site
+    site_b: Site
+    cost: Decimal
+
+
+class Put(NamedTuple):
+    link_id: int
+    site_a: Site
+    site_b: Site
+    cost: CostLike
+
+
+class Delete(NamedTuple):
+    link_id: int
+
+
+class Reprice(NamedTuple):
+    link_id: int
+    cost: CostLike
+
+
+@dataclass(frozen=True)
+class WriteResult:
+    """The versions of the updates, in order, as one range per atomic request."""
+
+    version_ranges: list[range]
+
+    @property
+    def version(self) -> int:
+        """Of the last update; 0 if there was none."""
+        return self.version_ranges[-1][-1] if self.version_ranges else 0
+
+
+class TotalQuery(NamedTuple):
+    pass
+
+
+class InTreeQuery(NamedTuple):
+    link_id: int
+
+
+class PathMaxQuery(NamedTuple):
+    site_a: Site
+    site_b: Site
+
+
+@dataclass(slots=True)
+class Total:
+    version: int
+    total_cost: Decimal
+    link_count: int
+    site_count: int
+    component_count: int
+
+
+@dataclass(slots=True)
+class InTree:
+    version: int
+    in_tree: bool
+
+    def __bool__(self) -> bool:
+        return self.in_tree
+
+
+@dataclass(slots=True)
+class PathMax:
+    """`link` is None for disconnected, unknown or equal sites."""
+
+    version: int
+    connected: bool
+    link: Link | None
+
+
+@dataclass(slots=True)
+class Path:
+    """`links` is in order from site_a."""
+
+    version: int
+    connected: bool
+    total_cost: Decimal
+    links: list[Link]
+
+
+@dataclass(slots=True)
+class LinkDetails:
+    version: int
+    link: Link | None
+    in_tree: bool
+
+
+@dataclass(slots=True)
+class Tolerance(LinkDetails):
+    """`kind` is "tree", "non_tree", "bridge", "self_loop" or "absent".
+
+    `swap_link` replaces a tree link whose cost rises above `swap_cost`, and is evicted by a
+    non-tree link whose cost falls below it.
+    """
+
+    kind: str
+    swap_link: Link | None
+    swap_cost: Decimal | None
+    swaps_at_equal_cost: bool | None
+
+
+@dataclass(slots=True)
+class TreeChange:
+    from_version: int
+    version: int
+    removed: list[Link]
+    added: list[Link]
+    total_cost: Decimal
+
+
+@dataclass(slots=True)
+class Tree:
+    version: int
+    links: list[Link]
+
+    def to_dataframe(self) -> Any:
+        """Returns a pandas DataFrame of Python objects, which no operation turns into floats."""
+        import pandas
+
+        return pandas.DataFrame(self.links, columns=Link._fields, dtype=object)
+
+    def to_networkx(self) -> Any:
+        """Returns a networkx.Graph whose edges have the attributes link_id and weight."""
+        import networkx
+
+        graph = networkx.Graph()
+        for link in self.links:
+            graph.add_edge(link.site_a, link.site_b, link_id=link.link_id, weight=link.cost)
+        return graph

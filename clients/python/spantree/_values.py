@@ -1,0 +1,106 @@
+"""Converts ids, sites and costs to JSON and back. A value is exact, or a ValueError is raised."""
+
+import dataclasses
+import json
+import re
+from collections.abc import Callable
+from decimal import Decimal
+from numbers import Integral, Real
+from typing import Any, TypeVar
+
+from ._model import Link, Site
+
+Answer = TypeVar("Answer")
+
+_ID_LIMIT = 1 << 64
+# By the size of a float: the first integer that another one may have been rounded to.
+_EXACT_FLOAT_LIMITS = {2: 1 << 11, 4: 1 << 24, 8: 1 << 53}
+_PLAIN_COST = re.compile(r"-?[0-9]+\.?[0-9]*")
+_DECIMAL_COST = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,4})?")
+
+
+def convert_id(field: str, value: Any) -> int:
+    if type(value) is int and 0 <= value < _ID_LIMIT:
+        return value
+    if isinstance(value, str):
+        is_integer = value.isascii() and value.isdigit()
+    else:
+        is_integer = isinstance(value, (Real, Decimal)) and not isinstance(value, bool)
+        is_integer = is_integer and value == value and 0 <= value < _ID_LIMIT * 2 and value % 1 == 0
+    if not is_integer or int(value) >= _ID_LIMIT:
+        raise ValueError(f"{field} {value!r} is not an unsigned 64-bit integer")
+    is_float = not isinstance(value, (str, Integral, Decimal))
+    if is_float and value >= _EXACT_FLOAT_LIMITS.get(getattr(value, "itemsize", 8), 0):
+        raise ValueError(
+            f"{field} {value!r} is a float that may have lost digits; use the dtype UInt64 or str"
+        )
+    return int(value)
+
+
+def convert_site(field: str, value: Any) -> Site:
+    return value if isinstance(value, str) and value else convert_id(field, value)
+
+
+def encode_site(field: str, value: Any, encoded_texts: dict[str, str]) -> str:
+    """`encoded_texts` collects the strings among the values, with their JSON."""
+    if not isinstance(value, str) or not value:
+        return str(convert_id(field, value))
+    if value not in encoded_texts:
+        encoded_texts[value] = json.dumps(value, ensure_ascii=False)
+    return encoded_texts[value]
+
+
+def format_cost(value: Any) -> str:
+    text = str(value)
+    if len(text) <= 17 and _PLAIN_COST.fullmatch(text):
+        return text
+    if not (match := _DECIMAL_COST.fullmatch(text)):
+        raise ValueError(f"cost {value!r} is not a decimal number")
+    if len(match[1].replace(".", "").strip("0")) > 17:
+        raise ValueError(f"cost {value!r} has more than 17 significant digits")
+    magnitude = Decimal(text).copy_abs()
+    if magnitude and not Decimal("1e-20") <= magnitude <= Decimal("1e20"):
+        raise ValueError(f"cost {value!r} has a magnitude outside 1e-20 to 1e20")
+    return text
+
+
+def decode_site(text: str) -> Site:
+    if text.isdigit() and text.isascii() and (text[0] != "0" or text == "0"):
+        site_id = int(text)
+        return site_id if site_id < _ID_LIMIT else text
+    return text
+
+
+def decode_csv_site(text: str) -> Site:
+    """An apostrophe guards a name that a spreadsheet would evaluate."""
+    if text[0] == "'" and text.lstrip("'").startswith(("=", "+", "-", "@")):
+        return text[1:]
+    return decode_site(text)
+
+
+def _decode_link(link: dict[str, str]) -> Link:
+    site_a, site_b = decode_site(link["site_a"]), decode_site(link["site_b"])
+    return Link(int(link["link_id"]), site_a, site_b, Decimal(link["cost"]))
+
+
+_FIELD_DECODERS: dict[str, Callable[[Any], object]] = {
+    **dict.fromkeys(["link", "swap_link"], _decode_link),
+    **dict.fromkeys(["links", "removed", "added"], lambda links: list(map(_decode_link, links))),
+    **dict.fromkeys(["total_cost", "swap_cost"], Decimal),
+}
+
+
+def make_decoder(answer_type: type[Answer]) -> Callable[[Any], Answer]:
+    """The fields of the dataclass `answer_type` have the names of the response's."""
+    decoders = [
+        (field.name, _FIELD_DECODERS.get(field.name)) for field in dataclasses.fields(answer_type)
+    ]
+
+    def decode_answer(response: Any) -> Answer:
+        values = []
+        for name, decode in decoders:
+            value = response[name]
+            values.append(value if decode is None or value is None else decode(value))
+        return answer_type(*values)
+
+    return decode_answer

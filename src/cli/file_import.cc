@@ -1,0 +1,251 @@
+#include "cli/file_import.h"
+
+#include <boost/json.hpp>
+#include <csignal>
+
+#include "cli/site_name_client.h"
+#include "client/bulk_writer.h"
+#include "format/csv_validation.h"
+#include "io/checksum.h"
+
+namespace spantree {
+namespace {
+
+// Below this, ordinary epochs take a few seconds at most.
+constexpr uint64_t kMinBulkRowCount = 1'000'000;
+// About 1 MB, which the log replicates without fragmenting it.
+constexpr size_t kRowsPerBulkRequest = 30'000;
+
+volatile std::sig_atomic_t is_interrupted = 0;
+
+// The first signal lets the pending requests finish, so that the report is exact.
+void HandleInterrupt(int signal_number) {
+  is_interrupted = 1;
+  std::signal(signal_number, SIG_DFL);
+}
+
+// Returns the version of all stored updates once it is visible, which makes it the client's floor.
+// A linearizable read omits the rows of an open bulk run, and the status may be stale.
+Version AwaitStoredVersion(ClientCommand& command) {
+  const boost::json::value status = command.SendRequest("GET", "/v1/status");
+  const Version version = std::max(command.AnswerQuery(TotalQuery{}).version,
+                                   Version(status.at("version").to_number<uint64_t>()));
+  command.Await<QueryResults>([&](const auto& callback) {
+    command.client().AnswerQueries({TotalQuery{}}, version, callback);
+  });
+  return version;
+}
+
+void CheckLinkIdsAreUnused(ClientCommand& command, LinkId first_id, uint64_t id_count) {
+  LinksQuery query;
+  for (uint64_t index = 0; index < id_count; ++index) query.link_ids.push_back(first_id + index);
+  const auto response = command.Await<boost::json::value>(
+      [&](const auto& callback) { command.client().AnswerAnalysis(query, callback); });
+  for (const boost::json::value& result : response.at("results").as_array()) {
+    if (result.at("link").is_null()) continue;
+    throw InputError(fmt::format(
+        "a numbered row would replace the stored link {}; pass --first-link-id or --replace",
+        result.at("link").at("link_id").as_string().c_str()));
+  }
+}
+
+class FileImport {
+ public:
+  FileImport(ClientCommand& command, ImportOptions options)
+      : command_(command), options_(std::move(options)) {
+    if (options_.has_site_names.value_or(true)) options_.csv.site_names = &site_names_;
+    options_.csv.detects_site_names = !options_.has_site_names.has_value();
+  }
+
+  void Run() {
+    try {
+      StoreInput();
+    } catch (const std::runtime_error& error) {
+      report_.error = error.what();
+    }
+    if (report_.error) {
+      throw std::runtime_error(fmt::format("{}: {}\n{}",
+                                           options_.path == "-" ? "stdin" : options_.path,
+                                           *report_.error, DescribeStoredRows()));
+    }
+    try {
+      PrintVisibleResult();
+      FinishJob();
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format("all {} rows were stored, but then: {}",
+                                           skipped_row_count_ + report_.stored_row_count,
+                                           error.what()));
+    }
+  }
+
+ private:
+  void StoreInput() {
+    InputFile input(options_.path);
+    if (input.is_seekable()) {
+      ProgressReporter progress("validating");
+      file_ = ValidateCsvFile(input, options_.csv, [&](uint64_t row_count) {
+        progress.Update(row_count, input.GetReadFraction());
+      });
+      CheckSkippedRowCount(file_->rows.row_count);
+    }
+    CsvReader reader(input.stream(), options_.csv);
+    if (file_ || options_.job_name) ResumeJob();
+    RowSummary skipped;
+    while (reader.SkipRows(std::min<uint64_t>(4096, skipped_row_count_ - skipped.row_count),
+                           skipped) > 0) {
+    }
+    CheckSkippedRowCount(skipped.row_count);
+    if (!reader.HasField(kLinkIdField)) StartNumbering();
+    WriteRows(reader);
+  }
+
+  void CheckSkippedRowCount(uint64_t row_count) const {
+    if (skipped_row_count_ <= row_count) return;
+    throw InputError(
+        fmt::format("cannot skip {} rows: the input has {}", skipped_row_count_, row_count));
+  }
+
+  void ResumeJob() {
+    StartJob();
+    if (options_.restarts_job) {
+      FinishJob();
+      StartJob();
+    }
+    if (skipped_row_count_ == options_.skipped_row_count) return;
+    fmt::print(stderr,
+               "resuming after row {} of an interrupted run; --restart applies all rows again\n",
+               skipped_row_count_);
+  }
+
+  void StartJob() {
+    const boost::json::value session = command_.SendRequest("POST", "/v1/sessions");
+    job_session_ = SessionId(ParseUnsigned("session", session.at("session").as_string()));
+    const std::string target =
+        fmt::format("/v1/jobs?key={}&session={}&min_update_count={}",
+                    options_.job_name ? ComputeChecksum(*options_.job_name) : file_->hash,
+                    *job_session_, options_.skipped_row_count);
+    skipped_row_count_ =
+        command_.SendRequest("POST", target).at("update_count").to_number<uint64_t>();
+    command_.client().UseOnlySession(*job_session_);
+  }
+
+  void FinishJob() {
+    if (!job_session_) return;
+    command_.SendRequest("POST", fmt::format("/v1/jobs/finish?session={}", *job_session_));
+  }
+
+  void StartNumbering() {
+    fmt::print(stderr, "no link_id column: rows are numbered from {}\n",
+               *options_.csv.first_link_id);
+    checks_link_ids_ =
+        !options_.replaces_links && AwaitStoredVersion(link_id_checker_) != Version();
+    checked_row_count_ = skipped_row_count_;
+  }
+
+  // Precedes the sending of the rows through `last_row`. It may run on the parser's thread.
+  void PrepareRows(uint64_t last_row) {
+    while (checks_link_ids_ && checked_row_count_ < last_row) {
+      const uint64_t row_count =
+          std::min<uint64_t>(kMaxLinksPerQuery, last_row - checked_row_count_);
+      CheckLinkIdsAreUnused(link_id_checker_, *options_.csv.first_link_id + checked_row_count_,
+                            row_count);
+      checked_row_count_ += row_count;
+    }
+    site_name_client_.StoreNewNames(site_names_);
+  }
+
+  // A bulk run rebuilds the forest, so it must be large relative to that. Of a pipe, `rows` is only
+  // the start, and its run begins once it has proved that large.
+  std::optional<uint64_t> ChooseBulkStartRow(const RowSummary& rows) {
+    if (options_.is_bulk) return *options_.is_bulk ? std::optional<uint64_t>(0) : std::nullopt;
+    if (!rows.has_only_puts || rows.row_count < kMinBulkRowCount) return std::nullopt;
+    const QueryResults results = command_.AnswerQuery(TotalQuery{});
+    const uint64_t site_count = std::get<TreeSummary>(results.results.at(0)).site_count;
+    if (rows.row_count >= site_count) return 0;
+    return file_ ? std::nullopt : std::optional(site_count - rows.row_count);
+  }
+
+  void WriteRows(CsvReader& reader) {
+    const std::vector<Update> prefetched_rows =
+        reader.ReadUpdates(file_ || options_.is_bulk ? 0 : kMinBulkRowCount);
+    const auto is_put = [](const Update& update) { return update.operation == Operation::kPut; };
+    const RowSummary rows =
+        file_ ? RowSummary{file_->rows.row_count - skipped_row_count_, file_->rows.has_only_puts}
+              : RowSummary{prefetched_rows.size(), std::ranges::all_of(prefetched_rows, is_put)};
+    PrepareRows(skipped_row_count_ + rows.row_count);
+
+    BulkWriteOptions options{.prefetched_rows = prefetched_rows,
+                             .bulk_start_row = ChooseBulkStartRow(rows)};
+    options.rows_per_request = options_.rows_per_request.value_or(
+        options.bulk_start_row ? kRowsPerBulkRequest : kMaxUpdatesPerRequest);
+    options.on_rows_parsed = [&](uint64_t row_count) {
+      PrepareRows(skipped_row_count_ + row_count);
+    };
+    ProgressReporter progress("storing");
+    options.on_progress = [&](uint64_t row_count) {
+      const double fraction =
+          static_cast<double>(row_count) / std::max<uint64_t>(1, rows.row_count);
+      progress.Update(row_count, file_ ? std::optional(fraction) : std::nullopt);
+    };
+    options.is_interrupted = [] { return is_interrupted != 0; };
+    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleInterrupt);
+    report_ = WriteAllRows(command_.io_context(), command_.client(), reader, options);
+    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
+  }
+
+  std::string DescribeStoredRows() const {
+    if (report_.stored_row_count + report_.unknown_row_count == 0) return "no row was stored";
+    const uint64_t last_row = skipped_row_count_ + report_.stored_row_count;
+    std::string text =
+        report_.stored_row_count == 0
+            ? "no row was confirmed as stored"
+            : fmt::format("rows {} to {} were stored", skipped_row_count_ + 1, last_row);
+    if (report_.unknown_row_count > 0) {
+      text += fmt::format(", the outcome of rows {} to {} is unknown", last_row + 1,
+                          last_row + report_.unknown_row_count);
+    }
+    text += ", and no later row was stored; ";
+    if (job_session_) return text + "run the same command again to resume";
+    return text +
+           fmt::format("continue with --skip-rows {}{}", last_row,
+                       report_.unknown_row_count > 0 ? ", which may apply those rows twice" : "");
+  }
+
+  void PrintVisibleResult() {
+    if (!report_.versions && skipped_row_count_ > 0) AwaitStoredVersion(command_);
+    const QueryResults results = command_.AnswerQuery(TotalQuery{});
+    const auto& summary = std::get<TreeSummary>(results.results.at(0));
+    boost::json::object object = {{"row_count", report_.stored_row_count}};
+    if (skipped_row_count_ > 0) object["skipped_row_count"] = skipped_row_count_;
+    if (report_.versions) {
+      object["first_version"] = report_.versions->first.value;
+      object["last_version"] = report_.versions->last.value;
+    }
+    object.insert({{"version", results.version.value},
+                   {"total_cost", summary.total_cost.ToString()},
+                   {"link_count", summary.link_count},
+                   {"site_count", summary.site_count},
+                   {"component_count", summary.component_count}});
+    PrintObject(command_, serialize(object) + '\n');
+  }
+
+  ClientCommand& command_;
+  ImportOptions options_;
+  SiteNameTable site_names_;
+  SiteNameClient site_name_client_{command_.options()};
+  std::optional<ValidatedFile> file_;  // Absent for a pipe.
+  std::optional<SessionId> job_session_;
+  uint64_t skipped_row_count_ = options_.skipped_row_count;
+  ClientCommand link_id_checker_{command_.options(), false};
+  bool checks_link_ids_ = false;
+  uint64_t checked_row_count_ = 0;
+  BulkWriteReport report_;
+};
+
+}  // namespace
+
+void ImportFile(ClientCommand& command, const ImportOptions& options) {
+  FileImport(command, options).Run();
+}
+
+}  // namespace spantree

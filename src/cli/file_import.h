@@ -1,0 +1,28 @@
+// Stores the rows of a CSV file or pipe exactly once, across interruptions.
+//
+// A file is validated before anything is sent. Its rows are written within a job (log/catalog.h)
+// whose key is the file's hash, so the cluster knows how many an earlier run has stored.
+#pragma once
+
+#include "cli/client_command.h"
+#include "format/csv_reader.h"
+
+namespace spantree {
+
+struct ImportOptions {
+  std::string path;
+  CsvOptions csv{.first_link_id = LinkId(1)};
+  std::optional<bool> has_site_names;
+  bool replaces_links = false;
+  std::optional<std::string> job_name;
+  bool restarts_job = false;
+  uint64_t skipped_row_count = 0;
+  std::optional<size_t> rows_per_request;
+  std::optional<bool> is_bulk;
+};
+
+// Prints the tree's summary once all rows are visible. Otherwise throws a std::runtime_error that
+// says which rows were stored.
+void ImportFile(ClientCommand& command, const ImportOptions& options);
+
+}  // namespace spantree

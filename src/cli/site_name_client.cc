@@ -1,0 +1,46 @@
+#include "cli/site_name_client.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/json/serialize.hpp>
+
+namespace spantree {
+
+void SiteNameClient::StoreNewNames(const SiteNameTable& names) {
+  boost::json::array sites;
+  for (const std::string_view name :
+       SplitSiteNames(std::string_view(names.lines()).substr(stored_byte_count_))) {
+    sites.emplace_back(boost::json::object{{"name", name}});
+  }
+  if (sites.empty()) return;
+  command_.SendRequest("POST", "/v1/sites/add", R"({"sites":)" + serialize(sites) + "}");
+  stored_byte_count_ = names.lines().size();
+}
+
+const SiteNameTable& SiteNameClient::FetchNames(std::vector<SiteId> ids) {
+  constexpr size_t kMaxIdsPerUrl = 500;
+  std::erase_if(ids, [&](SiteId id) { return !fetched_names_.FindName(id).empty(); });
+  if (ids.empty() || !fetches_names_) return fetched_names_;
+  if (ids.size() > kMaxIdsPerUrl) return FetchAllNames();
+  return FetchTarget(fmt::format("/v1/sites?site_ids={}", fmt::join(ids, ",")));
+}
+
+const SiteNameTable& SiteNameClient::FetchAllNames() { return FetchTarget("/v1/sites"); }
+
+SiteId SiteNameClient::ResolveSite(std::string_view field_name, std::string_view text) {
+  SiteResolver resolver;
+  const SiteId id = resolver.ResolveSite(field_name, text);
+  if (resolver.name_ids.empty()) return id;
+  resolver.stored_names = FetchTarget(fmt::format("/v1/sites?site_ids={}", id));
+  return resolver.ResolveSite(field_name, text);
+}
+
+const SiteNameTable& SiteNameClient::FetchTarget(const std::string& target) {
+  const boost::json::value response = command_.SendRequest("GET", target);
+  for (const boost::json::value& site : response.at("sites").as_array()) {
+    fetched_names_.AddName(site.at("name").as_string());
+  }
+  return fetched_names_;
+}
+
+}  // namespace spantree

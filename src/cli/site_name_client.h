@@ -1,0 +1,41 @@
+// Blocking access to a cluster's site names. It has connections of its own, so it can be used
+// within a callback of the command's client, or on another thread.
+#pragma once
+
+#include "cli/client_command.h"
+#include "format/site_fields.h"
+
+namespace spantree {
+
+inline constexpr const char* kSiteIdsDescription = "Print the ids of sites instead of their names";
+
+// Every method throws std::runtime_error if the cluster refuses or does not answer.
+class SiteNameClient {
+ public:
+  // Unless `fetches_names`, FetchNames finds nothing.
+  explicit SiteNameClient(const ClientOptions& options, bool fetches_names = true)
+      : command_(options, false), fetches_names_(fetches_names) {}
+
+  // Stores the names that `names` has gained since the last call.
+  void StoreNewNames(const SiteNameTable& names);
+  // The result has at least the stored names of `ids`.
+  const SiteNameTable& FetchNames(std::vector<SiteId> ids);
+  const SiteNameTable& FetchAllNames();
+  // `text` is an id or a stored name.
+  SiteId ResolveSite(std::string_view field_name, std::string_view text);
+  std::string InsertNames(std::string_view json) {
+    return InsertSiteNames(json, FetchNames(FindNamedSites(json)));
+  }
+
+  const SiteNameTable& fetched_names() const { return fetched_names_; }
+
+ private:
+  const SiteNameTable& FetchTarget(const std::string& target);
+
+  ClientCommand command_;
+  bool fetches_names_;
+  SiteNameTable fetched_names_;
+  size_t stored_byte_count_ = 0;
+};
+
+}  // namespace spantree

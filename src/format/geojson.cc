@@ -1,0 +1,118 @@
+#include "format/geojson.h"
+
+#include <boost/json/serialize.hpp>
+#include <charconv>
+#include <cmath>
+
+#include "format/csv_writer.h"
+#include "format/fields.h"
+#include "format/site_fields.h"
+#include "format/text_builder.h"
+#include "graph/check.h"
+
+namespace spantree {
+namespace {
+
+enum SiteField : uint8_t { kSiteIdField, kNameField, kLongitudeField, kLatitudeField };
+constexpr auto kSiteFields = std::to_array<CsvField>({{"site_id", {"id", "nodeid"}},
+                                                      {"name", {"sitename", "site", "node"}},
+                                                      {"longitude", {"lon", "lng", "long", "x"}},
+                                                      {"latitude", {"lat", "y"}}});
+
+// No valid value has a thousands separator, so a comma is the decimal separator.
+double ParseDegrees(std::string_view field_name, std::string_view text, int limit) {
+  std::string number(text.substr(text.starts_with('+') ? 1 : 0));
+  std::ranges::replace(number, ',', '.');
+  double degrees = NAN;
+  const char* const end = number.data() + number.size();
+  if (std::from_chars(number.data(), end, degrees).ptr == end && std::abs(degrees) <= limit) {
+    return degrees;
+  }
+  throw InputError(fmt::format("{0} {1} is not a number of WGS 84 degrees from -{2} to {2}",
+                               field_name, QuoteValue(text), limit));
+}
+
+}  // namespace
+
+GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, std::string_view column_mapping) {
+  CsvTokenizer tokenizer(sites_input);
+  const CsvHeader header(tokenizer, kSiteFields, column_mapping);
+  if (!header.HasField(kNameField)) header.RequireField(kSiteIdField);
+  header.RequireField(kLongitudeField);
+  header.RequireField(kLatitudeField);
+  while (tokenizer.ReadRecord()) {
+    if (IsBlank(tokenizer.fields())) continue;
+    try {
+      header.CheckFieldCount(tokenizer, /*allows_fewer=*/false);
+      AddSite(header, tokenizer.fields());
+    } catch (const InputError& error) {
+      throw InputError(
+          fmt::format("line {}: {}", tokenizer.line_number(), header.AppendColumn(error.what())));
+    }
+  }
+}
+
+// A site is found by its id and by its name, because the graph may use either.
+void GeoJsonWriter::AddSite(const CsvHeader& header, CsvRecord record) {
+  const Site site{ParseDegrees("longitude", header.GetValue(record, kLongitudeField), 180),
+                  ParseDegrees("latitude", header.GetValue(record, kLatitudeField), 90),
+                  std::string(RemoveFormulaGuard(header.GetValue(record, kNameField)))};
+  const SiteField key_field = header.HasField(kSiteIdField) ? kSiteIdField : kNameField;
+  const std::string_view key_name = kSiteFields[key_field].name;
+  const std::string_view key = RemoveFormulaGuard(header.GetValue(record, key_field));
+  const bool is_name = key_field == kNameField ? !TryParseSiteId(key) : ResemblesSiteName(key);
+  if (is_name) CheckSiteName(key_name, key);
+  const SiteId id = is_name ? HashSiteName(key) : SiteId(ParseUnsigned(key_name, key));
+  if (!sites_.emplace(id, site).second) {
+    throw InputError(fmt::format("{} {} appears twice", key_name, QuoteValue(key)));
+  }
+  if (site.name.empty() || HashSiteName(site.name) == id) return;
+  const auto [position, is_new] = sites_.emplace(HashSiteName(site.name), site);
+  position->second.is_ambiguous = !is_new;
+}
+
+const GeoJsonWriter::Site* GeoJsonWriter::FindSite(SiteId id) const {
+  const auto position = sites_.find(id);
+  return position == sites_.end() || position->second.is_ambiguous ? nullptr : &position->second;
+}
+
+// Section 3.1.9 of the RFC cuts a line at the antimeridian.
+std::string GeoJsonWriter::FormatLine(const Site& start, const Site& end) {
+  const double wrapped_degrees = 360 - std::abs(start.longitude - end.longitude);
+  if (wrapped_degrees >= 180) {
+    return fmt::format(R"({{"type":"LineString","coordinates":[[{},{}],[{},{}]]}})",
+                       start.longitude, start.latitude, end.longitude, end.latitude);
+  }
+  const double fraction =
+      wrapped_degrees == 0 ? 0 : (180 - std::abs(start.longitude)) / wrapped_degrees;
+  const double longitude = std::copysign(180, start.longitude);
+  const double latitude = std::lerp(start.latitude, end.latitude, fraction);
+  return fmt::format(
+      R"({{"type":"MultiLineString","coordinates":[[[{},{}],[{},{}]],[[{},{}],[{},{}]]]}})",
+      start.longitude, start.latitude, longitude, latitude, -longitude, latitude, end.longitude,
+      end.latitude);
+}
+
+bool GeoJsonWriter::AppendFeature(const Link& link, const SiteNameTable& names,
+                                  std::string& output) const {
+  AppendText(output, R"({"type":"Feature","properties":{"link_id":")", link.id, R"(","cost":)",
+             link.cost);
+  const auto append_site = [&](std::string_view site_key, std::string_view name_key, SiteId id) {
+    const Site* const site = FindSite(id);
+    const boost::json::string_view name = names.FindName(id);
+    output += site_key;
+    if (name.empty()) AppendText(output, "\"", id, "\"");
+    if (!name.empty()) output += boost::json::serialize(name);
+    if (site != nullptr && !site->name.empty()) {
+      output.append(name_key) += boost::json::serialize(boost::json::string_view(site->name));
+    }
+    return site;
+  };
+  const Site* const start = append_site(R"(,"site_a":)", R"(,"name_a":)", link.site_a);
+  const Site* const end = append_site(R"(,"site_b":)", R"(,"name_b":)", link.site_b);
+  const bool is_located = start != nullptr && end != nullptr;
+  output.append(R"(},"geometry":)").append(is_located ? FormatLine(*start, *end) : "null") += '}';
+  return is_located;
+}
+
+}  // namespace spantree

@@ -1,0 +1,116 @@
+#include "format/site_fields.h"
+
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+#include <boost/nowide/utf/convert.hpp>
+
+#include "format/fields.h"
+#include "graph/check.h"
+#include "graph/decimal_digits.h"
+
+namespace spantree {
+namespace {
+
+// What pandas, QGIS and spreadsheets write for a missing value.
+constexpr auto kMissingValues = std::to_array<std::string_view>(
+    {"nan", "NaN", "<NA>", "NULL", "null", "#N/A", "#REF!", "#VALUE!", "#NAME?"});
+
+bool ResemblesNumber(std::string_view text) {
+  return text.find_first_not_of("0123456789.,+-eE ") == text.npos && text.find_first_of("eE") != 0;
+}
+
+std::string_view FindNameDefect(std::string_view text) {
+  const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
+  if (text.empty() || std::ranges::count(kMissingValues, text) > 0) return "is a missing value";
+  if (TryParseSiteId(text)) return "is an id, not a name";
+  if (text.size() > kMaxSiteNameBytes) return "is longer than 255 bytes";
+  if (text.front() == ' ' || text.back() == ' ') return "starts or ends with a space";
+  if (std::ranges::any_of(text, is_control)) return "has a line break or another control character";
+  if (boost::nowide::utf::convert_string<char>(text.begin(), text.end()) != text) {
+    return "is not UTF-8; save the file as CSV UTF-8";
+  }
+  if (ResemblesNumber(text) && (text.find("e+") != text.npos || text.find("E+") != text.npos)) {
+    return "is in floating-point notation and may have lost digits; store the value as text";
+  }
+  return {};
+}
+
+// Calls on_site(id, digits). Inside a JSON string every quote is escaped, so only keys match.
+template <class OnSite>
+void ScanNamedSites(std::string_view json, OnSite on_site) {
+  constexpr std::string_view kKeyPrefix = "\"site_";
+  for (size_t start = json.find(kKeyPrefix); start != json.npos; start = json.find(kKeyPrefix)) {
+    json.remove_prefix(start + kKeyPrefix.size());
+    if (!json.starts_with(R"(a":")") && !json.starts_with(R"(b":")")) continue;
+    json.remove_prefix(4);
+    const char* const digits = json.begin();
+    SiteId id;
+    if (ConsumeDigits(json, id.value) && MayHaveName(id)) on_site(id, {digits, json.begin()});
+  }
+}
+
+}  // namespace
+
+std::optional<SiteId> TryParseSiteId(std::string_view text) {
+  SiteId id;
+  const bool has_leading_zero = text.size() > 1 && text[0] == '0';
+  if (has_leading_zero || !ConsumeDigits(text, id.value) || !text.empty()) return std::nullopt;
+  return id;
+}
+
+bool ResemblesSiteName(std::string_view text) { return !ResemblesNumber(text); }
+
+void CheckSiteName(std::string_view field_name, std::string_view text) {
+  if (const std::string_view defect = FindNameDefect(text); !defect.empty()) {
+    throw InputError(fmt::format("{} {} {}", field_name, QuoteValue(text), defect));
+  }
+}
+
+SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameTable* names) {
+  if (names == nullptr || text.empty() || TryParseSiteId(text)) {
+    return SiteId(ParseUnsigned(field_name, text));
+  }
+  if (const SiteId id = HashSiteName(text); names->FindName(id) == text) return id;
+  CheckSiteName(field_name, text);
+  return names->AddName(text);
+}
+
+SiteId SiteResolver::ResolveSite(std::string_view field_name, std::string_view text) {
+  if (const std::optional<SiteId> id = TryParseSiteId(text)) return *id;
+  const SiteId id = HashSiteName(text);
+  if (!stored_names && !text.empty()) return name_ids.emplace_back(id);
+  if (!text.empty() && stored_names->FindName(id) == text) return id;
+  if (!ResemblesSiteName(text)) return SiteId(ParseUnsigned(field_name, text));
+  throw InputError(fmt::format("{} {} is not an unsigned 64-bit integer or a stored site name",
+                               field_name, QuoteValue(text)));
+}
+
+std::vector<SiteId> FindNamedSites(std::span<const Link> links) {
+  std::vector<SiteId> ids;
+  for (const Link& link : links) {
+    if (MayHaveName(link.site_a)) ids.push_back(link.site_a);
+    if (MayHaveName(link.site_b)) ids.push_back(link.site_b);
+  }
+  return ids;
+}
+
+std::vector<SiteId> FindNamedSites(std::string_view json) {
+  std::vector<SiteId> ids;
+  ScanNamedSites(json, [&](SiteId id, std::string_view) { ids.push_back(id); });
+  return ids;
+}
+
+std::string InsertSiteNames(std::string_view json, const SiteNameTable& names) {
+  std::string output;
+  const char* copied_end = json.begin();
+  ScanNamedSites(json, [&](SiteId id, std::string_view digits) {
+    const std::string_view name = names.FindName(id);
+    if (name.empty()) return;
+    output.append(copied_end, digits.begin() - 1);
+    output += boost::json::serialize(boost::json::string_view(name));
+    copied_end = digits.end() + 1;
+  });
+  return output.append(copied_end, json.end());
+}
+
+}  // namespace spantree

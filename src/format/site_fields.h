@@ -1,0 +1,42 @@
+// Sites as text. Decimal digits without a leading zero are always an id, so a text names one site
+// wherever it appears.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "graph/link.h"
+#include "graph/site_names.h"
+
+namespace spantree {
+
+inline constexpr size_t kMaxSiteNameBytes = 255;
+
+std::optional<SiteId> TryParseSiteId(std::string_view text);
+// False for an empty text and for one that may be a damaged id, such as "-1" or "1.5".
+bool ResemblesSiteName(std::string_view text);
+// Throws an InputError that names `field_name` unless `text` may be the name of a site.
+void CheckSiteName(std::string_view field_name, std::string_view text);
+// Parses an id, or else a name, which it adds to `names`. Without `names` only ids are accepted.
+SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameTable* names);
+
+// Parses the sites of queries in two passes. The first collects the ids of possible names. If there
+// are any, the caller sets `stored_names` and repeats the pass, which rejects unknown names.
+struct SiteResolver {
+  SiteId ResolveSite(std::string_view field_name, std::string_view text);
+
+  std::vector<SiteId> name_ids;
+  std::optional<SiteNameTable> stored_names;
+};
+
+// The sites of `links` that may have a name.
+std::vector<SiteId> FindNamedSites(std::span<const Link> links);
+// For the JSON of this program's responses: the site_a and site_b values that may have a name.
+std::vector<SiteId> FindNamedSites(std::string_view json);
+// Replaces those values by their names.
+std::string InsertSiteNames(std::string_view json, const SiteNameTable& names);
+
+}  // namespace spantree

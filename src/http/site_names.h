@@ -1,0 +1,32 @@
+// Site names in requests and responses. The Api knows sites only by id.
+#pragma once
+
+#include "format/site_fields.h"
+#include "http/connection.h"
+
+namespace spantree {
+
+// The stored names of `ids`. Without ids it calls nothing.
+Awaitable<Result<SiteNameTable>> FetchSiteNames(Connection& connection, std::vector<SiteId> ids);
+Awaitable<Result<wire::CatalogReply>> StoreSiteNames(Connection& connection,
+                                                     const SiteNameTable& names);
+// The parameters site_a and site_b.
+Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& connection,
+                                                               const RequestTarget& target);
+// InsertSiteNames with the stored names.
+Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::string json);
+
+// Like Connection::RunWork for parse(resolver), with the second pass that names need.
+template <class Value, class Parse>
+Awaitable<Result<Value>> ParseWithSiteNames(Connection& connection, bool is_bulk, Parse parse) {
+  SiteResolver resolver;
+  const auto run_pass = [&] { return parse(resolver); };
+  auto value = co_await connection.RunWork<Value>(is_bulk, run_pass);
+  if (!value || resolver.name_ids.empty()) co_return value;
+  auto names = co_await FetchSiteNames(connection, std::move(resolver.name_ids));
+  if (!names) co_return names.error();
+  resolver.stored_names = std::move(*names);
+  co_return co_await connection.RunWork<Value>(is_bulk, run_pass);
+}
+
+}  // namespace spantree

@@ -1,0 +1,66 @@
+#include "log/catalog.h"
+
+namespace spantree {
+
+Catalog::Catalog(const wire::CatalogSnapshot& snapshot) {
+  for (const wire::Job& job : snapshot.jobs()) jobs_.emplace(job.session(), job);
+  site_names_.AddLines(snapshot.site_names());
+}
+
+wire::CatalogSnapshot Catalog::MakeSnapshot() const {
+  wire::CatalogSnapshot snapshot;
+  for (const auto& [session, job] : jobs_) *snapshot.add_jobs() = job;
+  snapshot.set_site_names(site_names_.lines());
+  return snapshot;
+}
+
+SessionId Catalog::Apply(const wire::CatalogRequest& request) {
+  if (request.has_finish_job_of_session()) {
+    const SessionId session(request.finish_job_of_session());
+    return jobs_.erase(session) > 0 ? session : SessionId();
+  }
+  if (!request.has_start_job()) {
+    site_names_.AddLines(request.add_site_names());
+    return {};
+  }
+  wire::Job job = request.start_job();
+  const SessionId session(job.session());
+  SessionId previous_session;
+  if (const wire::Job* previous = FindJob(job.key())) {
+    job.set_update_count(std::max(job.update_count(), previous->update_count()));
+    previous_session = SessionId(previous->session());
+    jobs_.erase(previous_session);
+  }
+  jobs_[session] = job;
+  return previous_session == session ? SessionId() : previous_session;
+}
+
+void Catalog::CountUpdates(SessionId session, uint64_t update_count) {
+  if (const auto job = jobs_.find(session); job != jobs_.end()) {
+    job->second.set_update_count(job->second.update_count() + update_count);
+  }
+}
+
+void Catalog::HandleExpiry(SessionId session) {
+  const auto job = jobs_.find(session);
+  if (job != jobs_.end() && job->second.update_count() == 0) jobs_.erase(job);
+}
+
+const wire::Job* Catalog::FindJob(uint64_t key) const {
+  for (const auto& [session, job] : jobs_) {
+    if (job.key() == key) return &job;
+  }
+  return nullptr;
+}
+
+bool AppendSiteNames(const SiteNameTable& table, const wire::SiteIds& sites, std::string& lines) {
+  bool is_complete = !sites.ids().empty();
+  for (const uint64_t id : sites.ids()) {
+    const std::string_view name = table.FindName(SiteId(id));
+    is_complete &= !name.empty();
+    if (!name.empty()) lines.append(name) += '\n';
+  }
+  return is_complete;
+}
+
+}  // namespace spantree

@@ -1,0 +1,62 @@
+// Requests for site names and jobs. Each is idempotent.
+#include "graph/check.h"
+#include "log/sequencer.h"
+
+namespace spantree {
+namespace {
+
+std::optional<Error> CheckJob(const LogState& state, const wire::Job& job) {
+  const SessionId session(job.session());
+  const auto& jobs = state.catalog().jobs();
+  if (!state.sessions().contains(session)) {
+    return Error{wire::SESSION_EXPIRED, fmt::format("session {} is expired or unknown", session)};
+  }
+  if (jobs.contains(session) && jobs.at(session).key() != job.key()) {
+    return Error{wire::INVALID_ARGUMENT, fmt::format("session {} already has the job with key {}",
+                                                     session, jobs.at(session).key())};
+  }
+  if (jobs.size() >= kMaxJobCount && state.catalog().FindJob(job.key()) == nullptr) {
+    return Error{wire::TOO_LARGE,
+                 fmt::format("{} jobs are unfinished; finish one, or send the rows through a pipe",
+                             jobs.size())};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest request) {
+  const Catalog& catalog = UpdateTailState().catalog();
+  wire::Message message;
+  wire::CatalogReply& reply = *message.mutable_log()->mutable_catalog_reply();
+  if (request.has_find_site_names()) {
+    const wire::SiteIds& sites = request.find_site_names();
+    if (sites.ids().empty()) reply.set_site_names(catalog.site_names().lines());
+    // A name never changes, but only a leader that can still commit knows that one is absent.
+    if (!AppendSiteNames(catalog.site_names(), sites, *reply.mutable_site_names())) {
+      AppendCommand({});
+    }
+    return replies_.ReplyAfterCommit(caller, std::move(message));
+  }
+
+  if (const std::optional<Error> error = CheckStorage()) return rpc_.ReplyWithError(caller, *error);
+  if (request.has_start_job()) {
+    if (const auto error = CheckJob(tail_, request.start_job()))
+      return RefuseFinally(caller, *error);
+  } else if (request.has_add_site_names()) {
+    try {
+      request.set_add_site_names(catalog.site_names().FindNewLines(request.add_site_names()));
+    } catch (const InputError& error) {
+      return RefuseFinally(caller, {wire::INVALID_ARGUMENT, error.what()});
+    }
+  }
+  wire::LogCommand command;
+  *command.mutable_catalog() = request;
+  AppendCommand(command);
+  if (request.has_start_job()) {
+    reply.set_update_count(catalog.FindJob(request.start_job().key())->update_count());
+  }
+  replies_.ReplyAfterCommit(caller, std::move(message));
+}
+
+}  // namespace spantree

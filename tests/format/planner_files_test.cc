@@ -1,0 +1,141 @@
+// Column mappings, numbered rows, site names, repeated ids and GeoJSON.
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+#include <random>
+#include <sstream>
+
+#include "format/csv_reader.h"
+#include "format/csv_writer.h"
+#include "format/duplicate_finder.h"
+#include "format/geojson.h"
+#include "format/json_responses.h"
+#include "format/random_updates.h"
+#include "format/site_fields.h"
+#include "graph/check.h"
+
+namespace spantree {
+namespace {
+
+using testing::HasSubstr;
+
+// Returns the rows in their exported form, or the error.
+std::string ConvertRows(std::string_view text, const std::string& mapping = "",
+                        uint64_t first_link_id = 1) {
+  SiteNameTable names;
+  std::string rows;
+  try {
+    CsvReader reader(text,
+                     {{}, mapping, LinkId(first_link_id), &names, /*detects_site_names=*/true});
+    for (const Update& put : reader.ReadUpdates(SIZE_MAX))
+      AppendNamedCsvRows({&put.link, 1}, names, rows);
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return rows;
+}
+
+TEST(ColumnMappingTest, SelectsColumnsByTitle) {
+  EXPECT_EQ(ConvertRows("A;B;Length, km;cost\n2;3;4,5;9\n", "site_a=a,site_b=B,cost=Length, km"),
+            "1,2,3,4.5\n");
+  EXPECT_EQ(ConvertRows("id,to,from,cost\n7,2,3,4\n", "link_id=", 5), "5,3,2,4\n");
+  EXPECT_EQ(ConvertRows("id,to,cost\n7,2,4\n", "site_a=id"), "1,7,2,4\n");
+  EXPECT_EQ(ConvertRows("from,to,长度,价格\n2,3,4,5\n", "cost=价格"), "1,2,3,5\n");
+}
+
+TEST(ColumnMappingTest, ErrorsNameTheColumnAndTheFix) {
+  const std::string text = "From,To,km\n2,3,4\n2,3,\n";
+  EXPECT_THAT(ConvertRows(text), HasSubstr("--columns 'cost=TITLE'"));
+  EXPECT_THAT(ConvertRows(text, "cost=miles"), HasSubstr(R"(has no column "miles")"));
+  EXPECT_THAT(ConvertRows(text, "price=km"), HasSubstr("expected FIELD=TITLE"));
+  EXPECT_THAT(ConvertRows(text, "cost=km,link_id=km"), HasSubstr("maps two fields"));
+  EXPECT_EQ(ConvertRows(text, "cost=km"), R"(line 3 (row 2): cost is missing (column 3, "km"))");
+  EXPECT_THAT(ConvertRows("from,to,cost\n2,3,4\n2,3,4\n", "", UINT64_MAX), HasSubstr("64 bits"));
+  EXPECT_THAT(ConvertRows("op,cost\nreprice,4\n"), HasSubstr("no column link_id"));
+}
+
+TEST(SiteNamesTest, FirstRowDecidesWhetherAWordIsAName) {
+  const std::string header(kGraphCsvHeader);
+  const std::string rows = "1,A,a,1\n2,007,7,1\n3,7.0,18446744073709551616,1\n";
+  EXPECT_EQ(ConvertRows(header + rows), rows);
+  EXPECT_THAT(ConvertRows(header + "1,2,3,1\n" + rows), HasSubstr("--site-names"));
+  EXPECT_THAT(ConvertRows(header + "1,2,x,1\n"), HasSubstr("--site-names"));
+  EXPECT_THAT(ConvertRows(header + "1,1.2E+15,1.3E+15,1\n"), HasSubstr("lost digits"));
+  for (const char* site : {"", "1.23E+15", "1,23e+15", "#N/A", "nan", "K\xf6ln", "a\nb"}) {
+    EXPECT_THAT(ConvertRows(fmt::format("{}{}4,A,\"{}\",1\n", header, rows, site)),
+                testing::AllOf(HasSubstr("line 5 (row 4): site_b"), HasSubstr("(column 3")));
+  }
+}
+
+TEST(SiteNamesTest, NamesRoundTripThroughCsvAndJsonAndAreNeverFormulas) {
+  const std::vector<std::string> parts = {"a", "0", "1", "'", "\"", ",", ";",
+                                          "=", "+", "-", "@", "\\", "ö", "x y"};
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::string name;
+    for (uint64_t count = 1 + random() % 4; count > 0; --count)
+      name += parts[random() % parts.size()];
+    SiteNameTable names;
+    const Link link = MakeLink(1, ParseSite("site_a", name, &names).value, 2, "-3");
+    std::string text(kGraphCsvHeader);
+    AppendNamedCsvRows({&link, 1}, names, text);
+    ASSERT_THAT(text, testing::Not(testing::ContainsRegex("\n1,\"?[-=+@]")));
+    ASSERT_EQ(CsvReader(text, {.site_names = &names}).ReadUpdates(1).at(0).link, link) << text;
+    std::string json;
+    AppendLinkJson(link, json);
+    ASSERT_EQ(boost::json::parse(InsertSiteNames(json, names)).at("site_a"), name.c_str());
+  }
+}
+
+TEST(SiteNamesTest, QueryDoesNotTakeAnUnknownNameForACollidingOne) {
+  SiteResolver resolver{.stored_names = SiteNameTable()};
+  const SiteId id = resolver.stored_names->AddName("site-12855586");
+  EXPECT_EQ(resolver.ResolveSite("site_a", "site-12855586"), id);
+  EXPECT_EQ(resolver.ResolveSite("site_a", "010"), SiteId(10));
+  EXPECT_THROW(resolver.ResolveSite("site_a", "site-34307493"), InputError);
+}
+
+TEST(DuplicateFinderTest, FindsExactlyTheRepeatedIdInMemoryAndInSpilledBlocks) {
+  std::mt19937_64 random(1);
+  for (size_t ids_per_block = 1; ids_per_block < 20; ++ids_per_block) {
+    std::vector<LinkId> ids(3000);
+    for (LinkId& id : ids) id = LinkId(random());
+    DuplicateFinder finder(ids_per_block);
+    finder.AddIds(ids);
+    ASSERT_EQ(finder.FindDuplicate(), std::nullopt);
+    const LinkId repeated_id = ids[random() % ids.size()];
+    finder.AddIds({&repeated_id, 1});
+    ASSERT_EQ(finder.FindDuplicate(), repeated_id);
+  }
+}
+
+// Returns the geometry of a link, or the error.
+std::string FormatGeometry(const std::string& sites, SiteId site_a = SiteId(1)) {
+  std::istringstream input("Sites\nID;Name;Lat;Lon\n" + sites);
+  std::string feature;
+  try {
+    GeoJsonWriter(input, "").AppendFeature(MakeLink(9, site_a.value, 2, "1"), {}, feature);
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return feature.substr(feature.find("\"geometry\""));
+}
+
+TEST(GeoJsonTest, PositionsAreLongitudeFirstAndCutAtTheAntimeridian) {
+  EXPECT_THAT(FormatGeometry("1;A;50,5;6\n2;A;-1;7.25\n"), HasSubstr("[[6,50.5],[7.25,-1]]"));
+  EXPECT_THAT(FormatGeometry("1;A;10;170\n2;B;50;-150\n", HashSiteName("A")),
+              HasSubstr("[[[170,10],[180,20]],[[-180,20],[-150,50]]]"));
+}
+
+TEST(GeoJsonTest, NeverGuessesAPosition) {
+  EXPECT_THAT(FormatGeometry("1;A;1;1\n2;A;2;2\n", HashSiteName("A")), HasSubstr(":null"));
+  EXPECT_THAT(FormatGeometry("1;A;1;1\n"), HasSubstr(":null"));
+  EXPECT_THAT(FormatGeometry("1;A;1;1\n1;B;2;2\n"),
+              HasSubstr(R"(line 4: site_id "1" appears twice)"));
+  for (const char* latitude : {"5623000", "", "nan", "50N"}) {
+    EXPECT_THAT(FormatGeometry(fmt::format("1;A;{};1\n", latitude)), HasSubstr("line 3: latitude"));
+  }
+}
+
+}  // namespace
+}  // namespace spantree

@@ -1,0 +1,129 @@
+// Jobs and site names.
+#include "log/catalog.h"
+
+#include <gmock/gmock.h>
+
+#include "graph/check.h"
+#include "log/log_cluster.h"
+
+namespace spantree {
+namespace {
+
+class CatalogTest : public testing::Test {
+ protected:
+  Result<wire::CatalogReply> CallCatalog(const wire::CatalogRequest& request) {
+    return cluster.WaitForResult(
+        cluster.StartCall<wire::CatalogReply>(&LogClient::CallCatalog, request));
+  }
+  Result<wire::CatalogReply> StartJob(uint64_t key, SessionId job_session) {
+    wire::CatalogRequest request;
+    request.mutable_start_job()->set_key(key);
+    request.mutable_start_job()->set_session(job_session.value);
+    return CallCatalog(request);
+  }
+  uint64_t ResumeJob(uint64_t key) {
+    session = cluster.CreateSession().value();
+    return StartJob(key, session).value().update_count();
+  }
+  Result<wire::CatalogReply> AddNames(const std::string& lines) {
+    wire::CatalogRequest request;
+    request.set_add_site_names(lines);
+    return CallCatalog(request);
+  }
+  Result<wire::CatalogReply> FindAllNames() {
+    wire::CatalogRequest request;
+    request.mutable_find_site_names();
+    return CallCatalog(request);
+  }
+
+  LogCluster cluster{3, MakeOptionsWithoutEpochs()};
+  SessionId session;
+};
+
+TEST_F(CatalogTest, ResumedJobCountsUnacknowledgedWritesAndRefusesDelayedOnes) {
+  ASSERT_EQ(ResumeJob(7), 0);
+  const SessionId first_session = session;
+  cluster.network().SetFilter([](const sim::Envelope& envelope) {
+    const wire::LogMessage& message = envelope.message.log();
+    if (message.proposal().write().sequence() == 2) return sim::Verdict::kHold;
+    return message.has_proposal_reply() ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
+  });
+  for (const uint64_t sequence : {1, 2}) {
+    ASSERT_EQ(GetErrorCode(cluster.Write(MakeSessionWrite(session, sequence, 5))),
+              wire::OUTCOME_UNKNOWN);
+  }
+  cluster.network().SetFilter(nullptr);
+  EXPECT_EQ(ResumeJob(7), 5);
+  cluster.network().ReleaseHeldMessages();
+  EXPECT_EQ(GetErrorCode(StartJob(7, first_session)), wire::SESSION_EXPIRED);
+  EXPECT_EQ(GetErrorCode(StartJob(8, session)), wire::INVALID_ARGUMENT);
+  EXPECT_EQ(StartJob(7, session).value().update_count(), 5);
+  EXPECT_EQ(cluster.Write(MakeSessionWrite(session, 1)).value(), MakeRange(6, 6));
+
+  wire::CatalogRequest finish;
+  finish.set_finish_job_of_session(first_session.value);
+  ASSERT_TRUE(CallCatalog(finish));
+  EXPECT_EQ(ResumeJob(7), 6);
+  finish.set_finish_job_of_session(session.value);
+  ASSERT_TRUE(CallCatalog(finish));
+  EXPECT_EQ(ResumeJob(7), 0);
+}
+
+TEST_F(CatalogTest, JobsAndNamesSurviveExpiryTruncationAndEmptiedDisks) {
+  ASSERT_TRUE(AddNames("Aachen\nWesel\n"));
+  ASSERT_EQ(ResumeJob(7), 0);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 5)));
+  cluster.world().RunFor(LogOptions().session_timeout + std::chrono::seconds(2));
+  ASSERT_EQ(cluster.GetService(cluster.WaitForLeader()).GetStatus().session_count, 0);
+  cluster.TruncateAll();
+  ASSERT_TRUE(AddNames("Wesel\nTrier\n"));
+  for (const NodeId member : cluster.members()) {
+    cluster.GetMachine(member).Crash();
+    cluster.GetMachine(member).disk().Erase();
+    cluster.GetMachine(member).Start();
+    cluster.WaitUntilSettled();
+  }
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  EXPECT_EQ(ResumeJob(7), 5);
+  EXPECT_EQ(FindAllNames().value().site_names(), "Aachen\nWesel\nTrier\n");
+}
+
+TEST_F(CatalogTest, CollidingNameRefusesItsWholeRequest) {
+  ASSERT_EQ(HashSiteName("site-12855586"), HashSiteName("site-34307493"));
+  ASSERT_TRUE(AddNames("site-12855586\n"));
+  EXPECT_EQ(GetErrorCode(AddNames("Aachen\nsite-34307493\n")), wire::INVALID_ARGUMENT);
+  EXPECT_EQ(FindAllNames().value().site_names(), "site-12855586\n");
+}
+
+TEST_F(CatalogTest, DeposedLeaderDoesNotOmitANewerName) {
+  const NodeId old_leader = cluster.WaitForLeader();
+  cluster.world().Isolate({old_leader});
+  cluster.GetMachine(old_leader).Pause();
+  ASSERT_TRUE(AddNames("Aachen\n"));
+
+  // A new client reaches only the old leader.
+  cluster.network().Heal();
+  cluster.world().Isolate({old_leader, cluster.GetClientNode()});
+  cluster.GetMachine(cluster.GetClientNode()).Crash();
+  cluster.GetMachine(cluster.GetClientNode()).Start();
+  cluster.GetMachine(old_leader).Resume();
+  ASSERT_TRUE(cluster.GetService(old_leader).IsServingLeader());
+  EXPECT_EQ(GetErrorCode(FindAllNames()), wire::UNAVAILABLE);
+}
+
+TEST(SiteNameTableTest, CountAndBytesAreBounded) {
+  for (const size_t line_bytes : {8, 256}) {
+    SiteNameTable table;
+    const size_t name_count = std::min(kMaxSiteNameCount, kMaxSiteNameTableBytes / line_bytes);
+    for (size_t index = 0; index < name_count; ++index) {
+      table.AddName(fmt::format("{:x>{}}", index, line_bytes - 1));
+    }
+    EXPECT_EQ(table.FindNewLines(table.lines().substr(0, line_bytes)), "");
+    EXPECT_THROW(table.FindNewLines("Aachen\n"), InputError);
+    EXPECT_THROW(table.AddName("Aachen"), InputError);
+  }
+}
+
+}  // namespace
+}  // namespace spantree
