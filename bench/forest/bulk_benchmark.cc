@@ -1,12 +1,11 @@
 // Times what a forest replica computes during a bulk run, without a cluster.
-#include <sys/resource.h>
 #include <xxhash.h>
 
 #include <CLI/CLI.hpp>
-#include <chrono>
 
 #include "forest/forest.h"
 #include "forest/streaming_kruskal.h"
+#include "timer.h"
 #include "workload/workload.h"
 
 namespace spantree {
@@ -15,9 +14,7 @@ namespace {
 constexpr uint64_t kPutsPerRecord = 30'000;
 
 double MeasureSeconds(const std::function<void()>& function) {
-  const auto start_time = std::chrono::steady_clock::now();
-  function();
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  return Timer().MeasureMilliseconds(function, CLOCK_MONOTONIC) / 1e3;
 }
 
 void RunBenchmark(const workload::SyntheticGraph& graph, uint64_t batch_size) {
@@ -40,14 +37,14 @@ void RunBenchmark(const workload::SyntheticGraph& graph, uint64_t batch_size) {
   const double build_s = MeasureSeconds(
       [&] { forest = Forest::BuildFromIndexes(kruskal.TakeForest(), Epoch(1), Version(1)); });
 
-  rusage usage = {};
-  getrusage(RUSAGE_SELF, &usage);
+  const double peak_bytes = ReadMemoryBytes("VmHWM");
   uint64_t checksum = 0;
   forest->GetView()->WriteBlocks([&](std::string_view block) {
     checksum = XXH3_64bits_withSeed(block.data(), block.size(), checksum);
   });
-  fmt::print("add_s={:.2f} merge_s={:.2f} build_s={:.2f} peak_bytes_per_site={} checksum={:x}\n",
-             add_s, merge_s, build_s, usage.ru_maxrss * 1024 / graph.site_count(), checksum);
+  fmt::print(
+      "add_s={:.2f} merge_s={:.2f} build_s={:.2f} peak_bytes_per_site={:.0f} checksum={:x}\n",
+      add_s, merge_s, build_s, peak_bytes / static_cast<double>(graph.site_count()), checksum);
 }
 
 }  // namespace

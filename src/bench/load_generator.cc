@@ -23,6 +23,8 @@ constexpr Duration kServiceReportDelay = 300ms;
 constexpr int kSamplesPerRun = 200;
 // After a long partition, an attempt on a dead connection delays recovery by up to this much.
 constexpr Duration kMaxAttemptTimeout = 1500ms;
+// One request with an unknown outcome would make this run and all later ones unverifiable.
+constexpr Duration kPendingWriteTimeout = 60s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kProgressInterval = 5s;
 
@@ -112,7 +114,8 @@ class LoadGenerator {
     std::rotate(endpoints.begin(), endpoints.begin() + first_index % preferred_count,
                 endpoints.begin() + preferred_count);
     // Only the end of the run makes a client give up.
-    const Duration retry_timeout = ConvertSeconds(options_.duration_s) + options_.drain_timeout;
+    const Duration retry_timeout =
+        ConvertSeconds(options_.duration_s) + options_.drain_timeout + kPendingWriteTimeout;
     return {.endpoints = std::move(endpoints),
             .preferred_endpoint_count = options_.has_sticky_reads ? 1 : preferred_count,
             .max_concurrent_reads = options_.coalesced_request_count.value_or(kMaxPendingReads),
@@ -194,7 +197,9 @@ class LoadGenerator {
       const Duration overtime = now - state_.end_time.load();
       const bool is_drained = overtime > 0s && state_.active_writer_count == 0 &&
                               state_.visible_version.load() >= state_.acknowledged_version.load();
-      if (overtime > options_.drain_timeout) return;
+      state_.has_timed_out = overtime > options_.drain_timeout;
+      if (state_.has_timed_out && state_.active_writer_count == 0) return;
+      if (overtime > options_.drain_timeout + kPendingWriteTimeout) return;
       io_context.run_for(kPollInterval);  // Also lets the last measured queries finish.
       if (is_drained) return;
       if (now < next_progress_time) continue;

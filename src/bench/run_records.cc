@@ -159,7 +159,9 @@ void RunRecordReader::ReadRun(const path& directory, verify::History& history,
 
 const workload::Workload& RunRecordReader::GetWorkload(const json::value& description) {
   if (std::string text = json::serialize(description); text != workload_description_) {
-    workload_.emplace(ParseWorkload(description, thread_count_));
+    workload::WorkloadOptions options = ParseWorkload(description, thread_count_);
+    options.cache_directory = cache_directory_;
+    workload_.emplace(options);
     workload_description_ = std::move(text);
   }
   return *workload_;

@@ -18,7 +18,8 @@ void WriteRunRecords(const std::filesystem::path& directory,
 // Every method throws InputError for records that are missing or malformed.
 class RunRecordReader {
  public:
-  explicit RunRecordReader(size_t thread_count) : thread_count_(thread_count) {}
+  explicit RunRecordReader(size_t thread_count, std::string cache_directory = {})
+      : thread_count_(thread_count), cache_directory_(std::move(cache_directory)) {}
 
   // Adds the rows of the run's graph.csv, from version 1. Returns the version of the last row.
   Version ReadGraph(const std::filesystem::path& directory, verify::History& history);
@@ -30,6 +31,7 @@ class RunRecordReader {
   const workload::Workload& GetWorkload(const boost::json::value& description);
 
   const size_t thread_count_;
+  const std::string cache_directory_;
   // The generators of one run share a workload, which takes seconds to build.
   std::string workload_description_;
   std::optional<workload::Workload> workload_;

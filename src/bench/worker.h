@@ -24,6 +24,7 @@ struct RunState {
   std::atomic<Version> acknowledged_version;
   std::atomic<Version> visible_version;
   std::atomic<size_t> active_writer_count = 0;
+  std::atomic<bool> has_timed_out = false;  // Writers then only complete their pending requests.
 };
 
 inline void RaiseVersion(std::atomic<Version>& maximum, Version version) {

@@ -15,7 +15,8 @@ Writer::Writer(RunState& state, ClientOptions client_options, BatchOptions batch
 
 Duration Writer::SendDueOperations(Duration now) {
   const Duration end_time = state().end_time;
-  const uint64_t due_count = log_.schedule.CountDueBefore(std::min(now, end_time));
+  const uint64_t due_count =
+      state().has_timed_out ? 0 : log_.schedule.CountDueBefore(std::min(now, end_time));
   const uint64_t backlog_count = std::max(due_count, sent_count_) - sent_count_;
   if (backlog_count > 0 && pending_request_count_ < kMaxPipelinedWrites) {
     SendRequest(std::min<uint64_t>(backlog_count, batch_options_.max_update_count));

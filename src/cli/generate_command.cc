@@ -87,7 +87,13 @@ void AddGenerateCommand(CLI::App& app) {
   command.callback([options] {
     std::filesystem::create_directories(options->output_directory);
     WriteGraph(*options);
-    if (options->update_count > 0) WriteUpdates(*options);
+    // An importer gets the end of its input before the tree is computed.
+    SPANTREE_CHECK(std::freopen("/dev/null", "w", stdout) != nullptr, "errno={}", errno);
+    if (options->update_count > 0) {
+      WriteUpdates(*options);
+    } else if (!options->workload.cache_directory.empty()) {
+      const workload::Workload cached_workload(options->workload);
+    }
   });
 }
 

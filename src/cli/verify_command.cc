@@ -20,6 +20,7 @@ struct VerifyOptions {
   std::vector<path> extra_update_files;
   std::optional<path> saved_state_file;
   std::optional<path> state_output_file;
+  std::string cache_directory;
   verify::VerifierOptions verifier;
 };
 
@@ -35,7 +36,7 @@ void ReadRecordFile(const path& file, const Read& read) {
 
 void LoadRecords(const VerifyOptions& options, verify::History& history,
                  verify::Observations& observations) {
-  bench::RunRecordReader run_reader(options.verifier.thread_count);
+  bench::RunRecordReader run_reader(options.verifier.thread_count, options.cache_directory);
   if (options.csv_files.empty()) run_reader.ReadGraph(options.run_directories.front(), history);
   Version version;
   for (const path& file : options.csv_files) {
@@ -164,6 +165,7 @@ void AddVerifyCommand(CLI::App& app) {
       .add_option("--save-state", options->state_output_file,
                   "Only write the tree's checksum and some answers to this file, for --state")
       ->excludes("files", "--run", "--extra-updates", "--state");
+  AddCacheOption(command, options->cache_directory);
   AddThreadCountOption(command, options->verifier.thread_count);
 }
 

@@ -13,6 +13,13 @@ inline void AddThreadCountOption(CLI::App& command, size_t& thread_count) {
       ->check(CLI::Range(1, 1024));
 }
 
+inline void AddCacheOption(CLI::App& command, std::string& cache_directory) {
+  command
+      .add_option("--cache-dir", cache_directory,
+                  "Keep the graph's initial tree there, instead of computing it for each run")
+      ->envname("SPANTREE_CACHE_DIR");
+}
+
 inline void AddWorkloadOptions(CLI::App& command, workload::WorkloadOptions& options) {
   using workload::GetTopologyNames;
   using workload::GetWorkloadNames;
@@ -34,6 +41,7 @@ inline void AddWorkloadOptions(CLI::App& command, workload::WorkloadOptions& opt
   command.add_option("--seed", options.seed, "Determines the graph, the updates and the queries")
       ->capture_default_str();
   AddThreadCountOption(command, options.thread_count);
+  AddCacheOption(command, options.cache_directory);
 }
 
 }  // namespace spantree

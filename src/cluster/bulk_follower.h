@@ -28,6 +28,8 @@ class BulkFollower {
   // Returns the forest of a bulk delta that FilterRecords has left.
   std::unique_ptr<Forest> TakeForest(const DeltaRecord& delta);
 
+  // Of the active run's tree, or 0.
+  uint64_t GetSiteCount() const { return active_ ? active_->run.site_count() : 0; }
   wire::RunUpdatesReply GetRunUpdates(const wire::RunUpdatesRequest& request,
                                       Version history_version) const;
 

@@ -217,7 +217,9 @@ void ForestReplica::FillReport(wire::ServiceReport& report) const {
   const uint64_t site_count = view_->GetSummary().site_count;
   wire::ReplicaReport& replica = *report.mutable_replicas(0);
   replica.set_is_serving(IsCurrent());
-  replica.set_memory_bytes(site_count * kMemoryBytesPerSite + member_.options().history_bytes);
+  replica.set_memory_bytes(std::max(site_count, bulk_follower_.GetSiteCount()) *
+                               kMemoryBytesPerSite +
+                           member_.options().history_bytes);
   report.set_is_coordinator(last_coordinator_ == member_.node());
 
   auto& metrics = *report.mutable_metrics();

@@ -11,6 +11,19 @@ constexpr size_t kReplicasPerSlot = 3;
 constexpr int kMinSlotReplicas = 2;
 constexpr int kMinForestReplicas = 1;
 
+// An import can multiply the forest within seconds, so free memory alone does not qualify a node.
+std::vector<NodeId> FindForestSubstitutes(const wire::Placement& placement) {
+  uint64_t home_bytes = UINT64_MAX;
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (GetRoles(node).forest) home_bytes = std::min(home_bytes, node.memory_bytes());
+  }
+  std::vector<NodeId> nodes = FindNodes(placement, &NodeRoles::shard);
+  std::erase_if(nodes, [&](NodeId node) {
+    return FindNode(placement, node)->memory_bytes() < home_bytes / 4 * 3;
+  });
+  return nodes;
+}
+
 }  // namespace
 
 void InitializePlacement(wire::Placement& placement) {
@@ -90,7 +103,7 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
       required_bytes = std::max(required_bytes, get_condition({node, service}, slot).memory_bytes);
     }
     wire::ReplicaSet planned = PlanReplicaSet(
-        current, candidates,
+        current, service == ServiceKind::kForest ? FindForestSubstitutes(placement) : candidates,
         service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas, [&](NodeId node) {
           const ReplicaCondition condition = get_condition({node, service}, slot);
           const bool has_memory =

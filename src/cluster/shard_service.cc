@@ -154,10 +154,15 @@ void ShardService::SendResult(Address cell, wire::SlotResult result) {
 
 void ShardService::FillReport(wire::ServiceReport& report) {
   uint64_t link_count = 0;
+  uint64_t reserved_bytes = 0;
   for (const auto& [slot, replica] : replicas_) {
     replica->FillReport(*report.add_replicas());
     link_count += replica->GetLinkCount();
+    reserved_bytes += replica->GetReservedMemoryBytes();
   }
+  const uint64_t free_bytes = report.free_memory_bytes();
+  if (reserved_bytes > free_bytes) report.set_is_memory_full(true);
+  report.set_free_memory_bytes(free_bytes - std::min(free_bytes, reserved_bytes));
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "slots", replicas_.size());
   AddMetric(metrics, "links", link_count);

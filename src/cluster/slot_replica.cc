@@ -109,7 +109,11 @@ void SlotReplica::WriteCheckpointIfDue() {
 void SlotReplica::FillReport(wire::ReplicaReport& report) const {
   checkpointer_.FillClaim(report);
   report.set_is_serving(is_serving_);
-  report.set_memory_bytes(GetLinkCount() * kMemoryBytesPerLink);
+  report.set_memory_bytes((GetLinkCount() + stager_.EstimatePutCount()) * kMemoryBytesPerLink);
+}
+
+uint64_t SlotReplica::GetReservedMemoryBytes() const {
+  return stager_.EstimatePutCount() * (kMemoryBytesPerLink - sizeof(Link));
 }
 
 }  // namespace spantree

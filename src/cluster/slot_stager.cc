@@ -27,6 +27,12 @@ bool SlotStager::DropRunBefore(Version version) {
   return true;
 }
 
+uint64_t SlotStager::EstimatePutCount() const {
+  uint64_t byte_count = 0;
+  for (const Block& block : blocks_) byte_count += block.byte_count;
+  return byte_count / sizeof(Link);
+}
+
 void SlotStager::ReadFromCell() {
   wire::Message message;
   wire::RunUpdatesRequest& request = *message.mutable_cluster()->mutable_run_updates_request();

@@ -17,6 +17,7 @@ class SlotStager {
   // Absent unless a run is being staged.
   std::optional<Version> base_version() const { return base_version_; }
   Version version() const { return version_; }
+  uint64_t EstimatePutCount() const;
 
   // Stages the run after `base_version`, which reaches at least `version`, unless a later run is
   // being staged.

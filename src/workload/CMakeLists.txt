@@ -1,1 +1,1 @@
-spantree_add_library(workload DEPENDS spantree_graph Threads::Threads)
+spantree_add_library(workload DEPENDS spantree_format spantree_graph Threads::Threads)

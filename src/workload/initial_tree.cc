@@ -7,6 +7,8 @@
 #include <mutex>
 #include <numeric>
 
+#include "format/file_streams.h"
+#include "graph/array_codec.h"
 #include "graph/parallel_for.h"
 #include "graph/union_find.h"
 
@@ -33,18 +35,22 @@ std::vector<int64_t> ChooseCostLimits(const SyntheticGraph& graph) {
   return {sample[150], sample[400], sample[800], std::numeric_limits<int64_t>::max()};
 }
 
-// Links of earlier passes need no lower limit: their sites are in one component by now.
+// The first pass fills `link_passes`, so that a later one generates only its own links.
 std::vector<Candidate> CollectCandidates(const SyntheticGraph& graph,
                                          const std::vector<uint32_t>& components,
-                                         int64_t cost_limit, size_t thread_count) {
+                                         const std::vector<int64_t>& cost_limits, uint8_t pass,
+                                         std::vector<uint8_t>& link_passes, size_t thread_count) {
   std::vector<Candidate> candidates;
   std::mutex mutex;
   RunInParallel(graph.link_count() / kLinksPerTask + 1, thread_count, [&](size_t task_index) {
     std::vector<Candidate> found;
     const uint64_t end = std::min(graph.link_count(), (task_index + 1) * kLinksPerTask);
     for (uint32_t index = task_index * kLinksPerTask; index < end; ++index) {
+      if (link_passes[index] != pass) continue;
       const IndexedLink link = graph.GetIndexedLink(index);
-      if (link.cost_units > cost_limit) continue;
+      link_passes[index] = std::ranges::count_if(
+          cost_limits, [&](int64_t cost_limit) { return link.cost_units > cost_limit; });
+      if (link_passes[index] != pass) continue;
       found.push_back({link.cost_units, index, static_cast<uint32_t>(link.site_a),
                        static_cast<uint32_t>(link.site_b)});
     }
@@ -58,6 +64,12 @@ std::vector<Candidate> CollectCandidates(const SyntheticGraph& graph,
   return candidates;
 }
 
+uint32_t ComputeChecksum(const std::vector<uint32_t>& tree) {
+  uint64_t checksum = 1;
+  for (const uint32_t link_index : tree) checksum = MixBits(checksum + link_index);
+  return checksum;
+}
+
 }  // namespace
 
 std::vector<uint32_t> ComputeInitialTree(const SyntheticGraph& graph, size_t thread_count) {
@@ -68,17 +80,40 @@ std::vector<uint32_t> ComputeInitialTree(const SyntheticGraph& graph, size_t thr
   std::vector<uint32_t> tree;
   UnionFind sets(graph.site_count());
   std::vector<uint32_t> components(graph.site_count());
-  for (const int64_t cost_limit : ChooseCostLimits(graph)) {
+  const std::vector<int64_t> cost_limits = ChooseCostLimits(graph);
+  std::vector<uint8_t> link_passes(graph.link_count());
+  for (size_t pass = 0; pass < cost_limits.size(); ++pass) {
     for (uint32_t site = 0; site < components.size(); ++site)
       components[site] = sets.FindRoot(site);
     std::vector<Candidate> candidates =
-        CollectCandidates(graph, components, cost_limit, thread_count);
+        CollectCandidates(graph, components, cost_limits, pass, link_passes, thread_count);
     boost::sort::block_indirect_sort(candidates.begin(), candidates.end(), is_lighter,
                                      thread_count);
     for (const Candidate& link : candidates) {
       if (sets.Unite(link.site_a, link.site_b)) tree.push_back(link.link_index);
     }
   }
+  return tree;
+}
+
+// The file has the link indexes, and then their checksum.
+std::vector<uint32_t> LoadInitialTree(const SyntheticGraph& graph, size_t thread_count,
+                                      const std::filesystem::path& cache_file) {
+  std::vector<uint32_t> tree;
+  if (std::ifstream input(cache_file, std::ios::binary); input) {
+    tree.resize(std::filesystem::file_size(cache_file) / sizeof(uint32_t));
+    input.read(reinterpret_cast<char*>(tree.data()), std::ssize(AsBytes(tree)));
+  }
+  if (!tree.empty()) {
+    const uint32_t checksum = tree.back();
+    tree.pop_back();
+    if (checksum == ComputeChecksum(tree)) return tree;
+  }
+  tree = ComputeInitialTree(graph, thread_count);
+  std::filesystem::create_directories(cache_file.parent_path());
+  OutputFile output(cache_file);
+  output.AppendText(AsBytes(tree));
+  output.AppendText(AsBytes(std::array{ComputeChecksum(tree)}));
   return tree;
 }
 

@@ -1,5 +1,7 @@
 #include "workload/workload.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "workload/initial_tree.h"
@@ -11,6 +13,15 @@ namespace {
 
 constexpr uint64_t kQuerySeedOffset = 0x3000'0000'0000;
 constexpr uint64_t kMaxRegionLinkCount = 400'000;
+
+std::vector<uint32_t> GetInitialTree(const SyntheticGraph& graph, const WorkloadOptions& options) {
+  if (options.cache_directory.empty()) return ComputeInitialTree(graph, options.thread_count);
+  // The version must change whenever the file, or the graph drawn from a seed, changes.
+  return LoadInitialTree(
+      graph, options.thread_count,
+      fmt::format("{}/initial-tree-v1-{}-{}-{}", options.cache_directory,
+                  static_cast<int>(options.GetTopology()), options.site_count, options.seed));
+}
 
 }  // namespace
 
@@ -65,7 +76,7 @@ uint64_t QueryStream::DrawIndex(uint64_t limit) {
 Workload::Workload(const WorkloadOptions& options)
     : kind_(options.kind),
       graph_(CreateGraph(options)),
-      initial_tree_(ComputeInitialTree(*graph_, options.thread_count)) {
+      initial_tree_(GetInitialTree(*graph_, options)) {
   if (kind_ == WorkloadKind::kMiddleCuts) middle_links_ = FindMiddleLinks(*graph_, initial_tree_);
   if (kind_ == WorkloadKind::kSingleCuts) {
     middle_links_ = FindMostBalancedLinks(*graph_, initial_tree_, kMaxCountedCuts);

@@ -45,6 +45,7 @@ struct WorkloadOptions {
   uint64_t seed = 1;
   std::optional<Topology> topology;  // Absent selects the default of `kind`.
   size_t thread_count = GetCoreCount();
+  std::string cache_directory;  // For the initial tree; empty for none.
 };
 
 // Builds the graph alone, which takes no time.

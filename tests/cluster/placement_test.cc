@@ -41,6 +41,25 @@ TEST(HomePlacementTest, GivesEverySlotDistinctReplicasAndEveryShardEqualLoad) {
   }
 }
 
+TEST(PlanReplicaSetsTest, GivesTheForestOnlyToANodeAsLargeAsItsOwn) {
+  for (const uint64_t shard_memory_bytes : {400, 1600}) {
+    wire::Placement placement;
+    for (const bool is_forest : {true, true, false}) {
+      wire::NodeInfo& node = *placement.add_nodes();
+      SetRoles(node, {.log = !is_forest, .forest = is_forest, .shard = !is_forest});
+      node.set_memory_bytes(is_forest ? 1600 : shard_memory_bytes);
+    }
+    InitializePlacement(placement);
+    PlanReplicaSets(placement, [](Address address, Slot) {
+      ReplicaCondition condition;
+      condition.is_failed = address.node == 0;
+      condition.is_healthy = !condition.is_failed;
+      return condition;
+    });
+    EXPECT_EQ(FindReplica(placement.forest(), 2).has_value(), shard_memory_bytes == 1600);
+  }
+}
+
 class PlanReplicaSetTest : public testing::Test {
  protected:
   static constexpr NodeCondition kServing{.can_add_replica = true, .has_replica = true};

@@ -48,6 +48,28 @@ def test_verify_needs_every_writers_updates(start_cluster, tmp_path, workload):
     assert report["version"] == graph_version + 4500 and report["checked_answers"] > 0
 
 
+def test_piped_graph_is_verified_from_a_saved_state(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    cache = ("--cache-dir", tmp_path / "cache")
+    selection = ("metro", "--sites", 1000, *cache)
+    graph_file, state_file = tmp_path / "piped.csv", tmp_path / "state"
+    graph_file.write_text(run_command("generate", *selection, "--output", "-").stdout)
+    cluster.run_json_command("import", graph_file)
+    (cache_file,) = (tmp_path / "cache").iterdir()
+    cluster.run_json_command("bench", *selection, *LIGHT_LOAD, "-o", tmp_path / "run")
+    assert cluster.run_client_command("verify", "--save-state", state_file).returncode == 0
+    cluster.stop()
+
+    cache_file.write_bytes(cache_file.read_bytes()[:2000])
+    arguments = ("verify", "--run", tmp_path / "run", "--state", state_file, *cache)
+    assert "verified: " in run_command(*arguments).stdout
+    lines = state_file.read_text().splitlines()
+    lines[2] = str(int(lines[2]) ^ 1)
+    state_file.write_text("\n".join(lines))
+    result = run_command(*arguments)
+    assert result.returncode == 1 and "checksum" in result.stderr
+
+
 def test_interface_timer_verifies_what_it_sent():
     command = [sys.executable, REPOSITORY / "bench/time_interfaces.py", "--binary", BINARY]
     command += ["--sites", "1000", "--rows", "100", "--base-port", str(find_free_ports(12))]

@@ -113,6 +113,29 @@ TEST(BulkRunTest, ContinuesWithAnotherRunAfterItsSizeLimit) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, EndsBeforeItFillsTheDiskOfTheLog) {
+  BulkScenario scenario;
+  scenario.StoreNewLinks(5);
+  const uint64_t min_free_bytes = scenario.cluster().config().options.log.min_free_disk_bytes;
+  for (NodeId node = 0; node < kFirstForest; ++node) {
+    Disk& disk = scenario.GetMachine(node).disk();
+    disk.options().capacity_bytes = disk.GetUsedBytes() + 2 * min_free_bytes - 1;
+  }
+  scenario.WaitUntilVisible(scenario.StoreNewLinks(1));
+  scenario.CheckAllLinks();
+}
+
+TEST(BulkRunTest, RefusesPutsThatAShardCouldStageButNotLoad) {
+  BulkScenario scenario;
+  scenario.GetMachine(kFirstShard)
+      .SetMemoryUtilization(scenario.cluster().config().options.max_memory_utilization);
+  scenario.world().RunFor(1s);
+  scenario.StoreNewLinks(5);
+  scenario.world().RunFor(2s);
+  EXPECT_EQ(GetErrorCode(scenario.WriteOnce(0, scenario.generator().DrawImport())),
+            wire::MEMORY_FULL);
+}
+
 TEST(BulkRunTest, ReplacedTreeLinkLeavesTheRestToOrdinaryEpochs) {
   for (const int earlier_request_count : {0, 40}) {
     BulkScenario scenario;
