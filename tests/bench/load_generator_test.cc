@@ -77,6 +77,15 @@ TEST_F(LoadGeneratorTest, ReportsAcknowledgedUpdatesThatNoReadReturns) {
   EXPECT_EQ(RunLoad().invisible_count, 2'000);
 }
 
+TEST_F(LoadGeneratorTest, LearnsTheOutcomeOfItsPendingWritesAfterATimeout) {
+  options.drain_timeout = 1ms;
+  options.duration_s = 0.01;
+  api.FailCalls("Acknowledge", wire::OUTCOME_UNKNOWN, /*success_count=*/0, /*failure_count=*/16);
+  const Measurements result = RunLoad();
+  EXPECT_GT(result.acknowledgement_delay.sample_count(), 0);
+  EXPECT_EQ(result.acknowledgement_delay.sample_count(), api.GetState().updates.size());
+}
+
 TEST_F(LoadGeneratorTest, ReportsAVersionThatGoesBackwards) {
   api.map_version = [is_even = false](Version version) mutable {
     is_even = !is_even;
