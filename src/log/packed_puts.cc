@@ -4,65 +4,75 @@
 #include <limits>
 
 #include "graph/check.h"
-#include "wire/bulk.pb.h"
+#include "graph/column_codec.h"
 
 namespace spantree {
 namespace {
 
-constexpr char kPackedMarker = '\xfe';  // No Operation. A wire::PackedPuts follows it.
-constexpr size_t kMinPackedBytes = 64 << 10;
-// Below this a varint is shorter than 8 bytes.
-constexpr uint64_t kSmallIdLimit = uint64_t{1} << 49;
+constexpr char kPackedMarker = '\xfd';  // No Operation. Columns follow it.
+constexpr size_t kMinPackedBytes = 2 << 10;
+constexpr uint64_t kSignBias = uint64_t{1} << 63;
 
-// Stores the costs as multiples of one power of ten. Returns false if they do not fit 63 bits.
-bool PackCosts(std::span<const Update> puts, wire::PackedPuts& packed) {
-  std::vector<Cost::Decimal> costs;
-  costs.reserve(puts.size());
+// The indexes of the updates that have each optional field.
+struct FieldIndexes {
+  explicit FieldIndexes(std::span<const Update> updates)
+      : costs(updates.size()), sites(updates.size()) {
+    size_t cost_count = 0;
+    size_t put_count = 0;
+    for (uint32_t index = 0; index < updates.size(); ++index) {
+      costs[cost_count] = sites[put_count] = index;
+      cost_count += updates[index].operation != Operation::kDelete ? 1 : 0;
+      put_count += updates[index].operation == Operation::kPut ? 1 : 0;
+    }
+    costs.resize(cost_count);
+    sites.resize(put_count);
+  }
+
+  std::vector<uint32_t> costs;
+  std::vector<uint32_t> sites;
+};
+
+// Scales the significands to one exponent and returns it, unless they would exceed 63 bits.
+std::optional<int> AlignExponents(std::span<Cost::Decimal> costs) {
   int exponent = std::numeric_limits<int>::max();
-  for (const Update& put : puts) {
-    const Cost::Decimal& cost = costs.emplace_back(put.link.cost.ToDecimal());
+  for (const Cost::Decimal& cost : costs) {
     if (cost.significand != 0) exponent = std::min(exponent, cost.exponent);
   }
-  if (exponent == std::numeric_limits<int>::max()) exponent = 0;
+  if (exponent == std::numeric_limits<int>::max()) return 0;
   for (Cost::Decimal& cost : costs) {
     for (; cost.exponent > exponent; --cost.exponent) {
-      if (__builtin_mul_overflow(cost.significand, 10, &cost.significand)) return false;
+      if (__builtin_mul_overflow(cost.significand, 10, &cost.significand)) return std::nullopt;
     }
   }
-  const uint64_t minimum = std::ranges::min(costs, {}, &Cost::Decimal::significand).significand;
-  packed.set_cost_exponent(exponent);
-  packed.set_cost_base(minimum);
-  packed.mutable_cost_offsets()->Reserve(static_cast<int>(costs.size()));
-  for (const Cost::Decimal& cost : costs) packed.add_cost_offsets(cost.significand - minimum);
-  return true;
-}
-
-void PackIds(std::span<const Update> puts, wire::PackedPuts& packed) {
-  const bool are_small = std::ranges::all_of(puts, [](const Update& put) {
-    return (put.link.id.value | put.link.site_a.value | put.link.site_b.value) < kSmallIdLimit;
-  });
-  auto& ids = are_small ? *packed.mutable_small_ids() : *packed.mutable_ids();
-  ids.Reserve(static_cast<int>(3 * puts.size()));
-  for (const Update& put : puts) {
-    ids.AddAlreadyReserved(put.link.id.value);
-    ids.AddAlreadyReserved(put.link.site_a.value);
-    ids.AddAlreadyReserved(put.link.site_b.value);
-  }
+  return exponent;
 }
 
 }  // namespace
 
 std::string PackUpdates(std::string encoded_updates) {
-  if (encoded_updates.size() < kMinPackedBytes || !EncodesOnlyPuts(encoded_updates)) {
-    return encoded_updates;
+  if (encoded_updates.size() < kMinPackedBytes) return encoded_updates;
+  const std::vector<Update> updates = DecodeUpdates(encoded_updates);
+  const FieldIndexes indexes(updates);
+  std::vector<Cost::Decimal> costs;
+  costs.reserve(indexes.costs.size());
+  for (const uint32_t index : indexes.costs) costs.push_back(updates[index].link.cost.ToDecimal());
+  const std::optional<int> exponent = AlignExponents(costs);
+  if (!exponent) return encoded_updates;
+
+  ColumnWriter writer;
+  writer.WriteValue(updates.size());
+  writer.WriteValue(EncodeZigZag(*exponent));
+  writer.WriteColumn(updates.size(),
+                     [&](size_t index) { return static_cast<uint8_t>(updates[index].operation); });
+  writer.WriteColumn(updates.size(), [&](size_t index) { return updates[index].link.id.value; });
+  writer.WriteColumn(costs.size(),
+                     [&](size_t index) { return costs[index].significand + kSignBias; });
+  for (const auto site : {&Link::site_a, &Link::site_b}) {
+    writer.WriteColumn(indexes.sites.size(), [&](size_t index) {
+      return (updates[indexes.sites[index]].link.*site).value;
+    });
   }
-  const std::vector<Update> puts = DecodeUpdates(encoded_updates);
-  wire::PackedPuts packed;
-  if (!PackCosts(puts, packed)) return encoded_updates;
-  PackIds(puts, packed);
-  encoded_updates.assign(1, kPackedMarker);
-  packed.AppendToString(&encoded_updates);
-  return encoded_updates;
+  return kPackedMarker + std::move(writer).TakeBytes();
 }
 
 std::string UnpackUpdates(std::string payload) {
@@ -72,20 +82,26 @@ std::string UnpackUpdates(std::string payload) {
 
 std::vector<Update> DecodePayload(std::string_view payload) {
   if (!payload.starts_with(kPackedMarker)) return DecodeUpdates(payload);
-  wire::PackedPuts packed;
-  const bool is_parsed = packed.ParseFromArray(&payload[1], static_cast<int>(payload.size() - 1));
-  const auto& ids = packed.ids().empty() ? packed.small_ids() : packed.ids();
-  SPANTREE_CHECK(is_parsed && ids.size() == 3 * packed.cost_offsets_size(),
-                 "id_count={} cost_count={}", ids.size(), packed.cost_offsets_size());
-  std::vector<Update> puts;
-  puts.reserve(packed.cost_offsets_size());
-  for (int index = 0; index < packed.cost_offsets_size(); ++index) {
-    const auto significand = static_cast<int64_t>(packed.cost_base() + packed.cost_offsets(index));
-    puts.push_back(Update::MakePut({LinkId(ids[3 * index]), SiteId(ids[3 * index + 1]),
-                                    SiteId(ids[3 * index + 2]),
-                                    Cost::FromDecimal(significand, packed.cost_exponent())}));
+  ColumnReader reader(payload.substr(1));
+  std::vector<Update> updates(reader.ReadValue());
+  const auto exponent = static_cast<int>(DecodeZigZag(reader.ReadValue()));
+  reader.ReadColumn(updates.size(), [&](size_t index, uint64_t value) {
+    SPANTREE_CHECK(value <= static_cast<uint8_t>(Operation::kReprice), "operation={}", value);
+    updates[index].operation = static_cast<Operation>(value);
+  });
+  reader.ReadColumn(updates.size(),
+                    [&](size_t index, uint64_t value) { updates[index].link.id = LinkId(value); });
+  const FieldIndexes indexes(updates);
+  reader.ReadColumn(indexes.costs.size(), [&](size_t index, uint64_t value) {
+    updates[indexes.costs[index]].link.cost =
+        Cost::FromDecimal(static_cast<int64_t>(value - kSignBias), exponent);
+  });
+  for (const auto site : {&Link::site_a, &Link::site_b}) {
+    reader.ReadColumn(indexes.sites.size(), [&](size_t index, uint64_t value) {
+      updates[indexes.sites[index]].link.*site = SiteId(value);
+    });
   }
-  return puts;
+  return updates;
 }
 
 }  // namespace spantree

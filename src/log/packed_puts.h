@@ -1,5 +1,6 @@
-// The log's shorter form of a large request of puts. Each byte of a request crosses the network
-// once per log member and forest replica, which limits an import (journal/bulk-import.md).
+// The log's shorter form of a request: columns, with the costs as multiples of one power of ten.
+// Each byte of a request crosses the network once per log member and forest replica, which limits
+// the update rate (journal/bulk-import.md, journal/epoch-bytes.md).
 #pragma once
 
 #include <string>

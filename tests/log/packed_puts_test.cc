@@ -43,7 +43,7 @@ TEST(PackedPutsTest, RestoresCostsOfAnySignAndScale) {
   }
 }
 
-TEST(PackedPutsTest, ShortensPutsAndKeepsOtherRequests) {
+TEST(PackedPutsTest, ShortensAllOperations) {
   std::mt19937_64 random(1);
   const auto draw_price = [&] {
     return Cost::FromDecimal(static_cast<int64_t>(random() % 1'000'000), -2);
@@ -52,8 +52,13 @@ TEST(PackedPutsTest, ShortensPutsAndKeepsOtherRequests) {
   std::vector<Update> updates = DrawPuts(random, 64, draw_price);
   EXPECT_LT(CheckRoundTrip(updates), 27.1);
 
-  updates.push_back(Update::MakeDelete(LinkId(1)));
-  EXPECT_EQ(PackUpdates(EncodeUpdates(updates)), EncodeUpdates(updates));
+  for (Update& update : updates) {
+    if (random() % 4 == 0) continue;
+    update = random() % 3 == 0 ? Update::MakeDelete(update.link.id)
+                               : Update::MakeReprice(update.link.id, update.link.cost);
+  }
+  EXPECT_LT(CheckRoundTrip(updates), 15);
+  CheckRoundTrip(std::vector(kPutCount, Update::MakeDelete(LinkId(1))));
 }
 
 }  // namespace

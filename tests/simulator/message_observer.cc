@@ -1,6 +1,7 @@
 #include "simulator/message_observer.h"
 
 #include "graph/check.h"
+#include "log/packed_puts.h"
 
 namespace spantree::sim {
 
@@ -19,7 +20,7 @@ std::vector<UpdateRecord> MessageObserver::ObserveMessage(const Envelope& envelo
   std::vector<UpdateRecord> records;
   for (const wire::UpdateRecord& update : message.log().read_reply().updates()) {
     UpdateRecord record{Version(update.from_version()), Version(update.version()),
-                        update.encoded_updates()};
+                        UnpackUpdates(update.encoded_updates())};
     if (skipping_request_ids_.contains(message.reply_to())) {
       deferred_records_.emplace(Version(update.from_version()), std::move(record));
     } else {
