@@ -198,8 +198,14 @@ void BoruvkaTree::RaiseMaxima(std::span<const PathSegment> segments,
 // Of the climbers of `group` that share a cluster, the one with the lightest maximum continues, and
 // each other one becomes an edge to it. Edge keys hold only a node index, as their id, until
 // CompressPaths resolves them. Returns the number of climbers written to `output`.
-size_t BoruvkaTree::MergeClimbers(std::span<const Climber> group, Climber* output,
-                                  LargeVector<uint32_t>& slots, CompressedPaths& paths) const {
+inline size_t BoruvkaTree::MergeClimbers(std::span<const Climber> group, Climber* output,
+                                         LargeVector<uint32_t>& slots,
+                                         CompressedPaths& paths) const {
+  if (group.size() == 2 && group[0].cluster != group[1].cluster) {
+    output[0] = group[0];
+    output[1] = group[1];
+    return 2;
+  }
   const int slot_bits = std::bit_width(2 * group.size());
   slots.assign(size_t{1} << slot_bits, kUnassigned);
   size_t output_count = 0;

@@ -33,6 +33,20 @@ ChangeTable<Entry> MergeTables(const ChangeTable<Entry>& lower, const ChangeTabl
   return {std::move(entries), lower};
 }
 
+// Up to half of the entries are tombstones.
+void TranslatePresentLinks(const Splice& splice, std::span<TreeLink> links) {
+  std::vector<TourPosition*> positions(4 * links.size());
+  size_t count = 0;
+  for (TreeLink& link : links) {
+    for (int side = 0; side < 2; ++side) {
+      positions[count + side] = &link.site_positions[side];
+      positions[count + 2 + side] = &link.tokens[side];
+    }
+    count += link.IsPresent() ? 4 : 0;
+  }
+  splice.TranslateAll(count, [&](size_t index) -> auto& { return *positions[index]; });
+}
+
 }  // namespace
 
 TourChange MergeChanges(const TourChange& lower, const TourChange& upper) {
@@ -41,8 +55,9 @@ TourChange MergeChanges(const TourChange& lower, const TourChange& upper) {
   RunConcurrently(
       lower.GetSize() + upper.GetSize(),
       [&] {
-        merged.links = MergeTables(lower.links, upper.links, keep_positions,
-                                   [&](auto links) { ApplySplice(lower.inverse_splice, links); });
+        merged.links = MergeTables(lower.links, upper.links, keep_positions, [&](auto links) {
+          TranslatePresentLinks(lower.inverse_splice, links);
+        });
       },
       [&] { merged.splice = ComposeSplices(lower.splice, upper.splice); },
       [&] { merged.inverse_splice = ComposeSplices(upper.inverse_splice, lower.inverse_splice); },

@@ -1,5 +1,7 @@
 #include "graph/splice.h"
 
+#include <utility>
+
 #include "graph/radix_sort.h"
 
 namespace spantree {
@@ -9,10 +11,17 @@ using Step = StepFunction::Step;
 
 // `combine(offset, value)` gives the result for a piece of `splice` and a step of `function`.
 template <class Combine>
-StepFunction Compose(const Splice& splice, const StepFunction& function, Combine combine) {
+[[gnu::flatten]] StepFunction Compose(const Splice& splice, const StepFunction& function,
+                                      Combine combine) {
   const auto pieces = splice.offsets().steps();
   const auto steps = function.steps();
-  std::vector<Step> result = StepFunction::ReserveSteps(pieces.size() + steps.size());
+  LargeVector<Step> result(pieces.size() + steps.size());
+  Step* output = result.data();
+  uint64_t last_value = UINT64_MAX;
+  const auto append_step = [&](uint32_t start, uint32_t value) {
+    *output = {start, value};
+    output += value != std::exchange(last_value, value);
+  };
   const auto get_target_start = [&](size_t index) {
     return pieces[index].start + pieces[index].value;
   };
@@ -20,12 +29,13 @@ StepFunction Compose(const Splice& splice, const StepFunction& function, Combine
     const auto [start, offset] = pieces[index];
     const uint64_t end = index + 1 < pieces.size() ? pieces[index + 1].start : uint64_t{1} << 32;
     const uint64_t target_end = get_target_start(index) + (end - start);
-    result.push_back({start, combine(offset, steps[step].value)});
+    append_step(start, combine(offset, steps[step].value));
     for (++step; step < steps.size() && steps[step].start < target_end; ++step) {
-      result.push_back({steps[step].start - offset, combine(offset, steps[step].value)});
+      append_step(steps[step].start - offset, combine(offset, steps[step].value));
     }
   });
-  return StepFunction(std::move(result));
+  result.resize(output - result.data());
+  return StepFunction::AdoptSteps(std::move(result));
 }
 
 }  // namespace

@@ -19,13 +19,22 @@ StepFunction::StepFunction(std::vector<Step> steps) {
     kept_value = is_empty ? kept_value : step.value;
   }
   steps_.assign(steps.begin(), steps.begin() + static_cast<ptrdiff_t>(kept_count));
-  last_start_ = steps_.back().start;
+  BuildIndex();
+}
 
+void StepFunction::BuildIndex() {
+  const size_t step_count = steps_.size();
+  last_start_ = steps_.back().start;
   constexpr size_t kMaxSparseGroupCount = 1 << 16;
-  if (last_start_ / 4096 > kMaxSparseGroupCount + kept_count) return;
+  if (last_start_ / 4096 > kMaxSparseGroupCount + step_count) return;
   groups_.resize(last_start_ / 4096 + 1);
+  // The bits stay in a register, since a load would wait for the previous step's store.
+  uint64_t bits = 0;
+  uint32_t previous_start = 0;
   for (const Step step : steps_) {
-    groups_[step.start / 4096].bits |= uint64_t{1} << (step.start / 64 % 64);
+    const uint64_t is_new_group = (step.start ^ std::exchange(previous_start, step.start)) >= 4096;
+    bits = (bits & (is_new_group - 1)) | uint64_t{1} << (step.start / 64 % 64);
+    groups_[step.start / 4096].bits = bits;
   }
   uint32_t block_count = 0;
   for (RankWord& group : groups_) {
@@ -34,10 +43,10 @@ StepFunction::StepFunction(std::vector<Step> steps) {
   }
   blocks_.resize(block_count);
   // Backward, so that the first step of a block writes last.
-  uint64_t bits = 0;
+  bits = 0;
   uint32_t next_start = last_start_;
   RankWord* block = &blocks_.back();
-  for (uint32_t index = kept_count; index-- > 0;) {
+  for (uint32_t index = step_count; index-- > 0;) {
     const uint32_t start = steps_[index].start;
     const uint64_t is_new_block = (start ^ std::exchange(next_start, start)) >= 64;
     block -= is_new_block;

@@ -30,6 +30,9 @@ class StepFunction {
   // adjacent steps with equal values are merged.
   explicit StepFunction(std::vector<Step> steps);
 
+  // Requires increasing starts, from 0, and that adjacent values differ. Does not copy `steps`.
+  static StepFunction AdoptSteps(LargeVector<Step> steps) { return {std::move(steps), AdoptTag()}; }
+
   static std::vector<Step> ReserveSteps(size_t step_count) {
     std::vector<Step> steps;
     steps.reserve(step_count);
@@ -100,6 +103,11 @@ class StepFunction {
     uint32_t block;
     uint32_t shift;
   };
+
+  struct AdoptTag {};
+
+  StepFunction(LargeVector<Step> steps, AdoptTag) : steps_(std::move(steps)) { BuildIndex(); }
+  void BuildIndex();
 
   // Used instead of the bitmaps if `groups_` would be large and sparse; it is then empty.
   size_t FindStepByBinarySearch(uint32_t argument) const;
