@@ -132,8 +132,8 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
   const SearchResult found =
       replicas_.at(result.slot())
           ->Search(slot_work.attempt_updates(), Version(work.attempt().version()), fragments, sink);
-  result.set_certificate(
-      EncodeList(replicas_.at(result.slot())->links().LabelCertificate(found.certificate)));
+  result.set_certificate(EncodeList(
+      replicas_.at(result.slot())->store()->links().LabelCertificate(found.certificate)));
   result.set_changed_links(EncodeList(found.changed_links));
   SendResult(cell, std::move(result));
 

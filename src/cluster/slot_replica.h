@@ -19,9 +19,6 @@ class SlotReplica {
   SearchResult Search(std::string_view encoded_updates, Version version, const Fragments& fragments,
                       const ChangedLinksSink& sink);
 
-  // Requires a successful Advance.
-  const LinkStore& links() const { return store_->links(); }
-
   // Stages the bulk run of `request`, and adds this slot to `reply` if it is at the run's base.
   void StageRun(const wire::StagingRequest& request, wire::StagingReply& reply);
 

@@ -51,7 +51,7 @@ void WriteDearerLinks(std::span<const CrossingLink> links, ColumnWriter& writer)
 
 std::vector<CrossingLink> ReadDearerLinks(ColumnReader& reader) {
   const std::vector<LinkKey> bounds = ReadList<LinkKey>(reader);
-  std::vector<CrossingLink> links(reader.ReadValue());
+  std::vector<CrossingLink> links(reader.ReadCount());
   reader.ReadColumn(links.size(),
                     [&](size_t index, uint64_t value) { links[index].fragment_a = value; });
   reader.ReadColumn(links.size(), [&](size_t index, uint64_t value) {
@@ -129,7 +129,7 @@ std::string EncodeSplice(const Splice& splice) {
 
 Splice DecodeSplice(std::string_view encoded) {
   ColumnReader reader(encoded);
-  const size_t piece_count = reader.ReadValue();
+  const size_t piece_count = reader.ReadCount();
   std::vector<Step> steps = StepFunction::ReserveSteps(piece_count + 1);
   RankPredictor predictor;
   reader.ReadColumn(piece_count, [&](size_t, uint64_t code) {
@@ -155,7 +155,7 @@ std::string EncodeFragments(const Fragments& fragments) {
   ColumnWriter writer;
   writer.WriteValue(fragments.count);
   writer.WriteValue(fragments.tour_length);
-  writer.WriteValue(steps.size());
+  writer.WriteValue(steps.size() - 1);
   writer.WriteColumn(steps.size() - 1,
                      [&](size_t index) { return steps[index + 1].start - steps[index].start; });
   FragmentNesting nesting;
@@ -170,7 +170,7 @@ Fragments DecodeFragments(std::string_view encoded) {
   Fragments fragments;
   fragments.count = reader.ReadValue();
   fragments.tour_length = reader.ReadValue();
-  std::vector<Step> steps(reader.ReadValue());
+  std::vector<Step> steps(reader.ReadCount() + 1);
   reader.ReadColumn(steps.size() - 1, [&](size_t index, uint64_t length) {
     steps[index + 1].start = steps[index].start + length;
   });

@@ -170,6 +170,14 @@ uint64_t ColumnReader::ReadValue() {
   return value;
 }
 
+size_t ColumnReader::ReadCount() {
+  const uint64_t count = ReadValue();
+  const size_t max_block_count = (8 * bytes_.size() - bit_count_) / kWidthBits / 2;
+  SPANTREE_CHECK(count <= max_block_count * kColumnBlockSize,
+                 "truncated columns: count={} byte_count={}", count, bytes_.size());
+  return count;
+}
+
 [[gnu::flatten]] void ColumnReader::ReadBlock(std::span<uint64_t> values) {
   const uint64_t minimum = ReadValue();
   const uint64_t divisor = ReadValue();

@@ -55,6 +55,8 @@ class ColumnReader {
   explicit ColumnReader(std::string_view bytes);
 
   uint64_t ReadValue();
+  // Reads the length of a column that follows, and checks that the remaining bytes can hold it.
+  size_t ReadCount();
 
   // Calls `set_value(index, value)` for each index below `count`, in order.
   template <class SetValue>

@@ -103,7 +103,7 @@ void WriteList(const std::vector<Element>& elements, ColumnWriter& writer) {
 
 template <class Element>
 std::vector<Element> ReadList(ColumnReader& reader) {
-  std::vector<Element> elements(reader.ReadValue());
+  std::vector<Element> elements(reader.ReadCount());
   TransferColumns<Element>(ListReader<Element>{elements, reader});
   return elements;
 }

@@ -83,7 +83,7 @@ std::string UnpackUpdates(std::string payload) {
 std::vector<Update> DecodePayload(std::string_view payload) {
   if (!payload.starts_with(kPackedMarker)) return DecodeUpdates(payload);
   ColumnReader reader(payload.substr(1));
-  std::vector<Update> updates(reader.ReadValue());
+  std::vector<Update> updates(reader.ReadCount());
   const auto exponent = static_cast<int>(DecodeZigZag(reader.ReadValue()));
   reader.ReadColumn(updates.size(), [&](size_t index, uint64_t value) {
     SPANTREE_CHECK(value <= static_cast<uint8_t>(Operation::kReprice), "operation={}", value);
