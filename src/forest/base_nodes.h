@@ -81,6 +81,12 @@ class BaseNodes {
   const BaseNode* data() const { return nodes_.data(); }
   const BaseNode& operator[](uint32_t node) const { return nodes_[node]; }
 
+  // For a loop over all nodes. The hardware prefetcher stops at the end of each page.
+  const BaseNode& ScanNode(uint32_t node) const {
+    __builtin_prefetch(data() + std::min(node + 4 * kPrefetchDistance, size()));
+    return nodes_[node];
+  }
+
   // `position` must be the token of a site or of the root.
   uint32_t GetNodeAt(TourPosition position) const { return tokens_.GetRank(position); }
   const SiteTokens& tokens() const { return tokens_; }

@@ -10,10 +10,12 @@ BaseTree::BaseTree(BaseNodes nodes)
   const uint32_t end = nodes_.size();
   RunConcurrently(
       end, [&] { path_index_.BuildClusters(); },
-      [&] { site_directory_ = {1, end, [&](uint32_t node) { return nodes_[node].site; }}; },
       [&] {
-        link_directory_ = {1, end,
-                           [&](uint32_t node) { return GetTreeLinkId(nodes_[node].link_key); }};
+        site_directory_ = {1, end, [&](uint32_t node) { return nodes_.ScanNode(node).site; }};
+      },
+      [&] {
+        link_directory_ = {
+            1, end, [&](uint32_t node) { return GetTreeLinkId(nodes_.ScanNode(node).link_key); }};
       });
 }
 

@@ -47,9 +47,9 @@ void BoruvkaTree::BuildClusters() {
   tree.parents.reserve(nodes_.size());
   tree.weights.reserve(nodes_.size());
   for (uint32_t node = 0; node < nodes_.size(); ++node) {
-    nodes_.PrefetchParentLink(node + 4 * kPrefetchDistance);
+    nodes_.PrefetchParentLink(node + 2 * kPrefetchDistance);
     tree.parents.push_back(nodes_.GetParentLink(node).parent);
-    tree.weights.push_back(uint64_t{GetCostBits(nodes_[node].link_key.cost)} << 32 | node);
+    tree.weights.push_back(uint64_t{GetCostBits(nodes_.ScanNode(node).link_key.cost)} << 32 | node);
   }
   // The usual total. Reserved pages are resident if they are recycled ones.
   clusters_.reserve(size_t{nodes_.size()} * 148 / 100);

@@ -41,7 +41,7 @@ class IdDirectory {
     // sequentially and only a few times.
     const size_t region_count = buckets_.size() / kRegionSize + 1;
     const size_t queue_size = (end - begin) / (3 * region_count) + 16;
-    LargeVector<Insertion> queues(region_count * queue_size);
+    LargeVector<Insertion> queues(region_count * queue_size + kPrefetchDistance);
     std::vector<uint32_t> queue_lengths(region_count);
     const auto flush_queue = [&](size_t region) {
       InsertIntoRegion(region,
@@ -51,7 +51,9 @@ class IdDirectory {
       const uint64_t hash = HashId(get_id(index));
       const auto bucket = static_cast<uint32_t>(GetHomeBucket(hash));
       const size_t region = bucket / kRegionSize;
-      queues[region * queue_size + queue_lengths[region]] = {bucket, GetTag(hash) | (index + 1)};
+      Insertion* const tail = &queues[region * queue_size + queue_lengths[region]];
+      __builtin_prefetch(tail + kPrefetchDistance);
+      *tail = {bucket, GetTag(hash) | (index + 1)};
       if (++queue_lengths[region] == queue_size) flush_queue(region);
     }
     for (size_t region = 0; region < region_count; ++region) flush_queue(region);

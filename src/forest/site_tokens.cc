@@ -20,6 +20,8 @@ void SiteTokens::SetToken(TourPosition position, bool is_site) {
 void SiteTokens::CopyTokens(const SiteTokens& source, const Splice& splice) {
   const auto pieces = splice.offsets().steps();
   for (size_t index = 0; index < pieces.size(); ++index) {
+    const StepFunction::Step later = pieces[std::min(index + kPrefetchDistance, pieces.size() - 1)];
+    PrefetchRank(TourPosition(std::min(later.start + later.value, tour_length_)));
     uint32_t from = pieces[index].start;
     uint32_t to = from + pieces[index].value;
     if (from >= source.tour_length_ || to >= tour_length_) continue;

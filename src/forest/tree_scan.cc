@@ -32,8 +32,8 @@ class TreeReader {
   // Calls visit_site(TreeSite) and visit_link(LinkRecord). `output` is null, or the nodes that they
   // write, which are then prefetched.
   template <class VisitSite, class VisitLink>
-  void VisitBatch(size_t batch, const BaseNodes* output, VisitSite visit_site,
-                  VisitLink visit_link) const {
+  [[gnu::flatten]] void VisitBatch(size_t batch, const BaseNodes* output, VisitSite visit_site,
+                                   VisitLink visit_link) const {
     if (batch >= GetNodeBatchCount()) {
       for (const TreeSite& site : GetBatch(change_.sites, batch)) {
         if (site.IsPresent()) visit_site(site);
@@ -65,7 +65,7 @@ class TreeReader {
         });
       }
       nodes_.PrefetchParentLink(index + kPrefetchDistance);
-      const BaseNode& node = nodes_[index];
+      const BaseNode& node = nodes_.ScanNode(index);
       if (!is_site_overridden_[index]) visit_site(TreeSite{node.site, positions_[index]});
       if (is_link_overridden_[index]) continue;
       const ParentLink link = nodes_.GetParentLink(index);
