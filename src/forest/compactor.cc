@@ -38,10 +38,10 @@ Compactor::Thresholds Compactor::ComputeThresholds(const LayeredTree& tree) cons
 }
 
 size_t Compactor::ChooseFirstMergedLayer(const LayeredTree& tree, size_t change_size) const {
-  // The top layer absorbs changes until a job merges it, or until it is three times overdue. The
+  // The top layer absorbs changes until a job merges it, or until it is a fifth overdue. The
   // second limit keeps the small epochs after a burst from rebuilding the burst's large layer.
   const auto sqrt_node_count = static_cast<size_t>(std::sqrt(tree.base->nodes().size()));
-  const size_t max_open_size = std::min(3 * ComputeThresholds(tree).merge_size,
+  const size_t max_open_size = std::min(ComputeThresholds(tree).merge_size * 6 / 5,
                                         std::max(40 * change_size, 8 * sqrt_node_count));
   size_t first = tree.layers.size();
   for (; first > job_layer_count_; --first) {
