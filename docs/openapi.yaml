@@ -265,6 +265,45 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/nodes:
+    get:
+      operationId: listNodes
+      summary: The nodes, their roles and their replicas
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/nodes/drain:
+    post:
+      operationId: drainNodes
+      summary: Start to move all replicas off nodes
+      parameters:
+        - $ref: "#/components/parameters/Nodes"
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/nodes/remove:
+    post:
+      operationId: removeNodes
+      summary: Start to drain nodes, which then leave the cluster
+      parameters:
+        - $ref: "#/components/parameters/Nodes"
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/nodes/set-role:
+    post:
+      operationId: setRole
+      summary: Set the roles of nodes, and end their drain
+      parameters:
+        - $ref: "#/components/parameters/Nodes"
+        - name: role
+          in: query
+          required: true
+          description: auto, gateway, or log, forest and shard joined by a plus sign
+          schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       operationId: checkReadiness
@@ -293,6 +332,12 @@ paths:
               schema: {type: string}
 components:
   parameters:
+    Nodes:
+      name: nodes
+      in: query
+      required: true
+      description: Node ids
+      schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}
     Names:
       name: names
       in: query
@@ -304,6 +349,37 @@ components:
       description: Answer at this version or later from any replica; if absent, linearizably
       schema: {$ref: "#/components/schemas/Count"}
   responses:
+    Nodes:
+      description: The node table, with the request committed
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [revision, settled, nodes]
+            properties:
+              revision: {$ref: "#/components/schemas/Count"}
+              settled: {type: boolean, description: All replicas serve and no move is planned}
+              nodes:
+                type: array
+                items:
+                  type: object
+                  required: [id, address, http, zone, cores, memory_bytes, roles, fixed_roles, state,
+                             healthy, log_member, forest_replica, slots, primary_slots]
+                  properties:
+                    id: {$ref: "#/components/schemas/Count"}
+                    address: {type: string}
+                    http: {type: string}
+                    zone: {type: string}
+                    cores: {$ref: "#/components/schemas/Count"}
+                    memory_bytes: {$ref: "#/components/schemas/Count"}
+                    roles: {type: array, items: {enum: [log, forest, shard]}}
+                    fixed_roles: {type: boolean}
+                    state: {enum: [active, draining, drained, removing]}
+                    healthy: {type: [boolean, "null"], description: Null for a node without roles}
+                    log_member: {type: boolean}
+                    forest_replica: {type: boolean}
+                    slots: {$ref: "#/components/schemas/Count"}
+                    primary_slots: {$ref: "#/components/schemas/Count"}
     Sites:
       description: Named sites
       content:

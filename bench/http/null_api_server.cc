@@ -24,6 +24,10 @@ QueryResults MakeConstantResults(std::span<const Query> queries, Version version
 
 class NullApi : public Api {
  public:
+  void AdministerNodes(const wire::AdminRequest& /*request*/,
+                       Callback<wire::NodeList> callback) override {
+    callback(wire::NodeList());
+  }
   void CreateSession(Callback<SessionId> callback) override { callback(SessionId(1)); }
   void CallCatalog(wire::CatalogRequest, Callback<wire::CatalogReply> callback) override {
     callback(unsupported_);

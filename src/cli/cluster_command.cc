@@ -29,13 +29,17 @@ void AddClusterCommand(CLI::App& app) {
                   "Node i serves HTTP on this port plus i; the peer ports follow")
       ->check(CLI::Range(1, UINT16_MAX))
       ->capture_default_str();
-  command.add_option("--roles", options.role_list, kRolesHelp);
+  command.add_option("--roles", options.role_list,
+                     "Roles of all nodes in order, such as log+forest,log:2,shard:8 (:N repeats an "
+                     "entry); automatic by default");
   const CLI::App& security_flags = AddSecurityFlags(command, arguments->node_options.security);
   const CLI::App& tuning_flags = AddTuningFlags(command, arguments->node_options);
-  command.callback([arguments, &security_flags, &tuning_flags] {
-    arguments->options.node_flags = GetGivenFlags(tuning_flags);
-    std::ranges::copy(GetGivenFlags(security_flags),
-                      std::back_inserter(arguments->options.node_flags));
+  const CLI::App& founding_flags = AddFoundingFlags(command, options.settings);
+  command.callback([arguments,
+                    groups = std::array{&founding_flags, &tuning_flags, &security_flags}] {
+    for (const CLI::App* group : groups) {
+      std::ranges::copy(GetGivenFlags(*group), std::back_inserter(arguments->options.node_flags));
+    }
     arguments->options.security_directory = arguments->node_options.security.directory;
     RunLocalCluster(arguments->options);
   });

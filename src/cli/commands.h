@@ -9,6 +9,7 @@ namespace spantree {
 // Running nodes.
 void AddClusterCommand(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
+void AddNodesCommand(CLI::App& app);
 void AddSecurityCommand(CLI::App& app);
 
 // Updates and queries.

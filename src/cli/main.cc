@@ -15,6 +15,7 @@ int RunCommandLine(int argc, char** argv) {
   // Running nodes.
   AddClusterCommand(app);
   AddNodeCommand(app);
+  AddNodesCommand(app);
   AddSecurityCommand(app);
 
   // Updates and queries.

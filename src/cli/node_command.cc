@@ -1,36 +1,120 @@
 #include <malloc.h>
 #include <sys/resource.h>
+#include <sys/utsname.h>
 
-#include <set>
+#include <ranges>
 
 #include "cli/commands.h"
 #include "cli/node_flags.h"
-#include "client/endpoint.h"
+#include "format/fields.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
 #include "io/logging.h"
-#include "server/role_list.h"
+#include "server/membership_loader.h"
 #include "server/signals.h"
 
 namespace spantree {
 namespace {
 
+constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(250);
+
 struct NodeArguments {
   NodeServerOptions options;
-  std::string peer_list;
-  std::optional<std::string> role_list;
+  std::string cluster_name = "spantree";
+  std::string seed_list;
+  std::string advertised_address;
+  std::vector<std::string> redirections;
+  std::string zone;
+  std::string role = "auto";
+  uint32_t expected_node_count = 0;
+  uint32_t core_count = GetCoreCount();
 };
 
-std::vector<HostPort> ParsePeers(std::string_view peer_list) {
-  std::vector<HostPort> peers;
-  std::set<HostPort> distinct_peers;
-  for (const Endpoint& endpoint : ParseEndpoints(peer_list)) {
-    peers.push_back({endpoint.host, endpoint.port});
-    if (!distinct_peers.insert(peers.back()).second) {
-      throw InputError(fmt::format("--peers lists {} twice", endpoint.ToString()));
+void CheckName(std::string_view flag, const std::string& name) {
+  constexpr size_t kMaxNameLength = 253;
+  const auto is_valid = [](unsigned char byte) {
+    return std::isalnum(byte) != 0 || std::string_view("-_.:").find(byte) != std::string_view::npos;
+  };
+  if (name.size() <= kMaxNameLength && std::ranges::all_of(name, is_valid)) return;
+  throw InputError(fmt::format("{} {} is invalid; expected at most {} letters, digits and -_.:",
+                               flag, QuoteValue(name), kMaxNameLength));
+}
+
+// `text` is "host" or "host:port", with an IPv6 address in brackets.
+wire::PeerAddress ParseAddress(std::string_view flag, std::string_view text,
+                               uint16_t default_port) {
+  const size_t colon = text.ends_with(']') ? text.npos : text.rfind(':');
+  std::string_view host = text.substr(0, colon);
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  if (has_brackets) host = host.substr(1, host.size() - 2);
+  const uint64_t port = colon == text.npos
+                            ? default_port
+                            : ParseUnsigned(fmt::format("{} port", flag), text.substr(colon + 1));
+  if (host.empty() || port == 0 || port > UINT16_MAX ||
+      (!has_brackets && host.find(':') != host.npos)) {
+    throw InputError(fmt::format("{} {} is not HOST or HOST:PORT", flag, QuoteValue(text)));
+  }
+  wire::PeerAddress address;
+  address.set_host(std::string(host));
+  address.set_port(port);
+  CheckName(flag, address.host());
+  return address;
+}
+
+void ParseSeeds(std::string_view seed_list, uint16_t default_port, wire::FoundingPlan& plan) {
+  std::map<AddressKey, wire::PeerAddress> seeds;
+  for (const auto part : std::views::split(seed_list, ',')) {
+    const wire::PeerAddress seed =
+        ParseAddress("--seeds", {part.begin(), part.end()}, default_port);
+    if (!seeds.emplace(GetAddressKey(seed), seed).second) {
+      throw InputError(fmt::format("--seeds lists {} twice", FormatAddress(seed)));
     }
   }
-  return peers;
+  if (seeds.empty() || seeds.size() > kMaxSeedCount) {
+    throw InputError(
+        fmt::format("--seeds has {} addresses; expected 1 to {}", seeds.size(), kMaxSeedCount));
+  }
+  for (const auto& [key, seed] : seeds) *plan.add_seeds() = seed;
+}
+
+std::string GetDefaultHost(const std::string& listen_address) {
+  if (listen_address != "0.0.0.0" && listen_address != "::") return listen_address;
+  utsname names = {};
+  uname(&names);
+  return names.nodename;
+}
+
+NodeServerOptions ParseOptions(const NodeArguments& arguments) {
+  NodeServerOptions options = arguments.options;
+  const uint16_t port = options.runtime.peer_port;
+  CheckName("--cluster-name", arguments.cluster_name);
+  CheckName("--zone", arguments.zone);
+  options.identity.set_cluster_name(arguments.cluster_name);
+  options.identity.mutable_plan()->set_expected_node_count(arguments.expected_node_count);
+  ParseSeeds(arguments.seed_list, port, *options.identity.mutable_plan());
+
+  wire::NodeInfo& node = *options.identity.mutable_node();
+  node.mutable_address()->set_host(GetDefaultHost(options.runtime.listen_address));
+  node.mutable_address()->set_port(port);
+  if (!arguments.advertised_address.empty()) {
+    *node.mutable_address() = ParseAddress("--advertise", arguments.advertised_address, port);
+  }
+  node.set_core_count(arguments.core_count);
+  node.set_zone(arguments.zone);
+  node.set_has_fixed_roles(arguments.role != "auto");
+  if (node.has_fixed_roles()) SetRoles(node, ParseRoles(arguments.role));
+
+  std::map<HostPort, HostPort> redirections;
+  for (const std::string_view text : arguments.redirections) {
+    const size_t index = text.find('=');
+    if (index == text.npos) {
+      throw InputError(fmt::format("--connect-to {} is not ADDRESS=ADDRESS", QuoteValue(text)));
+    }
+    redirections[ToHostPort(ParseAddress("--connect-to", text.substr(0, index), port))] =
+        ToHostPort(ParseAddress("--connect-to", text.substr(index + 1), port));
+  }
+  options.runtime.peers = std::make_shared<AddressBook>(std::move(redirections));
+  return options;
 }
 
 // After a failed sync or a violated invariant nothing more may be acknowledged, so no destructor
@@ -63,26 +147,79 @@ void ConfigureProcess() {
   if (GetCoreCount() == 1) mallopt(M_ARENA_MAX, 1);
 }
 
-[[noreturn]] void RunNode(const NodeArguments& arguments) {
-  NodeServerOptions options = arguments.options;
-  options.peers = ParsePeers(arguments.peer_list);
-  options.roles =
-      arguments.role_list ? ParseRoleList(*arguments.role_list) : ChooseRoles(options.peers.size());
-  ConfigureProcess();
-  const SignalWaiter signals{SIGINT, SIGTERM};
-  NodeServer server(options);
+[[noreturn]] void ExitAfterRemoval(const RemovedError& error) {
+  fmt::print(stderr, "exiting: {}\n", error.what());
+  std::_Exit(kRemovedExitStatus);
+}
 
-  const Address address{options.runtime.node, ServiceKind::kGateway};
-  WriteLogLine(
-      Severity::kInfo, address,
-      fmt::format("started as {}; listening on {}, HTTP port {}, peer port {}",
-                  FormatRoleList({options.roles[address.node]}), options.runtime.listen_address,
-                  server.GetHttpPort(), options.peers[address.node].port));
-  WriteLogLine(Severity::kInfo, address,
-               fmt::format("stopping on signal {}", signals.WaitForSignal()));
+[[noreturn]] void ServeUntilStopped(NodeServer& server, const SignalWaiter& signals) try {
+  const Address address{server.GetNodeId(), ServiceKind::kGateway};
+  std::optional<NodeRoles> last_roles;
+  std::optional<int> signal_number;
+  do {
+    if (const NodeRoles roles = server.GetCurrentRoles();
+        std::exchange(last_roles, roles) != roles) {
+      WriteLogLine(
+          Severity::kInfo, address,
+          fmt::format("running as {} with HTTP port {}", FormatRoles(roles), server.GetHttpPort()));
+    }
+    signal_number = signals.WaitForSignal(kRemovalPollInterval);
+  } while (!signal_number);
+  WriteLogLine(Severity::kInfo, address, fmt::format("stopping on signal {}", *signal_number));
   server.PrepareForExit();
   // Everything acknowledged is durable, so there is no reason to wait for background work.
   std::_Exit(EXIT_SUCCESS);
+} catch (const RemovedError& error) {
+  server.PrepareForExit();
+  ExitAfterRemoval(error);
+}
+
+[[noreturn]] void RunNode(const NodeArguments& arguments) try {
+  const NodeServerOptions options = ParseOptions(arguments);
+  ConfigureProcess();
+  const SignalWaiter signals{SIGINT, SIGTERM};
+  NodeServer server(options, [&] {
+    if (signals.WaitForSignal(Duration::zero())) std::_Exit(EXIT_SUCCESS);
+  });
+  ServeUntilStopped(server, signals);
+} catch (const RemovedError& error) {
+  ExitAfterRemoval(error);
+}
+
+void AddJoinFlags(CLI::App& command, NodeArguments& arguments) {
+  command
+      .add_option("--seeds", arguments.seed_list,
+                  "host:port of a few nodes, comma-separated: the founders of a new cluster, or "
+                  "any running members")
+      ->required();
+  command.add_option("--advertise", arguments.advertised_address,
+                     "host or host:port at which the others reach this node; by default the "
+                     "--listen address, or the host name for 0.0.0.0");
+  command
+      .add_option("--peer-port", arguments.options.runtime.peer_port, "Port for the other nodes")
+      ->check(CLI::Range(1, UINT16_MAX))
+      ->capture_default_str();
+  command.add_option("--cores", arguments.core_count, "Cores that the choice of roles assumes")
+      ->check(CLI::Range(1, 4096))
+      ->capture_default_str();
+  command.add_option("--zone", arguments.zone, "Failure zone; replicas go to different zones");
+  command
+      .add_option("--role", arguments.role,
+                  "Roles with which this node joins: auto, gateway, or like log+shard")
+      ->capture_default_str();
+  command
+      .add_option("--connect-to", arguments.redirections,
+                  "ADVERTISED=ACTUAL: reach a node through another address, such as a proxy")
+      ->delimiter(',');
+  CLI::App& founding_flags =
+      AddFoundingFlags(command, *arguments.options.identity.mutable_plan()->mutable_settings());
+  AddDurationFlag(
+      founding_flags, "--founding-delay", arguments.options.founding_delay,
+      "The seeds wait this long for further nodes, and for a cluster that already runs");
+  founding_flags
+      .add_option("--expect-nodes", arguments.expected_node_count,
+                  "Wait for this many nodes; only for the seeds by default")
+      ->check(CLI::Range(size_t{1}, kMaxNodeCount));
 }
 
 }  // namespace
@@ -91,23 +228,17 @@ void AddNodeCommand(CLI::App& app) {
   const auto arguments = std::make_shared<NodeArguments>();
   NodeServerOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand("node", "Run one node of a cluster");
-  command.add_option("--id", options.runtime.node, "This node's index in --peers, from 0")
-      ->required();
   command.add_option("--data-dir", options.runtime.data_directory, "Created if it does not exist")
       ->required();
-  command
-      .add_option("--peers", arguments->peer_list,
-                  "host:port of the peer port of every node, this one included, comma-separated")
-      ->required();
+  AddJoinFlags(command, *arguments);
   command.add_option("--http-port", options.http_port, "Port of the HTTP API")
       ->capture_default_str();
   command
       .add_option("--listen", options.runtime.listen_address,
                   "IP address of both ports; any but loopback needs --security-dir or --insecure")
       ->capture_default_str();
-  command.add_option("--roles", arguments->role_list, kRolesHelp);
   command
-      .add_option("--cluster-name", options.cluster_name,
+      .add_option("--cluster-name", arguments->cluster_name,
                   "Nodes and data directories with another name are refused")
       ->capture_default_str();
   command.add_flag("--force-log-recovery", options.cluster.log.force_recovery,

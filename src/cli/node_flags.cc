@@ -24,21 +24,6 @@ CLI::Option* AddSizeFlag(CLI::App& group, const std::string& name, uint64_t& byt
       ->default_str(byte_count == 0 ? "" : fmt::format("{}MiB", byte_count >> 20));
 }
 
-void AddDurationFlag(CLI::App& group, const std::string& name, Duration& duration,
-                     const std::string& help) {
-  using Seconds = std::chrono::duration<double>;
-  group
-      .add_option_function<double>(
-          name,
-          [&duration](double seconds) {
-            duration = std::chrono::round<Duration>(Seconds(seconds));
-          },
-          help)
-      ->check(CLI::Range(0.001, 1e9).description(""))
-      ->type_name("SECONDS")
-      ->default_str(fmt::to_string(Seconds(duration).count()));
-}
-
 void AddLogFlags(CLI::App& group, LogOptions& log) {
   AddDurationFlag(group, "--session-timeout", log.session_timeout,
                   "An unused client session expires after this time");
@@ -91,6 +76,21 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
 
 }  // namespace
 
+void AddDurationFlag(CLI::App& group, const std::string& name, Duration& duration,
+                     const std::string& help) {
+  using Seconds = std::chrono::duration<double>;
+  group
+      .add_option_function<double>(
+          name,
+          [&duration](double seconds) {
+            duration = std::chrono::round<Duration>(Seconds(seconds));
+          },
+          help)
+      ->check(CLI::Range(0.001, 1e9).description(""))
+      ->type_name("SECONDS")
+      ->default_str(fmt::to_string(Seconds(duration).count()));
+}
+
 CLI::App& AddTuningFlags(CLI::App& command, NodeServerOptions& options) {
   CLI::App& group = *command.add_option_group("Tuning", "A SIZE is in bytes, or like 512MiB");
   AddSizeFlag(group, "--memory-limit", options.runtime.memory_limit_bytes,
@@ -117,6 +117,22 @@ CLI::App& AddSecurityFlags(CLI::App& command, SecurityOptions& options) {
       ->transform([](const std::string& path) { return std::filesystem::absolute(path).native(); });
   group.add_option("--allowed-host", options.allowed_hosts,
                    "A further domain name under which clients may reach a node without TLS");
+  return group;
+}
+
+CLI::App& AddFoundingFlags(CLI::App& command, wire::ClusterSettings& settings) {
+  CLI::App& group = *command.add_option_group("Founding", "Used only when the cluster is created");
+  const auto add_setting = [&](const char* name, auto setter, uint32_t max_value,
+                               const char* help) {
+    group.add_option_function<uint32_t>(name, std::bind_front(setter, &settings), help)
+        ->check(CLI::Range(1U, max_value));
+  };
+  add_setting("--log-members", &wire::ClusterSettings::set_log_member_count, 9,
+              "Replicas of the log; by default 3, or 5 from 7 nodes on");
+  add_setting("--slots", &wire::ClusterSettings::set_slot_count, kMaxNodeCount,
+              "Partitions of the links; one per shard node by default");
+  add_setting("--cells", &wire::ClusterSettings::set_cell_count, 256,
+              "Forest replicas that lead a cell; by default set by --shards-per-cell");
   return group;
 }
 

@@ -50,6 +50,10 @@ class Api {
  public:
   virtual ~Api() = default;
 
+  // Succeeds once the request is committed; the replicas move afterwards.
+  virtual void AdministerNodes(const wire::AdminRequest& request,
+                               Callback<wire::NodeList> callback) = 0;
+
   virtual void CreateSession(Callback<SessionId> callback) = 0;
   virtual void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) = 0;
   virtual void Write(WriteRequest request, Callback<VersionRange> callback) = 0;

@@ -26,7 +26,9 @@ class ClusterMap {
 
 struct NodeContext {
   const ClusterOptions options;
+  const wire::JoinRequest identity;  // What the command line says about this node and its cluster.
   ClusterMap map;
+  const uint64_t first_revision = map.GetPlacement()->revision();  // The node has stored this one.
 };
 
 }  // namespace spantree

@@ -155,7 +155,7 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   };
 
   const LogStatus log_status = log_.GetStatus();
-  for (const NodeId node : placement_->log_members()) {
+  for (const NodeId node : GetLogMembers(*placement_)) {
     if (node == self) {
       auto& metrics = add_service(node, "log", "leader");
       AddMetric(metrics, "term", log_status.term);

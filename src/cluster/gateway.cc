@@ -84,12 +84,28 @@ Gateway::Gateway(Runtime& runtime, NodeContext& context, const PublishedView& pu
     : Member(runtime, context),
       published_view_(published_view),
       router_(*this),
+      membership_(*this, context),
       starting_services_(kServiceKinds) {
   std::erase(starting_services_, ServiceKind::kGateway);
 }
 
 void Gateway::HandleReportReply(const wire::ReportReply& reply) {
+  membership_.RecordReportReply();
   router_.SetServingForests({reply.serving_forests().begin(), reply.serving_forests().end()});
+}
+
+void Gateway::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
+  membership_.HandleMessage(caller, message.membership());
+}
+
+void Gateway::AdministerNodes(const wire::AdminRequest& request,
+                              Callback<wire::NodeList> callback) {
+  wire::Message message;
+  *AddMembership(message).mutable_admin_request() = request;
+  log().CallLeader(std::move(message),
+                   MapResult<wire::Message>(std::move(callback), [](const wire::Message& reply) {
+                     return reply.cluster().membership().node_list();
+                   }));
 }
 
 void Gateway::CreateSession(Callback<SessionId> callback) {
@@ -191,8 +207,8 @@ void Gateway::GetStatus(Callback<ClusterStatus> callback) {
 // log.
 void Gateway::ConfirmLogMembers(ClusterStatus status, const Callback<ClusterStatus>& callback) {
   const auto result = std::make_shared<ClusterStatus>(std::move(status));
-  const auto pending_count = std::make_shared<size_t>(placement().log_members_size());
-  for (const NodeId member : placement().log_members()) {
+  const auto pending_count = std::make_shared<size_t>(GetLogMembers(placement()).size());
+  for (const NodeId member : GetLogMembers(placement())) {
     ProbeService({member, ServiceKind::kLog}, [result, pending_count, callback](bool is_known) {
       result->is_healthy &= is_known;
       if (--*pending_count == 0) callback(std::move(*result));

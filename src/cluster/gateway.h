@@ -4,6 +4,7 @@
 
 #include "cluster/api.h"
 #include "cluster/forest_router.h"
+#include "cluster/membership_agent.h"
 #include "cluster/published_view.h"
 #include "graph/site_names.h"
 
@@ -17,6 +18,8 @@ class Gateway : public Member, public Api {
  public:
   Gateway(Runtime& runtime, NodeContext& context, const PublishedView& published_view);
 
+  void AdministerNodes(const wire::AdminRequest& request,
+                       Callback<wire::NodeList> callback) override;
   void CreateSession(Callback<SessionId> callback) override;
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) override;
   void Write(WriteRequest request, Callback<VersionRange> callback) override;
@@ -31,7 +34,7 @@ class Gateway : public Member, public Api {
   void CheckReadiness(Callback<Version> callback) override;
 
  private:
-  void HandleClusterMessage(const Caller& /*caller*/, wire::ClusterMessage& /*message*/) override {}
+  void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& /*report*/) override {}
   void HandleReportReply(const wire::ReportReply& reply) override;
 
@@ -46,6 +49,7 @@ class Gateway : public Member, public Api {
   SiteNameTable cached_site_names_;
   const PublishedView& published_view_;
   ForestRouter router_;
+  MembershipAgent membership_;
   // The services of this node that the leader may still know only from their previous boot.
   std::vector<ServiceKind> starting_services_;
 };

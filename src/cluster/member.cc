@@ -44,7 +44,7 @@ void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
 Member::Member(Runtime& runtime, NodeContext& context)
     : context_(context),
       rpc_(runtime),
-      log_(rpc_, MakeFoundingMembers(GetLogMembers(*context.map.GetPlacement()))),
+      log_(rpc_, context.map.GetPlacement()->log_members()),
       checkpoint_server_(rpc_),
       placement_(context.map.GetPlacement()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {
@@ -76,6 +76,7 @@ void Member::RecordStorageFailure(std::string_view cause) {
 }
 
 void Member::SendReport() {
+  log_.UpdateMembers(context_.map.GetPlacement()->log_members());
   if (!has_reported_ && !IsServiceActive(*placement_, runtime().GetAddress())) {
     placement_ = context_.map.GetPlacement();
     return runtime().Schedule(250ms, [this] { SendReport(); });

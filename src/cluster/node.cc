@@ -8,6 +8,8 @@
 namespace spantree {
 namespace {
 
+constexpr Duration kMapPollInterval = std::chrono::milliseconds(250);
+
 std::vector<Address> GetLogClients(const wire::Placement& placement) {
   std::vector<Address> clients;
   for (const wire::NodeInfo& node : placement.nodes()) {
@@ -33,12 +35,14 @@ class LogRole : public Service {
  public:
   LogRole(Runtime& runtime, NodeContext& context)
       : rpc_(runtime),
-        log_(rpc_, MakeFoundingMembers(GetLogMembers(*context.map.GetPlacement())),
+        log_(rpc_, context.map.GetPlacement()->log_members(),
              GetLogClients(*context.map.GetPlacement()),
              GetLogOptions(context.options, GetRoles(*FindNode(*context.map.GetPlacement(),
                                                                runtime.GetAddress().node)))),
-        reconciler_(rpc_, log_),
-        controller_(rpc_, log_, context, reconciler_) {}
+        reconciler_(rpc_, log_, context),
+        controller_(rpc_, log_, context, reconciler_) {
+    PollMap(context);
+  }
 
   void HandleMessage(Address sender, wire::Message message) override {
     if (rpc_.HandleReply(message)) return;
@@ -47,12 +51,25 @@ class LogRole : public Service {
       log_.HandleMessage(caller, std::move(*message.mutable_log()));
     } else if (message.cluster().has_boot_probe()) {
       ReplyToBootProbe(rpc_, caller, log_.GetStatus().state != "rejoining");
+    } else if (message.cluster().has_membership()) {
+      reconciler_.HandleMessage(caller, message.cluster().membership());
     } else if (message.has_cluster()) {
       controller_.HandleMessage(caller, *message.mutable_cluster());
     }
   }
 
  private:
+  // A follower needs the addresses of new members even if no leader answers its node's reports.
+  void PollMap(NodeContext& context) {
+    rpc_.runtime().Schedule(kMapPollInterval, [this, &context] { PollMap(context); });
+    context.map.Update(rpc_.runtime(), log_.GetPlacement());
+    const auto placement = context.map.GetPlacement();
+    log_.UpdateMembers(placement->log_members());
+    if (std::exchange(map_revision_, placement->revision()) == placement->revision()) return;
+    log_.SetSubscribers(GetLogClients(*placement));
+  }
+
+  uint64_t map_revision_ = 0;
   Rpc rpc_;
   LogService log_;
   Reconciler reconciler_;
@@ -77,7 +94,7 @@ class LogRoleStarter : public Service {
     if (IsServiceActive(*context_.map.GetPlacement(), runtime.GetAddress())) {
       role_ = std::make_unique<LogRole>(runtime, context_);
     } else {
-      runtime.Schedule(std::chrono::milliseconds(250), [this] { PollMap(); });
+      runtime.Schedule(kMapPollInterval, [this] { PollMap(); });
     }
   }
 
@@ -88,8 +105,8 @@ class LogRoleStarter : public Service {
 
 }  // namespace
 
-Node::Node(const ClusterOptions& options, wire::Placement placement)
-    : context_{options, ClusterMap(std::move(placement))},
+Node::Node(const ClusterOptions& options, wire::JoinRequest identity, wire::Placement placement)
+    : context_{options, std::move(identity), ClusterMap(std::move(placement))},
       published_view_(std::make_unique<PublishedView>()) {}
 
 Node::~Node() = default;

@@ -15,7 +15,7 @@ class PublishedView;
 class Node {
  public:
   // `placement` is the newest map that the node knows at its start.
-  Node(const ClusterOptions& options, wire::Placement placement);
+  Node(const ClusterOptions& options, wire::JoinRequest identity, wire::Placement placement);
   ~Node();
 
   // Creates and starts the service runtime.GetAddress().service. Call it on that service's thread,

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/placement.h"
+#include "graph/check.h"
+#include "log/members.h"
 
 namespace spantree {
 namespace {
@@ -12,8 +15,39 @@ namespace {
 constexpr uint32_t kLogBit = 1;
 constexpr uint32_t kForestBit = 2;
 constexpr uint32_t kShardBit = 4;
+constexpr std::string_view kGatewayName = "gateway";
 
 }  // namespace
+
+NodeRoles ParseRoles(std::string_view text) {
+  NodeRoles roles;
+  if (text == kGatewayName) return roles;
+  if (text.empty()) throw InputError("the role list has an empty entry");
+  for (const auto part : std::views::split(text, '+')) {
+    const std::string_view name(part.begin(), part.end());
+    const auto* const role = std::ranges::find(kRoleNames, name, &RoleName::name);
+    if (role == kRoleNames.end()) {
+      throw InputError(fmt::format(
+          "unknown role \"{}\" in \"{}\": expected log, forest or shard, joined by +, or gateway",
+          name, text));
+    }
+    roles.*role->member = true;
+  }
+  return roles;
+}
+
+std::vector<std::string> GetRoleNames(const NodeRoles& roles) {
+  std::vector<std::string> names;
+  for (const RoleName& role : kRoleNames) {
+    if (roles.*role.member) names.emplace_back(role.name);
+  }
+  return names;
+}
+
+std::string FormatRoles(const NodeRoles& roles) {
+  if (roles == NodeRoles()) return std::string(kGatewayName);
+  return fmt::to_string(fmt::join(GetRoleNames(roles), "+"));
+}
 
 NodeRoles GetRoles(const wire::NodeInfo& node) {
   const uint32_t mask = node.role_mask();
@@ -22,6 +56,21 @@ NodeRoles GetRoles(const wire::NodeInfo& node) {
 
 void SetRoles(wire::NodeInfo& node, const NodeRoles& roles) {
   node.set_role_mask(roles.log * kLogBit + roles.forest * kForestBit + roles.shard * kShardBit);
+}
+
+void CopyNodeProperties(const wire::NodeInfo& source, wire::NodeInfo& target) {
+  target.set_http_url(source.http_url());
+  target.set_zone(source.zone());
+  target.set_core_count(source.core_count());
+  target.set_memory_bytes(source.memory_bytes());
+}
+
+const wire::NodeInfo* FindNodeByAddress(const wire::Placement& placement,
+                                        const wire::PeerAddress& address) {
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (IsSameAddress(node.address(), address)) return &node;
+  }
+  return nullptr;
 }
 
 const wire::NodeInfo* FindNode(const wire::Placement& placement, NodeId node) {
@@ -40,7 +89,7 @@ std::vector<NodeId> FindNodes(const wire::Placement& placement, bool NodeRoles::
 }
 
 std::vector<NodeId> GetLogMembers(const wire::Placement& placement) {
-  return {placement.log_members().begin(), placement.log_members().end()};
+  return {placement.log_members().voters().begin(), placement.log_members().voters().end()};
 }
 
 bool IsServiceActive(const wire::Placement& placement, Address service) {
@@ -52,7 +101,7 @@ bool IsServiceActive(const wire::Placement& placement, Address service) {
   };
   switch (service.service) {
     case ServiceKind::kLog:
-      return roles.log || std::ranges::count(placement.log_members(), service.node) > 0;
+      return roles.log || IsLogMember(placement.log_members(), service.node);
     case ServiceKind::kForest:
       // A shard node substitutes for a failed forest replica.
       return roles.forest || roles.shard || has_replica(placement.forest());

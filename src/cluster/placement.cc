@@ -5,8 +5,6 @@
 namespace spantree {
 namespace {
 
-constexpr size_t kReplicasPerSlot = 3;
-
 // A slot keeps a majority of three copies. The forest can be recomputed from the slots.
 constexpr int kMinSlotReplicas = 2;
 constexpr int kMinForestReplicas = 1;
@@ -25,24 +23,6 @@ std::vector<NodeId> FindForestSubstitutes(const wire::Placement& placement) {
 }
 
 }  // namespace
-
-void InitializePlacement(wire::Placement& placement) {
-  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
-    node.set_id(placement.next_node_id());
-    placement.set_next_node_id(node.id() + 1);
-    if (GetRoles(node).log) placement.add_log_members(node.id());
-    if (GetRoles(node).forest) placement.mutable_forest()->add_nodes(node.id());
-  }
-  *placement.mutable_forest()->mutable_home_nodes() = placement.forest().nodes();
-  const std::vector<NodeId> shards = FindNodes(placement, &NodeRoles::shard);
-  for (size_t slot = 0; slot < shards.size(); ++slot) {
-    wire::ReplicaSet& replicas = *placement.add_slots();
-    for (size_t index = 0; index < std::min(kReplicasPerSlot, shards.size()); ++index) {
-      replicas.add_nodes(shards[(slot + index) % shards.size()]);
-    }
-    *replicas.mutable_home_nodes() = replicas.nodes();
-  }
-}
 
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node) {
   const auto found = std::ranges::find(replicas.nodes(), node);
@@ -87,6 +67,23 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   return next;
 }
 
+uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
+                         const ConditionSource& get_condition) {
+  uint64_t byte_count = 0;
+  for (const NodeId node : replicas.nodes()) {
+    byte_count = std::max(byte_count, get_condition({node, service}, slot).memory_bytes);
+  }
+  return byte_count;
+}
+
+bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
+               const ConditionSource& get_condition) {
+  return std::ranges::equal(replicas.nodes(), replicas.home_nodes()) &&
+         std::ranges::all_of(replicas.nodes(), [&](NodeId node) {
+           return get_condition({node, service}, slot).has_replica;
+         });
+}
+
 void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition) {
   std::vector<size_t> replica_counts(placement.next_node_id());
   for (const NodeId node : placement.forest().nodes()) ++replica_counts[node];
@@ -98,18 +95,19 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
   std::vector<uint64_t> reserved_bytes(placement.next_node_id());
 
   const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
-    uint64_t required_bytes = 0;
-    for (const NodeId node : current.nodes()) {
-      required_bytes = std::max(required_bytes, get_condition({node, service}, slot).memory_bytes);
-    }
+    const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
     wire::ReplicaSet planned = PlanReplicaSet(
         current, service == ServiceKind::kForest ? FindForestSubstitutes(placement) : candidates,
         service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas, [&](NodeId node) {
           const ReplicaCondition condition = get_condition({node, service}, slot);
           const bool has_memory =
               condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
-          return NodeCondition{condition.is_failed, condition.is_healthy && has_memory,
-                               condition.has_replica, replica_counts[node]};
+          // A substitute that has lost the shard role is replaced like a failed one.
+          const bool must_leave = std::ranges::count(current.home_nodes(), node) == 0 &&
+                                  !std::ranges::binary_search(candidates, node);
+          return NodeCondition{condition.is_failed || must_leave,
+                               condition.is_healthy && has_memory, condition.has_replica,
+                               replica_counts[node]};
         });
     for (const NodeId node : planned.nodes()) {
       if (FindReplica(current, node)) continue;

@@ -1,8 +1,4 @@
-// Which nodes hold each replica, as pure functions.
-//
-// There is one slot per shard node. The home of slot i is the shard nodes of rank i, i + 1 and
-// i + 2, so every node holds three slots and is the primary of one. Cells take the shard nodes in
-// rotation, which puts a slot's replicas in different cells.
+// Which nodes hold each replica, as pure functions: the home nodes, or substitutes for failed ones.
 #pragma once
 
 #include <optional>
@@ -12,9 +8,6 @@
 #include "graph/ids.h"
 
 namespace spantree {
-
-// Completes the first map of a cluster, of which only `nodes` is set.
-void InitializePlacement(wire::Placement& placement);
 
 // The index of `node` in `replicas`. Index 0 is the primary.
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node);
@@ -44,6 +37,13 @@ struct ReplicaCondition {
 };
 // The slot of a forest replica is 0. Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
+
+// The memory that another replica would need.
+uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
+                         const ConditionSource& get_condition);
+// True if exactly the home nodes are assigned, and all of them have the replica.
+bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
+               const ConditionSource& get_condition);
 
 // Applies PlanReplicaSet to the forest and to each slot.
 void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition);

@@ -1,1 +1,2 @@
-spantree_add_library(http DEPENDS spantree_console spantree_format spantree_security Boost::url)
+spantree_add_library(
+  http DEPENDS spantree_cluster spantree_console spantree_format spantree_security Boost::url)

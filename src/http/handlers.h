@@ -41,6 +41,12 @@ HandlerResult HandleNoOps(Connection& connection, Request& request);
 HandlerResult HandleExport(Connection& connection, Request& request);
 HandlerResult HandleWatch(Connection& connection, Request& request);
 
+// admin_handlers.cc
+HandlerResult HandleListNodes(Connection& connection, Request& request);
+HandlerResult HandleDrainNodes(Connection& connection, Request& request);
+HandlerResult HandleRemoveNodes(Connection& connection, Request& request);
+HandlerResult HandleSetRole(Connection& connection, Request& request);
+
 // status_handlers.cc
 HandlerResult HandleStatus(Connection& connection, Request& request);
 HandlerResult HandleHealth(Connection& connection, Request& request);

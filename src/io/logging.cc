@@ -29,6 +29,7 @@ std::string_view GetServiceName(ServiceKind kind) {
 }
 
 void WriteLogLine(Severity severity, Address source, std::string_view text) {
+  if (source.node >= kFirstTemporaryId) return GetLogger().log(GetLevel(severity), "{}", text);
   GetLogger().log(GetLevel(severity), "node {} {}: {}", source.node, GetServiceName(source.service),
                   text);
 }

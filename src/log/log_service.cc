@@ -86,10 +86,11 @@ LogStatus LogService::GetStatus() const {
   return replica_ ? replica_->GetStatus() : LogStatus{"rejoining"};
 }
 
-void LogService::ProposePlacement(wire::Placement placement) {
+void LogService::ProposePlacement(wire::Placement placement, uint64_t base_revision) {
   if (!replica_) return;
-  replica_->UseSequencer(
-      [&](Sequencer& sequencer) { sequencer.ProposePlacement(std::move(placement)); });
+  replica_->UseSequencer([&](Sequencer& sequencer) {
+    sequencer.ProposePlacement(std::move(placement), base_revision);
+  });
 }
 
 void LogService::ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision) {
@@ -106,6 +107,10 @@ void LogService::ChangeMembers(const std::vector<NodeId>& target) {
 
 void LogService::TransferLeadership(NodeId successor) {
   if (replica_) replica_->UseRaft([&](Raft& raft) { raft.TransferLeadership(successor); });
+}
+
+void LogService::SetSubscribers(std::vector<Address> subscribers) {
+  context_->subscribers = std::move(subscribers);
 }
 
 void LogService::SetPutRefusal(std::optional<Error> refusal) {

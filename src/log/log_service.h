@@ -45,11 +45,12 @@ class LogService {
   // The latest list that this replica knows to be committed.
   const wire::LogMembers& GetMembers() const;
   LogStatus GetStatus() const;
+  void SetSubscribers(std::vector<Address> subscribers);
 
   // The following have an effect on the serving leader only, and may be lost.
 
-  // Takes effect if placement.revision() is the latest revision plus 1.
-  void ProposePlacement(wire::Placement placement);
+  // Takes effect if `base_revision` is the latest revision, and placement.revision() is higher.
+  void ProposePlacement(wire::Placement placement, uint64_t base_revision);
   // Allows all replicas to discard the updates up to `version` and the deltas up to `epoch`. Takes
   // effect if `placement_revision` is the latest revision.
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);

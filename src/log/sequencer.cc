@@ -55,8 +55,10 @@ void Sequencer::HandleBoundsRequest(const Caller& caller) {
   replies_.ReplyWithBounds(caller, raft_.StartConfirmationRound());
 }
 
-void Sequencer::ProposePlacement(wire::Placement placement) {
-  if (placement.revision() != UpdateTailState().placement().revision() + 1) return;
+void Sequencer::ProposePlacement(wire::Placement placement, uint64_t base_revision) {
+  if (base_revision != UpdateTailState().placement().revision() ||
+      placement.revision() <= base_revision)
+    return;
   wire::LogCommand command;
   *command.mutable_placement() = std::move(placement);
   AppendCommand(command);

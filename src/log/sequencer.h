@@ -23,7 +23,7 @@ class Sequencer {
 
   void HandleProposal(const Caller& caller, wire::Proposal proposal);
   void HandleBoundsRequest(const Caller& caller);
-  void ProposePlacement(wire::Placement placement);
+  void ProposePlacement(wire::Placement placement, uint64_t base_revision);
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
 
   void HandleTick();

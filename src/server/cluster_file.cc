@@ -27,7 +27,9 @@ std::optional<ClusterIdentity> ReadClusterFile(const std::filesystem::path& dire
                                    kFormatVersion));
     }
     return ClusterIdentity{json::value_to<std::string>(cluster.at("cluster_name")),
-                           ParseRoleList(json::value_to<std::string>(cluster.at("roles")))};
+                           ParseRoleList(json::value_to<std::string>(cluster.at("roles"))),
+                           cluster.at("fixed_roles").as_bool(),
+                           cluster.at("first_base_port").to_number<uint16_t>()};
   } catch (const std::exception& error) {
     throw InputError(
         fmt::format("cannot read {}: {}", (directory / kFileName).native(), error.what()));
@@ -50,6 +52,8 @@ void WriteClusterFile(const std::filesystem::path& directory, const ClusterIdent
   const json::object cluster{{"format_version", kFormatVersion},
                              {"cluster_name", identity.name},
                              {"roles", FormatRoleList(identity.nodes)},
+                             {"fixed_roles", identity.has_fixed_roles},
+                             {"first_base_port", identity.first_base_port},
                              {"nodes", std::move(entries)}};
   const std::unique_ptr<FileSystem> file_system = OpenPosixFileSystem(directory);
   TemporaryFile file(*file_system, kFileName);

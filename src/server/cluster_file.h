@@ -11,7 +11,9 @@ namespace spantree {
 // What must stay the same when a cluster is reopened.
 struct ClusterIdentity {
   std::string name;
-  std::vector<NodeRoles> nodes;
+  std::vector<NodeRoles> nodes;  // At the creation.
+  bool has_fixed_roles = false;
+  uint16_t first_base_port = 0;  // It determines the addresses that identify the nodes.
 };
 
 struct LocalNode {

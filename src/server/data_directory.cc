@@ -20,7 +20,7 @@ constexpr int kDirectoryFormatVersion = 1;
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(10);
 
 // Returns no fields if the file is absent or damaged.
-std::vector<std::string> ReadIdentityFields(FileSystem& file_system, NodeId node) {
+std::vector<std::string> ReadIdentityFields(FileSystem& file_system) {
   std::vector<std::string> fields;
   try {
     if (const auto reader = CheckpointReader::Open(file_system, kIdentityFileName)) {
@@ -28,7 +28,7 @@ std::vector<std::string> ReadIdentityFields(FileSystem& file_system, NodeId node
     }
   } catch (const CorruptionError& error) {
     // A node with a damaged disk must start, so that it can be repaired from its peers.
-    WriteLogLine(Severity::kWarning, {node, ServiceKind::kGateway},
+    WriteLogLine(Severity::kWarning, {kFirstTemporaryId, ServiceKind::kGateway},
                  fmt::format("rewriting the identity file: {}", error.what()));
     fields.clear();
   }
@@ -59,10 +59,9 @@ FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration ti
 void VerifyIdentity(const std::filesystem::path& directory, const NodeIdentity& identity) {
   const std::array expected_fields = {fmt::format("format version {}", kDirectoryFormatVersion),
                                       fmt::format("cluster name {}", identity.cluster_name),
-                                      fmt::format("roles {}", identity.role_list),
-                                      fmt::format("node id {}", identity.node)};
+                                      fmt::format("address {}", identity.address)};
   const std::unique_ptr<FileSystem> file_system = OpenPosixFileSystem(directory);
-  std::vector<std::string> fields = ReadIdentityFields(*file_system, identity.node);
+  std::vector<std::string> fields = ReadIdentityFields(*file_system);
   if (fields.empty()) {
     WriteCheckpoint(*file_system, kIdentityFileName, {}, [&](const BlockSink& sink) {
       for (const std::string& field : expected_fields) sink(field);

@@ -10,8 +10,7 @@ namespace spantree {
 
 struct NodeIdentity {
   std::string cluster_name;
-  std::string role_list;  // Of all nodes, since slot placement depends on it.
-  NodeId node = 0;
+  std::string address;  // The advertised host and peer port.
 };
 
 // Creates `directory` if needed, and locks it until the result is closed or the process ends. Waits

@@ -6,11 +6,15 @@
 #include <fstream>
 #include <iostream>
 #include <random>
+#include <set>
+#include <span>
 
 #include "graph/check.h"
+#include "graph/parallel_for.h"
 #include "server/child_process.h"
 #include "server/cluster_file.h"
 #include "server/data_directory.h"
+#include "server/membership_loader.h"
 #include "server/port_probes.h"
 #include "server/role_list.h"
 #include "server/signals.h"
@@ -22,11 +26,18 @@ constexpr size_t kDefaultNodeCount = 3;
 constexpr Duration kLockTimeout = std::chrono::seconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 
+size_t GetCoresPerNode(size_t node_count) {
+  return std::max<size_t>(GetCoreCount() / node_count, 1);
+}
+
 ClusterIdentity CreateIdentity(const LocalClusterOptions& options) {
+  const size_t node_count = options.node_count.value_or(kDefaultNodeCount);
   // A random name keeps apart two clusters that use the same ports one after the other.
   return {fmt::format("local-{:08x}", std::random_device()()),
-          options.role_list ? ParseRoleList(*options.role_list)
-                            : ChooseRoles(options.node_count.value_or(kDefaultNodeCount))};
+          options.role_list
+              ? ParseRoleList(*options.role_list)
+              : ChooseRoles(node_count, GetCoresPerNode(node_count), options.settings),
+          options.role_list.has_value(), options.base_port};
 }
 
 ClusterIdentity ChooseIdentity(const LocalClusterOptions& options) {
@@ -55,10 +66,15 @@ std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
                                      const ClusterIdentity& identity) {
   const size_t node_count = identity.nodes.size();
   std::vector<std::string> peers;
+  std::string redirections;
   peers.reserve(node_count);
   for (size_t id = 0; id < node_count; ++id) {
-    peers.push_back(fmt::format("{}:{}", kLoopbackAddress, options.base_port + node_count + id));
+    peers.push_back(
+        fmt::format("{}:{}", kLoopbackAddress, identity.first_base_port + node_count + id));
+    redirections +=
+        fmt::format(",{}={}:{}", peers[id], kLoopbackAddress, options.base_port + node_count + id);
   }
+  const auto seeds = std::span(peers).first(std::min(node_count, kReplicaCount));
   const std::filesystem::path directory = std::filesystem::canonical(options.directory);
   std::vector<LocalNode> nodes(node_count);
   for (size_t id = 0; id < node_count; ++id) {
@@ -69,13 +85,20 @@ std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
     node.log_path = directory / fmt::format("node-{}.log", id);
     // clang-format off
     node.command = {std::filesystem::read_symlink("/proc/self/exe"), "node",
-                    "--id", std::to_string(id),
                     "--data-dir", node.data_directory,
                     "--http-port", std::to_string(options.base_port + id),
-                    "--peers", fmt::to_string(fmt::join(peers, ",")),
-                    "--roles", FormatRoleList(identity.nodes),
+                    "--peer-port", std::to_string(options.base_port + node_count + id),
+                    "--advertise", peers[id],
+                    "--seeds", fmt::to_string(fmt::join(seeds, ",")),
+                    "--expect-nodes", std::to_string(node_count),
+                    "--founding-delay", "0.001",
+                    "--role", identity.has_fixed_roles ? FormatRoles(identity.nodes[id]) : "auto",
+                    "--cores", std::to_string(GetCoresPerNode(node_count)),
                     "--cluster-name", identity.name};
     // clang-format on
+    if (options.base_port != identity.first_base_port) {
+      node.command.insert(node.command.end(), {"--connect-to", redirections.substr(1)});
+    }
     node.command.insert(node.command.end(), options.node_flags.begin(), options.node_flags.end());
   }
   return nodes;
@@ -111,7 +134,7 @@ class Supervisor {
   // Returns false if a stop signal arrives first.
   bool WaitUntilReady(const SignalWaiter& signals) {
     for (size_t id = 0; id < nodes_.size();) {
-      const bool is_ready = IsNodeReady(base_port_ + id, tls_);
+      const bool is_ready = removed_nodes_.contains(id) || IsNodeReady(base_port_ + id, tls_);
       if (signals.WaitForSignal(is_ready ? Duration::zero() : kPollInterval).value_or(SIGCHLD) !=
           SIGCHLD) {
         return false;
@@ -143,6 +166,11 @@ class Supervisor {
       if (WIFSIGNALED(*wait_status)) {
         return fmt::format("node {} was killed by signal {}", id, WTERMSIG(*wait_status));
       }
+      if (WEXITSTATUS(*wait_status) == kRemovedExitStatus) {
+        removed_nodes_.insert(id);
+        std::cerr << fmt::format("node {} has been removed from the cluster\n", id);
+        continue;
+      }
       return fmt::format("node {} exited with status {}; {} ends with: {}", id,
                          WEXITSTATUS(*wait_status), nodes_[id].log_path.native(),
                          ReadLastLine(nodes_[id].log_path));
@@ -153,6 +181,7 @@ class Supervisor {
   const uint16_t base_port_;
   TlsContext tls_;  // Null unless the nodes serve HTTPS.
   std::vector<LocalNode> nodes_;
+  std::set<size_t> removed_nodes_;
   std::deque<ChildProcess> processes_;  // Indexed by NodeId.
 };
 

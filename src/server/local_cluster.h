@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "wire/placement.pb.h"
+
 namespace spantree {
 
 struct LocalClusterOptions {
@@ -13,6 +15,7 @@ struct LocalClusterOptions {
   // Absent values are those of an existing cluster in `directory`, or else the defaults.
   std::optional<size_t> node_count;
   std::optional<std::string> role_list;
+  wire::ClusterSettings settings;  // Those in `node_flags`.
   // Node i serves HTTP on base_port + i, and its peers on base_port + node_count + i.
   uint16_t base_port = 8000;
   std::vector<std::string> node_flags;       // Appended to the command of every node.

@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <future>
 
-#include "cluster/placement.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
-#include "io/checksum.h"
+#include "net/memory_usage.h"
 #include "server/data_directory.h"
-#include "server/role_list.h"
 
 namespace spantree {
 namespace {
@@ -18,72 +16,87 @@ constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxHttpThreadCount = 8;
 
 FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
-  const NodeRuntimeOptions& runtime = options.runtime;
-  if (options.peers.size() != options.roles.size()) {
-    throw InputError(fmt::format("there are {} peers, but roles for {} nodes", options.peers.size(),
-                                 options.roles.size()));
-  }
-  if (runtime.node >= options.peers.size()) {
-    throw InputError(fmt::format("node id {} is not an index into the list of {} peers",
-                                 runtime.node, options.peers.size()));
-  }
-  FileDescriptor lock = LockDirectory(runtime.data_directory, kLockTimeout);
-  VerifyIdentity(runtime.data_directory,
-                 {options.cluster_name, FormatRoleList(options.roles), runtime.node});
+  FileDescriptor lock = LockDirectory(options.runtime.data_directory, kLockTimeout);
+  VerifyIdentity(
+      options.runtime.data_directory,
+      {options.identity.cluster_name(), FormatAddress(options.identity.node().address())});
   return lock;
 }
 
+wire::JoinRequest CompleteIdentity(const NodeServerOptions& options,
+                                   const NodeCredentials& credentials) {
+  wire::JoinRequest identity = options.identity;
+  wire::NodeInfo& node = *identity.mutable_node();
+  wire::PeerAddress http_address = node.address();
+  http_address.set_port(options.http_port);
+  node.set_http_url((credentials.https_tls ? "https://" : "http://") + FormatAddress(http_address));
+  const uint64_t memory_limit_bytes = options.runtime.memory_limit_bytes;
+  node.set_memory_bytes(memory_limit_bytes > 0 ? memory_limit_bytes : GetMemoryLimitBytes());
+  return identity;
+}
+
 NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options,
-                                     const NodeCredentials& credentials) {
+                                     const NodeCredentials& credentials,
+                                     const Membership& membership = {}) {
   NodeRuntimeOptions runtime = options.runtime;
   runtime.tls = credentials.peer_tls;
-  runtime.cluster_id =
-      ComputeChecksum(FormatRoleList(options.roles), ComputeChecksum(options.cluster_name));
-  runtime.peer_port = options.peers[runtime.node].port;
-  for (NodeId node = 0; node < options.peers.size(); ++node) {
-    runtime.peers->AddAddress(node, options.peers[node]);
+  runtime.node = membership.node;
+  runtime.temporary_id = GetTemporaryId(options.identity.node().address());
+  runtime.cluster_id = membership.placement.cluster_id();
+  for (const wire::NodeInfo& node : membership.placement.nodes()) {
+    runtime.peers->AddAddress(node.id(), ToHostPort(node.address()));
   }
   return runtime;
 }
 
-wire::Placement CreatePlacement(const NodeServerOptions& options) {
-  wire::Placement placement;
-  for (const NodeRoles& roles : options.roles) SetRoles(*placement.add_nodes(), roles);
-  InitializePlacement(placement);
-  return placement;
+const wire::Placement& CheckMembership(const wire::Placement& placement, NodeId node) {
+  if (FindNode(placement, node)) return placement;
+  throw RemovedError(fmt::format(
+      "node {} has been removed from the cluster; to join as a new node, empty its data directory",
+      node));
 }
 
 // These threads answer the queries, so their count bounds the cores that reads can use.
 size_t ChooseHttpThreadCount() { return std::min(GetCoreCount(), kMaxHttpThreadCount); }
 
 HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
-                                 const NodeCredentials& credentials) {
+                                 const NodeCredentials& credentials, NodeId node) {
+  std::vector<std::string> allowed_hosts = options.security.allowed_hosts;
+  allowed_hosts.push_back(options.identity.node().address().host());
   return {.listen_address = options.runtime.listen_address,
           .port = options.http_port,
           .thread_count =
               options.http_thread_count > 0 ? options.http_thread_count : ChooseHttpThreadCount(),
-          .node = options.runtime.node,
+          .node = node,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
-          .allowed_hosts = options.security.allowed_hosts};
+          .allowed_hosts = std::move(allowed_hosts)};
 }
 
 }  // namespace
 
-NodeServer::NodeServer(const NodeServerOptions& options)
+NodeServer::NodeServer(const NodeServerOptions& options, const Task& on_wait)
     : credentials_(LoadNodeCredentials(options.security, options.runtime.listen_address)),
       directory_lock_(OpenDataDirectory(options)),
-      node_(options.cluster, CreatePlacement(options)),
-      runtime_(GetRuntimeOptions(options, credentials_), kServiceKinds,
+      identity_(CompleteIdentity(options, credentials_)),
+      membership_(LoadMembership(GetRuntimeOptions(options, credentials_), identity_,
+                                 options.founding_delay, on_wait)),
+      node_(options.cluster, identity_, CheckMembership(membership_.placement, membership_.node)),
+      runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-          GetHttpOptions(options, credentials_), WaitForApi(),
+          GetHttpOptions(options, credentials_, membership_.node), WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version);
           }) {
   SetComputeThreadCount(options.compute_thread_count > 0 ? options.compute_thread_count
                                                          : GetCoreCount());
+}
+
+NodeRoles NodeServer::GetCurrentRoles() const {
+  const auto placement = node_.map().GetPlacement();
+  return GetRoles(*FindNode(CheckMembership(*placement, GetNodeId()), GetNodeId()));
 }
 
 void NodeServer::PrepareForExit() { http_server_.Drain(kDrainTimeout); }

@@ -6,15 +6,16 @@
 #include "io/file_descriptor.h"
 #include "net/node_runtime.h"
 #include "security/node_security.h"
+#include "server/membership_loader.h"
 
 namespace spantree {
 
 struct NodeServerOptions {
-  std::string cluster_name = "spantree";
+  // The cluster name, the founding plan, and the node's address, zone and roles.
+  wire::JoinRequest identity;
+  Duration founding_delay = std::chrono::seconds(3);
   ClusterOptions cluster;
-  std::vector<HostPort> peers;
-  std::vector<NodeRoles> roles;
-  NodeRuntimeOptions runtime;  // Its cluster_id is derived from the cluster's name and roles.
+  NodeRuntimeOptions runtime;  // Without the ids, which the cluster assigns.
   SecurityOptions security;
   uint16_t http_port = 8000;
   size_t http_thread_count = 0;     // 0 selects a count from the number of cores.
@@ -23,10 +24,14 @@ struct NodeServerOptions {
 
 class NodeServer {
  public:
-  // Returns once both ports accept connections. Throws if the options are inconsistent, or a port
-  // or the data directory cannot be used.
-  explicit NodeServer(const NodeServerOptions& options);
+  // Returns once the node has joined and both ports accept connections; `on_wait` runs many times a
+  // second until it has joined. Throws if the cluster refuses the node, or if a port or the data
+  // directory cannot be used.
+  NodeServer(const NodeServerOptions& options, const Task& on_wait);
 
+  NodeId GetNodeId() const { return membership_.node; }
+  // Throws RemovedError if the cluster has removed this node.
+  NodeRoles GetCurrentRoles() const;
   uint16_t GetHttpPort() const { return http_server_.GetPort(); }
   // Finishes the requests in progress, within a bounded time. The process may then exit.
   void PrepareForExit();
@@ -37,6 +42,8 @@ class NodeServer {
   // Each member uses those above it.
   const NodeCredentials credentials_;
   FileDescriptor directory_lock_;
+  const wire::JoinRequest identity_;
+  const Membership membership_;
   Node node_;
   NodeRuntime runtime_;
   HttpServer http_server_;

@@ -1,7 +1,6 @@
 #include "server/role_list.h"
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 #include <ranges>
 
@@ -9,32 +8,6 @@
 
 namespace spantree {
 namespace {
-
-struct Role {
-  std::string_view name;
-  bool NodeRoles::* member;
-};
-
-constexpr std::array kRoles = {Role{"log", &NodeRoles::log}, Role{"forest", &NodeRoles::forest},
-                               Role{"shard", &NodeRoles::shard}};
-constexpr std::string_view kGatewayName = "gateway";
-
-NodeRoles ParseRoles(std::string_view text) {
-  NodeRoles roles;
-  if (text == kGatewayName) return roles;
-  if (text.empty()) throw InputError("the role list has an empty entry");
-  for (const auto part : std::views::split(text, '+')) {
-    const std::string_view name(part.begin(), part.end());
-    const auto* const role = std::ranges::find(kRoles, name, &Role::name);
-    if (role == kRoles.end()) {
-      throw InputError(fmt::format(
-          "unknown role \"{}\" in \"{}\": expected log, forest or shard, joined by +, or gateway",
-          name, text));
-    }
-    roles.*role->member = true;
-  }
-  return roles;
-}
 
 size_t ParseRepeatCount(std::string_view text, size_t max_count) {
   size_t count = 0;
@@ -57,7 +30,7 @@ std::vector<NodeRoles> ParseRoleList(std::string_view text) {
                                           kMaxNodeCount - nodes.size());
     nodes.insert(nodes.end(), count, ParseRoles(entry.substr(0, colon)));
   }
-  for (const Role& role : kRoles) {
+  for (const RoleName& role : kRoleNames) {
     if (std::ranges::none_of(nodes, role.member)) {
       throw InputError(fmt::format("no node in \"{}\" has the role {}", text, role.name));
     }
@@ -70,21 +43,12 @@ std::string FormatRoleList(const std::vector<NodeRoles>& nodes) {
   for (auto first = nodes.begin(); first != nodes.end();) {
     const auto last =
         std::find_if(first, nodes.end(), [&](const NodeRoles& roles) { return roles != *first; });
-    std::string entry = fmt::to_string(fmt::join(GetRoleNames(*first), "+"));
-    if (entry.empty()) entry = kGatewayName;
+    std::string entry = FormatRoles(*first);
     if (last - first > 1) entry += fmt::format(":{}", last - first);
     entries.push_back(std::move(entry));
     first = last;
   }
   return fmt::to_string(fmt::join(entries, ","));
-}
-
-std::vector<std::string> GetRoleNames(const NodeRoles& roles) {
-  std::vector<std::string> names;
-  for (const Role& role : kRoles) {
-    if (roles.*role.member) names.emplace_back(role.name);
-  }
-  return names;
 }
 
 }  // namespace spantree

@@ -8,14 +8,9 @@
 
 namespace spantree {
 
-// The largest supported cluster.
-inline constexpr size_t kMaxNodeCount = 4096;
-
 // Throws InputError, also if no node has one of the three roles.
 std::vector<NodeRoles> ParseRoleList(std::string_view text);
-// The shortest form. It is part of the cluster id.
+// The shortest form.
 std::string FormatRoleList(const std::vector<NodeRoles>& nodes);
-// Empty for a gateway.
-std::vector<std::string> GetRoleNames(const NodeRoles& roles);
 
 }  // namespace spantree

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/roles.h"
+#include "cluster/map_planner.h"
 
 namespace spantree {
 namespace {
@@ -47,6 +47,7 @@ TEST(PlanReplicaSetsTest, GivesTheForestOnlyToANodeAsLargeAsItsOwn) {
     for (const bool is_forest : {true, true, false}) {
       wire::NodeInfo& node = *placement.add_nodes();
       SetRoles(node, {.log = !is_forest, .forest = is_forest, .shard = !is_forest});
+      node.set_has_fixed_roles(true);
       node.set_memory_bytes(is_forest ? 1600 : shard_memory_bytes);
     }
     InitializePlacement(placement);

@@ -60,6 +60,10 @@ class FakeApi : public Api {
     callback(wire::CatalogReply());
   }
 
+  void AdministerNodes(const wire::AdminRequest& /*request*/,
+                       Callback<wire::NodeList> callback) override {
+    callback(wire::NodeList());
+  }
   void CreateSession(Callback<SessionId> callback) override {
     if (InjectError("CreateSession", callback)) return;
     const SessionId session(++state_.session_count);

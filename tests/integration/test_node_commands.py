@@ -64,7 +64,9 @@ def test_node_refuses_the_directory_of_another_node(start_cluster):
     cluster.stop()
     command = cluster.nodes[0]["command"]
     command[command.index("--data-dir") + 1] = cluster.nodes[1]["data_dir"]
-    assert_error(run_command(*command[1:]), "has node id 1, but this process has node id 0")
+    message = "has address 127.0.0.1:{}, but this process has address 127.0.0.1:{}"
+    peer_port = cluster.base_port + 2
+    assert_error(run_command(*command[1:]), message.format(peer_port + 1, peer_port))
 
 
 def test_occupied_port_is_reported(tmp_path):
@@ -73,17 +75,19 @@ def test_occupied_port_is_reported(tmp_path):
         message = f"{base_port}: Address already in use"
         cluster_arguments = ["cluster", "up", "--nodes", 1, "--base-port", base_port]
         assert_error(run_command(*cluster_arguments, "--data-dir", tmp_path / "cluster"), message)
-        node_arguments = ["node", "--id", 0, "--peers", f"127.0.0.1:{base_port}"]
+        node_arguments = ["node", "--seeds", "127.0.0.1", "--peer-port", base_port]
         assert_error(run_command(*node_arguments, "--data-dir", tmp_path / "node"), message)
 
 
 @pytest.mark.parametrize(
     "flags, expected_message",
     [
-        ("--id 2 --peers 127.0.0.1:{0},127.0.0.1:{1}", "node id 2 is not an index"),
-        ("--id 0 --peers 127.0.0.1:{0},127.0.0.1:{0}", "twice"),
-        ("--id 0 --peers 127.0.0.1:{0} --roles log,forest,shard", "1 peers, but roles for 3"),
-        ("--id 0 --peers 127.0.0.1:{0} --roles log+shard", "has the role forest"),
+        ("--seeds 127.0.0.1:{0},127.0.0.1:{0}", "twice"),
+        ("--seeds 127.0.0.1:{0},,127.0.0.1:{1}", '--seeds "" is not HOST or HOST:PORT'),
+        ("--seeds 127.0.0.1:70000", "is not HOST or HOST:PORT"),
+        ("--seeds 127.0.0.1:{0} --role log+shrad", 'unknown role "shrad"'),
+        ("--seeds 127.0.0.1:{0} --zone <a>", '--zone "<a>" is invalid'),
+        ("--seeds 127.0.0.1:{0} --connect-to 127.0.0.1:{1}", "is not ADDRESS=ADDRESS"),
     ],
 )
 def test_inconsistent_flags_create_no_directory(tmp_path, flags, expected_message):
@@ -98,8 +102,9 @@ def test_nodes_form_a_cluster_from_flags_alone(tmp_path):
     peers = ",".join(f"localhost:{base_port + 3 + node_id}" for node_id in range(3))
     processes = [
         subprocess.Popen(
-            [BINARY, "node", "--id", str(node_id), "--data-dir", tmp_path / str(node_id)]
-            + ["--peers", peers, "--http-port", str(base_port + node_id)]
+            [BINARY, "node", "--data-dir", tmp_path / str(node_id)]
+            + ["--seeds", peers, "--http-port", str(base_port + node_id)]
+            + ["--peer-port", str(base_port + 3 + node_id)]
         )
         for node_id in range(3)
     ]

@@ -66,7 +66,7 @@ def test_init_creates_private_files_and_adds_a_host_later(tmp_path):
 
 
 def test_node_refuses_to_start_unprotected_or_with_invalid_files(tmp_path, authority):
-    arguments = ["node", "--data-dir", tmp_path / "data", "--id", 0, "--peers", "127.0.0.1:1"]
+    arguments = ["node", "--data-dir", tmp_path / "data", "--seeds", "127.0.0.1:1"]
     assert_error(run_command(*arguments, "--listen", "0.0.0.0"), "needs --security-dir")
     assert_error(run_command(*arguments, "--security-dir", authority), "under hosts/")
     host_directory = initialize_authority(tmp_path / "other") / "hosts/localhost"

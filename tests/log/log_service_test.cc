@@ -122,7 +122,7 @@ TEST_F(LogServiceTest, PlacementIsComparedByRevisionAndSurvivesTruncation) {
   for (const uint64_t revision : {2, 1, 1}) {
     placement.set_revision(revision);
     placement.mutable_forest()->add_nodes(9);
-    GetLeader().ProposePlacement(placement);
+    GetLeader().ProposePlacement(placement, placement.revision() - 1);
   }
   ASSERT_TRUE(cluster.Write(MakeWrite(1)));
   ASSERT_TRUE(cluster.CommitDelta(1, 1));

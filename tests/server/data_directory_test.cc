@@ -20,7 +20,7 @@ class DataDirectoryTest : public testing::Test {
   }
 
   const TemporaryDirectory directory;
-  const NodeIdentity identity{"east", "log+forest+shard:3", 1};
+  const NodeIdentity identity{"east", "host1:7000"};
 };
 
 TEST_F(DataDirectoryTest, LockIsExclusiveUntilClosed) {
@@ -35,10 +35,11 @@ TEST_F(DataDirectoryTest, LockIsExclusiveUntilClosed) {
 
 TEST_F(DataDirectoryTest, AcceptsOnlyTheFirstIdentity) {
   VerifyIdentity(directory.path(), identity);
-  ExpectRefusal({"west", identity.role_list, 1},
+  ExpectRefusal({"west", identity.address},
                 "has cluster name east, but this process has cluster name west");
-  ExpectRefusal({"east", "log+forest+shard:4", 1}, "has roles log+forest+shard:3, but");
-  ExpectRefusal({"east", identity.role_list, 2}, "has node id 1, but this process has node id 2");
+  ExpectRefusal({"east", "host1:7001"}, "has address host1:7000, but");
+  ExpectRefusal({"east", "host2:7000"},
+                "has address host1:7000, but this process has address host2:7000");
   EXPECT_NO_THROW(VerifyIdentity(directory.path(), identity));
 }
 
@@ -52,7 +53,7 @@ TEST_F(DataDirectoryTest, RewritesADamagedIdentity) {
   VerifyIdentity(directory.path(), identity);
   OpenPosixFileSystem(directory.path())->OpenFile("identity")->Write(100, "damage");
   VerifyIdentity(directory.path(), identity);
-  ExpectRefusal({"east", identity.role_list, 2}, "has node id 1");
+  ExpectRefusal({"east", "host2:7000"}, "has address host1:7000");
 }
 
 }  // namespace

@@ -19,10 +19,14 @@ class Machine::ServiceRuntime final : public Runtime {
 
   void Send(Address destination, wire::Message message) override {
     if (machine_.HasLostPower()) return;
+    if (destination.node >= kFirstAliasId) destination.node = aliases_.at(destination.node);
     machine_.network_.Send({GetAddress(), destination, std::move(message)});
   }
 
-  void SetPeerAddress(NodeId /*node*/, const wire::PeerAddress& /*address*/) override {}
+  // The port of an address is the index of its machine.
+  void SetPeerAddress(NodeId node, const wire::PeerAddress& address) override {
+    if (node >= kFirstAliasId) aliases_[node] = address.port();
+  }
 
   void Schedule(Duration delay, Task task) override {
     // Two more microseconds compensate for rounding, so no timer fires early.
@@ -76,6 +80,7 @@ class Machine::ServiceRuntime final : public Runtime {
 
   Machine& machine_;
   ServiceKind kind_;
+  std::map<NodeId, NodeId> aliases_;
   std::unique_ptr<FileSystem> file_system_;
   std::array<JobQueue, kLaneCount> lanes_;
   std::deque<Task> completions_;

@@ -1,6 +1,6 @@
 #include "simulator/cluster_config.h"
 
-#include "cluster/placement.h"
+#include "cluster/map_planner.h"
 
 namespace spantree::sim {
 
@@ -21,13 +21,24 @@ std::vector<ServiceKind> GetServiceKinds(const ClusterConfig& config, NodeId nod
   return kinds;
 }
 
+wire::JoinRequest CreateIdentity(NodeId node, std::optional<NodeRoles> fixed_roles,
+                                 NodeId last_seed) {
+  wire::JoinRequest identity;
+  for (NodeId seed = 0; seed <= last_seed; ++seed)
+    identity.mutable_plan()->add_seeds()->set_port(seed);
+  wire::NodeInfo& info = *identity.mutable_node();
+  info.mutable_address()->set_port(node);
+  info.set_memory_bytes(uint64_t{4} << 30);
+  info.set_has_fixed_roles(fixed_roles.has_value());
+  SetRoles(info, fixed_roles.value_or(NodeRoles()));
+  return identity;
+}
+
 wire::Placement CreatePlacement(const ClusterConfig& config) {
   wire::Placement placement;
-  for (const NodeRoles& roles : config.nodes) {
-    wire::NodeInfo& node = *placement.add_nodes();
-    node.mutable_address()->set_port(placement.nodes_size() - 1);
-    node.set_has_fixed_roles(true);
-    SetRoles(node, roles);
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    wire::NodeInfo& info = *placement.add_nodes() = CreateIdentity(node, config.nodes[node]).node();
+    info.set_has_fixed_roles(config.has_fixed_roles);
   }
   InitializePlacement(placement);
   return placement;

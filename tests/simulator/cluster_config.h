@@ -1,4 +1,4 @@
-// The nodes with which a simulated cluster is created. Their roles are fixed.
+// The nodes with which a simulated cluster is created.
 #pragma once
 
 #include "cluster/config.h"
@@ -9,12 +9,16 @@ namespace spantree::sim {
 struct ClusterConfig {
   std::vector<NodeRoles> nodes;  // Indexed by NodeId.
   ClusterOptions options;
+  bool has_fixed_roles = true;  // Otherwise `nodes` must be the result of ChooseRoles.
 };
 
 // For example FindNodes(config, &NodeRoles::log). In ascending order.
 std::vector<NodeId> FindNodes(const ClusterConfig& config, bool NodeRoles::* role);
 // The services that are active on `node` at the start; the gateway is always among them.
 std::vector<ServiceKind> GetServiceKinds(const ClusterConfig& config, NodeId node);
+// The command line of `node`. Its seeds are all nodes up to `last_seed`.
+wire::JoinRequest CreateIdentity(NodeId node, std::optional<NodeRoles> fixed_roles,
+                                 NodeId last_seed = 0);
 wire::Placement CreatePlacement(const ClusterConfig& config);
 
 }  // namespace spantree::sim

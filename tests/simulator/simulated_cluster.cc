@@ -1,5 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
+#include "cluster/joiner.h"
+
 namespace spantree::sim {
 namespace {
 
@@ -16,6 +18,54 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
     world_.AddMachine(kServiceKinds, [this](Runtime& runtime) { return CreateService(runtime); });
   }
   world_.network().SetFilter([this](const Envelope& envelope) { return InspectMessage(envelope); });
+  StopRemovedNodes();
+}
+
+NodeId SimulatedCluster::DrawNode() {
+  while (true) {
+    const auto node = static_cast<NodeId>(random().DrawBelow(GetNodeCount()));
+    if (FindNode(placement_, node)) return node;
+  }
+}
+
+const wire::Placement& SimulatedCluster::GetPlacement() {
+  for (const std::unique_ptr<Node>& node : nodes_) {
+    const auto placement = node ? node->map().GetPlacement() : nullptr;
+    if (placement && placement->revision() > placement_.revision()) placement_ = *placement;
+  }
+  return placement_;
+}
+
+NodeId SimulatedCluster::StartNewNode(std::optional<NodeRoles> fixed_roles) {
+  const NodeId node = GetNodeCount();
+  SPANTREE_CHECK(!IsNodeJoining(), "node={} is still joining", node);
+  const auto restart_as_member = [this, node](const Result<Membership>& membership) {
+    SPANTREE_CHECK(membership && membership->node == node, "node={} got no id or another", node);
+    world_.Schedule({}, [this, node, roles = GetRoles(*FindNode(membership->placement, node))] {
+      GetMachine(node).Crash();
+      config_.nodes.push_back(roles);
+      nodes_.emplace_back();
+      GetMachine(node).Start();
+    });
+  };
+  const auto create_service = [=, this](Runtime& runtime) -> std::unique_ptr<Service> {
+    if (node < GetNodeCount()) return CreateService(runtime);
+    if (runtime.GetAddress().service != ServiceKind::kGateway) return nullptr;
+    return std::make_unique<Joiner>(runtime, CreateIdentity(node, fixed_roles, node - 1),
+                                    Duration(), restart_as_member);
+  };
+  world_.AddMachine(kServiceKinds, create_service).Start();
+  return node;
+}
+
+void SimulatedCluster::StopRemovedNodes() {
+  world_.Schedule(kCallPollInterval, [this] { StopRemovedNodes(); });
+  if (std::cmp_equal(GetPlacement().nodes_size(), placement_.next_node_id())) return;
+  for (NodeId node = 0; node < GetNodeCount(); ++node) {
+    if (GetMachine(node).IsUp() && !FindNode(*nodes_[node]->map().GetPlacement(), node)) {
+      GetMachine(node).Crash();
+    }
+  }
 }
 
 void SimulatedCluster::StartAllNodes() {
@@ -25,7 +75,17 @@ void SimulatedCluster::StartAllNodes() {
 std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
   const auto [node, kind] = runtime.GetAddress();
   const bool is_first_service = kind == kServiceKinds.front();
-  if (is_first_service) nodes_[node] = std::make_unique<Node>(config_.options, first_placement_);
+  if (is_first_service) {
+    // Without a stored map the node starts with the one that a seed would return.
+    const auto stored =
+        ReadMembership(*GetMachine(node).disk().OpenDirectory(ServiceKind::kGateway));
+    const wire::Placement& newest_placement = GetPlacement();
+    const NodeId last_seed = std::min<NodeId>(GetNodeCount(), kMaxSeedCount) - 1;
+    nodes_[node] = std::make_unique<Node>(config_.options, CreateIdentity(node, {}, last_seed),
+                                          stored ? stored->placement : newest_placement);
+  }
+  if (!FindNode(*nodes_[node]->map().GetPlacement(), node))
+    throw IoError("the node has been removed");
   return nodes_[node]->CreateService(runtime);
 }
 

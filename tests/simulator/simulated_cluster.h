@@ -29,8 +29,16 @@ class SimulatedCluster {
   const ExportObserver& export_observer() const { return export_observer_; }
   Machine& GetMachine(NodeId node) { return world_.GetMachine(node); }
   NodeId GetNodeCount() const { return static_cast<NodeId>(nodes_.size()); }
-  NodeId DrawNode() { return static_cast<NodeId>(random().DrawBelow(GetNodeCount())); }
+  // Never a node that has been removed.
+  NodeId DrawNode();
   void StartAllNodes();
+
+  // The newest map that any node has had.
+  const wire::Placement& GetPlacement();
+  // Starts a machine that joins through the production protocol, with automatic roles for nullopt.
+  // GetNodeCount includes it once it has joined. One at a time, so that its id is its index.
+  NodeId StartNewNode(std::optional<NodeRoles> fixed_roles);
+  bool IsNodeJoining() const { return world_.GetMachineCount() > nodes_.size(); }
 
   // `handler` sees each request that the log delivers to a forest replica: in order, with repeats.
   void SetCommitHandler(std::function<void(const UpdateRecord&)> handler) {
@@ -63,13 +71,15 @@ class SimulatedCluster {
   };
 
   std::unique_ptr<Service> CreateService(Runtime& runtime);
+  // Like the server process, a node exits once it learns that it has been removed.
+  void StopRemovedNodes();
   Verdict InspectMessage(const Envelope& envelope);
   void CompleteCall(PendingCall& call, Task notify_caller);
   void MonitorCall(std::shared_ptr<PendingCall> call);
   void WriteTrace(std::string_view text) const;
 
   ClusterConfig config_;
-  const wire::Placement first_placement_ = CreatePlacement(config_);
+  wire::Placement placement_ = CreatePlacement(config_);
   std::vector<std::unique_ptr<Node>> nodes_;  // Outlive the services in `world_`.
   World world_;
   Counters counters_;

@@ -64,7 +64,7 @@ void DrawHardware(SimulatedCluster& cluster) {
 }
 
 void TraceConfig(const SimulatedCluster& cluster) {
-  const auto& [nodes, options] = cluster.config();
+  const auto& [nodes, options, has_fixed_roles] = cluster.config();
   for (NodeId node = 0; node < nodes.size(); ++node) {
     cluster.Trace("node {}: log={} forest={} shard={}", node, nodes[node].log, nodes[node].forest,
                   nodes[node].shard);

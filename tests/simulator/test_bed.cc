@@ -44,6 +44,21 @@ Result<TreeSnapshot> TestBed::Export(NodeId node, std::optional<Version> min_ver
       [&](auto callback) { client_.Export(node, min_version, std::move(callback)); });
 }
 
+Result<wire::NodeList> TestBed::Administer(const wire::AdminRequest& request) {
+  const auto start = [request](Node& node, Callback<wire::NodeList> callback) {
+    node.GetApi().AdministerNodes(request, std::move(callback));
+  };
+  return Await<wire::NodeList>([&](auto callback) {
+    cluster_.Call<wire::NodeList>(DrawUnpausedNode(), start, std::move(callback));
+  });
+}
+
+NodeId TestBed::AddNode(std::optional<NodeRoles> fixed_roles) {
+  const NodeId node = cluster_.StartNewNode(fixed_roles);
+  WaitUntil("the new node has joined", [&] { return !cluster_.IsNodeJoining(); });
+  return node;
+}
+
 NodeId TestBed::DrawUnpausedNode() {
   while (true) {
     const NodeId node = cluster_.DrawNode();
@@ -98,6 +113,7 @@ void TestBed::CheckRecovery(Workload& workload) {
   workload.Stop();
   WaitUntil("all requests with a session have an outcome", [&] { return workload.IsIdle(); });
   for (NodeId node = 0; node < cluster_.GetNodeCount(); ++node) {
+    if (!FindNode(cluster_.GetPlacement(), node)) continue;
     // Any error but the limit on concurrent exports is a violation, and is not retried.
     RetryUntilSuccess<TreeSnapshot>([&] { return Export(node); });
     RetryUntilSuccess<Version>([&] {

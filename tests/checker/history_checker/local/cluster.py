@@ -106,6 +106,7 @@ class Cluster:
         self.directory = directory
         self.network = ProxyNetwork()
         shim_library = compile_shim(directory)
+        commands = [description["command"] for description in descriptions]
         self.nodes = [
             Node(
                 index=index,
@@ -113,7 +114,7 @@ class Cluster:
                 roles=description["roles"],
                 endpoint=description["http"],
                 data_directory=Path(description["data_dir"]),
-                command=self._route_through_proxies(index, description["command"]),
+                command=self._route_through_proxies(index, commands),
                 log_path=directory.parent / f"node-{index}.log",
                 shim=Shim(directory / f"shim-{index}", shim_library),
             )
@@ -141,14 +142,14 @@ class Cluster:
         logs = "".join(node.log_path.read_text(errors="replace") for node in self.nodes)
         return len(set(re.findall(r"applied the bulk run of .*", logs)))
 
-    def _route_through_proxies(self, source: int, command: list[str]) -> list[str]:
-        peers_index = command.index("--peers") + 1
-        peers = command[peers_index].split(",")
-        for destination, address in enumerate(peers):
+    def _route_through_proxies(self, source: int, commands: list[list[str]]) -> list[str]:
+        flags = []
+        for destination, command in enumerate(commands):
+            address = command[command.index("--advertise") + 1]
             if destination != source:
                 port = self.network.add_route(source, destination, int(address.split(":")[1]))
-                peers[destination] = f"127.0.0.1:{port}"
-        return [*command[:peers_index], ",".join(peers), *command[peers_index + 1 :]]
+                flags += ["--connect-to", f"{address}=127.0.0.1:{port}"]
+        return [*commands[source], *flags]
 
 
 def choose_flags(generator: random.Random, choices: dict[str, tuple[str, ...]]) -> list[str]:

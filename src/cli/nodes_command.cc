@@ -1,0 +1,145 @@
+// `spantree nodes list`, `drain`, `remove` and `set-role`.
+#include <boost/json.hpp>
+#include <thread>
+
+#include "cli/client_command.h"
+#include "cli/commands.h"
+#include "cluster/node_table.h"
+#include "format/fields.h"
+
+namespace spantree {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::chrono::seconds kRequestTimeout(60);
+constexpr std::chrono::milliseconds kPollInterval(250);
+
+struct NodesArguments {
+  std::string action;
+  std::vector<std::string> node_names;
+  std::string role;
+  bool waits = false;
+  size_t min_node_count = 0;
+};
+
+json::value CallAdminApi(ClientCommand& command, const char* method, const std::string& suffix) {
+  return command.SendRequest(method, "/v1/admin/nodes" + suffix, {});
+}
+
+// `name` is an id, an advertised "host:port", or a host with one node.
+uint64_t ResolveNodeName(const json::value& list, const std::string& name) {
+  if (name.find_first_not_of("0123456789") == name.npos) return ParseUnsigned("node", name);
+  std::vector<uint64_t> ids;
+  for (const json::value& node : list.at("nodes").as_array()) {
+    const std::string_view address = node.at("address").as_string();
+    if (address == name || address.starts_with(name + ':')) {
+      ids.push_back(node.at("id").to_number<uint64_t>());
+    }
+  }
+  if (ids.size() == 1) return ids[0];
+  throw InputError(fmt::format("{} nodes have the address {}", ids.size(), QuoteValue(name)));
+}
+
+// Returns an empty string if there is nothing to wait for.
+std::string DescribeRemainingWork(const json::value& list, const NodesArguments& arguments,
+                                  const std::vector<uint64_t>& ids) {
+  const json::array& nodes = list.at("nodes").as_array();
+  if (arguments.action == "drain" || arguments.action == "remove") {
+    const auto count = std::ranges::count_if(nodes, [&](const json::value& node) {
+      const auto id = node.at("id").to_number<uint64_t>();
+      if (std::ranges::count(ids, id) == 0) return false;
+      if (node.at("state") == "active") {
+        throw std::runtime_error(fmt::format("the drain of node {} was cancelled", id));
+      }
+      return node.at("state") != "drained";
+    });
+    return count == 0 ? "" : fmt::format("waiting for {} nodes to hand over their replicas", count);
+  }
+  if (nodes.size() < arguments.min_node_count) {
+    return fmt::format("waiting for {} nodes to join", arguments.min_node_count - nodes.size());
+  }
+  return list.at("settled").as_bool() ? "" : "waiting for replicas to move, load or recover";
+}
+
+std::string FormatNodeTable(const json::value& list) {
+  constexpr const char* kRowFormat = "{:<5} {:<21} {:<8} {:<18} {:<9} {:<8} {:<6} {:<6} {:<5} {}\n";
+  std::string table = fmt::format(kRowFormat, "id", "address", "zone", "roles", "state", "healthy",
+                                  "log", "forest", "slots", "primary");
+  for (const json::value& node : list.at("nodes").as_array()) {
+    const auto get_field = [&](const char* name) {
+      const json::value& value = node.at(name);
+      const std::string text =
+          value.is_string() ? std::string(value.as_string()) : serialize(value);
+      return value.is_null() || text.empty() ? "-" : text;
+    };
+    const auto roles = json::value_to<std::vector<std::string>>(node.at("roles"));
+    table +=
+        fmt::format(kRowFormat, get_field("id"), get_field("address"), get_field("zone"),
+                    roles.empty() ? "gateway" : fmt::to_string(fmt::join(roles, "+")),
+                    get_field("state"), get_field("healthy"), get_field("log_member"),
+                    get_field("forest_replica"), get_field("slots"), get_field("primary_slots"));
+  }
+  return table + fmt::format("\nsettled: {}\n", list.at("settled").as_bool());
+}
+
+void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
+  json::value list = CallAdminApi(command, "GET", "");
+  std::vector<uint64_t> ids;
+  ids.reserve(arguments.node_names.size());
+  for (const std::string& name : arguments.node_names) ids.push_back(ResolveNodeName(list, name));
+  if (!ids.empty()) {
+    std::string suffix = fmt::format("/{}?nodes={}", arguments.action, fmt::join(ids, ","));
+    if (!arguments.role.empty()) suffix += "&role=" + arguments.role;
+    list = CallAdminApi(command, "POST", suffix);
+  }
+  for (std::string last_text; arguments.waits; list = CallAdminApi(command, "GET", "")) {
+    const std::string text = DescribeRemainingWork(list, arguments, ids);
+    if (text.empty()) break;
+    if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  WriteOutput(command.is_json() ? serialize(list) + '\n' : FormatNodeTable(list));
+}
+
+// Returns the value of the URL parameter.
+std::string EncodeRole(const std::string& text) {
+  if (text == "auto" || ParseRoles(text) == NodeRoles()) return text;
+  return fmt::to_string(fmt::join(GetRoleNames(ParseRoles(text)), "%2B"));
+}
+
+void AddAction(CLI::App& group, const std::string& action, const std::string& description) {
+  const auto arguments = std::make_shared<NodesArguments>(NodesArguments{action});
+  CLI::App& command = *ClientCommand::Add(
+      group, action, description, kRequestTimeout,
+      [arguments](ClientCommand& command) { RunNodesCommand(command, *arguments); });
+  CLI::Option* wait =
+      command.add_flag("--wait", arguments->waits, "Wait until the replicas have moved");
+  if (action == "list") {
+    command
+        .add_option("--expect-nodes", arguments->min_node_count, "Also wait for this many nodes")
+        ->needs(wait);
+    return;
+  }
+  if (action == "set-role") {
+    command.add_option("role", arguments->role, "auto, gateway, or roles such as log+shard")
+        ->transform(EncodeRole)
+        ->required();
+  }
+  command.add_option("nodes", arguments->node_names, "Ids, hosts or host:port")
+      ->delimiter(',')
+      ->required();
+}
+
+}  // namespace
+
+void AddNodesCommand(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("nodes", "List and change the nodes of a running cluster")
+                         ->require_subcommand(1);
+  AddAction(group, "list", "Print the nodes, their roles and their replicas");
+  AddAction(group, "drain", "Move all replicas off nodes, which continue as gateways");
+  AddAction(group, "remove", "Drain nodes, then remove them from the cluster");
+  AddAction(group, "set-role", "Set the roles of nodes; this also ends a drain");
+}
+
+}  // namespace spantree

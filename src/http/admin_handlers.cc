@@ -1,0 +1,94 @@
+#include <boost/json.hpp>
+#include <ranges>
+
+#include "cluster/node_table.h"
+#include "format/fields.h"
+#include "http/handlers.h"
+
+namespace spantree {
+namespace {
+
+namespace json = boost::json;
+
+const char* GetStateName(const wire::NodeList::Entry& entry) {
+  if (entry.node().state() == wire::NodeInfo::ACTIVE) return "active";
+  if (entry.node().state() == wire::NodeInfo::REMOVING) return "removing";
+  return entry.is_log_member() || entry.has_forest() || entry.slot_count() > 0 ? "draining"
+                                                                               : "drained";
+}
+
+std::string FormatNodeList(const wire::NodeList& list) {
+  json::array nodes;
+  for (const wire::NodeList::Entry& entry : list.entries()) {
+    const wire::NodeInfo& node = entry.node();
+    nodes.push_back(json::object{
+        {"id", node.id()},
+        {"address", FormatAddress(node.address())},
+        {"http", node.http_url()},
+        {"zone", node.zone()},
+        {"cores", node.core_count()},
+        {"memory_bytes", node.memory_bytes()},
+        {"roles", json::value_from(GetRoleNames(GetRoles(node)))},
+        {"fixed_roles", node.has_fixed_roles()},
+        {"state", GetStateName(entry)},
+        {"healthy", entry.has_is_healthy() ? json::value(entry.is_healthy()) : json::value()},
+        {"log_member", entry.is_log_member()},
+        {"forest_replica", entry.has_forest()},
+        {"slots", entry.slot_count()},
+        {"primary_slots", entry.primary_count()}});
+  }
+  const json::object document = {
+      {"revision", list.revision()}, {"settled", list.is_settled()}, {"nodes", std::move(nodes)}};
+  return json::serialize(document) + '\n';
+}
+
+wire::AdminRequest ParseAdminRequest(const RequestTarget& target,
+                                     wire::AdminRequest::Action action) {
+  wire::AdminRequest request;
+  request.set_action(action);
+  for (const auto part : std::views::split(target.FindParameter("nodes").value_or(""), ',')) {
+    const uint64_t node = ParseUnsigned("nodes", std::string_view(part.begin(), part.end()));
+    if (node >= kFirstAliasId) throw InputError(fmt::format("nodes: {} is not a node id", node));
+    request.add_nodes(node);
+  }
+  if (request.nodes().empty()) throw InputError("nodes is missing; expected ids such as 8,9");
+  return request;
+}
+
+HandlerResult SendAdminRequest(Connection& connection, wire::AdminRequest request) {
+  auto call = [request = std::move(request)](Api& api, Callback<wire::NodeList> callback) {
+    api.AdministerNodes(request, std::move(callback));
+  };
+  const auto list = co_await connection.CallApi<wire::NodeList>(std::move(call));
+  if (!list) co_return MakeErrorResponse(list.error());
+  co_return Response{FormatNodeList(*list)};
+}
+
+}  // namespace
+
+HandlerResult HandleListNodes(Connection& connection, Request&) {
+  return SendAdminRequest(connection, {});
+}
+
+HandlerResult HandleDrainNodes(Connection& connection, Request& request) {
+  return SendAdminRequest(connection, ParseAdminRequest(request.target, wire::AdminRequest::DRAIN));
+}
+
+HandlerResult HandleRemoveNodes(Connection& connection, Request& request) {
+  return SendAdminRequest(connection,
+                          ParseAdminRequest(request.target, wire::AdminRequest::REMOVE));
+}
+
+HandlerResult HandleSetRole(Connection& connection, Request& request) {
+  wire::AdminRequest change = ParseAdminRequest(request.target, wire::AdminRequest::SET_ROLES);
+  const std::string_view role = request.target.FindParameter("role").value_or("");
+  if (role.empty()) throw InputError("role is missing; expected auto, or roles such as log+shard");
+  if (role != "auto") {
+    wire::NodeInfo node;
+    SetRoles(node, ParseRoles(role));
+    change.set_role_mask(node.role_mask());
+  }
+  return SendAdminRequest(connection, std::move(change));
+}
+
+}  // namespace spantree

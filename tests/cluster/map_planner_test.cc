@@ -1,0 +1,207 @@
+#include "cluster/map_planner.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "cluster/node_admin.h"
+#include "log/members.h"
+
+namespace spantree {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr uint64_t kGibibyte = 1 << 30;
+
+// A cluster in which each assigned replica of a running node loads after a random number of steps.
+class ClusterModel {
+ public:
+  ClusterModel(uint64_t seed, size_t node_count, size_t zone_count = 1, uint32_t slot_count = 0)
+      : random(seed), zone_count_(zone_count) {
+    placement.mutable_settings()->set_slot_count(slot_count);
+    while (next_port_ < node_count) *placement.add_nodes() = CreateNode();
+    InitializePlacement(placement);
+    RunUntilSettled();
+  }
+
+  void AddNodes(size_t count) {
+    for (size_t i = 0; i < count; ++i) AdmitNode(placement, CreateNode());
+  }
+
+  // Returns the error message, or an empty string.
+  std::string Administer(wire::AdminRequest::Action action, const std::vector<NodeId>& nodes) {
+    wire::AdminRequest request;
+    request.set_action(action);
+    request.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+    const Result<wire::Placement> next = ApplyAdminRequest(placement, request, GetHealth(), 1);
+    if (!next) return next.error().message;
+    placement = *next;
+    return "";
+  }
+
+  void RunStep() {
+    PlanNextMap(placement, GetHealth(), /*starts_moves=*/true);
+    *placement.mutable_log_members() =
+        MakeFoundingMembers(ChooseLogMembers(placement, GetHealth().get_health));
+    LoadReplicas(placement.forest(), ServiceKind::kForest, 0);
+    for (int slot = 0; slot < placement.slots_size(); ++slot) {
+      LoadReplicas(placement.slots(slot), ServiceKind::kShard, slot);
+    }
+  }
+
+  void RunUntilSettled() {
+    for (int step = 0; !ListNodes(placement, GetHealth()).is_settled(); ++step) {
+      ASSERT_LT(step, 2000);
+      RunStep();
+    }
+  }
+
+  void ExpectBalance() {
+    std::map<std::string, std::set<uint32_t>> slot_counts;
+    std::set<uint32_t> primary_counts;
+    const wire::NodeList list = ListNodes(placement, GetHealth());
+    for (const wire::NodeList::Entry& entry : list.entries()) {
+      EXPECT_NE(entry.node().state(), wire::NodeInfo::REMOVING);
+      if (!GetRoles(entry.node()).shard) continue;
+      slot_counts[entry.node().zone()].insert(entry.slot_count());
+      primary_counts.insert(entry.primary_count());
+    }
+    for (const auto& [zone, counts] : slot_counts) EXPECT_LE(*counts.rbegin() - *counts.begin(), 1);
+    if (zone_count_ == 1) {
+      EXPECT_LE(*primary_counts.rbegin() - *primary_counts.begin(), 1);
+    }
+    for (const wire::ReplicaSet& replicas : placement.slots()) {
+      EXPECT_EQ(replicas.nodes_size(),
+                std::min<size_t>(FindNodes(placement, &NodeRoles::shard).size(), 3));
+      EXPECT_EQ(CountZones(replicas.nodes()), std::min<size_t>(slot_counts.size(), 3));
+    }
+    EXPECT_GE(CountZones(placement.forest().nodes()), std::min<size_t>(slot_counts.size(), 3));
+    EXPECT_GE(CountZones(GetLogMembers(placement)), std::min<size_t>(slot_counts.size(), 3));
+  }
+
+  std::mt19937_64 random;
+  wire::Placement placement;
+  std::set<NodeId> failed_nodes;
+  uint64_t slot_bytes = 0;
+  size_t slot_load_count = 0;
+
+ private:
+  wire::NodeInfo CreateNode() {
+    wire::NodeInfo node;
+    node.set_zone(std::to_string(next_port_ % zone_count_));
+    node.set_memory_bytes(4 * kGibibyte);
+    node.mutable_address()->set_port(next_port_++);
+    return node;
+  }
+
+  size_t CountZones(const auto& nodes) const {
+    std::set<std::string> zones;
+    for (const NodeId node : nodes) zones.insert(FindNode(placement, node)->zone());
+    return zones.size();
+  }
+
+  ClusterHealth GetHealth() {
+    return {[this](NodeId node) {
+              return failed_nodes.contains(node) ? NodeHealth::kFailed : NodeHealth::kHealthy;
+            },
+            [this](Address address, Slot slot) -> ReplicaCondition {
+              if (failed_nodes.contains(address.node)) return {.is_failed = true};
+              return {.is_healthy = true,
+                      .free_memory_bytes = 4 * kGibibyte - 3 * slot_bytes,
+                      .has_replica = loaded_nodes_[{address.service, slot}].contains(address.node),
+                      .memory_bytes = address.service == ServiceKind::kShard ? slot_bytes : 0};
+            }};
+  }
+
+  void LoadReplicas(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+    std::set<NodeId>& loaded = loaded_nodes_[{service, slot}];
+    const size_t previous_count = loaded.size();
+    std::erase_if(loaded, [&](NodeId node) { return !FindReplica(replicas, node); });
+    const size_t count_after_failure = service == ServiceKind::kShard ? 2 : 1;
+    const size_t full_count = std::min(replicas.home_nodes_size(), 3);
+    ASSERT_GE(loaded.size(), std::min({previous_count, full_count,
+                                       failed_nodes.empty() ? 3 : count_after_failure}));
+    for (const NodeId node : replicas.nodes()) {
+      ASSERT_TRUE(FindNode(placement, node));
+      ASSERT_EQ(std::ranges::count(replicas.nodes(), node), 1);
+      if (failed_nodes.contains(node) || random() % 3 == 0) continue;
+      slot_load_count += loaded.insert(node).second && service == ServiceKind::kShard;
+    }
+  }
+
+  const size_t zone_count_;
+  uint32_t next_port_ = 0;
+  std::map<std::pair<ServiceKind, Slot>, std::set<NodeId>> loaded_nodes_;
+};
+
+TEST(MapPlannerTest, RandomResizingKeepsTheReplicasAndEndsInBalance) {
+  for (uint64_t seed = 0; seed < 120 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    ClusterModel model(seed, 1 + seed % 23, seed % 2 == 0 ? 1 : 2 + seed % 3,
+                       seed % 5 == 0 ? 1 + seed % 31 : 0);
+    for (int round = 0; round < 15; ++round) {
+      const auto index = static_cast<int>(model.random() % model.placement.nodes_size());
+      const NodeId node = model.placement.nodes(index).id();
+      const uint64_t choice = model.random() % 6;
+      if (choice == 0) {
+        model.AddNodes(1 + model.random() % 5);
+      } else if (choice <= wire::AdminRequest::SET_ROLES) {
+        model.Administer(static_cast<wire::AdminRequest::Action>(choice), {node});
+      } else {
+        model.failed_nodes = choice == 4 ? std::set{node} : std::set<NodeId>();
+      }
+      for (uint64_t count = 1 + model.random() % 8; count > 0; --count) model.RunStep();
+    }
+    model.failed_nodes.clear();
+    model.RunUntilSettled();
+    model.ExpectBalance();
+  }
+}
+
+TEST(MapPlannerTest, ALargeClusterStartsInBalanceAcrossZones) {
+  ClusterModel model(1, 300, 3);
+  EXPECT_EQ(model.slot_load_count, 3 * model.placement.slots_size());
+  model.ExpectBalance();
+}
+
+TEST(MapPlannerTest, MovesOnlyTheReplicasOfAnAddedOrRemovedNode) {
+  ClusterModel model(1, 65);
+  model.slot_load_count = 0;
+  EXPECT_EQ(model.Administer(wire::AdminRequest::REMOVE, {20}), "");
+  model.RunUntilSettled();
+  EXPECT_EQ(model.slot_load_count, 3);
+  model.AddNodes(1);
+  model.RunUntilSettled();
+  EXPECT_EQ(model.slot_load_count, 6);
+}
+
+TEST(MapPlannerTest, LargeNodesGetTheForestAndNoOtherRole) {
+  wire::Placement placement;
+  for (uint64_t index = 0; index < 64; ++index) {
+    placement.add_nodes()->set_memory_bytes((index < 4 ? 16 : 4) * kGibibyte - 4096 * index);
+  }
+  InitializePlacement(placement);
+  EXPECT_THAT(placement.forest().nodes(), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(GetLogMembers(placement), ElementsAre(4, 5, 6, 7, 8));
+  EXPECT_EQ(placement.slots_size(), 55);
+  EXPECT_EQ(std::ranges::count(ChooseRoles(64, 1), true, &NodeRoles::forest), 16);
+  EXPECT_EQ(std::ranges::count(ChooseRoles(64, 32), true, &NodeRoles::forest), 8);
+}
+
+TEST(MapPlannerTest, RefusesADrainWithItsCause) {
+  EXPECT_THAT(ClusterModel(1, 4).Administer(wire::AdminRequest::DRAIN, {0, 1}),
+              HasSubstr("2 nodes would remain for the role log"));
+  ClusterModel model(1, 8);
+  EXPECT_EQ(model.Administer(wire::AdminRequest::DRAIN, {8}), "node 8 does not exist");
+  model.slot_bytes = kGibibyte;
+  EXPECT_THAT(model.Administer(wire::AdminRequest::DRAIN, {0, 1}),
+              HasSubstr("node 2 would need 5120 MiB of memory for its replicas, but has 4096 MiB"));
+  EXPECT_EQ(model.Administer(wire::AdminRequest::DRAIN, {0}), "");
+}
+
+}  // namespace
+}  // namespace spantree

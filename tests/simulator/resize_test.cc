@@ -1,0 +1,120 @@
+// Nodes join, drain and leave under a checked workload.
+#include <gmock/gmock.h>
+
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+using testing::ElementsAre;
+
+class ResizeScenario : public Scenario {
+ public:
+  explicit ResizeScenario(size_t node_count, Duration replacement_timeout = 60s)
+      : Scenario(MakeConfig(node_count, replacement_timeout)) {
+    workload_.Start();
+  }
+
+  Result<wire::NodeList> ChangeNodes(wire::AdminRequest::Action action,
+                                     const std::vector<NodeId>& nodes) {
+    wire::AdminRequest request;
+    request.set_action(action);
+    request.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+    return Administer(request);
+  }
+
+  wire::NodeList WaitUntilSettled() {
+    for (const Duration deadline = world().GetTime() + 120s; world().GetTime() < deadline;) {
+      if (const auto list = Administer({}); list && list->is_settled()) return *list;
+      world().RunFor(200ms);
+    }
+    throw InvariantViolation("the cluster does not settle; " + monitor().DescribeStatus());
+  }
+
+  void CheckFinalState() { CheckRecovery(workload_); }
+
+ private:
+  static ClusterConfig MakeConfig(size_t node_count, Duration replacement_timeout) {
+    ClusterConfig config = MakeScenarioConfig(ChooseRoles(node_count));
+    config.has_fixed_roles = false;
+    config.options.replacement_timeout = replacement_timeout;
+    return config;
+  }
+
+  Workload workload_{client(), {}};
+};
+
+TEST(ResizeTest, GrowsFromEightToSixteenNodesAndShrinksBack) {
+  ResizeScenario scenario(8);
+  std::vector<NodeId> new_nodes(8);
+  for (NodeId& node : new_nodes) node = scenario.AddNode();
+  const wire::NodeList list = scenario.WaitUntilSettled();
+  for (const wire::NodeList::Entry& entry : list.entries()) {
+    EXPECT_EQ(entry.is_log_member() + entry.has_forest() + (entry.slot_count() > 0), 1);
+  }
+  ASSERT_TRUE(scenario.ChangeNodes(wire::AdminRequest::REMOVE, new_nodes));
+  EXPECT_EQ(scenario.WaitUntilSettled().entries_size(), 8);
+  scenario.CheckFinalState();
+  for (const NodeId node : new_nodes) EXPECT_FALSE(scenario.GetMachine(node).IsUp());
+}
+
+TEST(ResizeTest, ASingleNodeGrowsToThreeReplicasAndLeaves) {
+  ResizeScenario scenario(1);
+  EXPECT_EQ(GetErrorCode(scenario.ChangeNodes(wire::AdminRequest::REMOVE, {0})),
+            wire::INVALID_ARGUMENT);
+  for (int i = 0; i < 3; ++i) scenario.AddNode();
+  ASSERT_TRUE(scenario.ChangeNodes(wire::AdminRequest::REMOVE, {0}));
+  scenario.WaitUntilSettled();
+  const wire::Placement placement = scenario.cluster().GetPlacement();
+  EXPECT_THAT(GetLogMembers(placement), ElementsAre(1, 2, 3));
+  EXPECT_EQ(placement.forest().nodes_size(), 3);
+  EXPECT_EQ(placement.slots(0).nodes_size(), 3);
+  scenario.CheckFinalState();
+}
+
+TEST(ResizeTest, ANodeReturnsAfterAllNodesThatItKnewHaveLeft) {
+  ResizeScenario scenario(4, 2s);
+  scenario.GetMachine(3).CutPower();
+  for (int i = 0; i < 3; ++i) scenario.AddNode();
+  while (!scenario.ChangeNodes(wire::AdminRequest::REMOVE, {0, 1, 2})) {
+    ASSERT_LT(scenario.world().GetTime(), 60s);
+  }
+  scenario.WaitUntil(
+      "the nodes are removed", [&] { return scenario.cluster().GetPlacement().nodes_size() == 4; },
+      120s);
+  scenario.GetMachine(3).Start();
+  scenario.WaitUntilSettled();
+  scenario.CheckFinalState();
+}
+
+TEST(ResizeTest, ADeadLogMemberIsReplacedAndIsRefusedAfterItsRemoval) {
+  ResizeScenario scenario(5, 2s);
+  scenario.GetMachine(1).CutPower();
+  scenario.WaitUntil("node 3 is a log member", [&] {
+    return GetLogMembers(scenario.cluster().GetPlacement()) == std::vector<NodeId>{0, 2, 3};
+  });
+  while (!scenario.ChangeNodes(wire::AdminRequest::REMOVE, {1})) {
+    ASSERT_LT(scenario.world().GetTime(), 60s);
+  }
+  EXPECT_EQ(scenario.WaitUntilSettled().entries_size(), 4);
+  scenario.GetMachine(1).Start();
+  scenario.WaitUntil("node 1 has exited", [&] { return !scenario.GetMachine(1).IsUp(); });
+  scenario.CheckFinalState();
+}
+
+TEST(ResizeTest, ADrainedLeaderHoldsNothingUntilItGetsRolesAgain) {
+  ResizeScenario scenario(4);
+  const NodeId leader = scenario.monitor().status().leader;
+  ASSERT_TRUE(scenario.ChangeNodes(wire::AdminRequest::DRAIN, {leader}));
+  const wire::NodeList::Entry entry = scenario.WaitUntilSettled().entries(leader);
+  EXPECT_FALSE(entry.is_log_member() || entry.has_forest() || entry.slot_count() > 0);
+  EXPECT_TRUE(scenario.WriteOnce(leader, scenario.generator().DrawUpdates()));
+  ASSERT_TRUE(scenario.ChangeNodes(wire::AdminRequest::SET_ROLES, {leader}));
+  EXPECT_EQ(scenario.WaitUntilSettled().entries(leader).primary_count(), 1);
+  scenario.CheckFinalState();
+}
+
+}  // namespace
+}  // namespace spantree::sim
