@@ -241,6 +241,22 @@ paths:
                 properties:
                   update_count: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup:
+    post:
+      operationId: callBackup
+      summary: One step of `spantree backup` or `spantree restore`; not meant for other clients
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, description: A BackupRequest of src/wire/backup.proto}
+      responses:
+        "200":
+          description: A BackupReply
+          content:
+            application/octet-stream:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/finish:
     post:
       operationId: finishJob

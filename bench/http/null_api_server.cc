@@ -29,6 +29,9 @@ class NullApi : public Api {
     callback(wire::NodeList());
   }
   void CreateSession(Callback<SessionId> callback) override { callback(SessionId(1)); }
+  void CallBackup(const wire::BackupRequest&, Callback<wire::BackupReply> callback) override {
+    callback(unsupported_);
+  }
   void CallCatalog(wire::CatalogRequest, Callback<wire::CatalogReply> callback) override {
     callback(unsupported_);
   }

@@ -2,6 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(spantree ${sources})
 target_compile_definitions(spantree PRIVATE SPANTREE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(spantree PRIVATE
+  spantree_backup
   spantree_bench
   spantree_client
   spantree_server

@@ -11,11 +11,6 @@
 namespace spantree {
 namespace {
 
-// Below this, ordinary epochs take a few seconds at most.
-constexpr uint64_t kMinBulkRowCount = 1'000'000;
-// About 1 MB, which the log replicates without fragmenting it.
-constexpr size_t kRowsPerBulkRequest = 30'000;
-
 volatile std::sig_atomic_t is_interrupted = 0;
 
 // The first signal lets the pending requests finish, so that the report is exact.

@@ -22,6 +22,7 @@ int RunCommandLine(int argc, char** argv) {
   AddUpdateCommands(app);
   AddQueryCommands(app);
   AddStreamCommands(app);
+  AddBackupCommands(app);
 
   // Workloads and verification.
   AddGenerateCommand(app);

@@ -13,9 +13,9 @@ constexpr size_t kRepliesPerWindowStep = 8;
 
 class BulkWriter {
  public:
-  BulkWriter(asio::io_context& io_context, Client& client, CsvReader& reader,
+  BulkWriter(asio::io_context& io_context, Client& client, const RowSource& source,
              const BulkWriteOptions& options)
-      : io_context_(io_context), client_(client), reader_(reader), options_(options) {}
+      : io_context_(io_context), client_(client), source_(source), options_(options) {}
 
   BulkWriteReport Run() {
     ReadNextBatch();
@@ -48,9 +48,9 @@ class BulkWriter {
       const auto prefix =
           prefetched_rows_.first(std::min(prefetched_rows_.size(), options_.rows_per_request));
       prefetched_rows_ = prefetched_rows_.subspan(prefix.size());
-      Batch batch{reader_.ReadUpdates(options_.rows_per_request - prefix.size())};
+      Batch batch{source_.read_updates(options_.rows_per_request - prefix.size())};
       batch.updates.insert(batch.updates.begin(), prefix.begin(), prefix.end());
-      batch.is_last = prefetched_rows_.empty() && reader_.IsAtEnd();
+      batch.is_last = prefetched_rows_.empty() && source_.is_at_end();
       parsed_row_count_ += batch.updates.size();
       if (options_.on_rows_parsed) options_.on_rows_parsed(parsed_row_count_);
       return batch;
@@ -113,7 +113,7 @@ class BulkWriter {
 
   asio::io_context& io_context_;
   Client& client_;
-  CsvReader& reader_;
+  const RowSource& source_;
   const BulkWriteOptions& options_;
   std::span<const Update> prefetched_rows_ = options_.prefetched_rows;
   BulkWriteReport report_;
@@ -131,7 +131,14 @@ class BulkWriter {
 
 BulkWriteReport WriteAllRows(asio::io_context& io_context, Client& client, CsvReader& reader,
                              const BulkWriteOptions& options) {
-  return BulkWriter(io_context, client, reader, options).Run();
+  const RowSource source{[&](size_t max_count) { return reader.ReadUpdates(max_count); },
+                         [&] { return reader.IsAtEnd(); }};
+  return WriteAllRows(io_context, client, source, options);
+}
+
+BulkWriteReport WriteAllRows(asio::io_context& io_context, Client& client, const RowSource& source,
+                             const BulkWriteOptions& options) {
+  return BulkWriter(io_context, client, source, options).Run();
 }
 
 }  // namespace spantree

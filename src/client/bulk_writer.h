@@ -9,6 +9,17 @@
 
 namespace spantree {
 
+// Below this, ordinary epochs take a few seconds at most.
+inline constexpr uint64_t kMinBulkRowCount = 1'000'000;
+// About 1 MB, which the log replicates without fragmenting it.
+inline constexpr size_t kRowsPerBulkRequest = 30'000;
+
+// Any input with the two methods of CsvReader.
+struct RowSource {
+  std::function<std::vector<Update>(size_t max_count)> read_updates;
+  std::function<bool()> is_at_end;
+};
+
 // Rows are stored in order, so the stored ones are always a prefix of the input.
 struct BulkWriteReport {
   uint64_t stored_row_count = 0;
@@ -36,5 +47,7 @@ struct BulkWriteOptions {
 // Runs `io_context`, which is the client's, until the input ends or a row or request fails.
 BulkWriteReport WriteAllRows(boost::asio::io_context& io_context, Client& client, CsvReader& reader,
                              const BulkWriteOptions& options);
+BulkWriteReport WriteAllRows(boost::asio::io_context& io_context, Client& client,
+                             const RowSource& source, const BulkWriteOptions& options);
 
 }  // namespace spantree

@@ -80,10 +80,12 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
   });
 }
 
-awaitable<Result<boost::json::value>> FetchJson(Transport& transport, HttpRequest request) {
+template <class Value>
+awaitable<Result<Value>> FetchBody(Transport& transport, HttpRequest request,
+                                   Value (*parse)(std::string_view)) {
   const auto response = co_await transport.SendWithRetries(
       request, transport.GetAttemptTimeout(request.body.size()), nullptr);
-  co_return ParseResponse(response, [](std::string_view body) { return boost::json::parse(body); });
+  co_return ParseResponse(response, parse);
 }
 
 std::string FormatWriteBody(std::span<const Update> updates, UpdateEncoding encoding) {
@@ -175,7 +177,19 @@ void Client::SendRequest(std::string method, std::string target, std::string bod
   transport_->Spawn(
       [&transport = *transport_, method = std::move(method), target = std::move(target),
        body = std::move(body)] {
-        return FetchJson(transport, {method, target, body.empty() ? "" : "application/json", body});
+        return FetchBody(
+            transport, {method, target, body.empty() ? "" : "application/json", body},
+            +[](std::string_view text) { return boost::json::parse(text); });
+      },
+      std::move(callback));
+}
+
+void Client::PostBytes(std::string target, std::string body, Callback<std::string> callback) {
+  transport_->Spawn(
+      [&transport = *transport_, target = std::move(target), body = std::move(body)] {
+        return FetchBody(
+            transport, {"POST", target, kBytesContentType, body},
+            +[](std::string_view bytes) { return std::string(bytes); });
       },
       std::move(callback));
 }

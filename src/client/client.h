@@ -67,6 +67,8 @@ class Client {
   // Sends any idempotent request whose response is JSON, with retries.
   void SendRequest(std::string method, std::string target, std::string body,
                    Callback<boost::json::value> callback);
+  // The same for a POST whose bodies are binary.
+  void PostBytes(std::string target, std::string body, Callback<std::string> callback);
 
   // The highest version of any response so far.
   std::optional<Version> GetVersionFloor() const;

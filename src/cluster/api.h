@@ -10,6 +10,7 @@
 #include "graph/query.h"
 #include "io/result.h"
 #include "log/log_client.h"
+#include "wire/backup.pb.h"
 
 namespace spantree {
 
@@ -68,6 +69,9 @@ class Api {
   // Returns consecutive epochs, starting with the one that contains version from_version + 1, or an
   // empty list if there is none within about 0.5 s. Fails with HISTORY_TRUNCATED if it is too old.
   virtual void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) = 0;
+
+  virtual void CallBackup(const wire::BackupRequest& request,
+                          Callback<wire::BackupReply> callback) = 0;
 
   virtual void GetStatus(Callback<ClusterStatus> callback) = 0;
   // Succeeds with the committed version if the cluster is available and this node has caught up.

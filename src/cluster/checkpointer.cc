@@ -102,7 +102,9 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
 }
 
 void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> callback) {
-  if (bounds.truncated_version == Version(0)) return callback(RecoveryPoint{nullptr, bounds});
+  if (bounds.truncated_version == bounds.base_version) {
+    return callback(RecoveryPoint{nullptr, bounds});
+  }
 
   const wire::Placement& placement = member_.placement();
   const Address self = member_.runtime().GetAddress();
@@ -125,9 +127,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
       });
 }
 
-void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) {
-  Claim(point.reader ? point.reader->header() : CheckpointHeader{});
-}
+void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) { Claim(point.GetHeader()); }
 
 void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
   LogWarning(member_.runtime(), "{} is unusable: {}", name_, cause);

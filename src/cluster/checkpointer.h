@@ -22,7 +22,11 @@ std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind 
 
 // Where a replica starts replaying the log.
 struct RecoveryPoint {
-  std::shared_ptr<CheckpointReader> reader;  // Null for the empty state at version 0.
+  CheckpointHeader GetHeader() const {
+    return reader ? reader->header() : CheckpointHeader{Epoch(0), bounds.base_version};
+  }
+
+  std::shared_ptr<CheckpointReader> reader;  // Null for the empty state at the base version.
   LogBounds bounds;                          // Read after the search began.
 };
 

@@ -208,7 +208,8 @@ bool ForestReplica::HasLogContact() const {
 }
 
 bool ForestReplica::CanAnswerReads() const {
-  return has_caught_up_ && !(is_behind_ && HasLogContact());
+  return has_caught_up_ && !(is_behind_ && HasLogContact()) &&
+         view_->GetVersion() >= restored_version();
 }
 
 bool ForestReplica::IsCurrent() const { return has_caught_up_ && !is_behind_ && HasLogContact(); }

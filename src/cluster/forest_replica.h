@@ -34,7 +34,9 @@ class ForestReplica {
 
   // Caught up since start-up, and not far behind a reachable log. It stays true in a partition.
   bool CanAnswerReads() const;
-  // CanAnswerReads, with a reachable log.
+  // No read is answered at a lower version.
+  Version restored_version() const { return start_bounds_.restored_version; }
+  // It has caught up, and keeps up with a reachable log.
   bool IsCurrent() const;
 
   // Keeps the payload of `proposal`, so that the log need not send it if it commits that delta.

@@ -70,9 +70,9 @@ void ForestService::Restore(const RecoveryPoint& point) {
   rebuild_time_.reset();
   RunDiskTask<std::unique_ptr<Forest>>(
       runtime(), wire::INTERNAL,
-      [reader = point.reader] {
+      [reader = point.reader, version = point.bounds.base_version] {
         return reader ? Forest::Restore([&] { return reader->ReadBlock(); })
-                      : std::make_unique<Forest>();
+                      : Forest::Build({}, Epoch(0), version);
       },
       lifetime_.Guard([this, point](Result<std::unique_ptr<Forest>> forest) {
         if (!forest) {

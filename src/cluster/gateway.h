@@ -30,6 +30,8 @@ class Gateway : public Member, public Api {
   void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override;
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override;
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override;
+  void CallBackup(const wire::BackupRequest& request,
+                  Callback<wire::BackupReply> callback) override;
   void GetStatus(Callback<ClusterStatus> callback) override;
   void CheckReadiness(Callback<Version> callback) override;
 

@@ -2,6 +2,7 @@
 
 #include "cluster/query_codec.h"
 #include "graph/array_codec.h"
+#include "log/messages.h"
 
 namespace spantree {
 namespace {
@@ -111,6 +112,9 @@ void ReadServer::SendAnswer(const Caller& caller, Result<wire::ClusterMessage> a
 }
 
 std::optional<Error> ReadServer::CheckReplica(const wire::ForestRequest& request) const {
+  if (replica_.view()->GetVersion() < replica_.restored_version()) {
+    return MakeRestoreError(replica_.view()->GetVersion(), replica_.restored_version());
+  }
   if (!replica_.CanAnswerReads()) {
     return Error{wire::UNAVAILABLE,
                  fmt::format("the forest replica on node {} is catching up", member_.node())};

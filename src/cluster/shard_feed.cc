@@ -20,7 +20,9 @@ void AppendPutSites(const Update& update, std::vector<SiteId>& sites) {
 }
 
 bool ShardFeed::IsAhead(const wire::WorkRequest::Slot& state) const {
-  return Epoch(state.label_epoch()) > replica_.view()->GetEpoch();
+  // The start of a restore raises the version without an epoch.
+  return Epoch(state.label_epoch()) > replica_.view()->GetEpoch() ||
+         Version(state.version()) > replica_.view()->GetVersion();
 }
 
 bool ShardFeed::NeedsSearch(const wire::WorkRequest& request, const Attempt* attempt) const {

@@ -51,7 +51,7 @@ void SlotLoader::ReadBlock() {
           checkpointer_.RejectRecoveryPoint(block.error().message);
           return Restart(block.error().message);
         }
-        const Version version = point_.reader ? point_.reader->header().version : Version(0);
+        const Version version = point_.GetHeader().version;
         batch_.clear();
         if (!*block) {
           checkpointer_.ClaimRecoveryPoint(point_);

@@ -40,6 +40,7 @@ HandlerResult HandleNoOps(Connection& connection, Request& request);
 // stream_handlers.cc
 HandlerResult HandleExport(Connection& connection, Request& request);
 HandlerResult HandleWatch(Connection& connection, Request& request);
+HandlerResult HandleBackup(Connection& connection, Request& request);
 
 // admin_handlers.cc
 HandlerResult HandleListNodes(Connection& connection, Request& request);

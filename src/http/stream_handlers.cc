@@ -11,6 +11,7 @@ using Changes = std::vector<TreeChange>;
 constexpr size_t kMinBulkLinkCount = 2048;
 // A Link and its text.
 constexpr size_t kBytesPerLink = 160;
+constexpr size_t kMaxBackupReplyBytes = 6 << 20;
 constexpr auto kWatchRetryInterval = std::chrono::milliseconds(100);
 
 size_t CountLinks(const Changes& changes) {
@@ -108,6 +109,19 @@ HandlerResult HandleExport(Connection& connection, Request& request) {
         });
   }
   co_return std::nullopt;
+}
+
+HandlerResult HandleBackup(Connection& connection, Request& request) {
+  wire::BackupRequest call;
+  if (!call.ParseFromString(request.body)) throw InputError("the body is not a BackupRequest");
+  if (const auto error = connection.ReserveBytes(kMaxBackupReplyBytes))
+    co_return MakeErrorResponse(*error);
+  auto send_call = [call = std::move(call)](Api& api, Callback<wire::BackupReply> callback) {
+    api.CallBackup(call, std::move(callback));
+  };
+  const auto reply = co_await connection.CallApi<wire::BackupReply>(std::move(send_call));
+  if (!reply) co_return MakeErrorResponse(reply.error());
+  co_return Response{.body = reply->SerializeAsString(), .content_type = kBytesContentType};
 }
 
 HandlerResult HandleWatch(Connection& connection, Request& request) {

@@ -34,6 +34,8 @@ class CheckpointReader {
   CheckpointReader(std::shared_ptr<File> file, std::string name);
 
   const CheckpointHeader& header() const { return header_; }
+  // Of everything read so far.
+  uint64_t checksum() const { return checksum_; }
   // Returns nullopt after the last block.
   std::optional<std::string> ReadBlock();
 

@@ -168,4 +168,9 @@ std::unique_ptr<FileSystem> OpenPosixFileSystem(const path& directory) {
   return std::make_unique<PosixFileSystem>(absolute_directory);
 }
 
+std::shared_ptr<File> OpenReadOnlyFile(const path& file_path) {
+  const int descriptor = open(file_path.c_str(), O_RDONLY | O_CLOEXEC);
+  return std::make_shared<PosixFile>(CheckResult(descriptor, "open", file_path), file_path);
+}
+
 }  // namespace spantree

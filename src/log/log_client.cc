@@ -127,6 +127,13 @@ void LogClient::CallCatalog(wire::CatalogRequest request, Callback<wire::Catalog
       DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::catalog_reply)));
 }
 
+void LogClient::StartRestore(const wire::Restore& restore, Callback<wire::Restore> callback) {
+  wire::Message message;
+  *message.mutable_log()->mutable_proposal()->mutable_restore() = restore;
+  leader_caller_.Call(std::move(message), CallKind::kRepeatable,
+                      DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::restore)));
+}
+
 void LogClient::CommitDelta(DeltaRecord delta, Callback<Epoch> callback) {
   wire::Message message;
   wire::DeltaRecord& record = *message.mutable_log()->mutable_proposal()->mutable_delta();

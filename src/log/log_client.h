@@ -48,6 +48,10 @@ struct LogBounds {
   Version observable_version;
   // State that was derived under a lower count may contain entries that the log has lost.
   uint64_t forced_recovery_count = 0;
+  // The graph is empty at the first, and a partly restored backup before the second. Both are 0
+  // without a restore.
+  Version base_version;
+  Version restored_version;
 };
 
 struct SlotFilter {
@@ -97,6 +101,8 @@ class LogClient {
   void Write(WriteRequest request, Callback<VersionRange> callback);
   // See log/catalog.h. After an error the request may have taken effect, and can be repeated.
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback);
+  // Starts a restore in an empty log, or gives that of the same backup a new session. Idempotent.
+  void StartRestore(const wire::Restore& restore, Callback<wire::Restore> callback);
   // Commits `delta` if the last epoch is delta.epoch - 1; otherwise the error is STALE_EPOCH. After
   // any other error the outcome is unknown.
   void CommitDelta(DeltaRecord delta, Callback<Epoch> callback);

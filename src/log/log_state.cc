@@ -22,6 +22,7 @@ LogState::LogState(const Snapshot& snapshot)
   }
   placement_ = state.placement();
   members_ = snapshot.members;
+  restore_ = state.restore();
   last_delta_hash_ = state.last_delta_hash();
   forced_recovery_count_ = state.forced_recovery_count();
 }
@@ -38,6 +39,7 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   }
   *state.mutable_placement() = placement_;
   *state.mutable_members() = members_;
+  *state.mutable_restore() = restore_;
   state.set_last_delta_hash(last_delta_hash_);
   state.set_forced_recovery_count(forced_recovery_count_);
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
@@ -53,18 +55,19 @@ wire::LogBounds LogState::GetBounds() const {
   bounds.set_last_epoch(last_header_.epoch.value);
   bounds.set_last_epoch_version(last_header_.epoch_version.value);
   bounds.set_forced_recovery_count(forced_recovery_count_);
+  bounds.set_base_version(restore_.base_version());
+  bounds.set_restored_version(GetRestoredVersion().value);
   return bounds;
 }
 
 void LogState::Apply(const Entry& entry) {
   const EntryHeader& header = entry.header;
+  if (header.kind == EntryKind::kCommand) ApplyCommand(entry);
   SPANTREE_CHECK(header.index == last_header_.index + 1 &&
                      header.version == last_header_.version + header.update_count,
                  "index={} version={} follows index={} version={}", header.index, header.version,
                  last_header_.index, last_header_.version);
-  if (header.kind == EntryKind::kCommand) {
-    ApplyCommand(entry);
-  } else if (header.kind == EntryKind::kDelta) {
+  if (header.kind == EntryKind::kDelta) {
     last_delta_hash_ = header.payload_hash;
   } else if (header.session != SessionId()) {
     RecordWrite(header);
@@ -85,6 +88,17 @@ void LogState::RecordWrite(const EntryHeader& header) {
   writes.push_back({{last_header_.version + 1, header.version}, header.payload_hash});
 }
 
+void LogState::ApplyRestore(const wire::Restore& restore) {
+  if (last_header_.version == Version(0)) {
+    restore_ = restore;
+    // The truncation makes every replica recover, from the empty state at the base version.
+    truncated_version_ = last_header_.version = Version(restore.base_version());
+  } else if (restore.session() != restore_.session()) {
+    sessions_.erase(SessionId(restore_.session()));
+    restore_.set_session(restore.session());
+  }
+}
+
 void LogState::ApplyCommand(const Entry& entry) {
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
@@ -102,6 +116,8 @@ void LogState::ApplyCommand(const Entry& entry) {
     sessions_.erase(catalog_.Apply(command.catalog()));
   } else if (command.has_forced_recovery()) {
     ++forced_recovery_count_;
+  } else if (command.has_restore()) {
+    ApplyRestore(command.restore());
   } else if (command.has_placement()) {
     placement_ = command.placement();
   } else if (command.has_truncation()) {

@@ -13,6 +13,8 @@ namespace spantree {
 
 // The number of requests that a session may have in flight, and whose results it retains.
 inline constexpr uint64_t kSessionWindow = 32;
+// Leaves 2^50 versions that a JSON number holds exactly.
+inline constexpr uint64_t kMaxBaseVersion = (uint64_t{1} << 53) - (uint64_t{1} << 50);
 
 struct AppliedWrite {
   VersionRange versions;
@@ -43,17 +45,23 @@ class LogState {
   uint64_t last_delta_hash() const { return last_delta_hash_; }
   Version truncated_version() const { return truncated_version_; }
   Epoch truncated_epoch() const { return truncated_epoch_; }
+  const wire::Restore& restore() const { return restore_; }
+  Version GetRestoredVersion() const {
+    return Version(restore_.base_version() + restore_.update_count());
+  }
   wire::LogBounds GetBounds() const;
 
  private:
   void RecordWrite(const EntryHeader& header);
   void ApplyCommand(const Entry& entry);
+  void ApplyRestore(const wire::Restore& restore);
 
   EntryHeader last_header_;
   Catalog catalog_;
   std::map<SessionId, Session> sessions_;
   wire::Placement placement_;
   wire::LogMembers members_;
+  wire::Restore restore_;
   uint64_t last_delta_hash_ = 0;
   uint64_t forced_recovery_count_ = 0;
   // A snapshot implies its own truncation point, and the entry that allowed it comes after it.

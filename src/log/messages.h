@@ -9,7 +9,8 @@ inline LogBounds DecodeBounds(const wire::LogBounds& bounds) {
   return {Version(bounds.truncated_version()),  Epoch(bounds.truncated_epoch()),
           Version(bounds.last_version()),       Epoch(bounds.last_epoch()),
           Version(bounds.last_epoch_version()), Version(bounds.observable_version()),
-          bounds.forced_recovery_count()};
+          bounds.forced_recovery_count(),       Version(bounds.base_version()),
+          Version(bounds.restored_version())};
 }
 
 inline wire::Message MakeHintMessage(const wire::LeaderHint& hint) {
@@ -21,6 +22,13 @@ inline wire::Message MakeHintMessage(const wire::LeaderHint& hint) {
 inline Error MakeRejoiningError(const Runtime& runtime) {
   return {wire::UNAVAILABLE,
           fmt::format("the log on node {} is catching up", runtime.GetAddress().node)};
+}
+
+inline Error MakeRestoreError(Version version, Version restored_version) {
+  return {wire::UNAVAILABLE,
+          fmt::format(
+              "a restore is incomplete by {} updates; if `spantree restore` has stopped, repeat it",
+              restored_version - version)};
 }
 
 // Tells a client to try the leader in `hint`.

@@ -41,6 +41,8 @@ void Sequencer::HandleProposal(const Caller& caller, wire::Proposal proposal) {
     const SessionId session(proposal.write().session());
     HandleWrite(caller, std::move(*proposal.mutable_write()));
     ResumeEarlyWrites(session);
+  } else if (proposal.has_restore()) {
+    StartRestore(caller, proposal.restore());
   } else if (proposal.has_delta()) {
     CommitDelta(caller, std::move(*proposal.mutable_delta()));
   } else if (proposal.has_catalog()) {
@@ -144,9 +146,10 @@ void Sequencer::CreateSession(const Caller& caller) {
                                                options_.max_sessions)});
   }
   // The index makes it unique in this log. The random bits set it apart from the ids of another
-  // cluster, or of a history that a forced recovery has dropped.
+  // cluster, or of a history that a forced recovery has dropped. After a restore, when clients
+  // are sure to bring such ids, all 64 bits do.
   const SessionId session((rpc_.runtime().GetRandom() << kSessionIndexBits) +
-                          raft_.log().GetLastIndex() + 1);
+                          MixBits(tail_.restore().base_version()) + raft_.log().GetLastIndex() + 1);
   wire::LogCommand command;
   command.set_create_session(session.value);
   AppendCommand(command);

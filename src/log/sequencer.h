@@ -55,6 +55,9 @@ class Sequencer {
   // sequencer_catalog.cc
   void HandleCatalogRequest(const Caller& caller, wire::CatalogRequest request);
 
+  // sequencer_restore.cc
+  void StartRestore(const Caller& caller, const wire::Restore& restore);
+
   // sequencer_writes.cc
   void HandleWrite(const Caller& caller, wire::WriteProposal write);
   bool CheckSequence(const Caller& caller, const wire::WriteProposal& write);

@@ -1,4 +1,5 @@
 // The path of a write: sequence check, admission control, append.
+#include "log/messages.h"
 #include "log/packed_puts.h"
 #include "log/sequencer.h"
 
@@ -69,6 +70,10 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write)
     return Error{wire::OVERLOADED,
                  fmt::format("the next bulk run waits for every replica's checkpoint of version {}",
                              last.version)};
+  }
+  if (last.version < UpdateTailState().GetRestoredVersion() &&
+      write.session() != tail_.restore().session()) {
+    return MakeRestoreError(last.version, tail_.GetRestoredVersion());
   }
   const uint64_t backlog_updates = last.version - last.epoch_version;
   if (backlog_updates > options_.max_backlog_updates && !bulk_admission_.IsRunOpen()) {

@@ -56,6 +56,10 @@ class FakeApi : public Api {
   }
 
   // The catalog is always empty.
+  void CallBackup(const wire::BackupRequest&, Callback<wire::BackupReply> callback) override {
+    callback(wire::BackupReply());
+  }
+
   void CallCatalog(wire::CatalogRequest, Callback<wire::CatalogReply> callback) override {
     callback(wire::CatalogReply());
   }

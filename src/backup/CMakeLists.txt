@@ -1,0 +1,1 @@
+spantree_add_library(backup DEPENDS spantree_client)

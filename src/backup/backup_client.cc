@@ -1,0 +1,32 @@
+#include "backup/backup_client.h"
+
+#include "client/blocking_call.h"
+#include "format/json_responses.h"
+
+namespace spantree {
+
+CallError::CallError(const Error& error)
+    : std::runtime_error(fmt::format("{}: {}", GetErrorCodeName(error.code), error.message)),
+      code_(error.code) {}
+
+wire::BackupReply BackupClient::Call(const wire::BackupRequest& request) {
+  const Result<std::string> body =
+      RunUntilComplete<std::string>(io_context_, [&](const auto& callback) {
+        client_.PostBytes("/v1/admin/backup", request.SerializeAsString(), callback);
+      });
+  if (!body) throw CallError(body.error());
+  wire::BackupReply reply;
+  if (!reply.ParseFromString(*body)) throw CallError({wire::INTERNAL, "malformed BackupReply"});
+  return reply;
+}
+
+boost::json::object BackupClient::FetchObject(const std::string& method,
+                                              const std::string& target) {
+  const auto value = RunUntilComplete<boost::json::value>(io_context_, [&](const auto& callback) {
+    client_.SendRequest(method, target, "", callback);
+  });
+  if (!value) throw CallError(value.error());
+  return value->as_object();
+}
+
+}  // namespace spantree

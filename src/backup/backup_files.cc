@@ -1,0 +1,75 @@
+#include "backup/backup_files.h"
+
+#include <boost/json.hpp>
+
+#include "graph/array_codec.h"
+#include "io/checksum.h"
+#include "io/posix_file_system.h"
+#include "io/temporary_file.h"
+
+namespace spantree {
+namespace {
+
+constexpr const char* kManifestName = "manifest.json";
+constexpr int kFormatVersion = 1;
+constexpr size_t kMaxManifestBytes = 4096;
+
+std::string ComputeFieldsChecksum(const boost::json::object& fields) {
+  return std::to_string(ComputeChecksum(serialize(fields)));
+}
+
+}  // namespace
+
+std::string GetBackupSlotName(Slot slot) { return fmt::format("slot-{}", slot); }
+
+uint64_t CombineChecksums(std::span<const uint64_t> checksums) {
+  return ComputeChecksum(AsBytes(checksums));
+}
+
+void WriteManifest(FileSystem& files, const BackupManifest& manifest) {
+  boost::json::object fields = {{"format_version", kFormatVersion},
+                                {"tree", manifest.tree},
+                                {"unix_time_ms", manifest.unix_time_ms},
+                                {"slot_count", manifest.slot_count},
+                                {"files_checksum", std::to_string(manifest.files_checksum)}};
+  fields.emplace("checksum", ComputeFieldsChecksum(fields));
+  TemporaryFile file(files, kManifestName);
+  file.Write(0, serialize(fields) + '\n');
+  file.Commit(kManifestName);
+}
+
+BackupManifest ReadManifest(const std::filesystem::path& directory) {
+  const std::string path = directory / kManifestName;
+  if (!std::filesystem::exists(path)) {
+    throw IoError(fmt::format("{} does not exist, so this is not a complete backup", path));
+  }
+  boost::json::error_code error;
+  boost::json::value value =
+      boost::json::parse(OpenReadOnlyFile(path)->Read(0, kMaxManifestBytes), error);
+  boost::json::object& fields = value.is_object() ? value.get_object() : value.emplace_object();
+  const boost::json::value checksum = fields["checksum"];
+  fields.erase("checksum");
+  if (checksum != ComputeFieldsChecksum(fields).c_str()) {
+    throw CorruptionError(fmt::format("{} is unreadable: checksum mismatch", path));
+  }
+  if (fields["format_version"] != kFormatVersion) {
+    throw IoError(fmt::format("{} has format_version {}, expected {}", path,
+                              serialize(fields["format_version"]), kFormatVersion));
+  }
+  return {fields.at("tree").as_object(), fields.at("unix_time_ms").to_number<int64_t>(),
+          fields.at("slot_count").to_number<uint32_t>(),
+          std::stoull(fields.at("files_checksum").as_string().c_str())};
+}
+
+CheckpointReader OpenBackupFile(const std::filesystem::path& path) {
+  return {OpenReadOnlyFile(path), path};
+}
+
+uint64_t ScanBlocks(CheckpointReader reader, const BlockSink& sink) {
+  while (const std::optional<std::string> block = reader.ReadBlock()) {
+    if (sink) sink(*block);
+  }
+  return reader.checksum();
+}
+
+}  // namespace spantree

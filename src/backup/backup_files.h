@@ -1,0 +1,37 @@
+// The files of a backup directory (docs/backup.md). The manifest is written last, and its checksum
+// covers every byte of every file. All functions block and throw IoError.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <filesystem>
+#include <span>
+
+#include "io/checkpoint_file.h"
+
+namespace spantree {
+
+inline constexpr const char* kBackupUpdatesName = "updates";
+inline constexpr const char* kBackupSiteNamesName = "site-names";
+std::string GetBackupSlotName(Slot slot);
+
+struct BackupManifest {
+  Version GetVersion() const { return Version(tree.at("version").to_number<uint64_t>()); }
+
+  boost::json::object tree;  // The response of GET /v1/tree at the backup's version.
+  int64_t unix_time_ms = 0;
+  uint32_t slot_count = 0;
+  uint64_t files_checksum = 0;  // A result of CombineChecksums.
+};
+
+// `checksums` are those of the slot files in slot order, then of the updates and the site names.
+uint64_t CombineChecksums(std::span<const uint64_t> checksums);
+
+void WriteManifest(FileSystem& files, const BackupManifest& manifest);
+BackupManifest ReadManifest(const std::filesystem::path& directory);
+
+CheckpointReader OpenBackupFile(const std::filesystem::path& path);
+// Verifies the remaining blocks, passes them to `sink` unless it is null, and returns the file's
+// checksum.
+uint64_t ScanBlocks(CheckpointReader reader, const BlockSink& sink = nullptr);
+
+}  // namespace spantree

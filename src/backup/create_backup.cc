@@ -1,0 +1,213 @@
+// A backup is what a replica recovers from: a checkpoint of each slot, and the log from before the
+// oldest of them. The cluster retains nothing for it, so one thread follows the log throughout.
+#include <future>
+#include <random>
+#include <ranges>
+
+#include "backup/backup.h"
+#include "backup/backup_client.h"
+#include "io/checkpoint_transfer.h"
+#include "io/posix_file_system.h"
+#include "io/temporary_file.h"
+
+namespace spantree {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Layout = wire::BackupReply::Layout;
+
+constexpr size_t kDownloadThreadCount = 4;
+constexpr int kMaxBackupAttempts = 20;
+constexpr int kMaxTransferAttempts = 3;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+// One replica's checkpoint is unusable.
+class SourceError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+Layout FetchLayout(BackupClient& client) {
+  wire::BackupRequest request;
+  request.mutable_layout();
+  return client.Call(request).layout();
+}
+
+wire::CheckpointMessage CallSource(BackupClient& client, const wire::BackupRequest& request) {
+  for (int attempt = 1;; ++attempt) {
+    wire::BackupReply reply = client.Call(request);
+    if (reply.has_transfer()) return std::move(*reply.mutable_transfer());
+    // Only a transfer that has begun is worth waiting for.
+    if (attempt == kMaxTransferAttempts || request.transfer().message().has_open()) {
+      throw SourceError(reply.transfer_error().message());
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
+class BackupAttempt {
+ public:
+  BackupAttempt(const ClientOptions& options, const std::filesystem::path& directory,
+                FileSystem& files, const ProgressCallback& on_progress)
+      : options_(options), directory_(directory), files_(files), on_progress_(on_progress) {}
+  BackupAttempt(const BackupAttempt&) = delete;
+  BackupAttempt& operator=(const BackupAttempt&) = delete;
+  ~BackupAttempt() { is_cancelled_ = true; }
+
+  BackupManifest Run() {
+    BackupManifest manifest{.slot_count = static_cast<uint32_t>(layout_.slots_size())};
+    WriteCheckpoint(
+        files_, kBackupUpdatesName, {.version = log_version_}, [&](const BlockSink& sink) {
+          // The start of the log is truncated soonest, so it is copied before the long downloads.
+          CopyUpdatesThroughTree(manifest, sink);
+          while (downloads_.size() < kDownloadThreadCount) {
+            downloads_.push_back(std::async(std::launch::async, [this] { DownloadSlots(); }));
+          }
+          for (std::future<void>& download : downloads_) {
+            while (download.wait_for(kRetryDelay) != std::future_status::ready) {
+              CopyUpdatesThroughTree(manifest, sink);
+            }
+            download.get();
+          }
+          CopyUpdatesThroughTree(manifest, sink);
+        });
+
+    // A name never changes, and is stored before a link uses it.
+    wire::BackupRequest request;
+    request.mutable_catalog()->mutable_find_site_names();
+    WriteCheckpoint(files_, kBackupSiteNamesName, {}, [&](const BlockSink& sink) {
+      sink(client_.Call(request).catalog().site_names());
+    });
+    if (FetchLayout(client_).forced_recovery_count() != layout_.forced_recovery_count()) {
+      throw CallError({wire::HISTORY_TRUNCATED, "a forced log recovery overlapped the backup"});
+    }
+    for (const char* name : {kBackupUpdatesName, kBackupSiteNamesName}) {
+      checksums_.push_back(ScanBlocks(OpenBackupFile(directory_ / name)));
+    }
+    manifest.files_checksum = CombineChecksums(checksums_);
+    manifest.unix_time_ms = GetUnixTimeMs();
+    WriteManifest(files_, manifest);
+    return manifest;
+  }
+
+ private:
+  // The linearizable read returns a version that no existing checkpoint exceeds.
+  void CopyUpdatesThroughTree(BackupManifest& manifest, const BlockSink& sink) {
+    manifest.tree = client_.FetchObject("GET", "/v1/tree");
+    while (log_version_ < manifest.GetVersion()) {
+      wire::BackupRequest request;
+      request.set_updates_after_version(log_version_.value);
+      const wire::BackupReply reply = client_.Call(request);
+      sink(reply.updates().encoded_updates());
+      ReportProgress(Version(reply.updates().version()) - log_version_);
+      log_version_ = Version(reply.updates().version());
+    }
+  }
+
+  void DownloadSlots() {
+    BackupClient client(options_);
+    for (Slot slot = next_slot_++; slot < checksums_.size(); slot = next_slot_++) {
+      checksums_[slot] = DownloadSlot(client, slot);
+    }
+  }
+
+  uint64_t DownloadSlot(BackupClient& client, Slot slot) {
+    const std::string name = GetBackupSlotName(slot);
+    const auto deadline = Clock::now() + options_.retry_timeout;
+    for (wire::ReplicaSet replicas = layout_.slots(slot);;
+         replicas = FetchLayout(client).slots(slot)) {
+      std::string causes;
+      // The primary is on the critical path of every epoch, so it comes last.
+      for (const NodeId node : std::views::reverse(replicas.nodes())) {
+        try {
+          DownloadCheckpoint(client, slot, node);
+          return ScanBlocks(OpenBackupFile(directory_ / name));
+        } catch (const SourceError& error) {
+          causes += fmt::format("; node {}: {}", node, error.what());
+        } catch (const CorruptionError& error) {
+          causes += fmt::format("; node {}: {}", node, error.what());
+        }
+      }
+      if (layout_.truncated_version() == layout_.base_version()) {
+        // The copied log holds every update of the slot.
+        WriteCheckpoint(files_, name, {.version = Version(layout_.base_version())},
+                        [](const BlockSink&) {});
+        return ScanBlocks(OpenBackupFile(directory_ / name));
+      }
+      if (Clock::now() > deadline) {
+        throw CallError(
+            {wire::UNAVAILABLE, fmt::format("slot {} has no usable checkpoint{}", slot, causes)});
+      }
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+
+  void DownloadCheckpoint(BackupClient& client, Slot slot, NodeId node) {
+    wire::BackupRequest request;
+    request.mutable_transfer()->set_node(node);
+    request.mutable_transfer()->set_slot(slot);
+    wire::CheckpointMessage& message = *request.mutable_transfer()->mutable_message();
+    std::random_device random;
+    message.set_transfer_id(std::uniform_int_distribution<uint64_t>()(random));
+    const auto call_source = [&] {
+      if (is_cancelled_) throw std::runtime_error("the backup attempt is cancelled");
+      return CallSource(client, request);
+    };
+    message.mutable_open();
+    const wire::CheckpointOffer offer = call_source().offer();
+    const bool is_continued = offer.version() >= layout_.truncated_version();
+    TemporaryFile file(files_, GetBackupSlotName(slot));
+    for (uint64_t offset = 0; is_continued && offset < offer.byte_count();
+         offset += kCheckpointChunkBytes) {
+      message.mutable_read()->set_offset(offset);
+      const wire::CheckpointMessage reply = call_source();
+      file.Write(offset, reply.chunk());
+      ReportProgress(reply.chunk().size() / sizeof(Link));
+    }
+    message.mutable_close();
+    call_source();
+    if (!is_continued) {
+      throw SourceError(fmt::format("its version {} is below truncated_version={}", offer.version(),
+                                    layout_.truncated_version()));
+    }
+    file.Commit(GetBackupSlotName(slot));
+  }
+
+  void ReportProgress(uint64_t row_count) {
+    const std::scoped_lock lock(progress_mutex_);
+    on_progress_(row_count_ += row_count);
+  }
+
+  const ClientOptions& options_;
+  const std::filesystem::path& directory_;
+  FileSystem& files_;
+  const ProgressCallback& on_progress_;
+  BackupClient client_{options_};
+  const Layout layout_ = FetchLayout(client_);
+  Version log_version_{layout_.truncated_version()};
+  std::vector<uint64_t> checksums_ = std::vector<uint64_t>(layout_.slots_size());
+  std::mutex progress_mutex_;
+  uint64_t row_count_ = 0;
+  std::atomic<Slot> next_slot_ = 0;
+  std::atomic<bool> is_cancelled_ = false;
+  std::vector<std::future<void>> downloads_;  // Last, so that they end before the other members.
+};
+
+}  // namespace
+
+BackupManifest CreateBackup(const ClientOptions& options, const std::filesystem::path& directory,
+                            const ProgressCallback& on_progress) {
+  const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(directory);
+  if (!files->ListFiles().empty()) {
+    throw IoError(fmt::format("directory {} is not empty", directory.native()));
+  }
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return BackupAttempt(options, directory, *files, on_progress).Run();
+    } catch (const CallError& error) {
+      if (error.code() != wire::HISTORY_TRUNCATED || attempt == kMaxBackupAttempts) throw;
+    }
+  }
+}
+
+}  // namespace spantree

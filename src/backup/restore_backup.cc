@@ -1,0 +1,98 @@
+#include <boost/json/serialize.hpp>
+
+#include "backup/backup.h"
+#include "backup/backup_client.h"
+#include "client/bulk_writer.h"
+
+namespace spantree {
+namespace {
+
+// No cluster sustains 4 million updates per second. At that rate from 2026 on, base versions stay
+// below kMaxBaseVersion until 2088.
+constexpr int64_t kVersionsPerMillisecond = 4000;
+constexpr int64_t kOriginUnixTimeMs = 1'767'225'600'000;
+
+wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Version base_version) {
+  const SessionId session(
+      std::stoull(client.FetchObject("POST", "/v1/sessions").at("session").as_string().c_str()));
+  client.client().UseOnlySession(session);
+  wire::BackupRequest request;
+  wire::Restore& restore = *request.mutable_restore();
+  restore.set_backup_checksum(backup.manifest().files_checksum ^
+                              backup.manifest().GetVersion().value);
+  restore.set_base_version(base_version.value);
+  restore.set_update_count(backup.update_count());
+  restore.set_session(session.value);
+  return client.Call(request).restore();
+}
+
+// Writes the updates with the indexes [begin, end).
+void WriteUpdates(BackupClient& client, BackupReader& backup, uint64_t begin, uint64_t end,
+                  const ProgressCallback& on_progress) {
+  if (begin >= end) return;
+  uint64_t remaining_count = end - begin;
+  BulkWriteOptions options{.rows_per_request = kRowsPerBulkRequest,
+                           .on_progress = [&](uint64_t count) { on_progress(begin + count); }};
+  if (remaining_count >= kMinBulkRowCount) options.bulk_start_row = 0;
+  const RowSource source{[&](size_t max_count) {
+                           const size_t count = std::min(max_count, remaining_count);
+                           remaining_count -= count;
+                           return backup.ReadUpdates(count);
+                         },
+                         [&] { return remaining_count == 0; }};
+  const BulkWriteReport report =
+      WriteAllRows(client.io_context(), client.client(), source, options);
+  if (report.error) {
+    throw std::runtime_error(
+        fmt::format("{}; repeat the command to resume the restore", *report.error));
+  }
+}
+
+}  // namespace
+
+Version ChooseBaseVersion(const BackupManifest& manifest, int64_t unix_time_ms) {
+  if (unix_time_ms <= std::max(manifest.unix_time_ms, kOriginUnixTimeMs)) {
+    throw std::runtime_error(
+        fmt::format("the clock shows unix_time_ms={}, which is before the backup or before 2026; "
+                    "correct it, or pass --base-version",
+                    unix_time_ms));
+  }
+  return std::max(
+      Version(kVersionsPerMillisecond * (unix_time_ms - kOriginUnixTimeMs)),
+      manifest.GetVersion() + kVersionsPerMillisecond * (unix_time_ms - manifest.unix_time_ms));
+}
+
+boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& backup,
+                                  Version base_version, const ProgressCallback& on_progress) {
+  if (base_version <= backup.manifest().GetVersion()) {
+    throw std::runtime_error(fmt::format("base_version={} is not above the backup's version {}",
+                                         base_version, backup.manifest().GetVersion()));
+  }
+  BackupClient client(options);
+  const wire::Restore restore = StartRestore(client, backup, base_version);
+  wire::BackupRequest request;
+  request.mutable_catalog()->set_add_site_names(backup.site_names());
+  client.Call(request);
+
+  const uint64_t stored_count = restore.stored_update_count();
+  for (uint64_t index = 0; index < stored_count;) {
+    index += backup.ReadUpdates(std::min(stored_count - index, kRowsPerBulkRequest)).size();
+  }
+  WriteUpdates(client, backup, stored_count, backup.link_count(), on_progress);
+  WriteUpdates(client, backup, std::max(stored_count, backup.link_count()), backup.update_count(),
+               on_progress);
+
+  boost::json::object expected = backup.manifest().tree;
+  const uint64_t version = restore.base_version() + restore.update_count();
+  expected["version"] = version;
+  boost::json::object tree =
+      client.FetchObject("GET", fmt::format("/v1/tree?min_version={}", version));
+  // Other clients' writes are accepted from `version` on.
+  if (tree.at("version") == version && tree != expected) {
+    throw std::runtime_error(
+        fmt::format("the restored tree is {}, expected {}", serialize(tree), serialize(expected)));
+  }
+  return tree;
+}
+
+}  // namespace spantree

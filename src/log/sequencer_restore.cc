@@ -1,0 +1,51 @@
+// The start of a restore (docs/backup.md). Its updates are ordinary writes of one session.
+#include "log/sequencer.h"
+
+namespace spantree {
+namespace {
+
+std::optional<Error> CheckRestore(const LogState& state, const wire::Restore& restore) {
+  const uint64_t last_version = state.last_header().version.value;
+  const wire::Restore& previous = state.restore();
+  if (!state.sessions().contains(SessionId(restore.session()))) {
+    return Error{wire::SESSION_EXPIRED,
+                 fmt::format("session {} is expired or unknown", restore.session())};
+  }
+  if (restore.base_version() == 0 ||
+      std::max(restore.base_version(), restore.update_count()) > kMaxBaseVersion) {
+    return Error{
+        wire::INVALID_ARGUMENT,
+        fmt::format("base_version={} must be positive, and it and update_count={} at most {}",
+                    restore.base_version(), restore.update_count(), kMaxBaseVersion)};
+  }
+  const bool is_resumed = previous.backup_checksum() == restore.backup_checksum() &&
+                          last_version <= state.GetRestoredVersion().value;
+  if (last_version == 0 || is_resumed) return std::nullopt;
+  return Error{
+      wire::INVALID_ARGUMENT,
+      fmt::format("a restore needs a new cluster, but this one is at version {}{}", last_version,
+                  last_version < state.GetRestoredVersion().value
+                      ? " of the restore of another backup"
+                      : "")};
+}
+
+}  // namespace
+
+void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore) {
+  if (const auto error = CheckRestore(UpdateTailState(), restore))
+    return RefuseFinally(caller, *error);
+  wire::LogCommand command;
+  *command.mutable_restore() = restore;
+  Entry entry = MakeEntry(tail_.last_header(), EntryKind::kCommand, command.SerializeAsString());
+  if (entry.header.version == Version(0)) {
+    entry.header.version = entry.header.epoch_version = Version(restore.base_version());
+  }
+  AppendEntry(std::move(entry));
+
+  wire::Message message;
+  wire::Restore& reply = *message.mutable_log()->mutable_restore() = tail_.restore();
+  reply.set_stored_update_count(tail_.last_header().version.value - reply.base_version());
+  replies_.ReplyAfterCommit(caller, std::move(message));
+}
+
+}  // namespace spantree

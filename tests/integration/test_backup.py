@@ -1,0 +1,131 @@
+"""`spantree backup` and `spantree restore` between real clusters."""
+
+import json
+import random
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from api_client import send_request
+from cluster_processes import BINARY, run_command, wait_until
+from graph_model import GraphModel, UpdateGenerator
+
+
+def get_status_field(cluster, name):
+    return cluster.client.fetch_json("/v1/status")[name]
+
+
+def restore_backup(cluster, directory, model):
+    """Compares every link with `model`, which then follows `cluster`."""
+    model.version = cluster.run_json_command("restore", directory)["version"]
+    cluster.model = model
+    cluster.generator = UpdateGenerator(model, seed=1, site_count=20)
+    cluster.verify_state()
+    request = {"links": [{"link_id": link_id} for link_id in model.links]}
+    results = cluster.client.fetch_json("/v1/link-queries", request)["results"]
+    assert [result["link"] for result in results] == list(model.links.values())
+
+
+def test_backup_under_load_is_exact_and_no_version_is_reused(start_cluster, tmp_path):
+    source = start_cluster(5, "--checkpoint-interval", "1")
+    batches = [source.write_random_updates(2000)]
+    source.client.fetch_json("/v1/sites/add", {"sites": [{"name": "Köln"}]})
+    while get_status_field(source, "truncated_version") == 0:
+        batches.append(source.write_random_updates(10))
+    source.kill_node(4)
+    with ThreadPoolExecutor() as executor:
+        backup = executor.submit(source.run_json_command, "backup", tmp_path / "backup")
+        while not backup.done():
+            batches.append(source.write_random_updates(10))
+    source.write_random_updates()
+    old_session = source.client.fetch_json("/v1/sessions", {})["session"]
+
+    highest_version = source.model.version
+    for node_count in (1, 3):
+        model = GraphModel()
+        model.apply_updates(sum(batches, [])[: backup.result()["version"]])
+        target = start_cluster(node_count)
+        restore_backup(target, tmp_path / "backup", model)
+        assert highest_version < get_status_field(target, "truncated_version") < 2**53
+        assert target.client.fetch_json("/v1/sites") == source.client.fetch_json("/v1/sites")
+        write = {"session": old_session, "sequence": 1, "updates": batches[0]}
+        assert target.client.send_with_retries("/v1/updates", json.dumps(write)).status == 410
+        watch = target.client.send_with_retries(f"/v1/watch?from_version={highest_version}")
+        assert watch.status == 410
+        target.write_random_updates()
+        target.stop()
+        target.start()
+        target.verify_state()
+        target.stop()
+        highest_version = model.version
+
+
+def test_damaged_checkpoint_is_taken_from_another_replica(start_cluster, tmp_path):
+    source = start_cluster(3, "--checkpoint-interval", "0.1")
+    source.import_random_graph()
+    wait_until(lambda: get_status_field(source, "truncated_version") > 0, "the log is truncated")
+    for node in source.nodes[:2]:
+        paths = list(Path(node["data_dir"]).glob("*/slot-*.checkpoint"))
+        assert paths
+        for path in paths:
+            path.write_bytes(path.read_bytes()[:-1])
+    source.run_json_command("backup", tmp_path / "backup")
+    restore_backup(start_cluster(1), tmp_path / "backup", source.model)
+
+
+def test_invalid_backups_and_used_clusters_are_refused(start_cluster, tmp_path):
+    source, target = start_cluster(3), start_cluster(1)
+    directory = tmp_path / "backup"
+    source.run_json_command("backup", tmp_path / "empty")
+    source.import_random_graph()
+    source.run_json_command("backup", directory)
+    assert "is not empty" in source.run_client_command("backup", directory).stderr
+    assert "needs a new cluster" in source.run_client_command("restore", directory).stderr
+    result = target.run_client_command("restore", directory, "--base-version", 600)
+    assert "is not above the backup's version 600" in result.stderr
+
+    generator = random.Random(1)
+    for path in sorted(directory.iterdir()):
+        content = path.read_bytes()
+        flipped = bytearray(content)
+        flipped[generator.randrange(len(content) - 1)] ^= 1
+        for damaged in (flipped, content[:-2], content + b"0", None):
+            path.write_bytes(damaged) if damaged else path.unlink()
+            result = target.run_client_command("restore", directory)
+            assert result.returncode == 1 and str(path) in result.stderr
+        path.write_bytes(content)
+    assert run_command("restore", "--check", directory).returncode == 0
+    shutil.copy(tmp_path / "empty/updates", directory)
+    assert "belongs to another backup" in target.run_client_command("restore", directory).stderr
+    assert get_status_field(target, "version") == 0
+    assert target.run_json_command("restore", tmp_path / "empty")["link_count"] == 0
+
+
+def test_interrupted_bulk_restore_serves_nothing_and_resumes(start_cluster, tmp_path):
+    source = start_cluster(1)
+    flags = ["--roles", "log:1,forest:1,shard:1", "--max-bulk-run-updates", "1100000"]
+    target = start_cluster(3, *flags)
+    run_command("generate", "random", "--sites", 120_000, "--output-dir", tmp_path)
+    source.run_json_command("import", tmp_path / "graph.csv")
+    source.run_json_command("backup", tmp_path / "backup")
+
+    # Without its shard, the cluster stores only the first bulk run.
+    target.kill_node(2)
+    command = [BINARY, "restore", tmp_path / "backup", "--endpoints", target.endpoints[0]]
+    with subprocess.Popen([*command, "--base-version", "5000000"]) as process:
+        wait_until(lambda: get_status_field(target, "version") > 5_000_000, "links are stored")
+        process.kill()
+    target.stop()
+    target.start()
+    write = json.dumps({"updates": [{"op": "delete", "link_id": 1}]})
+    for request in (["/v1/tree?min_version=0"], ["/v1/updates", write]):
+        response = send_request(target.endpoints[0], *request)
+        assert response.status == 503 and "a restore is incomplete" in response.text
+
+    target.run_json_command("restore", tmp_path / "backup")
+    assert "applied the bulk run" in target.read_logs()
+    exports = [
+        sorted(each.run_client_command("export").stdout.split()) for each in (source, target)
+    ]
+    assert exports[0] == exports[1] and len(exports[0]) > 100_000

@@ -1,0 +1,94 @@
+// A restore while nodes crash or are cut off, so that some replicas learn of it late.
+#include "io/logging.h"
+#include "log/seeds.h"
+#include "simulator/simulated_cluster.h"
+
+namespace spantree::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kBaseVersion = uint64_t{1} << 50;
+// The links 2i and 2i + 1 both join the sites i and i + 1.
+constexpr uint64_t kLinkCount = 20;
+
+class RestoreSimulation {
+ public:
+  explicit RestoreSimulation(uint64_t seed)
+      : cluster_(seed, {ChooseRoles(1 + seed % 8), {.checkpoint_interval = 500ms}}) {}
+
+  void Run() {
+    cluster_.StartAllNodes();
+    cluster_.world().RunFor(1s);
+    session_ = CallUntilSuccess<SessionId>(&Api::CreateSession);
+    wire::BackupRequest request;
+    request.mutable_restore()->set_base_version(kBaseVersion);
+    request.mutable_restore()->set_update_count(kLinkCount);
+    request.mutable_restore()->set_session(session_.value);
+    CallUntilSuccess<wire::BackupReply>(&Api::CallBackup, request);
+    const BulkRole role = cluster_.random().DrawElement({BulkRole::kNone, BulkRole::kContinuation});
+    for (uint64_t id = 0; id < kLinkCount; ++id) {
+      Write(Update::MakePut({LinkId(id), SiteId(id / 2), SiteId(id / 2 + 1)}), role);
+    }
+    // Only the shards have the replacements.
+    for (uint64_t id = 0; id < kLinkCount; id += 2) Write(Update::MakeDelete(LinkId(id)));
+    const Version version(kBaseVersion + sequence_);
+    CheckAnswer(CallUntilSuccess<QueryResults>(&Api::AnswerQueries,
+                                               std::vector<Query>{TotalQuery{}}, version));
+  }
+
+ private:
+  static void CheckAnswer(const Result<QueryResults>& answer) {
+    if (!answer || answer->version == Version(0)) return;
+    EXPECT_GE(answer->version, Version(kBaseVersion + kLinkCount));
+    EXPECT_EQ(std::get<TreeSummary>(answer->results.at(0)).link_count, kLinkCount / 2);
+  }
+
+  void Write(const Update& update, BulkRole role = BulkRole::kNone) {
+    const WriteRequest request{session_, ++sequence_, 1, EncodeUpdates({&update, 1}), role};
+    EXPECT_EQ(CallUntilSuccess<VersionRange>(&Api::Write, request).last.value,
+              kBaseVersion + sequence_);
+  }
+
+  void ReplaceFault() {
+    cluster_.world().network().Heal();
+    cluster_.StartAllNodes();
+    if (cluster_.random().DrawBool()) cluster_.world().Isolate({cluster_.DrawNode()});
+    if (cluster_.random().DrawBool(0.3)) cluster_.GetMachine(cluster_.DrawNode()).CutPower();
+  }
+
+  template <class Value, class Method, class... Arguments>
+  Value CallUntilSuccess(Method method, const Arguments&... arguments) {
+    for (int attempt = 0; attempt < 300; ++attempt) {
+      if (cluster_.random().DrawBool(0.2)) ReplaceFault();
+      cluster_.Call<QueryResults>(
+          cluster_.DrawNode(),
+          [](Node& node, const auto& callback) {
+            node.GetApi().AnswerQueries({TotalQuery{}}, Version(0), callback);
+          },
+          CheckAnswer);
+      std::optional<Result<Value>> result;
+      cluster_.Call<Value>(
+          cluster_.DrawNode(),
+          [&](Node& node, const auto& callback) {
+            (node.GetApi().*method)(arguments..., callback);
+          },
+          [&](Result<Value> value) { result = std::move(value); });
+      while (!result) cluster_.world().RunFor(50ms);
+      if (*result) return **result;
+    }
+    throw InvariantViolation("an operation keeps failing");
+  }
+
+  SimulatedCluster cluster_;
+  SessionId session_;
+  uint64_t sequence_ = 0;
+};
+
+TEST(RestoreSimulationTest, NoAnswerShowsAPartOfTheGraph) {
+  SetMinimumSeverity(Severity::kOff);
+  RunSeeds(40, [](uint64_t seed) { RestoreSimulation(seed).Run(); });
+}
+
+}  // namespace
+}  // namespace spantree::sim
