@@ -28,6 +28,7 @@ BulkFollower::ActiveRun::ActiveRun(Member& member, Version base_version,
 void BulkFollower::LimitRead(const ForestView& view, ReadRequest& request) const {
   if (active_) {
     request.prefer_leader = false;  // The leader's bandwidth limits a run.
+    request.rotates_followers = true;
     request.after_version = active_->run.version();
     if (!active_->run.NeedsRecords()) request.through_version = request.after_version;
     return;

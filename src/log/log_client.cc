@@ -12,6 +12,7 @@ using std::chrono::milliseconds;
 // A dead replica costs this much lag. It doubles with each timeout, since a reply can be large.
 constexpr Duration kMinReadTimeout = milliseconds(300);
 constexpr Duration kMaxReadTimeout = milliseconds(4000);
+constexpr Duration kRotationInterval = milliseconds(200);
 constexpr Duration kReadRetryDelay = milliseconds(20);
 // How long other replicas are preferred to one that was silent, or that refused or was behind.
 constexpr Duration kSilentReplicaPenalty = milliseconds(10'000);
@@ -172,7 +173,7 @@ void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callba
 }
 
 void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) {
-  const NodeId replica = ChooseReadReplica(request.prefer_leader);
+  const NodeId replica = ChooseReadReplica(request);
   rpc_.Call({replica, ServiceKind::kLog}, EncodeReadRequest(request), read_timeout_,
             lifetime_.Guard([this, replica, known_payload = request.known_payload,
                              callback = std::move(callback)](Result<wire::Message> reply) {
@@ -182,10 +183,15 @@ void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) 
 
 // Returns the first replica from the preferred one on that is not avoided, or else the one whose
 // penalty ends first.
-NodeId LogClient::ChooseReadReplica(bool prefer_leader) const {
+NodeId LogClient::ChooseReadReplica(const ReadRequest& request) const {
   const std::span<const NodeId> voters(members().voters().data(), members().voters_size());
-  const size_t preferred = ChoosePreferredReplica(voters, rpc_.runtime().GetAddress().node,
-                                                  leader_caller_.leader(), prefer_leader);
+  NodeId reader = rpc_.runtime().GetAddress().node;
+  if (request.rotates_followers && !IsVoter(members(), reader)) {
+    reader =
+        MixBits(MixBits(reader) + rpc_.runtime().GetTime().time_since_epoch() / kRotationInterval);
+  }
+  const size_t preferred =
+      ChoosePreferredReplica(voters, reader, leader_caller_.leader(), request.prefer_leader);
   for (size_t step = 0; step < voters.size(); ++step) {
     const NodeId replica = voters[(preferred + step) % voters.size()];
     const auto penalty = avoided_until_.find(replica);

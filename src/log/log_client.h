@@ -74,6 +74,8 @@ struct ReadRequest {
   std::optional<SlotFilter> filter;        // Omits the updates of other slots.
   bool prefer_leader = false;              // The leader learns of a commit one hop earlier.
   std::shared_ptr<const KnownPayload> known_payload;
+  // Spends equal time at each follower, so that a faster one serves more of a large stream.
+  bool rotates_followers = false;
 };
 
 // A bounded prefix, in log order, of the requested committed records. Both lists are gapless.
@@ -118,7 +120,7 @@ class LogClient {
 
  private:
   void SendBoundsRequest();
-  NodeId ChooseReadReplica(bool prefer_leader) const;
+  NodeId ChooseReadReplica(const ReadRequest& request) const;
   void HandleReadReply(NodeId replica, Result<wire::Message> reply,
                        const KnownPayload* known_payload, const Callback<ReadResult>& callback);
 
