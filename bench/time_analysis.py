@@ -1,0 +1,63 @@
+"""Times paths, link details, tolerances and no-ops on a running cluster, which it does not change.
+
+The cluster may be idle or under load. No-ops need recent updates that were not a bulk run.
+"""
+
+import argparse
+import csv
+import http.client
+import json
+import random
+import statistics
+import urllib.request
+
+from time_interfaces import InterfaceTimer, print_timing
+
+BATCH_SIZE = 10_000
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("graph", help="the imported graph.csv, for the ids of non-tree links")
+    parser.add_argument("--endpoint", default="http://127.0.0.1:8000")
+    parser.add_argument("--runs", type=int, default=100, help="of a small request")
+    options = parser.parse_args()
+    with urllib.request.urlopen(options.endpoint + "/v1/tree/links") as export:
+        tree = list(csv.DictReader(export.read().decode().splitlines()))
+    tree_ids = {link["link_id"] for link in tree}
+    with open(options.graph) as file:
+        graph_ids = {link["link_id"] for link in csv.DictReader(file.readlines(16 << 20))}
+    connection = http.client.HTTPConnection(options.endpoint.removeprefix("http://"))
+    print(f"{'':<24}{'rows':>10}{'runs':>6}{'median ms':>12}{'max ms':>12}{'rows/s':>12}")
+
+    def time_request(target: str, body: bytes | None = None) -> float:
+        return InterfaceTimer.send_request(connection, target, body)[0]
+
+    durations_s, link_counts = [], []
+    for _ in range(options.runs):
+        site_a, site_b = (link["site_a"] for link in random.sample(tree, 2))
+        target = f"/v1/tree/path?site_a={site_a}&site_b={site_b}"
+        duration_s, path = InterfaceTimer.send_request(connection, target)
+        durations_s.append(duration_s)
+        link_counts.append(len(path["links"]))
+    print_timing("path", statistics.median_low(link_counts), durations_s)
+
+    for kind, ids in (("tree", list(tree_ids)), ("non-tree", list(graph_ids - tree_ids))):
+        for name, suffix in (("details", ""), ("tolerance", "/tolerance")):
+            targets = [f"/v1/links/{random.choice(ids)}{suffix}" for _ in range(options.runs)]
+            print_timing(f"{name}, {kind}", 1, [time_request(target) for target in targets])
+            links = [{"link_id": link_id} for link_id in random.choices(ids, k=BATCH_SIZE)]
+            body = json.dumps({"links": links}).encode()
+            target = f"/v1/link-queries?tolerance={json.dumps(bool(suffix))}"
+            durations_s = [time_request(target, body) for _ in range(5)]
+            print_timing(f"{name}, {kind}", BATCH_SIZE, durations_s)
+
+    for count, run_count in ((10, options.runs), (100_000, 5)):
+        version = InterfaceTimer.send_request(connection, "/v1/tree")[1]["version"]
+        count = min(count, version)
+        target = f"/v1/no-ops?first_version={version - count + 1}&version={version}"
+        print_timing("no-ops", count, [time_request(target) for _ in range(run_count)])
+
+
+if __name__ == "__main__":
+    main()
