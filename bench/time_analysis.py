@@ -13,7 +13,8 @@ import urllib.request
 
 from time_interfaces import InterfaceTimer, print_timing
 
-BATCH_SIZE = 10_000
+# The name, the suffix of the path, and the largest batch.
+LINK_QUERIES = (("details", "", 10_000), ("tolerance", "/tolerance", 1000))
 
 
 def main() -> None:
@@ -43,14 +44,14 @@ def main() -> None:
     print_timing("path", statistics.median_low(link_counts), durations_s)
 
     for kind, ids in (("tree", list(tree_ids)), ("non-tree", list(graph_ids - tree_ids))):
-        for name, suffix in (("details", ""), ("tolerance", "/tolerance")):
+        for name, suffix, batch_size in LINK_QUERIES:
             targets = [f"/v1/links/{random.choice(ids)}{suffix}" for _ in range(options.runs)]
             print_timing(f"{name}, {kind}", 1, [time_request(target) for target in targets])
-            links = [{"link_id": link_id} for link_id in random.choices(ids, k=BATCH_SIZE)]
+            links = [{"link_id": link_id} for link_id in random.choices(ids, k=batch_size)]
             body = json.dumps({"links": links}).encode()
             target = f"/v1/link-queries?tolerance={json.dumps(bool(suffix))}"
             durations_s = [time_request(target, body) for _ in range(5)]
-            print_timing(f"{name}, {kind}", BATCH_SIZE, durations_s)
+            print_timing(f"{name}, {kind}", batch_size, durations_s)
 
     for count, run_count in ((10, options.runs), (100_000, 5)):
         version = InterfaceTimer.send_request(connection, "/v1/tree")[1]["version"]

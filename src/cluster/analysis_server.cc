@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxForegroundPathLinkCount = 256;
 constexpr size_t kMaxPendingPathCount = 8;
 constexpr size_t kMaxWaitingQueryCount = 512;
-// The pause after a round, as a multiple of the shards' time: they keep 80% of it for epochs.
+// The pause after a round, as a multiple of the shards' time, which leaves most of it to epochs.
 constexpr int kPauseFactor = 4;
 constexpr Duration kMaxPause = std::chrono::milliseconds(500);
 
@@ -112,9 +112,11 @@ wire::SlotQuery AnalysisServer::TakeLinksQueries() {
   SpliceIf(waiting_queries_, round_queries_, [&](const PendingQuery& pending) {
     const auto* links = std::get_if<LinksQuery>(&pending.query);
     if (links == nullptr || ids.size() + links->link_ids.size() > kMaxLinksPerQuery) return false;
-    std::ranges::copy(links->link_ids, std::back_inserter(ids));
-    if (links->needs_tolerance)
+    if (links->needs_tolerance) {
+      if (tolerance_ids.size() + links->link_ids.size() > kMaxTolerancesPerQuery) return false;
       std::ranges::copy(links->link_ids, std::back_inserter(tolerance_ids));
+    }
+    std::ranges::copy(links->link_ids, std::back_inserter(ids));
     return true;
   });
   wire::SlotQuery query;
@@ -153,7 +155,8 @@ void AnalysisServer::FinishRound(const Result<SlotQueryOutcome>& outcome) {
   }
   round_queries_.clear();
   needs_hedge_ = !outcome || !outcome->has_all_primaries;
-  const Duration shard_duration(outcome ? outcome->result.shard_microseconds() : 0);
+  const Duration shard_duration =
+      outcome ? Duration(outcome->result.shard_microseconds()) : kSlotQueryTimeout;
   is_pausing_ = true;
   member_.runtime().Schedule(std::min(kPauseFactor * shard_duration, kMaxPause),
                              lifetime_.Guard([this] {

@@ -11,13 +11,15 @@ namespace spantree {
 
 inline constexpr size_t kMaxPathLinkCount = 250'000;
 inline constexpr size_t kMaxLinksPerQuery = 10'000;
+// The search for 10,000 replacements would delay epochs (journal/slot-queries.md).
+inline constexpr size_t kMaxTolerancesPerQuery = 1000;
 
 struct PathQuery {
   SiteId site_a;
   SiteId site_b;
 };
 struct LinksQuery {
-  std::vector<LinkId> link_ids;  // At most kMaxLinksPerQuery, with or without duplicates.
+  std::vector<LinkId> link_ids;  // Within the limits above; duplicates are allowed.
   bool needs_tolerance = false;
 };
 // A no-op is a delete or a reprice of an absent link.

@@ -64,9 +64,11 @@ HandlerResult HandleLinkQueries(Connection& connection, Request& request) {
   auto link_ids = co_await connection.RunWork<std::vector<LinkId>>(
       request.body.size() >= kMinBulkBodyBytes, [&] { return ParseLinkIds(request.body); });
   if (!link_ids) co_return MakeErrorResponse(link_ids.error());
-  if (link_ids->size() > kMaxLinksPerQuery) {
+  const size_t max_link_count = needs_tolerance ? kMaxTolerancesPerQuery : kMaxLinksPerQuery;
+  if (link_ids->size() > max_link_count) {
     co_return MakeErrorResponse(
-        {wire::TOO_LARGE, fmt::format("the request has more than {} links", kMaxLinksPerQuery)});
+        {wire::TOO_LARGE, fmt::format("the request has more than {} links with tolerance={}",
+                                      max_link_count, needs_tolerance)});
   }
   HandlerResult answer = AnswerAnalysis(
       connection, request, LinksQuery{std::move(*link_ids), needs_tolerance},

@@ -142,6 +142,7 @@ def test_requests_beyond_the_limits_are_refused(start_cluster, tmp_path):
         ("/v1/links/x/tolerance", None, 400, "link_id"),
         ("/v1/links/1/other", None, 404, "unknown"),
         ("/v1/link-queries", large_batch, 413, "more than 10000 links"),
+        ("/v1/link-queries?tolerance=true", large_batch, 413, "more than 1000 links"),
         ("/v1/link-queries?tolerance=1", '{"links": []}', 400, "true or false"),
         ("/v1/no-ops?first_version=0&version=1", None, 400, "first_version 0"),
         ("/v1/no-ops?first_version=2&version=1", None, 400, "first_version 2"),
