@@ -5,11 +5,13 @@ info:
   description: The exact minimum spanning forest of a changing graph. api.md explains the semantics.
 servers:
   - url: http://127.0.0.1:8000
+security: [{token: [read]}, {}]
 paths:
   /v1/sessions:
     post:
       operationId: createSession
       summary: Open a session for exactly-once writes
+      security: [{token: [write]}, {}]
       responses:
         "200":
           description: The new session
@@ -25,6 +27,7 @@ paths:
     post:
       operationId: applyUpdates
       summary: Store up to 100,000 updates atomically
+      security: [{token: [write]}, {}]
       parameters:
         - $ref: "#/components/parameters/Names"
         - {name: session, in: query, schema: {$ref: "#/components/schemas/Id"}}
@@ -48,6 +51,12 @@ paths:
                   minItems: 1
                   maxItems: 100000
                   items: {$ref: "#/components/schemas/Update"}
+            example:
+              updates:
+                - {op: put, link_id: 1, site_a: 10, site_b: 11, cost: "2.5"}
+                - {op: put, link_id: 2, site_a: 11, site_b: 12, cost: "4"}
+                - {op: put, link_id: 3, site_a: 10, site_b: 12, cost: "9"}
+                - {op: delete, link_id: 99}
           text/csv:
             schema: {type: string, description: graph.csv or updates.csv with its header}
           application/vnd.spantree.updates:
@@ -82,7 +91,7 @@ paths:
       operationId: getInTree
       summary: Whether a link is in the tree
       parameters:
-        - {name: link_id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - $ref: "#/components/parameters/LinkId"
         - $ref: "#/components/parameters/MinVersion"
       responses:
         "200":
@@ -97,8 +106,8 @@ paths:
       summary: The most expensive link on the tree path between two sites
       parameters:
         - $ref: "#/components/parameters/Names"
-        - {name: site_a, in: query, required: true, schema: {$ref: "#/components/schemas/Site"}}
-        - {name: site_b, in: query, required: true, schema: {$ref: "#/components/schemas/Site"}}
+        - $ref: "#/components/parameters/SiteA"
+        - $ref: "#/components/parameters/SiteB"
         - $ref: "#/components/parameters/MinVersion"
       responses:
         "200":
@@ -128,6 +137,12 @@ paths:
                   type: array
                   maxItems: 100000
                   items: {$ref: "#/components/schemas/Query"}
+            example:
+              queries:
+                - {type: total}
+                - {type: in_tree, link_id: 3}
+                - {type: path_max, site_a: 10, site_b: 12}
+                - {type: path_max, site_a: 10, site_b: 99}
       responses:
         "200":
           description: One result per query, in order
@@ -145,6 +160,100 @@ paths:
                         - $ref: "#/components/schemas/TotalResult"
                         - $ref: "#/components/schemas/InTreeResult"
                         - $ref: "#/components/schemas/PathMaxResult"
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tree/path:
+    get:
+      operationId: getPath
+      summary: The links on the tree path between two sites
+      parameters:
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/SiteA"
+        - $ref: "#/components/parameters/SiteB"
+        - $ref: "#/components/parameters/MinVersion"
+      responses:
+        "200":
+          description: No links for disconnected, unknown or equal sites
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Path"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/links/{link_id}:
+    get:
+      operationId: getLink
+      summary: The sites and the cost of any link
+      parameters:
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/LinkId"
+        - $ref: "#/components/parameters/MinVersion"
+      responses:
+        "200":
+          description: The link is null if it is absent
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/LinkDetails"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/links/{link_id}/tolerance:
+    get:
+      operationId: getTolerance
+      summary: The cost at which a link leaves or enters the tree
+      parameters:
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/LinkId"
+        - $ref: "#/components/parameters/MinVersion"
+      responses:
+        "200":
+          description: The swap fields are null unless the kind is tree or non_tree
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tolerance"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/link-queries:
+    post:
+      operationId: answerLinkQueries
+      summary: The details of up to 10,000 links, or the tolerances of 1,000, at one version
+      parameters:
+        - $ref: "#/components/parameters/Names"
+        - {name: tolerance, in: query, schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/MinVersion"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [links]
+              additionalProperties: false
+              properties:
+                links:
+                  type: array
+                  maxItems: 10000
+                  items:
+                    type: object
+                    required: [link_id]
+                    additionalProperties: false
+                    properties:
+                      link_id: {$ref: "#/components/schemas/IdInput"}
+            example: {links: [{link_id: 2}, {link_id: 3}, {link_id: 99}]}
+      responses:
+        "200":
+          description: One result per link, in order
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/LinkResults"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/no-ops:
+    get:
+      operationId: getNoOps
+      summary: The deletes and reprices of absent links among up to 100,000 recent versions
+      parameters:
+        - {name: first_version, in: query, required: true, example: 1, schema: {type: integer, minimum: 1}}
+        - {name: version, in: query, required: true, example: 4, schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: The range is inclusive
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/NoOps"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tree/links:
     get:
@@ -177,6 +286,11 @@ paths:
           in: query
           description: Send empty lines while idle
           schema: {type: boolean, default: false}
+        - name: max_links
+          in: query
+          description: List at most this many links per line, and add removed_count and added_count
+          example: 10
+          schema: {$ref: "#/components/schemas/Count"}
       responses:
         "200":
           description: One line per epoch; only the last line can be an error
@@ -202,6 +316,7 @@ paths:
     post:
       operationId: addSites
       summary: Store site names
+      security: [{token: [write]}, {}]
       requestBody:
         required: true
         content:
@@ -219,6 +334,7 @@ paths:
                     additionalProperties: false
                     properties:
                       name: {type: string, minLength: 1, maxLength: 255}
+            example: {sites: [{name: Aachen}]}
       responses:
         "200": {$ref: "#/components/responses/Sites"}
         default: {$ref: "#/components/responses/Error"}
@@ -226,8 +342,13 @@ paths:
     post:
       operationId: startJob
       summary: Start or resume a job in a session, and end its previous session
+      security: [{token: [write]}, {}]
       parameters:
-        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - name: key
+          in: query
+          required: true
+          example: "7"
+          schema: {$ref: "#/components/schemas/Id"}
         - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - {name: min_update_count, in: query, schema: {$ref: "#/components/schemas/Count"}}
       responses:
@@ -261,6 +382,7 @@ paths:
     post:
       operationId: finishJob
       summary: Remove the job of a session
+      security: [{token: [write]}, {}]
       parameters:
         - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
       responses:
@@ -324,6 +446,7 @@ paths:
     get:
       operationId: checkReadiness
       summary: Whether the cluster is available and this node has caught up
+      security: []
       responses:
         "200":
           description: Ready
@@ -346,7 +469,38 @@ paths:
           content:
             text/plain:
               schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /:
+    get:
+      operationId: getConsole
+      summary: The web console
+      security: []
+      responses:
+        "200":
+          description: Its page
+          content:
+            text/html: {}
+        default: {$ref: "#/components/responses/Error"}
+  /console/{file}:
+    get:
+      operationId: getConsoleFile
+      summary: A file of the web console
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, example: main.js, schema: {type: string}}
+      responses:
+        "200":
+          description: The file
+          content: {text/html: {}, text/css: {}, text/javascript: {}, image/svg+xml: {}}
+        default: {$ref: "#/components/responses/Error"}
 components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: >-
+        Needed by a node with --security-dir. The admin token includes the write level, which
+        includes the read level.
   parameters:
     Nodes:
       name: nodes
@@ -359,6 +513,24 @@ components:
       in: query
       description: Sites in the body of an update, and in a response, may be names
       schema: {type: boolean, default: false}
+    LinkId:
+      name: link_id
+      in: path
+      required: true
+      example: "2"
+      schema: {$ref: "#/components/schemas/Id"}
+    SiteA:
+      name: site_a
+      in: query
+      required: true
+      example: "10"
+      schema: {$ref: "#/components/schemas/Site"}
+    SiteB:
+      name: site_b
+      in: query
+      required: true
+      example: "12"
+      schema: {$ref: "#/components/schemas/Site"}
     MinVersion:
       name: min_version
       in: query
@@ -440,6 +612,10 @@ components:
         site_a: {$ref: "#/components/schemas/Site"}
         site_b: {$ref: "#/components/schemas/Site"}
         cost: {$ref: "#/components/schemas/Decimal"}
+    OptionalLink:
+      oneOf:
+        - $ref: "#/components/schemas/Link"
+        - type: "null"
     Update:
       type: object
       description: put takes all fields, reprice link_id and cost, delete only link_id
@@ -484,16 +660,62 @@ components:
       properties:
         version: {$ref: "#/components/schemas/Count"}
         connected: {type: boolean}
-        link:
+        link: {$ref: "#/components/schemas/OptionalLink"}
+    Path:
+      type: object
+      required: [version, connected, total_cost, links]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        connected: {type: boolean}
+        total_cost: {$ref: "#/components/schemas/Decimal"}
+        links: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Link"}}
+    LinkDetails:
+      type: object
+      required: [version, link, in_tree]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        link: {$ref: "#/components/schemas/OptionalLink"}
+        in_tree: {type: boolean}
+    Tolerance:
+      type: object
+      required: [version, link, in_tree, kind, swap_link, swap_cost, swaps_at_equal_cost]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        link: {$ref: "#/components/schemas/OptionalLink"}
+        in_tree: {type: boolean}
+        kind: {enum: [tree, non_tree, bridge, self_loop, absent]}
+        swap_link: {$ref: "#/components/schemas/OptionalLink"}
+        swap_cost:
           oneOf:
-            - $ref: "#/components/schemas/Link"
+            - $ref: "#/components/schemas/Decimal"
             - type: "null"
+        swaps_at_equal_cost: {type: [boolean, "null"]}
+    LinkResults:
+      type: object
+      required: [version, results]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        results:
+          type: array
+          items:
+            anyOf:
+              - $ref: "#/components/schemas/Tolerance"
+              - $ref: "#/components/schemas/LinkDetails"
+    NoOps:
+      type: object
+      required: [first_version, version, no_op_versions]
+      properties:
+        first_version: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Count"}
+        no_op_versions: {type: array, items: {$ref: "#/components/schemas/Count"}}
     TreeChange:
       type: object
       required: [from_version, version, removed, added, total_cost]
       properties:
         from_version: {$ref: "#/components/schemas/Count"}
         version: {$ref: "#/components/schemas/Count"}
+        removed_count: {$ref: "#/components/schemas/Count"}
+        added_count: {$ref: "#/components/schemas/Count"}
         removed: {type: array, items: {$ref: "#/components/schemas/Link"}}
         added: {type: array, items: {$ref: "#/components/schemas/Link"}}
         total_cost: {$ref: "#/components/schemas/Decimal"}
@@ -533,5 +755,5 @@ components:
             code:
               enum: [invalid_argument, not_found, too_large, session_expired, sequence_conflict,
                      history_truncated, overloaded, unavailable, disk_full, memory_full,
-                     outcome_unknown, internal]
+                     outcome_unknown, unauthenticated, forbidden, internal]
             message: {type: string}

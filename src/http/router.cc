@@ -93,10 +93,11 @@ const Route* FindRoute(std::string_view method, std::string_view path) {
 HandlerResult ReturnResponse(Response response) { co_return response; }
 
 Response DescribeUnknownPath(std::string_view path) {
-  std::string message = fmt::format("path {} is unknown; the paths are", QuoteValue(path));
+  std::string message = fmt::format("path {} is unknown; the routes are", QuoteValue(path));
   for (const Route& route : kRoutes) {
-    message += fmt::format(" {}", route.path);
+    message += fmt::format(" {} {},", route.method, route.path);
   }
+  message.pop_back();
   return MakeErrorResponse({wire::NOT_FOUND, message});
 }
 
