@@ -60,6 +60,9 @@ def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
     assert len(browser.read_texts("#change-rows tr")) == 2
     browser.click_element("#pause")
     browser.wait_for_text("#change-rows tr:first-child", "4\trepriced\t1\t10\t20\t0.5")
+    browser.click_element("#change-rows tr")
+    browser.click_element("button[value=in-tree]")
+    browser.wait_for_text("#answer", "Link 1 is in the tree")
 
     cluster.kill_node(2)
     browser.wait_for_text("#node-rows tr:first-child", "2\tunreachable")
@@ -72,6 +75,22 @@ def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
     cluster.restart_node(0)
     browser.wait_for_text("#change-summary", "4 changes")
     browser.wait_for_text("#health", "healthy")
+
+
+def test_site_names_are_accepted_and_stay_text(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    names = ["Köln & Bonn #1+2", "<img src=x onerror='alert(1)'>"]
+    update = {"op": "put", **dict(zip(LINK_FIELDS, (1, *names, 5)))}
+    cluster.client.fetch_json("/v1/updates?names=true", {"updates": [update]})
+    browser.wait_for_text("#change-rows", "\t".join(names))
+    browser.click_element("#change-rows tr")
+    for button in ("tolerance", "path-max", "path"):
+        browser.click_element(f"button[value={button}]")
+        browser.wait_for_text("#answer", "\t".join(names))
+    browser.enter_text("#site-a", "<b>unknown</b>\n")
+    browser.wait_for_text("#answer .error", "<b>unknown</b>")
+    assert browser.read_texts("main img, main b") == []
 
 
 def test_large_epoch_is_counted_but_not_transferred(start_cluster, browser):
@@ -108,7 +127,7 @@ def test_unhealthy_nodes_are_listed_first_among_1000(start_cluster, browser):
     )
     browser.wait_for_text("#node-summary", "998 healthy · 1 recovering · 1 unreachable")
     assert len(browser.read_texts("#node-grid span")) == 1000
-    assert browser.read_texts("#node-rows td:first-child") == ["950", "617", *"012345"]
+    assert browser.read_texts("#node-rows td:first-child") == ["950", "617", *"0123456"]
     browser.enter_text("#node-filter", "61")
     assert browser.read_texts("#node-rows td:first-child") == ["61"]
 

@@ -4,6 +4,7 @@ import { sleep, streamJsonLines } from "./api.js";
 import {
   createBadge, createRow, formatCount, formatDecimal, getElement, getLinkCells,
 } from "./dom.js";
+import { fillForms } from "./queries.js";
 
 const MAX_ROW_COUNT = 18;
 const RENDER_INTERVAL_MS = 500;
@@ -24,7 +25,15 @@ function convertToRows({ version, removed, added }) {
     const replacementKind = isMoved ? "moved" : "repriced";
     rowsById.set(link.link_id, { kind: old ? replacementKind : "added", link });
   }
-  return Array.from(rowsById.values(), (row) => ({ ...row, version }));
+  return [...rowsById.keys()].sort().map((id) => ({ ...rowsById.get(id), version }));
+}
+
+function createChangeRow({ version, kind, link }) {
+  const badge = createBadge(kind, TONES[kind]);
+  const row = createRow([formatDecimal(version), badge, ...getLinkCells(link)]);
+  // A click would be lost if the table were redrawn before the button is released.
+  row.addEventListener("pointerdown", () => fillForms(link));
+  return row;
 }
 
 function renderChanges() {
@@ -32,17 +41,15 @@ function renderChanges() {
   summary.classList.toggle("error", feed.error !== null);
   summary.textContent = feed.error
     ? `Reconnecting: ${feed.error.message}`
-    : `${formatCount(feed.changeCount, "change")} observed; the latest are listed`;
+    : `${formatCount(feed.changeCount, "change")} so far. Click a row to query it.`;
   if (isPaused || rows === renderedRows) return;
   renderedRows = rows;
-  const createChangeRow = ({ version, kind, link }) =>
-    createRow([formatDecimal(version), createBadge(kind, TONES[kind]), ...getLinkCells(link)]);
   getElement("change-rows").replaceChildren(...rows.map(createChangeRow));
 }
 
 // Each connection starts at the current version: replayed changes would distort the rate.
 async function readChanges() {
-  const parameters = { heartbeat: true, max_links: MAX_ROW_COUNT };
+  const parameters = { heartbeat: true, names: true, max_links: MAX_ROW_COUNT };
   for await (const change of streamJsonLines("v1/watch", parameters)) {
     feed.error = null;
     if (change === null) continue;

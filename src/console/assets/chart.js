@@ -78,6 +78,6 @@ export class Chart {
     this.setText(".maximum", formatValue(maximum));
     const seconds = Math.round(windowMs / 1000);
     const duration = seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`;
-    this.setText(".start", `${duration} ago`);
+    this.setText(".window", `last ${duration}`);
   }
 }

@@ -4,7 +4,6 @@ import { feed, watchChanges } from "./changes.js";
 import { Chart } from "./chart.js";
 import { formatCount, formatDecimal, getElement } from "./dom.js";
 import { renderNodes } from "./nodes.js";
-import "./queries.js";
 
 const POLL_INTERVAL_MS = 1000;
 
@@ -50,8 +49,10 @@ async function refreshStatus() {
   getElement("cluster-summary").textContent =
     `Version ${formatDecimal(status.visible_version)} · served by node ${status.node}`;
 
-  lagChart.addSample(status.version - status.visible_version, "updates stored but not yet visible");
   const updateRate = measureUpdateRate(status.version);
+  const lag = status.version - status.visible_version;
+  const duration = updateRate > 0 ? `, about ${Math.round(1000 * lag / updateRate)} ms` : "";
+  lagChart.addSample(lag, `updates not yet visible${duration}`);
   const epochs = formatCount(measureEpochRate(status.epoch), "epoch");
   if (updateRate >= 0) updateChart.addSample(updateRate, `in ${epochs} per second`);
   renderNodes(status);

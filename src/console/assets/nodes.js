@@ -1,7 +1,7 @@
 // The nodes: a table that lists the least healthy first, and in a large cluster a grid of all.
 import { createBadge, createElement, createRow, formatCount, getElement } from "./dom.js";
 
-const MAX_ROW_COUNT = 8;
+const MAX_ROW_COUNT = 9;
 const ROLES = ["log", "forest", "shard"];
 const HEALTHY_STATES = ["leader", "follower", "coordinator", "serving"];
 // In the order of the table.

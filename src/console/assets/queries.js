@@ -6,12 +6,18 @@ import {
 
 const MAX_ROW_COUNT = 1000;
 
+export function fillForms(link) {
+  getElement("link-id").value = link.link_id;
+  getElement("site-a").value = link.site_a;
+  getElement("site-b").value = link.site_b;
+}
+
 function getInput(id) {
   return getElement(id).value.trim();
 }
 
 function fetchPathQuery(path) {
-  return fetchJson(path, { site_a: getInput("site-a"), site_b: getInput("site-b") });
+  return fetchJson(path, { site_a: getInput("site-a"), site_b: getInput("site-b"), names: true });
 }
 
 function describeEmptyPath(connected) {
@@ -38,7 +44,7 @@ const QUERIES = {
   },
   "tolerance": async () => {
     const id = getInput("link-id");
-    const answer = await fetchJson(`v1/links/${id}/tolerance`);
+    const answer = await fetchJson(`v1/links/${id}/tolerance`, { names: true });
     const links = [answer.link, answer.swap_link].filter(Boolean);
     return { version: answer.version, text: `Link ${id} ${describeTolerance(answer)}`, links };
   },
