@@ -362,22 +362,6 @@ paths:
                 properties:
                   update_count: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/admin/backup:
-    post:
-      operationId: callBackup
-      summary: One step of `spantree backup` or `spantree restore`; not meant for other clients
-      requestBody:
-        required: true
-        content:
-          application/octet-stream:
-            schema: {type: string, description: A BackupRequest of src/wire/backup.proto}
-      responses:
-        "200":
-          description: A BackupReply
-          content:
-            application/octet-stream:
-              schema: {type: string}
-        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/finish:
     post:
       operationId: finishJob
@@ -403,10 +387,29 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup:
+    post:
+      operationId: callBackup
+      summary: One step of `spantree backup` or `spantree restore`; not meant for other clients
+      security: [{token: [admin]}, {}]
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, description: A BackupRequest of src/wire/backup.proto}
+            example: "\x0a\x00"  # Asks for the layout.
+      responses:
+        "200":
+          description: A BackupReply
+          content:
+            application/octet-stream:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/nodes:
     get:
       operationId: listNodes
       summary: The nodes, their roles and their replicas
+      security: [{token: [admin]}, {}]
       responses:
         "200": {$ref: "#/components/responses/Nodes"}
         default: {$ref: "#/components/responses/Error"}
@@ -414,15 +417,7 @@ paths:
     post:
       operationId: drainNodes
       summary: Start to move all replicas off nodes
-      parameters:
-        - $ref: "#/components/parameters/Nodes"
-      responses:
-        "200": {$ref: "#/components/responses/Nodes"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/admin/nodes/remove:
-    post:
-      operationId: removeNodes
-      summary: Start to drain nodes, which then leave the cluster
+      security: [{token: [admin]}, {}]
       parameters:
         - $ref: "#/components/parameters/Nodes"
       responses:
@@ -432,13 +427,25 @@ paths:
     post:
       operationId: setRole
       summary: Set the roles of nodes, and end their drain
+      security: [{token: [admin]}, {}]
       parameters:
         - $ref: "#/components/parameters/Nodes"
         - name: role
           in: query
           required: true
           description: auto, gateway, or log, forest and shard joined by a plus sign
+          example: auto
           schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/nodes/remove:
+    post:
+      operationId: removeNodes
+      summary: Start to drain nodes, which then leave the cluster
+      security: [{token: [admin]}, {}]
+      parameters:
+        - $ref: "#/components/parameters/Nodes"
       responses:
         "200": {$ref: "#/components/responses/Nodes"}
         default: {$ref: "#/components/responses/Error"}
@@ -507,6 +514,7 @@ components:
       in: query
       required: true
       description: Node ids
+      example: "3"
       schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}
     Names:
       name: names

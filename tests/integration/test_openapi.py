@@ -148,9 +148,9 @@ def test_examples_succeed_with_responses_that_match_the_schemas(cluster):
     for route, operation in OPERATIONS.items():
         body = None
         if "requestBody" in operation:
-            content = operation["requestBody"]["content"]["application/json"]
+            content_type, content = next(iter(operation["requestBody"]["content"].items()))
             validate_value(content["example"], content["schema"])
-            body = json.dumps(content["example"])
+            body = json.dumps(content["example"]) if "json" in content_type else content["example"]
         arguments, variants = {}, [{}]
         for parameter in operation.get("parameters", []):
             name = parameter["name"]
