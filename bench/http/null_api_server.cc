@@ -57,7 +57,9 @@ class NullApi : public Api {
   void ReadChanges(Version, Callback<std::vector<TreeChange>> callback) override {
     callback(unsupported_);
   }
-  void GetStatus(Callback<ClusterStatus> callback) override { callback(unsupported_); }
+  void GetStatus(StatusDetail /*detail*/, Callback<ClusterStatus> callback) override {
+    callback(unsupported_);
+  }
   void CheckReadiness(Callback<Version> callback) override { callback(version_); }
 
  private:

@@ -15,13 +15,14 @@ namespace json = boost::json;
 constexpr Duration kProbeTimeout = std::chrono::seconds(3);
 
 // A status is null if its endpoint did not answer.
-std::vector<json::value> FetchStatuses(const std::vector<Endpoint>& endpoints) {
+std::vector<json::value> FetchStatuses(const std::vector<Endpoint>& endpoints,
+                                       std::string_view detail) {
   boost::asio::io_context io_context;
   std::vector<json::value> statuses(endpoints.size());
   std::deque<Client> clients;
   for (size_t index = 0; index < endpoints.size(); ++index) {
     clients.emplace_back(io_context, ClientOptions{.endpoints = {endpoints[index]}})
-        .GetStatus([&statuses, index](Result<json::value> status) {
+        .GetStatus(detail, [&statuses, index](Result<json::value> status) {
           if (status) statuses[index] = *std::move(status);
         });
   }
@@ -41,13 +42,15 @@ bool LeadsCell(const Metrics& forest_metrics) {
 }  // namespace
 
 std::optional<ClusterProbe> ProbeCluster(const std::vector<Endpoint>& endpoints) {
-  const std::vector<json::value> statuses = FetchStatuses(endpoints);
-  const auto status = std::ranges::find_if(statuses, &json::value::is_object);
-  if (status == statuses.end()) return std::nullopt;
+  const std::vector<json::value> statuses = FetchStatuses(endpoints, "node");
+  const auto answer = std::ranges::find_if(statuses, &json::value::is_object);
+  if (answer == statuses.end()) return std::nullopt;
+  const json::value status = FetchStatuses({endpoints[answer - statuses.begin()]}, "full").front();
+  if (!status.is_object()) return std::nullopt;
 
-  ClusterProbe probe{.version = Version(GetNumber(*status, "version")),
-                     .epoch = Epoch(GetNumber(*status, "epoch"))};
-  for (const json::value& service : status->at("services").as_array()) {
+  ClusterProbe probe{.version = Version(GetNumber(status, "version")),
+                     .epoch = Epoch(GetNumber(status, "epoch"))};
+  for (const json::value& service : status.at("services").as_array()) {
     probe.metrics[json::value_to<std::string>(service.at("role"))][GetNumber(service, "node")] =
         json::value_to<Metrics>(service.at("metrics"));
   }
@@ -64,7 +67,7 @@ std::optional<ClusterProbe> ProbeCluster(const std::vector<Endpoint>& endpoints)
     if (statuses[index].is_object()) {
       const uint64_t node = GetNumber(statuses[index], "node");
       priority = probe.metrics["log"].contains(node) ? kLogNode : kOtherNode;
-      if (node == GetNumber(*status, "leader")) priority = kLeader;
+      if (node == GetNumber(status, "leader")) priority = kLeader;
       if (forests.contains(node)) {
         const bool is_avoided = avoids_cells && LeadsCell(forests.at(node));
         (is_avoided ? cell_endpoints : probe.read_endpoints).push_back(endpoints[index]);

@@ -72,8 +72,9 @@ boost::json::value FetchNoOps(ClientCommand& command, Ids ids) {
 }
 
 void PrintStatus(ClientCommand& command) {
-  auto status = command.Await<boost::json::value>(
-      [&](const auto& callback) { command.client().GetStatus(callback); });
+  auto status = command.Await<boost::json::value>([&](const auto& callback) {
+    command.client().GetStatus(command.is_json() ? "full" : "standard", callback);
+  });
   std::string table;
   if (!command.is_json()) {
     constexpr const char* kRowFormat = "{:<6}{:<8}{}\n";

@@ -168,8 +168,8 @@ void Client::Watch(std::optional<Version> from_version,
       std::move(callback));
 }
 
-void Client::GetStatus(Callback<boost::json::value> callback) {
-  SendRequest("GET", "/v1/status", "", std::move(callback));
+void Client::GetStatus(std::string_view detail, Callback<boost::json::value> callback) {
+  SendRequest("GET", fmt::format("/v1/status?detail={}", detail), "", std::move(callback));
 }
 
 void Client::SendRequest(std::string method, std::string target, std::string body,

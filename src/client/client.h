@@ -60,10 +60,10 @@ class Client {
   void Watch(std::optional<Version> from_version, std::function<bool(const TreeChange&)> on_change,
              Callback<Version> callback);
 
-  // The body of GET /v1/status: {"node", "leader", "coordinator", "available", "healthy",
+  // The body of GET /v1/status?detail=: {"node", "leader", "coordinator", "available", "healthy",
   // "version", "visible_version", "epoch", "truncated_version", "services": [{"node", "role",
   // "state", "metrics": {name: number}}]}.
-  void GetStatus(Callback<boost::json::value> callback);
+  void GetStatus(std::string_view detail, Callback<boost::json::value> callback);
   // Sends any idempotent request whose response is JSON, with retries.
   void SendRequest(std::string method, std::string target, std::string body,
                    Callback<boost::json::value> callback);

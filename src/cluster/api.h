@@ -45,6 +45,13 @@ struct ClusterStatus {
   std::vector<ServiceStatus> services;
 };
 
+// How much a status says about the forest and shard services.
+enum class StatusDetail : uint8_t {
+  kNode,      // Only those of the node that is asked.
+  kStandard,  // All, but in a large cluster without the shards' metrics.
+  kFull,
+};
+
 // Every call completes within a few seconds, possibly before it returns. A read without
 // `min_version` is linearizable.
 class Api {
@@ -73,7 +80,7 @@ class Api {
   virtual void CallBackup(const wire::BackupRequest& request,
                           Callback<wire::BackupReply> callback) = 0;
 
-  virtual void GetStatus(Callback<ClusterStatus> callback) = 0;
+  virtual void GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) = 0;
   // Succeeds with the committed version if the cluster is available and this node has caught up.
   virtual void CheckReadiness(Callback<Version> callback) = 0;
 };

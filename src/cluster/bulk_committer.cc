@@ -1,8 +1,6 @@
 #include "cluster/bulk_committer.h"
 
-#include <set>
-
-#include "cluster/placement.h"
+#include "cluster/staging_relay.h"
 
 namespace spantree {
 namespace {
@@ -21,8 +19,8 @@ BulkCommitter::BulkCommitter(Member& member, Version base_version)
       next_commit_time_(member.runtime().GetTime()) {}
 
 Duration BulkCommitter::GetRequestInterval() const {
-  const size_t rank = FindReplica(member_.placement().forest(), member_.node()).value_or(0);
-  return kMinRequestInterval * static_cast<int64_t>(rank + 1);
+  const std::vector<NodeId>& order = member_.layout().takeover_order();
+  return kMinRequestInterval * (std::ranges::find(order, member_.node()) - order.begin() + 1);
 }
 
 void BulkCommitter::RequestStaging(Version version) {
@@ -34,10 +32,6 @@ void BulkCommitter::RequestStaging(Version version) {
   wire::StagingRequest& request = *message.mutable_cluster()->mutable_staging_request();
   request.set_base_version(base_version_.value);
   request.set_version(version.value);
-  std::set<NodeId> nodes;
-  for (const wire::ReplicaSet& replicas : member_.placement().slots()) {
-    nodes.insert(replicas.nodes().begin(), replicas.nodes().end());
-  }
   const auto record_reply = lifetime_.Guard([this](const Result<wire::Message>& reply) {
     if (!reply) return;
     for (const wire::StagingReply::Slot& slot : reply->cluster().staging_reply().slots()) {
@@ -45,8 +39,8 @@ void BulkCommitter::RequestStaging(Version version) {
       staged_version = std::max(staged_version, Version(slot.version()));
     }
   });
-  for (const NodeId node : nodes) {
-    member_.rpc().Call({node, ServiceKind::kShard}, message, kReplyTimeout, record_reply);
+  for (const Address target : ListStagingTargets(member_)) {
+    member_.rpc().Call(target, message, kReplyTimeout, record_reply);
   }
 }
 

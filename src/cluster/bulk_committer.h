@@ -1,6 +1,6 @@
 // Asks the shards to stage a bulk run, and commits its epoch once they cover every slot.
 //
-// Every forest replica has one, so there is no takeover. Later replicas in placement order ask less
+// Every forest replica has one, so there is no takeover. Later replicas in takeover order ask less
 // often until they have a delta. Rival deltas are harmless: the log commits one per epoch.
 #pragma once
 

@@ -19,6 +19,8 @@ class BulkFollower {
  public:
   explicit BulkFollower(Member& member) : member_(member) {}
 
+  bool has_run() const { return active_.has_value(); }
+
   // Adapts the replica's next read, which starts after its history.
   void LimitRead(const ForestView& view, ReadRequest& request) const;
   // Leaves in `records` what the replica is to apply now; the rest is in the run or is read again.

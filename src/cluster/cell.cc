@@ -49,7 +49,34 @@ void Cell::RequestAttempt(const wire::EpochRequest& request) {
   if (attempt_ && attempt_->base_epoch() == base_epoch) ApplyHedges();
 }
 
+void Cell::TrackApplyDuration() {
+  const ForestView& view = *replica_.view();
+  if (view.GetEpoch() == observed_epoch_) return;
+  const auto epoch_count = static_cast<int64_t>(view.GetEpoch() - observed_epoch_);
+  observed_epoch_ = view.GetEpoch();
+  const Duration apply_duration =
+      replica_.apply_duration() -
+      std::exchange(observed_apply_duration_, replica_.apply_duration());
+  mean_apply_duration_ +=
+      (apply_duration / epoch_count - mean_apply_duration_) / kSmoothingEpochCount;
+
+  // A candidate without shards tells the coordinator its speed in a result without slots.
+  const NodeId self = member_.node();
+  const NodeId coordinator = replica_.last_coordinator().value_or(self);
+  if (view.GetEpoch().value % kSmoothingEpochCount != 0 || coordinator == self ||
+      IsCell(member_, self) || !member_.layout().IsCandidate(self)) {
+    return;
+  }
+  wire::Message message;
+  wire::CellResult& result = *message.mutable_cluster()->mutable_cell_result();
+  result.mutable_attempt()->set_base_epoch(view.GetEpoch().value);
+  result.mutable_attempt()->set_tour_hash(view.GetTourHash());
+  result.set_mean_apply_microseconds(mean_apply_duration_.count());
+  member_.runtime().Send({coordinator, ServiceKind::kForest}, std::move(message));
+}
+
 void Cell::HandleProgress() {
+  TrackApplyDuration();
   const ForestView& view = *replica_.view();
   if (attempt_ && attempt_->base_epoch() != view.GetEpoch()) {
     attempt_.reset();
@@ -82,10 +109,6 @@ void Cell::StartAttempt() {
   ++attempt_count_;
   last_cut_count_ = attempt_->fragments().count - 1;
   for (auto& [node, subscriber] : coordinators_) subscriber.sent_slot_count = 0;
-  const Duration apply_duration =
-      replica_.apply_duration() -
-      std::exchange(observed_apply_duration_, replica_.apply_duration());
-  mean_apply_duration_ += (apply_duration - mean_apply_duration_) / kSmoothingEpochCount;
   awaited_primaries_.clear();
   awaited_secondaries_.clear();
   is_forwarding_scheduled_ = false;

@@ -59,6 +59,7 @@ class Cell {
   };
 
   void RequestAttempt(const wire::EpochRequest& request);
+  void TrackApplyDuration();
   void StartAttempt();
   void ApplyHedges();
   // The part of `request` that the current stage of the attempt serves.
@@ -84,6 +85,7 @@ class Cell {
   // The slots whose primaries, and the hedged slots whose secondaries, are searching for this cell.
   std::set<Slot> awaited_primaries_;
   std::set<Slot> awaited_secondaries_;
+  Epoch observed_epoch_;
   Duration observed_apply_duration_{};
   Duration mean_apply_duration_{};
   std::map<NodeId, Poll> polls_;

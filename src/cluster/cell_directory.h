@@ -1,21 +1,13 @@
-// Which forest replicas lead cells, and what a coordinator has learned about them.
-//
-// An epoch waits for its slowest cell, so only the first few forest replicas in placement order
-// lead one; the others apply deltas and serve reads. That is a preference and not a rule: any
-// replica serves the shards that poll it, and any replica can take over as the coordinator.
+// What a coordinator has learned about the other forest replicas.
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "cluster/member.h"
 
 namespace spantree {
 
-size_t GetCellCount(const Member& member);
-bool IsCell(const Member& member, NodeId node);
-// 0 for node `incumbent`, then 1, 2, ... for the cells in rotation, then the other replicas.
-int GetTakeoverRank(const Member& member, NodeId incumbent);
+inline bool IsCell(const Member& member, NodeId node) { return member.layout().IsCell(node); }
 
 class CellDirectory {
  public:
@@ -25,13 +17,14 @@ class CellDirectory {
   // True for a cell, and for another replica that has contributed to the previous epoch.
   bool NeedsRequest(NodeId node, Epoch base_epoch) const;
   // The coordinator of the epoch after the one that is being planned on `base_epoch`: this node,
-  // unless it leads no cell or a cell applies deltas much faster than in `own_apply_duration`.
+  // unless it is no candidate or one applies deltas much faster than in `own_apply_duration`.
   NodeId ChooseSuccessor(Epoch base_epoch, Duration own_apply_duration);
 
  private:
   struct LastResult {
     Epoch base_epoch;
     Duration mean_apply_duration{};
+    bool has_slots = false;
   };
 
   const Member& member_;

@@ -111,6 +111,12 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
   std::vector<Address> peers =
       GetAddresses(slot_ ? placement.slots(*slot_) : placement.forest(), self.service);
   std::erase(peers, self);
+  // In a large cluster a few serving forests suffice. Before a rebuild, all must have been asked.
+  const std::vector<NodeId> nearby_forests = member_.ListNearbyForests(8);
+  if (!slot_ && member_.layout().is_large() && member_.IsForestServing(nearby_forests.back())) {
+    std::erase_if(peers,
+                  [&](Address peer) { return std::ranges::count(nearby_forests, peer.node) == 0; });
+  }
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds),
       [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {

@@ -4,10 +4,9 @@
 // Its state is soft. A new leader starts without reports, and therefore without claims.
 #pragma once
 
-#include <map>
-
-#include "cluster/cluster_map.h"
+#include "cluster/map_transfer.h"
 #include "cluster/reconciler.h"
+#include "cluster/report_table.h"
 
 namespace spantree {
 
@@ -18,44 +17,38 @@ class Controller {
   void HandleMessage(const Caller& caller, wire::ClusterMessage& message);
 
  private:
-  struct ServiceState {
-    wire::ServiceReport report;
-    std::optional<TimePoint> report_time;
-    TimePoint healthy_time;  // Of the last report without a storage failure, or the term's start.
+  struct Health {
+    TimePoint time;
+    bool is_available = true;
+    bool is_healthy = true;  // Apart from the log.
+    std::optional<NodeId> coordinator;
+    // Of each service that is assigned replicas: whether all of them serve.
+    std::map<Address, bool> is_serving;
   };
 
   // Forgets the reports of earlier terms. Returns false unless this replica is the serving leader.
   bool RefreshLeadership();
   void RunPeriodicTasks();
-  // Starts to track the services that have become active, and forgets the inactive ones.
-  void RefreshServices();
   ReplicaCondition GetCondition(Address address, Slot slot) const;
   void TruncateLog();
   void UpdatePutRefusal();
 
-  void HandleReport(const Caller& caller, wire::ServiceReport& report);
-  wire::StatusReply GetStatus(const wire::StatusRequest& request) const;
+  void HandleReports(const Caller& caller, wire::ReportBatch& batch);
 
-  const wire::Placement& GetPlacement() const { return *placement_; }
-  bool IsReachable(const ServiceState& state) const;
-  // Null unless the service's last report has this replica.
-  const wire::ReplicaReport* FindReport(Address address, Slot slot) const;
-  // The same, but also null if that report predates the placement: the replica may have been
-  // dropped and assigned again since.
-  const wire::ReplicaReport* FindClaim(Address address, Slot slot) const;
-  bool IsServing(Address address, Slot slot) const;
-  // Calls `visit(replicas, service, slot)` for the forest and each slot.
-  template <class Visitor>
-  void VisitReplicaSets(Visitor visit) const;
+  // In controller_status.cc.
+  Health ComputeHealth() const;
+  wire::StatusReply GetStatus(const wire::StatusRequest& request);
+  void AddOwnStatus(wire::StatusReply& status) const;
 
   Rpc& rpc_;
   LogService& log_;
   NodeContext& context_;
   Reconciler& reconciler_;
-  std::shared_ptr<const wire::Placement> placement_;
+  MapTransfer map_transfer_;
+  ReportTable reports_;
   uint64_t term_ = 0;
   Version inherited_version_;  // Linearizable reads wait for it, as it may have been acknowledged.
-  std::map<Address, ServiceState> services_;  // The forest and shard services.
+  std::optional<Health> health_;
 };
 
 }  // namespace spantree

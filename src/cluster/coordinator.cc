@@ -53,7 +53,7 @@ void Coordinator::HandleProgress() {
   if (phase_ != Phase::kIdle || !replica_.IsCurrent()) return;
   if (replica_.history().last_version() == view.GetVersion()) return;
 
-  if (GetTakeoverRank(member_, GetIncumbent()) == 0) return StartCollecting();
+  if (member_.layout().GetTakeoverRank(GetIncumbent()) == 0) return StartCollecting();
   phase_ = Phase::kAwaitingTakeover;
   phase_start_time_ = member_.runtime().GetTime();
   detector_.SetTarget(GetIncumbent());
@@ -67,13 +67,13 @@ void Coordinator::HandleRival(NodeId coordinator, Epoch base_epoch) {
 // `update_count` is the size of the epoch unless a coordinator has requested a larger one.
 void Coordinator::ScheduleTakeoverCheck(uint64_t update_count) {
   member_.runtime().Schedule(kProbeInterval, lifetime_.Guard([this, update_count] {
-    if (detector_.missed_count() > 2 * GetTakeoverRank(member_, detector_.target())) {
+    if (detector_.HasTargetFailed()) {
       ++failure_takeover_count_;
       return StartCollecting();
     }
     const Duration timeout = GetStallTimeout(std::max(update_count, cell_.CountRequestedUpdates()));
     if (member_.runtime().GetTime() - phase_start_time_ >=
-        GetTakeoverRank(member_, GetIncumbent()) * timeout) {
+        member_.layout().GetTakeoverRank(GetIncumbent()) * timeout) {
       ++stall_takeover_count_;
       return StartCollecting();
     }
@@ -90,7 +90,7 @@ Version Coordinator::ChooseVersion() const {
 }
 
 NodeId Coordinator::GetIncumbent() const {
-  return replica_.last_coordinator().value_or(member_.placement().forest().nodes(0));
+  return replica_.last_coordinator().value_or(member_.layout().takeover_order().front());
 }
 
 void Coordinator::StartCollecting() {

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kProbeTimeout = std::chrono::seconds(5);
 // Enough for replies that overtake each other, and too few for a takeover.
 constexpr int kMaxRefusalCount = 2;
+// A replica sends only the last probes before its turn, so that dozens of replicas do not add to
+// the load of a coordinator whose epoch is slow.
+constexpr int kDecisiveProbeCount = 5;
 
 }  // namespace
 
@@ -18,10 +21,14 @@ void FailureDetector::SetTarget(NodeId target) {
   lifetime_.Renew();
 }
 
+int FailureDetector::GetMissedLimit() const {
+  return 2 * member_.layout().GetTakeoverRank(target_) + 1;
+}
+
 void FailureDetector::SendProbe() {
   ++missed_count_;
-  wire::Message probe;
-  probe.mutable_cluster()->mutable_boot_probe();
+  if (missed_count_ + kDecisiveProbeCount <= GetMissedLimit()) return;
+  wire::Message probe = MakeBootProbe();
   member_.rpc().Call({target_, ServiceKind::kGateway}, probe, kProbeTimeout,
                      lifetime_.Guard([this](const Result<wire::Message>& reply) {
                        if (!reply) return;

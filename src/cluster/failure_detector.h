@@ -14,15 +14,18 @@ class FailureDetector {
   explicit FailureDetector(Member& member) : member_(member) {}
 
   NodeId target() const { return target_; }
-  // The consecutive probes without a positive reply. Probes are counted instead of time, so that a
-  // stall of this thread is not attributed to the target.
-  int missed_count() const { return missed_count_; }
+  // True after enough consecutive probes without a positive reply, which are more the later this
+  // node's turn is. Probes are counted instead of time, so that a stall of this thread is not
+  // attributed to the target.
+  bool HasTargetFailed() const { return missed_count_ >= GetMissedLimit(); }
 
-  // Resets missed_count() and discards the replies to earlier probes.
+  // Discards the earlier probes and their replies.
   void SetTarget(NodeId target);
   void SendProbe();
 
  private:
+  int GetMissedLimit() const;
+
   Member& member_;
   NodeId target_ = 0;
   int missed_count_ = 0;

@@ -38,6 +38,7 @@ class ForestReplica {
   Version restored_version() const { return start_bounds_.restored_version; }
   // It has caught up, and keeps up with a reachable log.
   bool IsCurrent() const;
+  bool HasLogContact() const;
 
   // Keeps the payload of `proposal`, so that the log need not send it if it commits that delta.
   void ExpectDelta(const wire::DeltaProposal& proposal);
@@ -71,7 +72,6 @@ class ForestReplica {
   void ApplyBulkDelta(const DeltaRecord& delta);
   void TrackLag(Epoch last_epoch);
   void StartBackgroundWork();
-  bool HasLogContact() const;
 
   Member& member_;
   Checkpointer& checkpointer_;

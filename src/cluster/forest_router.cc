@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "cluster/cell_directory.h"
+#include "cluster/placement.h"
 #include "cluster/read_server.h"
 
 namespace spantree {
@@ -14,6 +15,7 @@ constexpr Duration kReplicaTimeout = kMaxReadWait + std::chrono::milliseconds(20
 constexpr Duration kRoundDelay = std::chrono::milliseconds(50);
 // A replica that failed a read is tried last for this long.
 constexpr Duration kFailurePenalty = std::chrono::seconds(2);
+constexpr size_t kLargeClusterForestCount = 3;
 
 // A batch of 100,000 queries gets about a second more.
 Duration GetBatchAllowance(const wire::ForestRequest& request) {
@@ -36,19 +38,31 @@ void ForestRouter::Read(wire::ForestRequest request, Callback<ForestReply> callb
       PendingRead{std::move(request), std::move(callback), deadline}));
 }
 
+std::vector<NodeId> ForestRouter::ListForests() const {
+  const wire::ReplicaSet& replicas = member_.placement().forest();
+  std::vector<NodeId> forests;
+  if (member_.layout().is_large()) {
+    forests = member_.ListNearbyForests(kLargeClusterForestCount);
+    if (FindReplica(replicas, member_.node())) forests.push_back(member_.node());
+    return forests;
+  }
+  // Each gateway starts at a different replica, which spreads the load.
+  const auto first =
+      replicas.nodes().begin() + static_cast<int>(member_.node() % replicas.nodes_size());
+  std::ranges::rotate_copy(replicas.nodes(), first, std::back_inserter(forests));
+  std::ranges::stable_partition(forests, [&](NodeId node) { return !IsCell(member_, node); });
+  return forests;
+}
+
 std::optional<NodeId> ForestRouter::ChooseForest(const std::vector<NodeId>& excluded_nodes) const {
-  const auto& forests = member_.placement().forest().nodes();
   const TimePoint now = member_.runtime().GetTime();
   const auto get_penalty = [&](NodeId node) {
     const auto failure = failure_times_.find(node);
     return std::tuple(failure != failure_times_.end() && now - failure->second < kFailurePenalty,
-                      std::ranges::count(serving_forests_, node) == 0, node != member_.node(),
-                      IsCell(member_, node));
+                      !member_.IsForestServing(node), node != member_.node());
   };
-  // Each gateway starts at a different replica, which spreads the load.
   std::optional<NodeId> best;
-  for (int index = 0; index < forests.size(); ++index) {
-    const NodeId node = forests[static_cast<int>((member_.node() + index) % forests.size())];
+  for (const NodeId node : ListForests()) {
     if (std::ranges::count(excluded_nodes, node) > 0) continue;
     if (!best || get_penalty(node) < get_penalty(*best)) best = node;
   }

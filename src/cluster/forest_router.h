@@ -18,9 +18,6 @@ class ForestRouter {
  public:
   explicit ForestRouter(Member& member) : member_(member) {}
 
-  // The replicas that the controller last reported as serving. They are tried first.
-  void SetServingForests(std::vector<NodeId> nodes) { serving_forests_ = std::move(nodes); }
-
   // Tries the replicas in turn until one answers or the read times out.
   void Read(wire::ForestRequest request, Callback<ForestReply> callback);
   // Tries only `node`, once.
@@ -36,11 +33,12 @@ class ForestRouter {
     std::optional<Error> error;       // The most informative so far.
   };
 
+  // The replicas that this node reads from, in order of preference.
+  std::vector<NodeId> ListForests() const;
   std::optional<NodeId> ChooseForest(const std::vector<NodeId>& excluded_nodes) const;
   void TryNextForest(const std::shared_ptr<PendingRead>& read);
 
   Member& member_;
-  std::vector<NodeId> serving_forests_;
   std::map<NodeId, TimePoint> failure_times_;
 };
 

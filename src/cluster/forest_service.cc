@@ -103,11 +103,24 @@ void ForestService::HandleProgress() {
   components_->read_server.HandleProgress();
 }
 
+// Its shards then wait for it. At a faster cell they would have missed a part of the run, and a
+// large cluster has too many of them to read that from the log.
+bool ForestService::IsFinishingBulkRun() const {
+  if (!layout().is_large() || !components_) return false;
+  const ForestReplica& replica = components_->replica;
+  return !replica.IsCurrent() && replica.HasLogContact() && replica.bulk_follower().has_run();
+}
+
 void ForestService::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
   // Shards leave a cell that does not follow the log.
   const bool is_from_shard = message.has_work_request() || message.has_label_request() ||
                              message.has_run_updates_request();
-  if (!components_ || (is_from_shard && !components_->replica.IsCurrent())) {
+  if (is_from_shard) staging_relay_.RecordShardRequest(caller.address.node);
+  if (is_from_shard && !message.has_work_request() && IsFinishingBulkRun()) {
+    if (message.has_label_request()) {
+      return rpc().ReplyWithError(caller, {wire::OVERLOADED, "the forest is being rebuilt"});
+    }
+  } else if (!components_ || (is_from_shard && !components_->replica.IsCurrent())) {
     if (caller.request_id == 0) return;
     return rpc().ReplyWithError(
         caller, {wire::UNAVAILABLE,
@@ -131,6 +144,8 @@ void ForestService::HandleClusterMessage(const Caller& caller, wire::ClusterMess
       return cell.HandleSlotResult(message.slot_result());
     case wire::ClusterMessage::kLabelRequest:
       return cell.HandleLabelRequest(caller, message.label_request());
+    case wire::ClusterMessage::kStagingRequest:
+      return staging_relay_.HandleRequest(caller, message.staging_request());
     case wire::ClusterMessage::kRunUpdatesRequest:
       return HandleRunUpdatesRequest(caller, message.run_updates_request());
     case wire::ClusterMessage::kSlotQuery:

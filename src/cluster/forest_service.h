@@ -9,6 +9,7 @@
 #include "cluster/published_view.h"
 #include "cluster/read_server.h"
 #include "cluster/slot_query_relay.h"
+#include "cluster/staging_relay.h"
 
 namespace spantree {
 
@@ -42,6 +43,7 @@ class ForestService : public Member {
   void RetryRecovery(const Error& cause);
   void Stop();
   void HandleProgress();
+  bool IsFinishingBulkRun() const;
   void HandleRunUpdatesRequest(const Caller& caller, const wire::RunUpdatesRequest& request);
 
   PublishedView& published_view_;
@@ -49,6 +51,7 @@ class ForestService : public Member {
   std::optional<TimePoint> rebuild_time_;       // When to stop waiting for a peer's checkpoint.
   std::unique_ptr<ForestRebuild> rebuild_;
   std::unique_ptr<Components> components_;
+  StagingRelay staging_relay_{*this};
   Lifetime lifetime_;
 };
 

@@ -85,17 +85,34 @@ Gateway::Gateway(Runtime& runtime, NodeContext& context, const PublishedView& pu
       published_view_(published_view),
       router_(*this),
       membership_(*this, context),
+      hubs_(*this, [this] { report_relay_.FailOpenBatches(); }),
+      report_relay_(*this, context.map, hubs_),
+      log_forwarder_(rpc()),
       starting_services_(kServiceKinds) {
   std::erase(starting_services_, ServiceKind::kGateway);
+  rpc().SetForwarderChooser(std::bind_front(&Gateway::ChooseForwarder, this));
 }
 
-void Gateway::HandleReportReply(const wire::ReportReply& reply) {
-  membership_.RecordReportReply();
-  router_.SetServingForests({reply.serving_forests().begin(), reply.serving_forests().end()});
+// Only one node at a time sends a bulk run, and a hub is busy merging it.
+std::optional<Address> Gateway::ChooseForwarder(const wire::Message& request) {
+  if (!layout().is_large() || request.log().proposal().write().bulk_role() != 0)
+    return std::nullopt;
+  return hubs_.UseHub();
+}
+
+void Gateway::HandleMessage(Address sender, wire::Message message) {
+  hubs_.RecordMessage(sender.node);
+  if (sender.node != node() && (message.has_forward_to() || message.cluster().has_report_batch())) {
+    hubs_.RecordUseAsHub();
+  }
+  if (!message.has_forward_to()) return Member::HandleMessage(sender, std::move(message));
+  const Caller caller{sender, message.request_id()};
+  log_forwarder_.ForwardRequest(caller, std::move(message));
 }
 
 void Gateway::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
-  membership_.HandleMessage(caller, message.membership());
+  if (!message.has_report_batch()) return membership_.HandleMessage(caller, message.membership());
+  report_relay_.HandleBatch(caller, std::move(*message.mutable_report_batch()));
 }
 
 void Gateway::AdministerNodes(const wire::AdminRequest& request,
@@ -196,8 +213,8 @@ void Gateway::ReadChanges(Version from_version, Callback<std::vector<TreeChange>
   router_.Read(std::move(request), MapResult<ForestReply>(std::move(callback), DecodeChanges));
 }
 
-void Gateway::GetStatus(Callback<ClusterStatus> callback) {
-  FetchStatus(std::nullopt, [this, callback = std::move(callback)](Result<ClusterStatus> status) {
+void Gateway::GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) {
+  FetchStatus(detail, [this, callback = std::move(callback)](Result<ClusterStatus> status) {
     if (!status || !status->is_healthy) return callback(std::move(status));
     ConfirmLogMembers(std::move(*status), callback);
   });
@@ -217,16 +234,15 @@ void Gateway::ConfirmLogMembers(ClusterStatus status, const Callback<ClusterStat
 }
 
 void Gateway::ProbeService(Address service, std::function<void(bool)> callback) {
-  wire::Message probe;
-  probe.mutable_cluster()->mutable_boot_probe();
-  rpc().Call(service, std::move(probe), kBootProbeTimeout,
+  rpc().Call(service, MakeBootProbe(), kBootProbeTimeout,
              [callback = std::move(callback)](const auto& reply) { callback(reply.has_value()); });
 }
 
-void Gateway::FetchStatus(std::optional<NodeId> only_node, Callback<ClusterStatus> callback) {
+void Gateway::FetchStatus(StatusDetail detail, Callback<ClusterStatus> callback) {
   wire::Message request;
   wire::StatusRequest& filter = *request.mutable_cluster()->mutable_status_request();
-  if (only_node) filter.set_node(*only_node);
+  if (detail == StatusDetail::kNode) filter.set_node(node());
+  filter.set_omits_shard_metrics(detail == StatusDetail::kStandard && layout().is_large());
   log().CallLeader(std::move(request), MapResult<wire::Message>(std::move(callback), DecodeStatus));
 }
 
@@ -239,7 +255,7 @@ void Gateway::CheckReadiness(Callback<Version> callback) {
       CheckReadiness(callback);
     });
   }
-  FetchStatus(node(),
+  FetchStatus(StatusDetail::kNode,
               MapResult<ClusterStatus>(std::move(callback), [this](const ClusterStatus& status) {
                 return GetReadiness(status, node());
               }));

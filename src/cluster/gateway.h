@@ -4,8 +4,10 @@
 
 #include "cluster/api.h"
 #include "cluster/forest_router.h"
+#include "cluster/log_forwarder.h"
 #include "cluster/membership_agent.h"
 #include "cluster/published_view.h"
+#include "cluster/report_relay.h"
 #include "graph/site_names.h"
 
 namespace spantree {
@@ -20,6 +22,8 @@ class Gateway : public Member, public Api {
 
   void AdministerNodes(const wire::AdminRequest& request,
                        Callback<wire::NodeList> callback) override;
+  void HandleMessage(Address sender, wire::Message message) override;
+
   void CreateSession(Callback<SessionId> callback) override;
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) override;
   void Write(WriteRequest request, Callback<VersionRange> callback) override;
@@ -32,18 +36,21 @@ class Gateway : public Member, public Api {
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override;
   void CallBackup(const wire::BackupRequest& request,
                   Callback<wire::BackupReply> callback) override;
-  void GetStatus(Callback<ClusterStatus> callback) override;
+  void GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) override;
   void CheckReadiness(Callback<Version> callback) override;
 
  private:
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& /*report*/) override {}
-  void HandleReportReply(const wire::ReportReply& reply) override;
+  void HandleReportReply(const wire::ReportReply& /*reply*/) override {
+    membership_.RecordReportReply();
+  }
+  std::optional<Address> ChooseForwarder(const wire::Message& request);
 
   // A read is linearizable if its min_version covers all that clients could have observed.
   void ResolveMinVersion(std::optional<Version> min_version, Callback<Version> callback);
 
-  void FetchStatus(std::optional<NodeId> only_node, Callback<ClusterStatus> callback);
+  void FetchStatus(StatusDetail detail, Callback<ClusterStatus> callback);
   void ConfirmLogMembers(ClusterStatus status, const Callback<ClusterStatus>& callback);
   // `callback` gets true if `service` is running and the leader knows its current boot.
   void ProbeService(Address service, std::function<void(bool)> callback);
@@ -52,6 +59,9 @@ class Gateway : public Member, public Api {
   const PublishedView& published_view_;
   ForestRouter router_;
   MembershipAgent membership_;
+  HubSelector hubs_;
+  ReportRelay report_relay_;
+  LogForwarder log_forwarder_;
   // The services of this node that the leader may still know only from their previous boot.
   std::vector<ServiceKind> starting_services_;
 };

@@ -1,5 +1,7 @@
 #include "cluster/member.h"
 
+#include <ranges>
+
 #include "cluster/checkpointer.h"
 #include "cluster/placement.h"
 #include "io/logging.h"
@@ -8,16 +10,9 @@ namespace spantree {
 
 using std::chrono_literals::operator""ms;
 
-// Reports are most of the leader's messages unless they become rarer as the cluster grows.
-Duration GetReportInterval(size_t node_count, bool has_replicas) {
-  const Duration interval =
-      std::max<Duration>(std::clamp<Duration>(8ms * node_count, 250ms, 500ms), 2ms * node_count);
-  return has_replicas ? interval : 4 * interval;
-}
-
-Duration GetReportTimeout(size_t node_count, bool has_replicas) {
-  const Duration interval = GetReportInterval(node_count, has_replicas);
-  return std::max<Duration>(1500ms, has_replicas ? 3 * interval : interval * 3 / 2);
+Duration GetReportInterval(const wire::Placement& placement) {
+  const int node_count = placement.nodes_size();
+  return std::clamp<Duration>(2ms * node_count, std::clamp(8ms * node_count, 250ms, 500ms), 1000ms);
 }
 
 void AddMetric(google::protobuf::RepeatedPtrField<wire::Metric>& metrics, std::string name,
@@ -31,9 +26,16 @@ void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metric
                         const ResourceUsage& usage) {
   AddMetric(metrics, "process_cpu_microseconds_total", usage.process_cpu_time.count());
   AddMetric(metrics, "peak_resident_bytes", usage.peak_resident_bytes);
+  AddMetric(metrics, "recent_peers", usage.recent_peer_count);
   AddMetric(metrics, "network_sent_bytes_total", usage.network.sent_bytes);
   AddMetric(metrics, "network_received_bytes_total", usage.network.received_bytes);
   AddMetric(metrics, "network_sent_messages_total", usage.network.sent_messages);
+}
+
+wire::Message MakeBootProbe() {
+  wire::Message probe;
+  probe.mutable_cluster()->mutable_boot_probe();
+  return probe;
 }
 
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
@@ -46,8 +48,13 @@ Member::Member(Runtime& runtime, NodeContext& context)
       rpc_(runtime),
       log_(rpc_, context.map.GetPlacement()->log_members()),
       checkpoint_server_(rpc_),
-      placement_(context.map.GetPlacement()) {
+      placement_(context.map.GetPlacement()),
+      layout_(*placement_, context.options, node()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {
+    rpc_.SetForwarderChooser([this](const wire::Message& /*request*/) -> std::optional<Address> {
+      if (!layout_.is_large() || IsHub(*placement_, node())) return std::nullopt;
+      return Address{node(), ServiceKind::kGateway};
+    });
     runtime.RunInBackground(
         Lane::kBulkDisk, [&files = runtime.GetFileSystem()] { RemoveIncompleteCheckpoints(files); },
         [] {});
@@ -59,6 +66,7 @@ void Member::HandleMessage(Address sender, wire::Message message) {
   if (rpc_.HandleReply(message)) return;
   const Caller caller{sender, message.request_id()};
   if (message.has_log()) {
+    if (message.has_forwarded_from()) sender = {message.forwarded_from(), ServiceKind::kLog};
     log_.HandleMessage(sender, message.log());
   } else if (message.has_checkpoint()) {
     checkpoint_server_.HandleRequest(caller, message.checkpoint());
@@ -75,14 +83,34 @@ void Member::RecordStorageFailure(std::string_view cause) {
   storage_failure_time_ = runtime().GetTime();
 }
 
+bool Member::IsForestServing(NodeId node) const {
+  return std::ranges::count(serving_forests_, node) > 0;
+}
+
+std::vector<NodeId> Member::ListNearbyForests(size_t count) const {
+  std::vector<NodeId> forests = layout_.preferred_forests();
+  std::ranges::stable_partition(forests | std::views::drop(2),
+                                std::bind_front(&Member::IsForestServing, this));
+  forests.resize(std::min(count, forests.size()));
+  return forests;
+}
+
+void Member::RefreshPlacement() {
+  const std::shared_ptr<const wire::Placement> placement = context_.map.GetPlacement();
+  if (std::exchange(placement_, placement) != placement) layout_ = {*placement, options(), node()};
+}
+
 void Member::SendReport() {
   log_.UpdateMembers(context_.map.GetPlacement()->log_members());
   if (!has_reported_ && !IsServiceActive(*placement_, runtime().GetAddress())) {
-    placement_ = context_.map.GetPlacement();
+    RefreshPlacement();
     return runtime().Schedule(250ms, [this] { SendReport(); });
   }
   wire::Message request;
-  wire::ServiceReport& report = *request.mutable_cluster()->mutable_service_report();
+  wire::ReportBatch& batch = *request.mutable_cluster()->mutable_report_batch();
+  wire::ServiceReport& report = *batch.add_reports();
+  report.set_node(node());
+  report.set_service(static_cast<uint32_t>(runtime().GetAddress().service));
   report.set_placement_revision(placement_->revision());
   if (runtime().GetAddress().service != ServiceKind::kGateway) {
     // One failure is reported for less than the replacement timeout, so it replaces nothing.
@@ -99,18 +127,21 @@ void Member::SendReport() {
   if (!report.replicas().empty())
     AddResourceMetrics(*report.mutable_metrics(), runtime().GetResourceUsage());
 
-  const Duration interval =
-      GetReportInterval(placement_->nodes_size(), !report.replicas().empty() || !has_reported_);
-  log_.CallLeader(std::move(request), [this, interval](Result<wire::Message> result) {
-    runtime().Schedule(result ? interval : 50ms, [this] { SendReport(); });
-    if (!result) return;
-    has_reported_ = true;
-    const wire::ReportReply& reply = result->cluster().report_reply();
-    context_.map.Update(runtime(), reply.placement());
-    placement_ = context_.map.GetPlacement();
-    HandleReportReply(reply);
-    RemoveObsoleteCheckpoints(Version(reply.truncated_version()));
-  });
+  batch.set_is_idle(has_reported_ && report.replicas().empty());
+
+  const Address gateway{node(), ServiceKind::kGateway};
+  rpc_.Call(
+      gateway, std::move(request), 2 * kLeaderCallTimeout, [this](Result<wire::Message> result) {
+        runtime().Schedule(result ? GetReportInterval(*placement_) : 50ms,
+                           [this] { SendReport(); });
+        if (!result) return;
+        has_reported_ = true;
+        const wire::ReportReply& reply = result->cluster().report_reply();
+        serving_forests_.assign(reply.serving_forests().begin(), reply.serving_forests().end());
+        RefreshPlacement();
+        HandleReportReply(reply);
+        RemoveObsoleteCheckpoints(Version(reply.truncated_version()));
+      });
 }
 
 // The checkpoint of a replica that has moved away is kept until the log no longer continues it.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cell_layout.h"
 #include "cluster/cluster_map.h"
 #include "io/checkpoint_transfer.h"
 #include "io/rpc.h"
@@ -13,21 +14,20 @@
 
 namespace spantree {
 
-// Grows with the cluster, so that the controller receives a bounded number of reports per second.
-Duration GetReportInterval(size_t node_count, bool has_replicas = true);
-// A service is unreachable once its last report is this old.
-Duration GetReportTimeout(size_t node_count, bool has_replicas);
+// Grows with the cluster, from 250 ms to 1 s.
+Duration GetReportInterval(const wire::Placement& placement);
 
 void AddMetric(google::protobuf::RepeatedPtrField<wire::Metric>& metrics, std::string name,
                uint64_t value);
 void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metrics,
                         const ResourceUsage& usage);
 
+wire::Message MakeBootProbe();
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader);
 
 class Member : public Service {
  public:
-  void HandleMessage(Address sender, wire::Message message) final;
+  void HandleMessage(Address sender, wire::Message message) override;
 
   Runtime& runtime() const { return rpc_.runtime(); }
   NodeId node() const { return runtime().GetAddress().node; }
@@ -36,7 +36,13 @@ class Member : public Service {
   const ClusterOptions& options() const { return context_.options; }
   // Changes only before HandleReportReply, or while the service is inactive.
   const wire::Placement& placement() const { return *placement_; }
+  const CellLayout& layout() const { return layout_; }
   uint32_t slot_count() const { return placement_->slots_size(); }
+
+  // As of the controller's last reply.
+  bool IsForestServing(NodeId node) const;
+  // Up to `count` forests: the two most preferred, then the serving ones, then the others.
+  std::vector<NodeId> ListNearbyForests(size_t count) const;
 
   // A checkpoint could not be stored. Repeated failures get this node's replicas replaced.
   void RecordStorageFailure(std::string_view cause);
@@ -50,6 +56,7 @@ class Member : public Service {
   virtual void HandleReportReply(const wire::ReportReply& reply) = 0;
 
  private:
+  void RefreshPlacement();
   void SendReport();
   void RemoveObsoleteCheckpoints(Version truncated_version);
 
@@ -58,6 +65,8 @@ class Member : public Service {
   LogClient log_;
   CheckpointServer checkpoint_server_;
   std::shared_ptr<const wire::Placement> placement_;
+  CellLayout layout_;
+  std::vector<NodeId> serving_forests_;
   Version truncated_version_;
   bool has_reported_ = false;
   std::optional<TimePoint> storage_failure_time_;

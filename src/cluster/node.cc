@@ -10,9 +10,11 @@ namespace {
 
 constexpr Duration kMapPollInterval = std::chrono::milliseconds(250);
 
-std::vector<Address> GetLogClients(const wire::Placement& placement) {
+std::vector<Address> GetLogClients(const wire::Placement& placement,
+                                   const ClusterOptions& options) {
   std::vector<Address> clients;
   for (const wire::NodeInfo& node : placement.nodes()) {
+    if (IsLargeCluster(placement, options) && !IsHub(placement, node.id())) continue;
     for (const ServiceKind kind : kServiceKinds) {
       if (kind == ServiceKind::kLog || !IsServiceActive(placement, {node.id(), kind})) continue;
       clients.push_back({node.id(), kind});
@@ -36,7 +38,7 @@ class LogRole : public Service {
   LogRole(Runtime& runtime, NodeContext& context)
       : rpc_(runtime),
         log_(rpc_, context.map.GetPlacement()->log_members(),
-             GetLogClients(*context.map.GetPlacement()),
+             GetLogClients(*context.map.GetPlacement(), context.options),
              GetLogOptions(context.options, GetRoles(*FindNode(*context.map.GetPlacement(),
                                                                runtime.GetAddress().node)))),
         reconciler_(rpc_, log_, context),
@@ -66,7 +68,7 @@ class LogRole : public Service {
     const auto placement = context.map.GetPlacement();
     log_.UpdateMembers(placement->log_members());
     if (std::exchange(map_revision_, placement->revision()) == placement->revision()) return;
-    log_.SetSubscribers(GetLogClients(*placement));
+    log_.SetSubscribers(GetLogClients(*placement, context.options));
   }
 
   uint64_t map_revision_ = 0;

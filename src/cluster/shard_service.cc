@@ -59,11 +59,8 @@ void ShardService::HandleReportReply(const wire::ReportReply& reply) {
     }
   }
   std::ranges::stable_sort(slot_order_, {}, find_index);
-  const std::vector<NodeId> shards = FindNodes(placement(), &NodeRoles::shard);
-  for (CellSelector* selector : {&cells_, &load_sources_}) {
-    selector->SetShardRank(std::ranges::lower_bound(shards, node()) - shards.begin());
-    selector->ProbeHomeCell();
-  }
+  cells_.ProbeHomeCell();
+  load_sources_.ProbeHomeCell();
 }
 
 void ShardService::PollCell() {
@@ -90,7 +87,6 @@ void ShardService::PollCell() {
 void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
   const StageTimer work_timer(runtime(), work_duration_);
   ++received_message_count_;
-  received_bytes_ += work.ByteSizeLong();
   SpliceRun run(work.committed());
   if (run.splices.empty() && run.epoch == last_run_.epoch && run.tour_hash == last_run_.tour_hash) {
     run.splices = std::move(last_run_.splices);
@@ -148,7 +144,6 @@ void ShardService::SendResult(Address cell, wire::SlotResult result) {
   wire::Message message;
   *message.mutable_cluster()->mutable_slot_result() = std::move(result);
   last_result_bytes_ = message.ByteSizeLong();
-  sent_bytes_ += last_result_bytes_;
   runtime().Send(cell, std::move(message));
 }
 
@@ -168,9 +163,7 @@ void ShardService::FillReport(wire::ServiceReport& report) {
   AddMetric(metrics, "links", link_count);
   AddMetric(metrics, "searches_total", search_count_);
   AddMetric(metrics, "examined_links_total", examined_count_);
-  AddMetric(metrics, "received_bytes_total", received_bytes_);
   AddMetric(metrics, "received_messages_total", received_message_count_);
-  AddMetric(metrics, "sent_bytes_total", sent_bytes_);
   AddMetric(metrics, "advance_microseconds_total", advance_duration_.count());
   AddMetric(metrics, "search_microseconds_total", search_duration_.count());
   AddMetric(metrics, "work_microseconds_total", work_duration_.count());

@@ -38,8 +38,6 @@ class ShardService : public Member {
   uint64_t forced_recovery_count_ = 0;
   uint64_t search_count_ = 0;
   uint64_t examined_count_ = 0;
-  uint64_t received_bytes_ = 0;
-  uint64_t sent_bytes_ = 0;
   uint64_t received_message_count_ = 0;
   Duration work_duration_{};
   Duration advance_duration_{};

@@ -58,7 +58,7 @@ constexpr auto kRoutes = std::to_array<Route>({
      {"tolerance", "min_version", "names"}},
     {"GET", "/v1/no-ops", Access::kRead, HandleNoOps, {"first_version", "version"}},
     {"POST", "/v1/admin/backup", Access::kAdmin, HandleBackup},
-    {"GET", "/v1/status", Access::kRead, HandleStatus},
+    {"GET", "/v1/status", Access::kRead, HandleStatus, {"detail"}},
     {"GET", "/v1/admin/nodes", Access::kAdmin, HandleListNodes},
     {"POST", "/v1/admin/nodes/drain", Access::kAdmin, HandleDrainNodes, {"nodes"}},
     {"POST", "/v1/admin/nodes/remove", Access::kAdmin, HandleRemoveNodes, {"nodes"}},

@@ -1,5 +1,6 @@
 #include <boost/json.hpp>
 
+#include "format/fields.h"
 #include "http/handlers.h"
 
 namespace spantree {
@@ -75,10 +76,25 @@ void AddClusterMetrics(const ClusterStatus& status, NodeId node, MetricsWriter& 
   }
 }
 
+StatusDetail ParseStatusDetail(std::string_view text) {
+  if (text == "node") return StatusDetail::kNode;
+  if (text == "standard") return StatusDetail::kStandard;
+  if (text == "full") return StatusDetail::kFull;
+  throw InputError(fmt::format("detail is {}; expected node, standard or full", QuoteValue(text)));
+}
+
+auto FetchStatus(Connection& connection, StatusDetail detail) {
+  return connection.CallApi<ClusterStatus>([detail](Api& api, Callback<ClusterStatus> callback) {
+    api.GetStatus(detail, std::move(callback));
+  });
+}
+
 }  // namespace
 
-HandlerResult HandleStatus(Connection& connection, Request&) {
-  const auto status = co_await connection.CallApi<ClusterStatus>(std::mem_fn(&Api::GetStatus));
+HandlerResult HandleStatus(Connection& connection, Request& request) {
+  const StatusDetail detail =
+      ParseStatusDetail(request.target.FindParameter("detail").value_or("standard"));
+  const auto status = co_await FetchStatus(connection, detail);
   if (!status) co_return MakeErrorResponse(status.error());
   co_return Response{FormatStatus(*status, connection.context().options.node)};
 }
@@ -90,7 +106,7 @@ HandlerResult HandleHealth(Connection& connection, Request&) {
 }
 
 HandlerResult HandleMetrics(Connection& connection, Request&) {
-  const auto status = co_await connection.CallApi<ClusterStatus>(std::mem_fn(&Api::GetStatus));
+  const auto status = co_await FetchStatus(connection, StatusDetail::kNode);
   MetricsWriter writer;
   AddHttpMetrics(connection.context().counters, writer);
   writer.AddSample("cluster_reachable", status ? 1 : 0);

@@ -4,12 +4,22 @@
 
 namespace spantree {
 
+void Rpc::Send(Address destination, wire::Message request) {
+  if (choose_forwarder_ && destination.service == ServiceKind::kLog &&
+      destination.node != runtime_.GetAddress().node) {
+    if (const std::optional<Address> forwarder = choose_forwarder_(request)) {
+      request.set_forward_to(std::exchange(destination, *forwarder).node);
+    }
+  }
+  runtime_.Send(destination, std::move(request));
+}
+
 void Rpc::Call(Address destination, wire::Message request, Duration timeout,
                Callback<wire::Message> callback) {
   const uint64_t request_id = ++next_request_id_;
   request.set_request_id(request_id);
   callbacks_.emplace(request_id, std::move(callback));
-  runtime_.Send(destination, std::move(request));
+  Send(destination, std::move(request));
   runtime_.Schedule(timeout, [this, request_id, destination, timeout] {
     if (!callbacks_.contains(request_id)) return;
     Complete(request_id,

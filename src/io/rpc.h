@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
 
 #include "io/result.h"
 #include "io/runtime.h"
@@ -20,6 +21,12 @@ class Rpc {
 
   Runtime& runtime() const { return runtime_; }
 
+  // Returns the gateway that is to forward a request to a log member, or nullopt to send it there.
+  using ForwarderChooser = std::function<std::optional<Address>(const wire::Message&)>;
+  void SetForwarderChooser(ForwarderChooser chooser) { choose_forwarder_ = std::move(chooser); }
+
+  // Runtime::Send, through a forwarder if one is chosen.
+  void Send(Address destination, wire::Message request);
   // Sends `request` once. `callback` gets the reply, the error that it carries, or TIMEOUT.
   void Call(Address destination, wire::Message request, Duration timeout,
             Callback<wire::Message> callback);
@@ -33,6 +40,7 @@ class Rpc {
   void Complete(uint64_t request_id, Result<wire::Message> result);
 
   Runtime& runtime_;
+  ForwarderChooser choose_forwarder_;
   uint64_t next_request_id_;  // Starts at random, so that replies to a previous boot match nothing.
   boost::unordered_flat_map<uint64_t, Callback<wire::Message>> callbacks_;
 };

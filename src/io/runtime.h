@@ -58,6 +58,7 @@ struct NetworkCounters {
 struct ResourceUsage {
   Duration process_cpu_time{};
   uint64_t peak_resident_bytes = 0;  // Of the process.
+  uint64_t recent_peer_count = 0;    // The nodes with which the process has a recent connection.
   NetworkCounters network;
 };
 

@@ -128,7 +128,7 @@ void LeaderCaller::QueryMembers() {
   wire::Message query;
   query.mutable_log()->mutable_leader_query();
   for (const NodeId member : ListLogMembers(members_))
-    rpc_.runtime().Send({member, ServiceKind::kLog}, query);
+    rpc_.Send({member, ServiceKind::kLog}, query);
 }
 
 void LeaderCaller::ScheduleTick() {

@@ -1,7 +1,6 @@
 #include "log/read_server.h"
 
 #include "io/checksum.h"
-#include "log/packed_puts.h"
 
 namespace spantree {
 namespace {
@@ -24,21 +23,24 @@ void AddDelta(const Entry& entry, const wire::LogReadRequest& request, wire::Log
   if (!delta.omits_payload()) delta.set_payload(*entry.payload);
 }
 
-void AddUpdates(const Entry& entry, const wire::LogReadRequest& request,
-                wire::LogReadReply& reply) {
-  const bool has_filter = request.slot_count() != 0;
-  if (!has_filter || reply.updates().empty()) {
+void AddUpdates(const Entry& entry, wire::LogReadReply& reply) {
+  wire::UpdateRecord& record = *reply.add_updates();
+  record.set_from_version(GetFromVersion(entry.header).value);
+  record.set_version(entry.header.version.value);
+  record.set_bulk_role(static_cast<uint32_t>(entry.header.bulk_role));
+  record.set_encoded_updates(*entry.payload);
+}
+
+// A filtered reply has one record.
+void AddSlotUpdates(const Entry& entry, const wire::LogReadRequest& request,
+                    SlotPartitionCache& partitions, wire::LogReadReply& reply) {
+  if (reply.updates().empty()) {
     reply.add_updates()->set_from_version(GetFromVersion(entry.header).value);
   }
-  wire::UpdateRecord& record = *reply.mutable_updates()->rbegin();
+  wire::UpdateRecord& record = *reply.mutable_updates(0);
   record.set_version(entry.header.version.value);
-  if (!has_filter) record.set_bulk_role(static_cast<uint32_t>(entry.header.bulk_role));
-  if (!has_filter) return record.set_encoded_updates(*entry.payload);
-  for (const Update& update : DecodePayload(*entry.payload)) {
-    if (GetSlot(update.link.id, request.slot_count()) == request.slot()) {
-      AppendEncodedUpdate(update, *record.mutable_encoded_updates());
-    }
-  }
+  partitions.AppendUpdates(entry, request.slot(), request.slot_count(),
+                           *record.mutable_encoded_updates());
 }
 
 }  // namespace
@@ -77,7 +79,10 @@ bool ReadServer::TryAnswer(const Read& read) {
   }
   std::vector<Entry> entries = SelectEntries(read.request);
   if (entries.empty()) return false;
-  if (HasAllPayloads(entries)) {
+  const auto is_in_memory = [&](const Entry& entry) {
+    return entry.payload || partitions_.ContainsEntry(entry, read.request.slot_count());
+  };
+  if (std::ranges::all_of(entries, is_in_memory)) {
     SendEntries(read, entries);
   } else {
     LoadAndSendEntries(read, std::move(entries));
@@ -156,10 +161,13 @@ void ReadServer::SendEntries(const Read& read, const std::vector<Entry>& entries
   for (const Entry& entry : entries) {
     if (entry.header.kind == EntryKind::kDelta) {
       AddDelta(entry, read.request, reply);
+    } else if (read.request.slot_count() == 0) {
+      AddUpdates(entry, reply);
     } else {
-      AddUpdates(entry, read.request, reply);
+      AddSlotUpdates(entry, read.request, partitions_, reply);
     }
   }
+  partitions_.EvictEntries();
   *reply.mutable_bounds() = committed_.GetBounds();
   reply.set_is_current(raft_.IsCurrent());
   *reply.mutable_hint() = MakeLeaderHint(raft_);

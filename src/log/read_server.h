@@ -7,6 +7,7 @@
 #include "io/rpc.h"
 #include "log/log_state.h"
 #include "log/raft.h"
+#include "log/slot_partition_cache.h"
 
 namespace spantree {
 
@@ -46,6 +47,7 @@ class ReadServer {
   const Raft& raft_;
   const LogState& committed_;
   const PayloadLoader load_payloads_;
+  SlotPartitionCache partitions_{32 << 20};
   std::map<uint64_t, Read> waiting_reads_;
   uint64_t last_read_id_ = 0;
   size_t load_count_ = 0;

@@ -44,7 +44,7 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
   } else if (message.has_read_request()) {
     HandleRead(caller, message.read_request());
   } else if (message.has_leader_query()) {
-    runtime_.Send(caller.address, MakeHintMessage(MakeLeaderHint(raft_)));
+    rpc_.Reply(caller, MakeHintMessage(MakeLeaderHint(raft_)));
   } else if (message.has_bounds_request() && sequencer_) {
     sequencer_->HandleBoundsRequest(caller);
     ScheduleFlush();

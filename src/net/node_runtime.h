@@ -8,6 +8,7 @@
 
 #include "io/runtime.h"
 #include "net/address_book.h"
+#include "net/recent_peers.h"
 #include "security/tls_context.h"
 
 namespace spantree {
@@ -24,6 +25,9 @@ struct NodeRuntimeOptions {
   uint16_t peer_port = 7000;
   std::string listen_address = "127.0.0.1";
   std::filesystem::path data_directory;
+  // A connection is closed after this long without data. Its peer is recent for half as long.
+  Duration idle_timeout = std::chrono::seconds(60);
+  std::shared_ptr<RecentPeers> recent_peers = std::make_shared<RecentPeers>();
   uint64_t memory_limit_bytes = 0;  // 0 stands for the limit of the machine or control group.
   TlsContext tls;                   // From LoadPeerTlsContext, or null for plaintext connections.
 };

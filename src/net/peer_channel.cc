@@ -93,6 +93,23 @@ void PeerChannel::AdoptConnection(SocketStream stream, uint64_t boot_id) {
   WriteFrames();
 }
 
+Duration PeerChannel::GetIdleDuration() const {
+  Duration duration = Duration::max();
+  for (const auto& connection : {initiated_, accepted_}) {
+    if (!connection) continue;
+    const tcp_info info = GetTcpInfo(connection->socket());
+    const std::chrono::milliseconds idle(
+        std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv));
+    duration = std::min<Duration>(duration, idle);
+  }
+  return duration;
+}
+
+void PeerChannel::CloseConnections() {
+  CloseConnection(accepted_.get());
+  CloseConnection(initiated_.get());
+}
+
 std::shared_ptr<PeerConnection> PeerChannel::StartConnection(SocketStream stream) {
   ConfigureSocket(stream.socket());
   auto connection = std::make_shared<PeerConnection>(
@@ -186,8 +203,7 @@ void PeerChannel::CheckConnection() {
       if (info.tcpi_unacked > 0 || !queue_.empty()) ScheduleCheck();
       return WriteFrames();  // The previous connection may have failed since the last write.
     }
-    CloseConnection(accepted_.get());
-    CloseConnection(initiated_.get());
+    CloseConnections();
   }
   const TimePoint min_enqueue_time = GetMonotonicTime() - kConnectTimeout;
   while (!queue_.empty() && queue_.front().enqueue_time < min_enqueue_time) PopFrame();

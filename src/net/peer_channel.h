@@ -28,6 +28,9 @@ class PeerChannel {
   void Send(const wire::Message& message);
   // Takes a connection that the peer opened in its boot `boot_id`.
   void AdoptConnection(SocketStream stream, uint64_t boot_id);
+  // The time since data was last sent or received, or the maximum if there is no connection.
+  Duration GetIdleDuration() const;
+  void CloseConnections();
 
  private:
   struct QueuedFrame {

@@ -37,7 +37,10 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
              CreateLane(kind, "compute", kComputeNiceIncrement),
              CreateLane(kind, "query", kComputeNiceIncrement)},
       local_{{options.node, kind}, options.tls} {
-  reactor_.Post([this, create_service] { local_.service = create_service(*this); });
+  reactor_.Post([this, create_service] {
+    local_.service = create_service(*this);
+    CloseIdleConnections();
+  });
 }
 
 void ServiceRuntime::Start() {
@@ -63,6 +66,17 @@ PeerChannel& ServiceRuntime::GetChannel(Address peer) {
   Handshake handshake{options_.cluster_id, boot_id_, local_.address, peer};
   if (peer.node >= kFirstAliasId) handshake.source.node = options_.temporary_id;
   return channels_.try_emplace(peer, reactor_, local_, *options_.peers, handshake).first->second;
+}
+
+void ServiceRuntime::CloseIdleConnections() {
+  Schedule(options_.idle_timeout / 20, [this] { CloseIdleConnections(); });
+  std::set<NodeId> recent_peers;
+  for (auto& [peer, channel] : channels_) {
+    const Duration idle_duration = channel.GetIdleDuration();
+    if (idle_duration < options_.idle_timeout / 2) recent_peers.insert(peer.node);
+    if (idle_duration > options_.idle_timeout) channel.CloseConnections();
+  }
+  options_.recent_peers->SetPeers(local_.address.service, std::move(recent_peers));
 }
 
 void ServiceRuntime::PostMessage(Address sender, wire::Message message) {
@@ -107,7 +121,8 @@ ResourceUsage ServiceRuntime::GetResourceUsage() {
   };
   // ru_maxrss is in KiB.
   return {convert(usage.ru_utime) + convert(usage.ru_stime),
-          static_cast<uint64_t>(usage.ru_maxrss) << 10, local_.counters};
+          static_cast<uint64_t>(usage.ru_maxrss) << 10, options_.recent_peers->CountPeers(),
+          local_.counters};
 }
 
 }  // namespace spantree

@@ -47,6 +47,7 @@ class ServiceRuntime final : public Runtime {
  private:
   void PostMessage(Address sender, wire::Message message);
   PeerChannel& GetChannel(Address peer);
+  void CloseIdleConnections();
 
   const NodeRuntimeOptions& options_;
   const LocalServices& local_services_;

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 // Claims to hold the graph, and lets a test distort the versions that reads return.
 class ImportedApi : public FakeApi {
  public:
-  void GetStatus(Callback<ClusterStatus> callback) override {
+  void GetStatus(StatusDetail /*detail*/, Callback<ClusterStatus> callback) override {
     callback(ClusterStatus{.bounds = {.last_version = Version(10'000)}});
   }
   void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,

@@ -118,7 +118,7 @@ class FakeApi : public Api {
     callback(std::vector(change, change == state_.changes.end() ? change : change + 1));
   }
 
-  void GetStatus(Callback<ClusterStatus> callback) override {
+  void GetStatus(StatusDetail /*detail*/, Callback<ClusterStatus> callback) override {
     if (InjectError("GetStatus", callback)) return;
     callback(ClusterStatus{.leader = 1,
                            .is_available = true,

@@ -455,5 +455,22 @@ TEST_F(NodeRuntimeTest, MemoryUtilizationIsRelativeToTheLimit) {
       [](Runtime& runtime) { EXPECT_EQ(runtime.GetMemoryUtilization(), 1); });
 }
 
+TEST_F(NodeRuntimeTest, CountsRecentPeersAndClosesIdleConnections) {
+  NodeRuntimeOptions options = GetOptions(0);
+  options.idle_timeout = milliseconds(600);
+  TestNode node(options);
+  tcp::socket socket(io_context);
+  socket.connect({boost::asio::ip::address_v4::loopback(), peers[0].port});
+  const Handshake handshake{kClusterId, 1, {1, ServiceKind::kLog}, {0, ServiceKind::kLog}};
+  boost::asio::write(socket, boost::asio::buffer(EncodeHandshake(handshake)));
+  for (uint64_t id = 1; options.recent_peers->CountPeers() != 1; ++id) {
+    boost::asio::write(socket, boost::asio::buffer(EncodeMessage(id)));
+    ASSERT_THAT(node.WaitForId(id), ElementsAre(id));
+  }
+  WaitForClose(socket);
+  node.RunAndWait(
+      [](Runtime& runtime) { EXPECT_EQ(runtime.GetResourceUsage().recent_peer_count, 0); });
+}
+
 }  // namespace
 }  // namespace spantree

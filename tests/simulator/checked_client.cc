@@ -219,7 +219,10 @@ void CheckedClient::CheckReadiness(NodeId node, Callback<Version> callback) {
 
 void CheckedClient::GetStatus(NodeId node, Callback<ClusterStatus> callback) {
   cluster_.Call<ClusterStatus>(
-      node, [](Node& target, auto respond) { target.GetApi().GetStatus(std::move(respond)); },
+      node,
+      [](Node& target, auto respond) {
+        target.GetApi().GetStatus(StatusDetail::kFull, std::move(respond));
+      },
       std::move(callback));
 }
 

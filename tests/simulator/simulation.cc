@@ -108,6 +108,9 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, bool has_bulk_wri
   Random random(seed);
   ClusterConfig config{DrawRoles(random), DrawClusterOptions(random)};
   if (has_bulk_writes) DrawBulkOptions(random, config.options);
+  // Some small clusters behave like large ones, and some relay only their reports.
+  if (seed % 5 == 0) config.options.max_direct_node_count = 0;
+  if (seed % 10 == 1) config.options.max_direct_node_count = config.nodes.size();
   TestBed bed(random.DrawBits(), std::move(config));
   if (is_verbose) bed.cluster().EnableTracing();
   TraceConfig(bed.cluster());

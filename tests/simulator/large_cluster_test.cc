@@ -1,0 +1,205 @@
+// In a large cluster every node has few peers, and the promises survive the extra hop.
+#include <gtest/gtest.h>
+
+#include "cluster/cell_layout.h"
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+CellLayout GetLayout(const ClusterConfig& config, NodeId node) {
+  return {CreatePlacement(config), config.options, node};
+}
+
+// Records which nodes have sent to or received from each node.
+class PeerCounter {
+ public:
+  explicit PeerCounter(SimulatedCluster& cluster) : peers_(cluster.GetNodeCount()) {
+    cluster.SetMessageFilter([this](const Envelope& envelope) {
+      if (envelope.sender.node != envelope.destination.node &&
+          peers_[envelope.sender.node].insert(envelope.destination.node).second) {
+        peers_[envelope.destination.node].insert(envelope.sender.node);
+      }
+      return Verdict::kDeliver;
+    });
+  }
+
+  // Covers the time since the previous call.
+  void ExpectPeerCountsUpTo(size_t max_count) {
+    const auto busiest = std::ranges::max_element(peers_, {}, &std::set<NodeId>::size);
+    EXPECT_LE(busiest->size(), max_count)
+        << "node " << busiest - peers_.begin() << ": " << testing::PrintToString(*busiest);
+    fmt::print("highest peer count: {}\n", busiest->size());
+    for (std::set<NodeId>& peers : peers_) peers.clear();
+  }
+
+ private:
+  std::vector<std::set<NodeId>> peers_;
+};
+
+void ImportInBulk(Scenario& scenario, NodeId gateway) {
+  scenario.world().RunFor(scenario.cluster().config().options.log.bulk_quiet_time);
+  for (const BulkRole role : {BulkRole::kContinuation, BulkRole::kContinuation, BulkRole::kEnd}) {
+    const RequestId id =
+        scenario.client().history().AddRequest(scenario.generator().DrawPuts(0), {}, 0, role);
+    ASSERT_TRUE(scenario.Write(gateway, id));
+  }
+  scenario.WaitUntil("the bulk run is applied",
+                     [&] { return scenario.cluster().counters()["forest.bulk_epochs_total"] > 0; });
+  scenario.CommitRandomRequests(1);
+  scenario.WaitUntilHealthy();
+}
+
+// The parameter is the node count.
+class NodeLossTest : public testing::TestWithParam<NodeId> {};
+
+TEST_P(NodeLossTest, AnswersStayExactAndPeersFewWhileTenNodesDie) {
+  constexpr size_t kMaxPeerCount = 48;
+  constexpr size_t kMaxPeerCountWithFailures = 60;
+  ClusterConfig config = MakeScenarioConfig(ChooseRoles(GetParam()));
+  config.options.checkpoint_interval = 4s;
+  config.options.replacement_timeout = 6s;
+  Scenario scenario(config, 1, {.site_count = 1000, .link_count = 3000, .max_request_size = 40});
+  PeerCounter counter(scenario.cluster());
+  ImportInBulk(scenario, 50);
+  Workload workload(scenario.client(), {.graph = {.site_count = 100, .link_count = 300},
+                                        .max_write_delay = 600ms,
+                                        .max_read_delay = 60ms});
+  workload.Start();
+  scenario.world().RunFor(5s);
+  counter.ExpectPeerCountsUpTo(kMaxPeerCount);
+
+  const ClusterStatus status = scenario.monitor().status();
+  const std::vector<NodeId> forests = FindNodes(config, &NodeRoles::forest);
+  // Two cells and two shard nodes are adjacent, and so have two replicas of the same slots.
+  const std::set<NodeId> dead_nodes{status.leader,
+                                    status.coordinator.value(),
+                                    forests[0],
+                                    forests[1],
+                                    forests[7],
+                                    10,
+                                    11,
+                                    30,
+                                    47,
+                                    58};
+  ASSERT_EQ(dead_nodes.size(), 10);
+  for (const NodeId node : dead_nodes) {
+    scenario.GetMachine(node).CutPower();
+    const Version version = scenario.client().floor();
+    scenario.WaitUntil("writes continue", [&] { return scenario.client().floor() > version; }, 5s);
+  }
+  // This needs a claim of every assigned replica, and so the replacement of the dead ones.
+  scenario.WaitUntilTruncated(scenario.client().floor());
+  workload.Stop();
+  scenario.WaitUntil("all requests have an outcome", [&] { return workload.IsIdle(); });
+  counter.ExpectPeerCountsUpTo(kMaxPeerCountWithFailures);
+  scenario.CheckAllLinks();
+  scenario.client().history().CheckNothingLost();
+}
+
+INSTANTIATE_TEST_SUITE_P(Quick, NodeLossTest, testing::Values(100));
+// Takes about a minute; see docs/testing.md.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Full, NodeLossTest, testing::Values(1000));
+
+class HubTest : public testing::Test {
+ protected:
+  static constexpr NodeId kFirstShard = 8;
+  static constexpr NodeId kNodeCount = 20;
+  static constexpr uint64_t kUpdatesPerWrite = 2;  // With the marker of the WriteHistory.
+
+  static ClusterConfig MakeConfig() {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 5, 12));
+    config.options.max_direct_node_count = 0;
+    config.options.replacement_timeout = 600s;
+    return config;
+  }
+
+  const std::vector<NodeId> hubs_ = GetLayout(MakeConfig(), kFirstShard).preferred_forests();
+  Scenario scenario_{MakeConfig()};
+};
+
+TEST_F(HubTest, ShardsOfFailedCellsNeverLookFailed) {
+  scenario_.GetMachine(hubs_[0]).CutPower();
+  scenario_.GetMachine(hubs_[1]).CutPower();
+  for (int step = 0; step < 150; ++step) {
+    scenario_.world().RunFor(100ms);
+    for (NodeId node = kFirstShard; node < kNodeCount; ++node) {
+      ASSERT_EQ(scenario_.monitor().GetServiceState(node, "shard"), "serving") << "step " << step;
+    }
+  }
+  EXPECT_EQ(scenario_.monitor().GetServiceState(hubs_[0], "forest"), "unreachable");
+}
+
+TEST_F(HubTest, FailedShardIsNoticedWithAndWithoutItsHub) {
+  const auto wait_until_unreachable = [&](NodeId node, Duration timeout) {
+    scenario_.WaitUntil(
+        "the shard is unreachable",
+        [&] { return scenario_.monitor().GetServiceState(node, "shard") == "unreachable"; },
+        timeout);
+  };
+  for (const NodeId node : {hubs_[0], kFirstShard, kFirstShard + 1}) {
+    scenario_.GetMachine(node).CutPower();
+  }
+  wait_until_unreachable(kFirstShard + 1, 4s);
+  wait_until_unreachable(kFirstShard, 10s);
+}
+
+TEST_F(HubTest, WriteWithoutSessionAppliesOnceAlthoughEveryHopDuplicatesIt) {
+  scenario_.world().network().options().duplication_probability = 1;
+  const Version first_version = scenario_.ReadTree().version;
+  for (uint64_t index = 0; index < 20; ++index) {
+    ASSERT_TRUE(scenario_.WriteOnce(kFirstShard, {Update::MakeDelete(LinkId(index))}));
+  }
+  scenario_.world().RunFor(1s);
+  EXPECT_EQ(scenario_.ReadTree().version, first_version + 20 * kUpdatesPerWrite);
+}
+
+TEST_F(HubTest, WriteWhoseHubFailsHasAnUnknownOutcome) {
+  scenario_.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (!envelope.message.log().has_proposal_reply()) return Verdict::kDeliver;
+    scenario_.world().Schedule({}, [&] { scenario_.GetMachine(hubs_[0]).CutPower(); });
+    return Verdict::kDeliver;
+  });
+  const Version first_version = scenario_.ReadTree().version;
+  EXPECT_EQ(GetErrorCode(scenario_.WriteOnce(kFirstShard, {Update::MakeDelete(LinkId(1))})),
+            wire::OUTCOME_UNKNOWN);
+  scenario_.world().RunFor(5s);
+  EXPECT_EQ(scenario_.ReadTree().version, first_version + kUpdatesPerWrite);
+}
+
+TEST_F(HubTest, NodeLeavesHubThatCannotReachTheLog) {
+  scenario_.world().network().Partition({hubs_.data(), 1}, std::vector<NodeId>{0, 1, 2});
+  scenario_.world().RunFor(5s);
+  for (int step = 0; step < 20; ++step) {
+    ASSERT_TRUE(scenario_.WriteOnce(kFirstShard, scenario_.generator().DrawUpdates()));
+    scenario_.world().RunFor(200ms);
+  }
+}
+
+TEST_F(HubTest, ReadIndexRequestsOfOneCellAreShared) {
+  size_t sent_count = 0;
+  size_t received_count = 0;
+  scenario_.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (envelope.message.log().has_bounds_request()) {
+      ++(envelope.destination.service == ServiceKind::kLog ? received_count : sent_count);
+    }
+    return Verdict::kDeliver;
+  });
+  scenario_.client().ExpectHealthyCluster();
+  for (int step = 0; step < 50; ++step) {
+    scenario_.StartWrites(0, 1);
+    for (NodeId node = kFirstShard; node < kNodeCount; ++node) {
+      scenario_.client().AnswerQueries(node, {TotalQuery{}}, std::nullopt, kIgnoreResponse);
+    }
+    scenario_.world().RunFor(2ms);
+  }
+  scenario_.world().RunFor(1s);
+  EXPECT_GT(received_count, 0);
+  EXPECT_LT(4 * received_count, sent_count);
+}
+
+}  // namespace
+}  // namespace spantree::sim
