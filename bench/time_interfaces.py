@@ -1,4 +1,4 @@
-"""Times every interface on a small and a large input, then verifies the cluster's tree.
+"""Times every interface on a small and a large input, and verifies the generated graphs' tree.
 
 It needs an empty cluster, or starts a local one. HTTP requests are sent one at a time on one
 connection, and their bodies are built and checked outside the timed part.
@@ -7,17 +7,26 @@ connection, and their bodies are built and checked outside the timed part.
 import argparse
 import contextlib
 import csv
+import gzip
 import http.client
 import itertools
 import json
 import random
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
-from collections.abc import Iterator
+import timeit
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+
+import networkx
+import pandas
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "clients/python"))
+import spantree  # noqa: E402
 
 Row = dict[str, str]
 # The rows of an HTTP request and the number of requests.
@@ -33,6 +42,10 @@ def print_timing(label: str, row_count: int, durations_s: list[float]) -> None:
         f"{1e3 * max(durations_s):>12.2f}{row_count / median_s:>12.0f}",
         flush=True,
     )
+
+
+def time_calls(label: str, row_count: int, call: Callable[[], object], call_count: int = 3) -> None:
+    print_timing(label, row_count, timeit.repeat(call, "gc.enable()", number=1, repeat=call_count))
 
 
 class InterfaceTimer:
@@ -164,6 +177,65 @@ class InterfaceTimer:
         self.time_batched_queries(tree, row_count, request_count)
         return [graph_file, updates_file]
 
+    def time_planner_files(self, directory: Path, rows: list[tuple[str, str, float]]) -> None:
+        def time_command(label: str, row_count: int, *arguments: object) -> None:
+            time_calls(label, row_count, lambda: self.run_command(*arguments))
+
+        header = "Links\r\nFrom;To;Weight\r\n"
+        text = header + "".join(f'"{a}";"{b}";{cost}\r\n' for a, b, cost in rows).replace(".", ",")
+        (directory / "named.csv").write_text(text)
+        (directory / "named.gz").write_bytes(gzip.compress(text.encode(), 6))
+        time_calls(
+            "import, new names, ids",
+            len(rows),
+            lambda: self.run_command("import", directory / "named.csv"),
+            1,
+        )
+        time_command("import, names", len(rows), "import", directory / "named.csv", "--replace")
+        time_command(
+            "import, names, gzip", len(rows), "import", directory / "named.gz", "--replace"
+        )
+        tree = list(csv.DictReader(self.run_command("export")[1].decode().splitlines()))
+        sites = {link[name] for link in tree for name in ("site_a", "site_b")}
+        lines = (
+            f"{site},{random.uniform(5, 15):.5f},{random.uniform(47, 55):.5f}\n" for site in sites
+        )
+        (directory / "sites.csv").write_text("name,lon,lat\n" + "".join(lines))
+        time_command("export, names", len(tree), "export")
+        time_command("export, GeoJSON", len(tree), "export", "--sites", directory / "sites.csv")
+        time_command("path-max, names", 1, "path-max", rows[0][0], rows[-1][1])
+
+    def time_python_client(self, rows: list[tuple[str, str, float]]) -> None:
+        client = spantree.Client(self.endpoints)
+        frame = pandas.DataFrame(rows, columns=["source", "target", "weight"])
+        graph = networkx.from_pandas_edgelist(
+            frame, edge_attr=True, create_using=networkx.MultiGraph
+        )
+        for label, source in [("rows", rows), ("DataFrame", frame), ("NetworkX", graph)]:
+            time_calls(
+                f"Python put, {label}", len(rows), lambda: client.put_links(source, replace=True)
+            )
+        time_calls("Python export", client.get_total().link_count, client.export_tree)
+        queries = [spantree.PathMaxQuery(*row[:2]) for row in rows]
+        time_calls("Python queries, names", len(rows), lambda: client.run_queries(queries))
+        time_calls(
+            "Python path-max, names", 1, lambda: client.get_path_max(*random.choice(queries)), 200
+        )
+        time_calls("Python reprice", 1, lambda: client.apply_updates([spantree.Reprice(1, 1)]), 50)
+
+        from_version = client.get_total().version
+        client.apply_updates(spantree.Delete(index + 1) for index in range(len(rows)))
+        link_count = len(next(client.watch_tree(from_version)).removed)
+        time_calls("Python watch", link_count, lambda: next(client.watch_tree(from_version)))
+
+
+def draw_named_links(row_count: int) -> list[tuple[str, str, float]]:
+    names = [f"Site {index}" for index in range(2 + row_count // 2)]
+    return [
+        (random.choice(names), random.choice(names), random.randrange(10**6) / 100)
+        for _ in range(row_count)
+    ]
+
 
 def draw_fields(tree: list[Row]) -> Row:
     return {name: random.choice(tree)[name] for name in ("link_id", "site_a", "site_b")}
@@ -216,6 +288,10 @@ def main() -> None:
             directory / "large", options.sites, (options.rows, LARGE_REQUESTS[1])
         )
         print(timer.run_command("verify", *files)[1].decode(), end="")
+        for rows in map(draw_named_links, [SMALL_REQUESTS[0], options.rows]):
+            print()
+            timer.time_planner_files(directory, rows)
+            timer.time_python_client(rows)
 
 
 if __name__ == "__main__":

@@ -350,7 +350,6 @@ paths:
           example: "7"
           schema: {$ref: "#/components/schemas/Id"}
         - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
-        - {name: min_update_count, in: query, schema: {$ref: "#/components/schemas/Count"}}
       responses:
         "200":
           description: The number of updates that the job has stored

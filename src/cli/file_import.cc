@@ -50,6 +50,9 @@ class FileImport {
       : command_(command), options_(std::move(options)) {
     if (options_.has_site_names.value_or(true)) options_.csv.site_names = &site_names_;
     options_.csv.detects_site_names = !options_.has_site_names.has_value();
+    options_.csv.is_stored_name = [this](std::string_view text) {
+      return site_name_client_.FetchAllNamesOnce().FindName(HashSiteName(text)) == text;
+    };
   }
 
   void Run() {
@@ -78,13 +81,13 @@ class FileImport {
     InputFile input(options_.path);
     if (input.is_seekable()) {
       ProgressReporter progress("validating");
-      file_ = ValidateCsvFile(input, options_.csv, [&](uint64_t row_count) {
+      file_rows_ = ValidateCsvFile(input, options_.csv, [&](uint64_t row_count) {
         progress.Update(row_count, input.GetReadFraction());
       });
-      CheckSkippedRowCount(file_->rows.row_count);
+      CheckSkippedRowCount(file_rows_->row_count);
     }
     CsvReader reader(input.stream(), options_.csv);
-    if (file_ || options_.job_name) ResumeJob();
+    if (options_.job_name != "") ResumeJob(input.FinishHash());
     RowSummary skipped;
     while (reader.SkipRows(std::min<uint64_t>(4096, skipped_row_count_ - skipped.row_count),
                            skipped) > 0) {
@@ -100,28 +103,38 @@ class FileImport {
         fmt::format("cannot skip {} rows: the input has {}", skipped_row_count_, row_count));
   }
 
-  void ResumeJob() {
-    StartJob();
+  void ResumeJob(uint64_t content_hash) {
+    const std::string option_text =
+        fmt::format("{} {} {}", options_.skipped_row_count, *options_.csv.first_link_id,
+                    options_.csv.column_mapping);
+    job_name_ = options_.job_name.value_or(
+        fmt::format("{:016x}", ComputeChecksum(option_text, content_hash)));
+    uint64_t stored_row_count = StartJob();
     if (options_.restarts_job) {
       FinishJob();
-      StartJob();
+      stored_row_count = StartJob();
     }
-    if (skipped_row_count_ == options_.skipped_row_count) return;
+    if (stored_row_count == 0) return;
+    if (!IsInputIdentified()) {
+      throw InputError(
+          fmt::format("an interrupted pipe with the same beginning has stored {} rows, and it is "
+                      "unknown whether the rest is the same; {}, or pass --restart",
+                      stored_row_count, DescribeResumption()));
+    }
+    skipped_row_count_ += stored_row_count;
     fmt::print(stderr,
                "resuming after row {} of an interrupted run; --restart applies all rows again\n",
                skipped_row_count_);
   }
 
-  void StartJob() {
+  // Returns the number of rows that earlier runs have stored.
+  uint64_t StartJob() {
     const boost::json::value session = command_.SendRequest("POST", "/v1/sessions");
     job_session_ = SessionId(ParseUnsigned("session", session.at("session").as_string()));
-    const std::string target =
-        fmt::format("/v1/jobs?key={}&session={}&min_update_count={}",
-                    options_.job_name ? ComputeChecksum(*options_.job_name) : file_->hash,
-                    *job_session_, options_.skipped_row_count);
-    skipped_row_count_ =
-        command_.SendRequest("POST", target).at("update_count").to_number<uint64_t>();
     command_.client().UseOnlySession(*job_session_);
+    const std::string target =
+        fmt::format("/v1/jobs?key={}&session={}", ComputeChecksum(job_name_), *job_session_);
+    return command_.SendRequest("POST", target).at("update_count").to_number<uint64_t>();
   }
 
   void FinishJob() {
@@ -157,16 +170,17 @@ class FileImport {
     const QueryResults results = command_.AnswerQuery(TotalQuery{});
     const uint64_t site_count = std::get<TreeSummary>(results.results.at(0)).site_count;
     if (rows.row_count >= site_count) return 0;
-    return file_ ? std::nullopt : std::optional(site_count - rows.row_count);
+    return file_rows_ ? std::nullopt : std::optional(site_count - rows.row_count);
   }
 
   void WriteRows(CsvReader& reader) {
     const std::vector<Update> prefetched_rows =
-        reader.ReadUpdates(file_ || options_.is_bulk ? 0 : kMinBulkRowCount);
+        reader.ReadUpdates(file_rows_ || options_.is_bulk ? 0 : kMinBulkRowCount);
     const auto is_put = [](const Update& update) { return update.operation == Operation::kPut; };
     const RowSummary rows =
-        file_ ? RowSummary{file_->rows.row_count - skipped_row_count_, file_->rows.has_only_puts}
-              : RowSummary{prefetched_rows.size(), std::ranges::all_of(prefetched_rows, is_put)};
+        file_rows_
+            ? RowSummary{file_rows_->row_count - skipped_row_count_, file_rows_->has_only_puts}
+            : RowSummary{prefetched_rows.size(), std::ranges::all_of(prefetched_rows, is_put)};
     PrepareRows(skipped_row_count_ + rows.row_count);
 
     BulkWriteOptions options{.prefetched_rows = prefetched_rows,
@@ -180,12 +194,20 @@ class FileImport {
     options.on_progress = [&](uint64_t row_count) {
       const double fraction =
           static_cast<double>(row_count) / std::max<uint64_t>(1, rows.row_count);
-      progress.Update(row_count, file_ ? std::optional(fraction) : std::nullopt);
+      progress.Update(row_count, file_rows_ ? std::optional(fraction) : std::nullopt);
     };
     options.is_interrupted = [] { return is_interrupted != 0; };
     for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleInterrupt);
     report_ = WriteAllRows(command_.io_context(), command_.client(), reader, options);
     for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
+  }
+
+  // Of a pipe, only the first block is hashed, which does not identify the rest.
+  bool IsInputIdentified() const { return file_rows_ || options_.job_name; }
+
+  std::string DescribeResumption() const {
+    if (IsInputIdentified()) return "run the same command again to resume";
+    return fmt::format("send the same rows with --job {} to resume", job_name_);
   }
 
   std::string DescribeStoredRows() const {
@@ -200,7 +222,7 @@ class FileImport {
                           last_row + report_.unknown_row_count);
     }
     text += ", and no later row was stored; ";
-    if (job_session_) return text + "run the same command again to resume";
+    if (job_session_) return text + DescribeResumption();
     return text +
            fmt::format("continue with --skip-rows {}{}", last_row,
                        report_.unknown_row_count > 0 ? ", which may apply those rows twice" : "");
@@ -228,7 +250,8 @@ class FileImport {
   ImportOptions options_;
   SiteNameTable site_names_;
   SiteNameClient site_name_client_{command_.options()};
-  std::optional<ValidatedFile> file_;  // Absent for a pipe.
+  std::optional<RowSummary> file_rows_;  // Absent for a pipe.
+  std::string job_name_;
   std::optional<SessionId> job_session_;
   uint64_t skipped_row_count_ = options_.skipped_row_count;
   ClientCommand link_id_checker_{command_.options(), false};

@@ -1,7 +1,7 @@
 // Stores the rows of a CSV file or pipe exactly once, across interruptions.
 //
-// A file is validated before anything is sent. Its rows are written within a job (log/catalog.h)
-// whose key is the file's hash, so the cluster knows how many an earlier run has stored.
+// A file is validated before anything is sent. The rows are written within a job (log/catalog.h)
+// whose key is the input's hash, so the cluster knows how many an earlier run has stored.
 #pragma once
 
 #include "cli/client_command.h"

@@ -21,6 +21,9 @@ class SiteNameClient {
   // The result has at least the stored names of `ids`.
   const SiteNameTable& FetchNames(std::vector<SiteId> ids);
   const SiteNameTable& FetchAllNames();
+  const SiteNameTable& FetchAllNamesOnce() {
+    return std::exchange(has_fetched_all_, true) ? fetched_names_ : FetchAllNames();
+  }
   // `text` is an id or a stored name.
   SiteId ResolveSite(std::string_view field_name, std::string_view text);
   std::string InsertNames(std::string_view json) {
@@ -34,6 +37,7 @@ class SiteNameClient {
 
   ClientCommand command_;
   bool fetches_names_;
+  bool has_fetched_all_ = false;
   SiteNameTable fetched_names_;
   size_t stored_byte_count_ = 0;
 };

@@ -35,19 +35,20 @@ class TreeFormatter {
   }
 
   std::string FormatLinks(std::span<const Link> links, const SiteNameTable& names) {
-    if (!is_json_) AppendNamedCsvRows(links, names, text_);
-    for (size_t index = 0; is_json_ && index < links.size(); ++index) {
-      if (link_count_ + index > 0) text_ += ',';
-      if (!geojson_writer_) {
-        AppendLinkJson(links[index], text_);
-      } else if (!geojson_writer_->AppendFeature(links[index], names, text_ += '\n') &&
-                 ++unlocated_count_ == 1) {
-        AppendNamedCsvRows(links.subspan(index, 1), names, first_unlocated_row_);
+    if (geojson_writer_) {
+      for (const Link& link : geojson_writer_->AppendFeatures(links, names, text_)) {
+        if (++unlocated_count_ == 1) AppendNamedCsvRows({&link, 1}, names, first_unlocated_row_);
       }
+    } else if (is_json_) {
+      for (const Link& link : links) {
+        if (link_count_ > 0 || &link != links.data()) text_ += ',';
+        AppendLinkJson(link, text_);
+      }
+      if (!names.lines().empty()) text_ = InsertSiteNames(text_, names);
+    } else {
+      AppendNamedCsvRows(links, names, text_);
     }
     link_count_ += links.size();
-    if (is_json_ && !geojson_writer_ && !names.lines().empty())
-      text_ = InsertSiteNames(text_, names);
     return std::exchange(text_, {});
   }
 
@@ -75,14 +76,10 @@ class TreeFormatter {
 void ExportTree(ClientCommand& command, const ExportFlags& flags) {
   TreeFormatter formatter(flags, command.is_json());
   SiteNameClient names(command.options());
-  // Names are stored before their links, so one fetch after the export's start has them all.
-  bool needs_names = !flags.prints_site_ids;
   ProgressReporter progress("exporting");
   const auto print_links = [&](std::span<const Link> links) {
-    if (needs_names && !FindNamedSites(links).empty()) {
-      names.FetchAllNames();
-      needs_names = false;
-    }
+    // Names are stored before their links, so one fetch after the export's start has them all.
+    if (!flags.prints_site_ids && !FindNamedSites(links).empty()) names.FetchAllNamesOnce();
     WriteOutput(formatter.FormatLinks(links, names.fetched_names()));
     progress.Update(formatter.link_count(), std::nullopt);
   };

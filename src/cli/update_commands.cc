@@ -33,9 +33,8 @@ void AddFormatOptions(CLI::App& command, ImportOptions& options) {
 }
 
 void AddTransferOptions(CLI::App& command, ImportOptions& options) {
-  command.add_option(
-      "--job", options.job_name,
-      "Resume by this name instead of the file's content; a pipe needs it to resume");
+  command.add_option("--job", options.job_name,
+                     "Resume by this name instead of the content; '' disables resuming");
   command.add_flag("--restart", options.restarts_job,
                    "Do not resume an interrupted run: apply its rows again");
   command

@@ -5,6 +5,7 @@
 #include "format/csv_writer.h"
 #include "format/site_fields.h"
 #include "graph/check.h"
+#include "graph/parallel_for.h"
 
 namespace spantree {
 namespace {
@@ -106,6 +107,39 @@ uint64_t CsvReader::SkipRows(uint64_t max_count, RowSummary& summary) {
   return summary.link_ids.size();
 }
 
+// A part starts after a line feed, which ends a row if all rows before it are plain.
+uint64_t CsvReader::SkipPlainRows(size_t thread_count, RowSummary& summary) {
+  summary.link_ids.clear();
+  if (!allows_plain_rows_ || !has_read_put_ || HasField(kOpField)) return 0;
+  const std::string_view text = tokenizer_.GetBufferedText();
+  const auto find_start = [&](size_t part) {
+    return text.substr(0, text.size() * part / thread_count).rfind('\n') + 1;
+  };
+  std::vector<std::pair<size_t, std::vector<LinkId>>> parts(thread_count);
+  RunInParallel(thread_count, thread_count, [&, dialect = GetPlainDialect()](size_t part) {
+    std::vector<LinkId> ids;
+    size_t offset = find_start(part);
+    for (const size_t end = find_start(part + 1); offset < end;) {
+      LinkId id;
+      const size_t length = MeasurePlainCsvRow(text.substr(offset), dialect, id);
+      if (length == 0) break;
+      ids.push_back(id);
+      offset += length;
+    }
+    parts[part] = {offset, std::move(ids)};
+  });
+  size_t byte_count = 0;
+  for (size_t part = 0; part < thread_count && byte_count == find_start(part); ++part) {
+    const auto& [end_offset, ids] = parts[part];
+    byte_count = end_offset;
+    summary.link_ids.insert(summary.link_ids.end(), ids.begin(), ids.end());
+  }
+  if (byte_count > 0) tokenizer_.SkipRecords(summary.link_ids.size(), byte_count);
+  row_count_ += summary.link_ids.size();
+  summary.row_count += summary.link_ids.size();
+  return summary.link_ids.size();
+}
+
 void CsvReader::RejectRow(std::string_view message) const {
   throw InputError(
       fmt::format("line {} (row {}): {}", line_number_, row_count_, header_.AppendColumn(message)));
@@ -118,7 +152,7 @@ PlainCsvDialect CsvReader::GetPlainDialect() const {
 // `length` is 0 if the next row is not plain.
 bool CsvReader::ConsumePlainRow(size_t length) {
   if (length == 0) return false;
-  tokenizer_.SkipRecord(length);
+  tokenizer_.SkipRecords(1, length);
   line_number_ = tokenizer_.line_number();
   ++row_count_;
   return true;
@@ -153,7 +187,17 @@ SiteNameTable* CsvReader::SelectSiteNames(std::string_view site_a, std::string_v
     options_.detects_site_names = false;
     allows_plain_rows_ = false;
   }
-  return options_.detects_site_names ? nullptr : options_.site_names;
+  if (!options_.detects_site_names) return options_.site_names;
+  for (const auto& [field_name, text] :
+       {std::pair("site_a", site_a), std::pair("site_b", site_b)}) {
+    if ((text.starts_with('0') || text.ends_with(".0")) && text != "0" && options_.is_stored_name &&
+        options_.is_stored_name(text)) {
+      throw InputError(
+          fmt::format("{} {} is both an id and a stored name; pass --site-names or --no-site-names",
+                      field_name, QuoteValue(text)));
+    }
+  }
+  return nullptr;
 }
 
 // The first cost with a separator decides for the whole input, unless it is ambiguous.

@@ -3,6 +3,7 @@
 // and the value. Memory use is independent of the input size.
 #pragma once
 
+#include <functional>
 #include <istream>
 #include <optional>
 #include <string_view>
@@ -28,12 +29,15 @@ struct CsvOptions {
   SiteNameTable* site_names = nullptr;
   // If true, that holds only if both sites of the first put resemble names.
   bool detects_site_names = false;
+  // If set, a site such as "007" in an input that was detected to have ids is refused if this
+  // returns true for it.
+  std::function<bool(std::string_view)> is_stored_name;
 };
 
 struct RowSummary {
   uint64_t row_count = 0;
   bool has_only_puts = true;
-  std::vector<LinkId> link_ids;  // Of the last call of SkipRows.
+  std::vector<LinkId> link_ids;  // Of the last call only.
 };
 
 class CsvReader {
@@ -48,6 +52,8 @@ class CsvReader {
   // Consumes and validates the same rows as ReadUpdates, but faster, and adds them to `summary`.
   // Returns their count.
   uint64_t SkipRows(uint64_t max_count, RowSummary& summary);
+  // Like SkipRows, for the plain rows at the start of the buffer, which may be none.
+  uint64_t SkipPlainRows(size_t thread_count, RowSummary& summary);
   // True if no byte remains.
   bool IsAtEnd() { return tokenizer_.IsAtEnd(); }
 

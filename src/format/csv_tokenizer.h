@@ -30,10 +30,12 @@ class CsvTokenizer {
 
   // The buffered start of the remaining input, for a caller that parses a record itself.
   std::string_view GetUnreadText() const { return unread_.substr(0, kMaxRecordBytes); }
-  // Consumes such a record, which is one line. It does not set fields() or record_text().
-  void SkipRecord(size_t byte_count) {
+  std::string_view GetBufferedText() const { return unread_; }
+  // Consumes such records, each of which is one line. It does not set fields() or record_text().
+  void SkipRecords(size_t record_count, size_t byte_count) {
     unread_.remove_prefix(byte_count);
-    line_number_ = next_line_number_++;
+    next_line_number_ += record_count;
+    line_number_ = next_line_number_ - 1;
   }
 
   void set_delimiter(char delimiter) { delimiter_ = delimiter; }

@@ -2,10 +2,12 @@
 
 #include "format/duplicate_finder.h"
 #include "graph/check.h"
-#include "io/checksum.h"
+#include "graph/parallel_for.h"
 
 namespace spantree {
 namespace {
+
+constexpr size_t kMaxThreadCount = 8;
 
 [[noreturn]] void RejectDuplicate(InputFile& input, const CsvOptions& options, LinkId id) {
   CsvReader reader(input.stream(), options);
@@ -22,20 +24,28 @@ namespace {
 
 }  // namespace
 
-ValidatedFile ValidateCsvFile(InputFile& input, const CsvOptions& options,
-                              const std::function<void(uint64_t row_count)>& on_progress) {
+RowSummary ValidateCsvFile(InputFile& input, const CsvOptions& options,
+                           const std::function<void(uint64_t row_count)>& on_progress) {
   CsvReader reader(input.stream(), options);
   DuplicateFinder finder;
   RowSummary rows;
-  while (reader.SkipRows(4096, rows) > 0) {
-    if (reader.HasField(kLinkIdField) && !reader.HasField(kOpField)) finder.AddIds(rows.link_ids);
+  const size_t thread_count = std::min(GetCoreCount(), kMaxThreadCount);
+  const bool needs_distinct_ids = reader.HasField(kLinkIdField) && !reader.HasField(kOpField);
+  do {
+    const uint64_t start_offset = reader.consumed_bytes();
+    reader.SkipPlainRows(thread_count, rows);
+    if (needs_distinct_ids) finder.AddIds(rows.link_ids);
+    // A row that is not plain discards the work of later parts, so the next attempt is deferred.
+    const bool was_plain = reader.consumed_bytes() - start_offset > CsvTokenizer::kMaxRecordBytes;
+    reader.SkipRows(was_plain ? 32 : 100'000, rows);
+    if (needs_distinct_ids) finder.AddIds(rows.link_ids);
     on_progress(rows.row_count);
-  }
-  const uint64_t content_hash = input.Rewind();
-  if (const std::optional<LinkId> id = finder.FindDuplicate()) RejectDuplicate(input, options, *id);
-  const std::string option_text =
-      fmt::format("{} {}", options.first_link_id.value_or(LinkId()), options.column_mapping);
-  return {std::move(rows), ComputeChecksum(option_text, content_hash)};
+  } while (!rows.link_ids.empty());
+  input.FinishHash();
+  input.Rewind();
+  if (const std::optional<LinkId> id = finder.FindDuplicate(thread_count))
+    RejectDuplicate(input, options, *id);
+  return rows;
 }
 
 }  // namespace spantree

@@ -11,8 +11,6 @@
 namespace spantree {
 namespace {
 
-constexpr size_t kMaxThreadCount = 8;
-
 [[noreturn]] void ThrowFileError(int error_number) {
   throw std::system_error(error_number, std::generic_category(),
                           "cannot keep the link ids in a temporary file in TMPDIR=" +
@@ -41,9 +39,9 @@ void DuplicateFinder::SpillBlock(Partition& partition) {
   partition.ids.clear();
 }
 
-std::optional<LinkId> DuplicateFinder::FindDuplicate() const {
+std::optional<LinkId> DuplicateFinder::FindDuplicate(size_t thread_count) const {
   std::vector<std::optional<LinkId>> duplicates(partitions_.size());
-  RunInParallel(partitions_.size(), std::min(GetCoreCount(), kMaxThreadCount),
+  RunInParallel(partitions_.size(), thread_count,
                 [&](size_t index) { duplicates[index] = SearchPartition(partitions_[index]); });
   return std::ranges::max(duplicates);
 }

@@ -19,7 +19,7 @@ class DuplicateFinder {
   explicit DuplicateFinder(size_t ids_per_block = 16'384) : ids_per_block_(ids_per_block) {}
 
   void AddIds(std::span<const LinkId> ids);
-  std::optional<LinkId> FindDuplicate() const;
+  std::optional<LinkId> FindDuplicate(size_t thread_count) const;
 
  private:
   static constexpr int kPartitionBits = 9;

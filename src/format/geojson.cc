@@ -1,5 +1,7 @@
 #include "format/geojson.h"
 
+#include <fmt/compile.h>
+
 #include <boost/json/serialize.hpp>
 #include <charconv>
 #include <cmath>
@@ -77,42 +79,68 @@ const GeoJsonWriter::Site* GeoJsonWriter::FindSite(SiteId id) const {
 }
 
 // Section 3.1.9 of the RFC cuts a line at the antimeridian.
-std::string GeoJsonWriter::FormatLine(const Site& start, const Site& end) {
+void GeoJsonWriter::AppendLine(const Site& start, const Site& end, std::string& output) {
   const double wrapped_degrees = 360 - std::abs(start.longitude - end.longitude);
   if (wrapped_degrees >= 180) {
-    return fmt::format(R"({{"type":"LineString","coordinates":[[{},{}],[{},{}]]}})",
-                       start.longitude, start.latitude, end.longitude, end.latitude);
+    std::array<char, 256> text;  // A double takes at most 24 characters.
+    output.append(
+        text.data(),
+        fmt::format_to(text.data(),
+                       FMT_COMPILE(R"({{"type":"LineString","coordinates":[[{},{}],[{},{}]]}})"),
+                       start.longitude, start.latitude, end.longitude, end.latitude));
+    return;
   }
   const double fraction =
       wrapped_degrees == 0 ? 0 : (180 - std::abs(start.longitude)) / wrapped_degrees;
   const double longitude = std::copysign(180, start.longitude);
   const double latitude = std::lerp(start.latitude, end.latitude, fraction);
-  return fmt::format(
+  output += fmt::format(
       R"({{"type":"MultiLineString","coordinates":[[[{},{}],[{},{}]],[[{},{}],[{},{}]]]}})",
       start.longitude, start.latitude, longitude, latitude, -longitude, latitude, end.longitude,
       end.latitude);
 }
 
-bool GeoJsonWriter::AppendFeature(const Link& link, const SiteNameTable& names,
-                                  std::string& output) const {
+void GeoJsonWriter::AppendFeature(const Link& link, const Site* start, const Site* end,
+                                  const SiteNameTable& names, std::string& output) {
   AppendText(output, R"({"type":"Feature","properties":{"link_id":")", link.id, R"(","cost":)",
              link.cost);
-  const auto append_site = [&](std::string_view site_key, std::string_view name_key, SiteId id) {
-    const Site* const site = FindSite(id);
+  const auto append_site = [&](std::string_view site_key, std::string_view name_key, SiteId id,
+                               const Site* site) {
     const boost::json::string_view name = names.FindName(id);
     output += site_key;
-    if (name.empty()) AppendText(output, "\"", id, "\"");
-    if (!name.empty()) output += boost::json::serialize(name);
+    if (name.empty()) {
+      AppendText(output, "\"", id, "\"");
+    } else {
+      output += boost::json::serialize(name);
+    }
     if (site != nullptr && !site->name.empty()) {
       output.append(name_key) += boost::json::serialize(boost::json::string_view(site->name));
     }
-    return site;
   };
-  const Site* const start = append_site(R"(,"site_a":)", R"(,"name_a":)", link.site_a);
-  const Site* const end = append_site(R"(,"site_b":)", R"(,"name_b":)", link.site_b);
-  const bool is_located = start != nullptr && end != nullptr;
-  output.append(R"(},"geometry":)").append(is_located ? FormatLine(*start, *end) : "null") += '}';
-  return is_located;
+  append_site(R"(,"site_a":)", R"(,"name_a":)", link.site_a, start);
+  append_site(R"(,"site_b":)", R"(,"name_b":)", link.site_b, end);
+  output += R"(},"geometry":)";
+  if (start != nullptr && end != nullptr) {
+    AppendLine(*start, *end, output);
+  } else {
+    output += "null";
+  }
+  output += '}';
+}
+
+std::vector<Link> GeoJsonWriter::AppendFeatures(std::span<const Link> links,
+                                                const SiteNameTable& names, std::string& output) {
+  // In a loop of their own, the cache misses of the lookups overlap.
+  std::vector<std::pair<const Site*, const Site*>> ends;
+  for (const Link& link : links) ends.emplace_back(FindSite(link.site_a), FindSite(link.site_b));
+  std::vector<Link> unlocated_links;
+  for (size_t index = 0; index < links.size(); ++index) {
+    const auto [start, end] = ends[index];
+    output += std::exchange(has_features_, true) ? ",\n" : "\n";
+    AppendFeature(links[index], start, end, names, output);
+    if (start == nullptr || end == nullptr) unlocated_links.push_back(links[index]);
+  }
+  return unlocated_links;
 }
 
 }  // namespace spantree

@@ -14,8 +14,10 @@ class GeoJsonWriter {
   // Reads the sites file; `column_mapping` is as in CsvHeader. Throws InputError.
   GeoJsonWriter(std::istream& sites_input, std::string_view column_mapping);
 
-  // Returns false if the geometry is null, because a site has no unique position.
-  bool AppendFeature(const Link& link, const SiteNameTable& names, std::string& output) const;
+  // Appends one line per link, with the commas of a JSON array between them, also across calls.
+  // Returns the links whose geometry is null, because a site has no unique position.
+  std::vector<Link> AppendFeatures(std::span<const Link> links, const SiteNameTable& names,
+                                   std::string& output);
 
  private:
   struct Site {
@@ -27,9 +29,12 @@ class GeoJsonWriter {
 
   void AddSite(const CsvHeader& header, CsvRecord record);
   const Site* FindSite(SiteId id) const;
-  static std::string FormatLine(const Site& start, const Site& end);
+  static void AppendLine(const Site& start, const Site& end, std::string& output);
+  static void AppendFeature(const Link& link, const Site* start, const Site* end,
+                            const SiteNameTable& names, std::string& output);
 
   boost::unordered_flat_map<SiteId, Site> sites_;
+  bool has_features_ = false;
 };
 
 }  // namespace spantree

@@ -36,10 +36,13 @@ double InputFile::GetReadFraction() const {
   return static_cast<double>(gzoffset(file_)) / static_cast<double>(*byte_count_);
 }
 
-uint64_t InputFile::Rewind() {
+void InputFile::Rewind() {
   SPANTREE_CHECK(gzrewind(file_) == 0, "errno={}", errno);
   stream_.clear();
-  is_rewound_ = true;
+}
+
+uint64_t InputFile::FinishHash() {
+  is_hashing_ = false;
   return XXH3_64bits_digest(&hasher_->state);
 }
 
@@ -53,7 +56,7 @@ std::streamsize InputFile::xsgetn(char* output, std::streamsize max_bytes) {
                                  error_code == Z_ERRNO ? "input" : "gzip data",
                                  message.substr(message.find('>') + 2)));
   }
-  if (is_seekable() && !is_rewound_) XXH3_64bits_update(&hasher_->state, output, read_bytes);
+  if (is_hashing_) XXH3_64bits_update(&hasher_->state, output, read_bytes);
   return static_cast<std::streamsize>(read_bytes);
 }
 

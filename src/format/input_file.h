@@ -20,11 +20,12 @@ class InputFile : private std::streambuf {
   // Supports only read().
   std::istream& stream() { return stream_; }
   bool is_seekable() const { return byte_count_.has_value(); }
+  // Returns a hash of the decompressed bytes that were read before the first call.
+  uint64_t FinishHash();
 
   // These need a seekable input.
   double GetReadFraction() const;
-  // Returns a hash of the decompressed bytes that were read before the first call.
-  uint64_t Rewind();
+  void Rewind();
 
  private:
   struct Hasher;
@@ -34,7 +35,7 @@ class InputFile : private std::streambuf {
   gzFile_s* file_ = nullptr;
   std::optional<uint64_t> byte_count_;
   std::unique_ptr<Hasher> hasher_;
-  bool is_rewound_ = false;
+  bool is_hashing_ = true;
   std::istream stream_{this};
 };
 

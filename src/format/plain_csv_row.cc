@@ -18,7 +18,7 @@ constexpr size_t kMaxCostLength = 17;
 }
 
 [[gnu::always_inline]] inline bool ConsumeId(std::string_view& text, uint64_t& id) {
-  return ConsumeDigits(text, id) && ConsumePrefix(text, ",");
+  return (ConsumePrefix(text, "0") || ConsumeDigits(text, id)) && ConsumePrefix(text, ",");
 }
 
 [[gnu::always_inline]] inline bool ConsumeCost(std::string_view& text, bool has_decimal_point,
@@ -56,7 +56,21 @@ constexpr size_t kMaxCostLength = 17;
   constexpr uint64_t kLimitPrefix = 0x3138343436373434;
   uint64_t prefix = 0;
   std::memcpy(&prefix, text, sizeof(prefix));
+  if (text[0] == '0') return length == 1;
   return length - 1 < 19 + static_cast<size_t>(__builtin_bswap64(prefix) < kLimitPrefix);
+}
+
+// Converts 1 to 20 digits that are known to be an id. It may read 7 bytes after them.
+[[gnu::always_inline]] inline uint64_t ConvertId(const char* text, size_t length) {
+  const auto load_digits = [&](size_t offset) {
+    uint64_t word = 0;
+    std::memcpy(&word, text + offset, sizeof(word));
+    return word & kEachByte * 0x0f;
+  };
+  size_t offset = (length - 1) % 8 + 1;
+  uint64_t id = CombineDigits(load_digits(0) << 8 * (8 - offset));
+  for (; offset < length; offset += 8) id = id * kWordScale + CombineDigits(load_digits(offset));
+  return id;
 }
 
 }  // namespace
@@ -66,6 +80,7 @@ size_t MeasurePlainCsvRow(std::string_view text, PlainCsvDialect dialect, LinkId
   if (dialect.has_op_column || text.size() < 128) return 0;
   const char* const row = text.data();
   uint64_t id_ends = FindNonDigits(row) | uint64_t{FindNonDigits(row + 32)} << 32;
+  const size_t link_id_length = std::countr_zero(id_ends);
   size_t start = 0;
   for (int field = 0; field < 3; ++field, id_ends &= id_ends - 1) {
     const size_t end = std::countr_zero(id_ends);
@@ -82,8 +97,8 @@ size_t MeasurePlainCsvRow(std::string_view text, PlainCsvDialect dialect, LinkId
   }
   if (length > kMaxCostLength) return 0;
   if (cost[length] == '\r') ++length;
-  link_id = {};
-  return cost[length] == '\n' && ConsumeDigits(text, link_id.value) ? start + length + 1 : 0;
+  link_id = LinkId(ConvertId(row, link_id_length));
+  return cost[length] == '\n' ? start + length + 1 : 0;
 }
 
 size_t ParsePlainCsvRow(std::string_view text, PlainCsvDialect dialect, Update& update) {

@@ -1,5 +1,5 @@
 // A single-pass parser for the rows that programs write: the columns of graph.csv or updates.csv in
-// their canonical order, with commas, and without quotes, spaces, signs or exponents.
+// their canonical order, with commas, and without quotes, spaces, signs, exponents or padded ids.
 #pragma once
 
 #include <string_view>

@@ -12,8 +12,9 @@ namespace spantree {
 namespace {
 
 // What pandas, QGIS and spreadsheets write for a missing value.
-constexpr auto kMissingValues = std::to_array<std::string_view>(
-    {"nan", "NaN", "<NA>", "NULL", "null", "#N/A", "#REF!", "#VALUE!", "#NAME?"});
+constexpr auto kMissingValues =
+    std::to_array<std::string_view>({"nan", "NaN", "<NA>", "NULL", "null", "#N/A", "#REF!",
+                                     "#VALUE!", "#NAME?", "#DIV/0!", "N/A", "n/a"});
 
 bool ResemblesNumber(std::string_view text) {
   return text.find_first_not_of("0123456789.,+-eE ") == text.npos && text.find_first_of("eE") != 0;

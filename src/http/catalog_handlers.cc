@@ -120,7 +120,6 @@ HandlerResult HandleStartJob(Connection& connection, Request& request) {
   wire::Job& job = *call.mutable_start_job();
   job.set_key(request.target.GetUnsigned("key"));
   job.set_session(request.target.GetUnsigned("session"));
-  job.set_update_count(request.target.FindUnsigned<uint64_t>("min_update_count").value_or(0));
   const auto reply = co_await CallCatalog(connection, std::move(call));
   if (!reply) co_return MakeErrorResponse(reply.error());
   co_return Response{fmt::format("{{\"update_count\":{}}}\n", reply->update_count())};

@@ -30,7 +30,7 @@ constexpr auto kRoutes = std::to_array<Route>({
      HandleUpdates,
      {"session", "sequence", "decimal_separator", "bulk", "names", "columns"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
-    {"POST", "/v1/jobs", Access::kWrite, HandleStartJob, {"key", "session", "min_update_count"}},
+    {"POST", "/v1/jobs", Access::kWrite, HandleStartJob, {"key", "session"}},
     {"POST", "/v1/jobs/finish", Access::kWrite, HandleFinishJob, {"session"}},
     {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids"}},
     {"POST", "/v1/sites/add", Access::kWrite, HandleAddSites},

@@ -2,15 +2,15 @@
 
 namespace spantree {
 
-Catalog::Catalog(const wire::CatalogSnapshot& snapshot) {
+Catalog::Catalog(const wire::CatalogSnapshot& snapshot)
+    : unindexed_site_names_(snapshot.site_names()) {
   for (const wire::Job& job : snapshot.jobs()) jobs_.emplace(job.session(), job);
-  site_names_.AddLines(snapshot.site_names());
 }
 
 wire::CatalogSnapshot Catalog::MakeSnapshot() const {
   wire::CatalogSnapshot snapshot;
   for (const auto& [session, job] : jobs_) *snapshot.add_jobs() = job;
-  snapshot.set_site_names(site_names_.lines());
+  snapshot.set_site_names(site_names_.lines() + unindexed_site_names_);
   return snapshot;
 }
 
@@ -20,14 +20,14 @@ SessionId Catalog::Apply(const wire::CatalogRequest& request) {
     return jobs_.erase(session) > 0 ? session : SessionId();
   }
   if (!request.has_start_job()) {
-    site_names_.AddLines(request.add_site_names());
+    unindexed_site_names_ += request.add_site_names();
     return {};
   }
   wire::Job job = request.start_job();
   const SessionId session(job.session());
   SessionId previous_session;
   if (const wire::Job* previous = FindJob(job.key())) {
-    job.set_update_count(std::max(job.update_count(), previous->update_count()));
+    job.set_update_count(previous->update_count());
     previous_session = SessionId(previous->session());
     jobs_.erase(previous_session);
   }
@@ -51,6 +51,11 @@ const wire::Job* Catalog::FindJob(uint64_t key) const {
     if (job.key() == key) return &job;
   }
   return nullptr;
+}
+
+const SiteNameTable& Catalog::GetSiteNames() const {
+  site_names_.AddLines(std::exchange(unindexed_site_names_, {}));
+  return site_names_;
 }
 
 bool AppendSiteNames(const SiteNameTable& table, const wire::SiteIds& sites, std::string& lines) {

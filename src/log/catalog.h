@@ -27,11 +27,13 @@ class Catalog {
 
   const wire::Job* FindJob(uint64_t key) const;
   const std::map<SessionId, wire::Job>& jobs() const { return jobs_; }
-  const SiteNameTable& site_names() const { return site_names_; }
+  const SiteNameTable& GetSiteNames() const;
 
  private:
   std::map<SessionId, wire::Job> jobs_;
-  SiteNameTable site_names_;
+  // Only a leader looks names up, so followers and compaction do not spend the time to index them.
+  mutable SiteNameTable site_names_;
+  mutable std::string unindexed_site_names_;
 };
 
 // Appends the lines of those `sites` that have a name. Returns false unless that is all of them.

@@ -16,9 +16,9 @@ std::optional<Error> CheckJob(const LogState& state, const wire::Job& job) {
                                                      session, jobs.at(session).key())};
   }
   if (jobs.size() >= kMaxJobCount && state.catalog().FindJob(job.key()) == nullptr) {
-    return Error{wire::TOO_LARGE,
-                 fmt::format("{} jobs are unfinished; finish one, or send the rows through a pipe",
-                             jobs.size())};
+    return Error{
+        wire::TOO_LARGE,
+        fmt::format("{} jobs are unfinished; finish one, or import with --job ''", jobs.size())};
   }
   return std::nullopt;
 }
@@ -31,9 +31,9 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest 
   wire::CatalogReply& reply = *message.mutable_log()->mutable_catalog_reply();
   if (request.has_find_site_names()) {
     const wire::SiteIds& sites = request.find_site_names();
-    if (sites.ids().empty()) reply.set_site_names(catalog.site_names().lines());
+    if (sites.ids().empty()) reply.set_site_names(catalog.GetSiteNames().lines());
     // A name never changes, but only a leader that can still commit knows that one is absent.
-    if (!AppendSiteNames(catalog.site_names(), sites, *reply.mutable_site_names())) {
+    if (!AppendSiteNames(catalog.GetSiteNames(), sites, *reply.mutable_site_names())) {
       AppendCommand({});
     }
     return replies_.ReplyAfterCommit(caller, std::move(message));
@@ -45,7 +45,7 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest 
       return RefuseFinally(caller, *error);
   } else if (request.has_add_site_names()) {
     try {
-      request.set_add_site_names(catalog.site_names().FindNewLines(request.add_site_names()));
+      request.set_add_site_names(catalog.GetSiteNames().FindNewLines(request.add_site_names()));
     } catch (const InputError& error) {
       return RefuseFinally(caller, {wire::INVALID_ARGUMENT, error.what()});
     }

@@ -78,16 +78,31 @@ TEST(CsvTest, SkipRowsAcceptsAndRejectsWhatReadUpdatesDoes) {
                                         "9999999999999999999", "12345678"};
   const std::vector<std::string> costs = {"0", "1.5", "99999999999999999", "1234567.1234567891"};
   const std::string alphabet = "0123456789,,..\r\n/:-e \"\xb1";
-  const auto describe_outcome = [](const std::string& text, const auto& count_rows) {
+  const auto describe_outcome = [](const std::string& text, const auto& read_ids) {
     CsvReader reader(text);
     try {
-      const uint64_t row_count = count_rows(reader);
-      return fmt::format("row_count={} line_number={}", row_count, reader.line_number());
+      const std::vector<LinkId> ids = read_ids(reader);
+      return fmt::format("ids={} line_number={}", testing::PrintToString(ids),
+                         reader.line_number());
     } catch (const InputError& error) {
       return std::string(error.what());
     }
   };
   std::mt19937_64 random(1);
+  const auto skip_rows = [&](CsvReader& reader) {
+    std::vector<LinkId> link_ids;
+    for (RowSummary rows; reader.SkipRows(1 + random() % 3, rows) > 0;) {
+      std::ranges::copy(rows.link_ids, std::back_inserter(link_ids));
+      reader.SkipPlainRows(random() % 16 == 0 ? 5 : 1, rows);
+      std::ranges::copy(rows.link_ids, std::back_inserter(link_ids));
+    }
+    return link_ids;
+  };
+  const auto read_rows = [](CsvReader& reader) {
+    std::vector<LinkId> link_ids;
+    for (const Update& update : reader.ReadUpdates(999)) link_ids.push_back(update.link.id);
+    return link_ids;
+  };
   for (int round = 0; round < 50'000; ++round) {
     std::string row;
     for (int field = 0; field < 3; ++field) row += ids[random() % ids.size()] + ',';
@@ -101,11 +116,7 @@ TEST(CsvTest, SkipRowsAcceptsAndRejectsWhatReadUpdatesDoes) {
     std::string text = "link_id,site_a,site_b,cost\n";
     text += std::array{"", "1,2,3,0.5\n", "1,2,3,\"0,5\"\n"}[random() % 3] + row;
     for (int count = 0; count < 16; ++count) text += "1,2,3,4\n";
-    RowSummary summary;
-    ASSERT_EQ(
-        describe_outcome(text, [&](CsvReader& reader) { return reader.SkipRows(999, summary); }),
-        describe_outcome(text, [](CsvReader& reader) { return reader.ReadUpdates(999).size(); }))
-        << text;
+    ASSERT_EQ(describe_outcome(text, skip_rows), describe_outcome(text, read_rows)) << text;
   }
 }
 

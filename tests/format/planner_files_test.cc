@@ -102,10 +102,10 @@ TEST(DuplicateFinderTest, FindsExactlyTheRepeatedIdInMemoryAndInSpilledBlocks) {
     for (LinkId& id : ids) id = LinkId(random());
     DuplicateFinder finder(ids_per_block);
     finder.AddIds(ids);
-    ASSERT_EQ(finder.FindDuplicate(), std::nullopt);
+    ASSERT_EQ(finder.FindDuplicate(1), std::nullopt);
     const LinkId repeated_id = ids[random() % ids.size()];
     finder.AddIds({&repeated_id, 1});
-    ASSERT_EQ(finder.FindDuplicate(), repeated_id);
+    ASSERT_EQ(finder.FindDuplicate(2), repeated_id);
   }
 }
 
@@ -114,7 +114,8 @@ std::string FormatGeometry(const std::string& sites, SiteId site_a = SiteId(1)) 
   std::istringstream input("Sites\nID;Name;Lat;Lon\n" + sites);
   std::string feature;
   try {
-    GeoJsonWriter(input, "").AppendFeature(MakeLink(9, site_a.value, 2, "1"), {}, feature);
+    GeoJsonWriter(input, "").AppendFeatures(std::array{MakeLink(9, site_a.value, 2, "1")}, {},
+                                            feature);
   } catch (const InputError& error) {
     return error.what();
   }

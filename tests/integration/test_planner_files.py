@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import re
 import signal
 import subprocess
 
@@ -41,7 +42,7 @@ def test_damaged_file_stores_nothing_and_gzip_is_read_from_a_file_or_a_pipe(
         (compressed[:-8] + bytes(8), "gzip data: incorrect data check"),
         (
             gzip.compress(content + b"0500,1,2,3\n"),
-            'line 1002 (row 1001): link_id 500 appears twice, first on line 502 (column 1, "link_id")',
+            "line 1002 (row 1001): link_id 500 appears twice, first on line 502 (column 1",
         ),
     ]:
         path.write_bytes(damaged_content)
@@ -95,6 +96,18 @@ def test_named_job_resumes_a_pipe_and_can_be_restarted(start_cluster, tmp_path):
     assert (result["version"], result["total_cost"]) == (46, "26")
 
 
+def test_unnamed_pipe_resumes_only_on_request(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph.csv"
+    path.write_text(format_path_graph(25) + "\n" * (4 << 20) + "25,25,26,x\n")
+    command = ["import", "-", "--no-bulk", "--batch-rows", 10]
+    assert "rows 1 to 20 were stored" in run_with_pipe(cluster, path, *command)[1]
+    path.write_text(path.read_text().replace("x", "1"))
+    errors = run_with_pipe(cluster, path, *command)[1]
+    job_name = re.search(r"has stored 20 rows.*--job (\w+)", errors)[1]
+    assert json.loads(run_with_pipe(cluster, path, *command, "--job", job_name)[0])["version"] == 26
+
+
 def test_numbered_rows_do_not_replace_stored_links(start_cluster, tmp_path):
     cluster = start_cluster(3)
     self_loop = {"op": "put", "link_id": 3, "site_a": 1, "site_b": 1, "cost": 1}
@@ -117,6 +130,8 @@ def test_names_work_in_commands_and_over_http_after_a_restart(start_cluster, tmp
     cluster.stop()
     cluster.start()
 
+    path.write_text("id,from,to,cost\n20,007,8,1\n")
+    assert "both an id and a stored name" in cluster.run_client_command("apply", path).stderr
     expected = {"link_id": "1", "site_a": "Aachen", "site_b": "Köln", "cost": "61.5"}
     assert cluster.run_json_command("path-max", "007", FORMULA_NAME)["link"] == expected
     assert cluster.run_json_command("path-max", "007", "7")["link"]["cost"] == "10"

@@ -160,7 +160,7 @@ class Client:
         return self._read_answer(model.Tolerance, path, names=self._names_flag)
 
     def get_tolerances(self, link_ids: Iterable[int]) -> list[model.Tolerance]:
-        """Answers for up to 10,000 links at one version."""
+        """Answers for up to 1,000 links at one version."""
         links = [{"link_id": convert_id("link_id", link_id)} for link_id in link_ids]
         target = self._format_read_target(
             "/v1/link-queries", tolerance="true", names=self._names_flag
