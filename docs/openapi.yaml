@@ -379,6 +379,13 @@ paths:
     get:
       operationId: getStatus
       summary: The log leader's view of the cluster
+      parameters:
+        - name: detail
+          in: query
+          description: >-
+            `node` omits the forest and shard services of other nodes. `standard` omits the shards'
+            metrics in a cluster of more than 64 nodes.
+          schema: {enum: [node, standard, full], default: standard}
       responses:
         "200":
           description: The status
