@@ -16,6 +16,8 @@ constexpr Duration kShardTimeout = std::chrono::seconds(2);
 // its own and determine the splice that the shards lack.
 constexpr uint64_t kMinLargeAttemptWeight = 16'384;
 constexpr uint64_t kCutWeight = 6;
+// A larger attempt would cost more if it is replaced than it can save.
+constexpr uint64_t kMaxAnticipatedUpdateCount = 1000;
 constexpr int kSmoothingEpochCount = 32;
 
 }  // namespace
@@ -42,6 +44,7 @@ void Cell::RequestAttempt(const wire::EpochRequest& request) {
   const Epoch base_epoch(request.attempt().base_epoch());
   if (base_epoch < requested_attempt_.first) return;
   if (base_epoch > requested_attempt_.first) hedged_slots_.clear();
+  is_anticipated_attempt_ = false;
   hedged_slots_.insert(request.hedged_slots().begin(), request.hedged_slots().end());
   requested_attempt_ =
       std::max(requested_attempt_, {base_epoch, Version(request.attempt().version())});
@@ -80,8 +83,10 @@ void Cell::HandleProgress() {
   const ForestView& view = *replica_.view();
   if (attempt_ && attempt_->base_epoch() != view.GetEpoch()) {
     attempt_.reset();
+    attempt_end_time_ = member_.runtime().GetTime();
     is_large_attempt_ = defers_secondaries_ = false;
   }
+  AnticipateAttempt();
   const auto [base_epoch, version] = requested_attempt_;
   const bool is_needed =
       own_base_epoch_ == base_epoch ||
@@ -90,6 +95,24 @@ void Cell::HandleProgress() {
       version > (attempt_ ? attempt_->version() : view.GetVersion())) {
     StartAttempt();
   }
+}
+
+// The coordinator's attempt includes at least that request, so it equals this one or replaces it.
+void Cell::AnticipateAttempt() {
+  const ForestView& view = *replica_.view();
+  const NodeId coordinator = replica_.last_coordinator().value_or(member_.node());
+  if (coordinator == member_.node() || !member_.layout().IsCell(member_.node()) ||
+      requested_attempt_.first >= view.GetEpoch() ||
+      member_.runtime().GetTime() - attempt_end_time_ < kIdleDuration) {
+    return;
+  }
+  const Version version = replica_.history().FindBoundary(view.GetVersion(), 1);
+  if (version == view.GetVersion() || version - view.GetVersion() > kMaxAnticipatedUpdateCount)
+    return;
+  hedged_slots_.clear();
+  is_anticipated_attempt_ = true;
+  requested_attempt_ = {view.GetEpoch(), version};
+  coordinators_[coordinator] = {view.GetEpoch(), 0};
 }
 
 void Cell::StartAttempt() {

@@ -4,6 +4,9 @@
 // A cell has one attempt at a time. Of rival attempts on one base epoch the highest version wins,
 // so that all cells and coordinators converge on the same one.
 //
+// After an idle period a cell starts the attempt at the first request by itself, which saves the
+// hop from the coordinator.
+//
 // A large attempt spends more messages to overlap its stages. The primaries advance while the cell
 // finds the cuts; the cell classifies their changed links while they search; and the secondaries
 // advance only after that, while the coordinator plans.
@@ -25,6 +28,8 @@ class Cell {
 
   // Null unless there is an attempt on the current epoch.
   const Attempt* attempt() const { return attempt_.get(); }
+  // True until a coordinator requests an attempt on the base epoch of this one.
+  bool is_anticipated_attempt() const { return is_anticipated_attempt_; }
   bool is_large_attempt() const { return is_large_attempt_; }
   // A moving average per epoch. All replicas do the same work, so it compares their speeds.
   Duration mean_apply_duration() const { return mean_apply_duration_; }
@@ -60,6 +65,7 @@ class Cell {
 
   void RequestAttempt(const wire::EpochRequest& request);
   void TrackApplyDuration();
+  void AnticipateAttempt();
   void StartAttempt();
   void ApplyHedges();
   // The part of `request` that the current stage of the attempt serves.
@@ -79,7 +85,9 @@ class Cell {
   std::set<Slot> hedged_slots_;  // On the base epoch of `requested_attempt_`.
   std::unique_ptr<Attempt> attempt_;
   TimePoint attempt_start_time_;
+  TimePoint attempt_end_time_;
   uint64_t last_cut_count_ = 0;
+  bool is_anticipated_attempt_ = false;
   bool is_large_attempt_ = false;
   bool defers_secondaries_ = false;
   // The slots whose primaries, and the hedged slots whose secondaries, are searching for this cell.

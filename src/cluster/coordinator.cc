@@ -84,7 +84,8 @@ void Coordinator::ScheduleTakeoverCheck(uint64_t update_count) {
 
 Version Coordinator::ChooseVersion() const {
   // The attempt of a failed coordinator is continued, since the cells already have its results.
-  if (const Attempt* attempt = cell_.attempt()) return attempt->version();
+  const Attempt* attempt = cell_.attempt();
+  if (attempt != nullptr && !cell_.is_anticipated_attempt()) return attempt->version();
   return replica_.history().FindBoundary(replica_.view()->GetVersion(),
                                          member_.options().max_epoch_updates);
 }

@@ -38,15 +38,20 @@ ForestReplica::ForestReplica(Member& member, Checkpointer& checkpointer,
   ReadLog(view_->GetEpoch());
 }
 
+// Every cell is on the critical path, but under load the leader cannot feed many.
+bool ForestReplica::PrefersLeader() const {
+  if (!has_caught_up_ || last_epoch_update_count_ > kMaxLeaderFedEpochUpdates) return false;
+  const CellLayout& layout = member_.layout();
+  return last_coordinator_ == member_.node() || member_.placement().forest().nodes_size() <= 4 ||
+         (!layout.is_large() && layout.IsCell(member_.node()) &&
+          member_.runtime().GetTime() - last_update_time_ >= kIdleDuration);
+}
+
 void ForestReplica::ReadLog(Epoch after_epoch) {
-  ReadRequest request{
-      .after_version = history_.last_version(),
-      .after_epoch = after_epoch,
-      // Every cell is on the critical path, but the leader cannot feed many.
-      .prefer_leader =
-          has_caught_up_ && last_epoch_update_count_ <= kMaxLeaderFedEpochUpdates &&
-          (last_coordinator_ == member_.node() || member_.placement().forest().nodes_size() <= 4),
-      .known_payload = expected_payload_};
+  ReadRequest request{.after_version = history_.last_version(),
+                      .after_epoch = after_epoch,
+                      .prefer_leader = PrefersLeader(),
+                      .known_payload = expected_payload_};
   bulk_follower_.LimitRead(*view_, request);
   member_.log().Read(request, lifetime_.Guard([this](Result<ReadResult> records) {
     if (!ContinuesReplica(records)) return Task(listener_.on_log_discontinued)();
@@ -69,6 +74,7 @@ bool ForestReplica::ContinuesReplica(const Result<ReadResult>& records) const {
 }
 
 void ForestReplica::HandleRecords(ReadResult& records) {
+  if (!records.updates.empty()) last_update_time_ = member_.runtime().GetTime();
   std::erase_if(records.deltas, [&](const DeltaRecord& delta) {
     return delta.epoch <= view_->GetEpoch();  // Confirmed by a coordinator during this read.
   });

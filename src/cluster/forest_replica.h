@@ -14,6 +14,9 @@ namespace spantree {
 // one. A forest that is recomputed from the shards commits it, since the old tour is lost.
 inline constexpr std::string_view kTourResetDelta;
 
+// After this long without updates, cells spend messages to shorten the next epoch.
+inline constexpr Duration kIdleDuration = std::chrono::milliseconds(100);
+
 class ForestReplica {
  public:
   struct Listener {
@@ -64,6 +67,7 @@ class ForestReplica {
     AppliedDelta applied;
   };
 
+  bool PrefersLeader() const;
   void ReadLog(Epoch after_epoch);
   bool ContinuesReplica(const Result<ReadResult>& records) const;
   void HandleRecords(ReadResult& records);
@@ -82,6 +86,7 @@ class ForestReplica {
   std::optional<PreparedDelta> prepared_;  // If set, `forest_` is one epoch ahead of `view_`.
   std::shared_ptr<const KnownPayload> expected_payload_;
   uint64_t last_epoch_update_count_ = 0;
+  TimePoint last_update_time_;
   EpochHistory history_;
   BulkFollower bulk_follower_;
   std::optional<NodeId> last_coordinator_;

@@ -97,6 +97,49 @@ TEST(EpochProtocolTest, ReadReplicaReplacesAllCellsAndHandsBack) {
   scenario.CheckAllLinks();
 }
 
+TEST(EpochProtocolTest, IdleCellsStartAnAttemptWithoutARequest) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
+  scenario.world().RunFor(1s);
+  std::set<NodeId> reporting_cells;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::ClusterMessage& message = envelope.message.cluster();
+    if (message.has_cell_result()) reporting_cells.insert(envelope.sender.node);
+    // Without the results of secondaries, the epoch needs all three cells.
+    const bool is_lost = message.has_epoch_request() || message.slot_result().is_from_secondary();
+    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.CommitRandomRequests(1);
+  scenario.ReadTree();
+  EXPECT_EQ(reporting_cells, (std::set{kFirstForest + 1, kFirstForest + 2}));
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.CheckAllLinks();
+}
+
+TEST(EpochProtocolTest, LargeDeltaIsRelayedOnlyToCellsAndOmittedByTheLog) {
+  auto config = MakeScenarioConfig(MakeSeparateRoles(1, 4, 3));
+  config.options.max_epoch_updates = 1;  // Every delta is large.
+  Scenario scenario(config);
+  std::set<NodeId> proposal_receivers;
+  uint64_t omitted_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (envelope.message.cluster().has_delta_proposal())
+      proposal_receivers.insert(envelope.destination.node);
+    omitted_count += std::ranges::count_if(envelope.message.log().read_reply().deltas(),
+                                           &wire::DeltaRecord::omits_payload);
+    return Verdict::kDeliver;
+  });
+  // Updates that commit before a delta make the replicas read again, with its checksum.
+  for (int round = 0; round < 30; ++round) {
+    scenario.StartWrites(0, 1);
+    scenario.world().RunFor(1ms);
+  }
+  scenario.world().RunFor(3s);
+  scenario.CheckAllLinks();
+  scenario.cluster().SetMessageFilter(nullptr);
+  EXPECT_EQ(proposal_receivers, (std::set{kFirstForest + 1, kFirstForest + 2}));
+  EXPECT_GT(omitted_count, 0);
+}
+
 TEST(EpochProtocolTest, LostChangedLinksAreSentAgain) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
   config.options.max_epoch_updates = 1;  // Every attempt is large.
