@@ -34,8 +34,8 @@ uint64_t GetNumber(const json::value& object, std::string_view key) {
   return object.at(key).to_number<uint64_t>();
 }
 
-bool LeadsCell(const Metrics& forest_metrics) {
-  const auto entry = forest_metrics.find("is_cell");
+bool HasEpochJob(const Metrics& forest_metrics) {
+  const auto entry = forest_metrics.find("has_epoch_job");
   return entry != forest_metrics.end() && entry->second != 0;
 }
 
@@ -57,7 +57,7 @@ std::optional<ClusterProbe> ProbeCluster(const std::vector<Endpoint>& endpoints)
 
   const std::map<uint64_t, Metrics>& forests = probe.metrics["forest"];
   const bool avoids_cells =
-      2 * std::ranges::count_if(std::views::values(forests), LeadsCell) <= std::ssize(forests);
+      2 * std::ranges::count_if(std::views::values(forests), HasEpochJob) <= std::ssize(forests);
   std::vector<Endpoint> cell_endpoints;
 
   enum Priority : uint8_t { kLeader, kLogNode, kOtherNode, kUnknownNode };
@@ -69,7 +69,7 @@ std::optional<ClusterProbe> ProbeCluster(const std::vector<Endpoint>& endpoints)
       priority = probe.metrics["log"].contains(node) ? kLogNode : kOtherNode;
       if (node == GetNumber(status, "leader")) priority = kLeader;
       if (forests.contains(node)) {
-        const bool is_avoided = avoids_cells && LeadsCell(forests.at(node));
+        const bool is_avoided = avoids_cells && HasEpochJob(forests.at(node));
         (is_avoided ? cell_endpoints : probe.read_endpoints).push_back(endpoints[index]);
       }
     }

@@ -295,6 +295,7 @@ void Cell::HandleLabelRequest(const Caller& caller, const wire::LabelRequest& re
 void Cell::FillReport(wire::ServiceReport& report) const {
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "is_cell", IsCell(member_, member_.node()) ? 1 : 0);
+  AddMetric(metrics, "has_epoch_job", member_.layout().HasEpochJob(member_.node()) ? 1 : 0);
   AddMetric(metrics, "attempts_total", attempt_count_);
   AddMetric(metrics, "cut_microseconds_total", cut_duration_.count());
   AddMetric(metrics, "classify_microseconds_total", classify_duration_.count());

@@ -19,17 +19,27 @@ size_t GetShardRank(const wire::Placement& placement, NodeId node) {
   return found == shards.end() ? node : found - shards.begin();
 }
 
-// The candidates without shards. They follow the cells in the order of the home nodes.
+size_t CountRequiredCells(const wire::Placement& placement, const ClusterOptions& options) {
+  if (const size_t count = placement.settings().cell_count()) return count;
+  const size_t shard_count = FindNodes(placement, &NodeRoles::shard).size();
+  return std::max<size_t>((shard_count + options.shards_per_cell - 1) / options.shards_per_cell,
+                          kMinCellCount);
+}
+
+// The candidates without shards. They follow the cells in the order of the home nodes. Such a
+// coordinator compacts while the cells work, and they compact while it plans.
 size_t CountDedicatedCandidates(const wire::Placement& placement, const ClusterOptions& options) {
-  return IsLargeCluster(placement, options) ? 4 : 0;
+  if (IsLargeCluster(placement, options)) return 4;
+  // Half of the replicas remain for reads.
+  const size_t forest_count = placement.forest().home_nodes_size();
+  return 2 * (CountRequiredCells(placement, options) + 1) <= forest_count ? 1 : 0;
 }
 
 size_t CountCells(const wire::Placement& placement, const ClusterOptions& options) {
   const size_t forest_count = placement.forest().home_nodes_size();
   if (const size_t count = placement.settings().cell_count()) return std::min(count, forest_count);
-  const size_t shard_count = FindNodes(placement, &NodeRoles::shard).size();
   const size_t count =
-      std::min((shard_count + options.shards_per_cell - 1) / options.shards_per_cell,
+      std::min(CountRequiredCells(placement, options),
                forest_count - std::min(forest_count, CountDedicatedCandidates(placement, options)));
   return std::min(std::max(count, kMinCellCount), forest_count);
 }

@@ -29,9 +29,11 @@ class CellLayout {
   bool IsCell(NodeId node) const;
 
   // All forest replicas, with the candidates first. The coordinator is a candidate unless all of
-  // them have failed. They are the cells, or in a large cluster a few replicas without shards.
+  // them have failed. They are the cells, or, where there are enough replicas, some without shards.
   const std::vector<NodeId>& takeover_order() const { return takeover_order_; }
   bool IsCandidate(NodeId node) const;
+  // Whether epochs may wait for `node`. Reads avoid such replicas.
+  bool HasEpochJob(NodeId node) const { return IsCell(node) || IsCandidate(node); }
   // Of this node: 0 if it is `incumbent`, then 1, 2, ... for the candidates in rotation, then the
   // other replicas.
   int GetTakeoverRank(NodeId incumbent) const;

@@ -1,7 +1,5 @@
 #include "cluster/delta_relay.h"
 
-#include "cluster/cell_directory.h"
-
 namespace spantree {
 namespace {
 
@@ -30,7 +28,7 @@ void DeltaRelay::ProposeDelta(const DeltaRecord& delta) {
   proposal.mutable_attempt()->set_version(delta.version.value);
   proposal.set_payload(delta.payload);
   for (const NodeId node : member_.placement().forest().nodes()) {
-    if (node != member_.node() && (!IsLarge(proposal) || IsCell(member_, node))) {
+    if (node != member_.node() && (!IsLarge(proposal) || member_.layout().HasEpochJob(node))) {
       proposal.add_relay_nodes(node);
     }
   }

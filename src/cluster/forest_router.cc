@@ -50,7 +50,8 @@ std::vector<NodeId> ForestRouter::ListForests() const {
   const auto first =
       replicas.nodes().begin() + static_cast<int>(member_.node() % replicas.nodes_size());
   std::ranges::rotate_copy(replicas.nodes(), first, std::back_inserter(forests));
-  std::ranges::stable_partition(forests, [&](NodeId node) { return !IsCell(member_, node); });
+  std::ranges::stable_partition(forests,
+                                [&](NodeId node) { return !member_.layout().HasEpochJob(node); });
   return forests;
 }
 

@@ -140,6 +140,28 @@ TEST(EpochProtocolTest, LargeDeltaIsRelayedOnlyToCellsAndOmittedByTheLog) {
   EXPECT_GT(omitted_count, 0);
 }
 
+TEST(EpochProtocolTest, CellReplacesCoordinatorWithoutShardsAndHandsBack) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 8, 3)));
+  constexpr NodeId kCandidate = kFirstForest + 3;
+  const auto wait_for_coordinator = [&](NodeId node) {
+    scenario.WaitUntil("the expected node coordinates",
+                       [&] { return scenario.monitor().status().coordinator == node; });
+  };
+  wait_for_coordinator(kCandidate);
+  scenario.GetMachine(kCandidate).Crash();
+  scenario.CommitRandomRequests(3);
+  wait_for_coordinator(kFirstForest);
+
+  scenario.GetMachine(kCandidate).Start();
+  scenario.WaitUntilHealthy();
+  for (int epoch = 0; epoch < 100; ++epoch) {
+    scenario.CommitRandomRequests(1);
+    scenario.world().RunFor(100ms);
+  }
+  wait_for_coordinator(kCandidate);
+  scenario.CheckAllLinks();
+}
+
 TEST(EpochProtocolTest, LostChangedLinksAreSentAgain) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
   config.options.max_epoch_updates = 1;  // Every attempt is large.
