@@ -66,8 +66,10 @@ void Cell::TrackApplyDuration() {
   // A candidate without shards tells the coordinator its speed in a result without slots.
   const NodeId self = member_.node();
   const NodeId coordinator = replica_.last_coordinator().value_or(self);
-  if (view.GetEpoch().value % kSmoothingEpochCount != 0 || coordinator == self ||
-      IsCell(member_, self) || !member_.layout().IsCandidate(self)) {
+  const bool is_due = view.GetEpoch().value % kSmoothingEpochCount == 0 ||
+                      !member_.layout().IsCandidate(coordinator);
+  if (!is_due || coordinator == self || IsCell(member_, self) ||
+      !member_.layout().IsCandidate(self)) {
     return;
   }
   wire::Message message;

@@ -84,6 +84,10 @@ bool IsHub(const wire::Placement& placement, NodeId node) {
          IsServiceActive(placement, {node, ServiceKind::kLog});
 }
 
+size_t CountEpochJobs(const wire::Placement& placement, const ClusterOptions& options) {
+  return CountCells(placement, options) + CountDedicatedCandidates(placement, options);
+}
+
 CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& options, NodeId self)
     : self_(self),
       is_large_(IsLargeCluster(placement, options)),

@@ -19,6 +19,8 @@ bool IsLargeCluster(const wire::Placement& placement, const ClusterOptions& opti
 bool RelaysReports(const wire::Placement& placement, const ClusterOptions& options);
 // A hub is a node with a log or forest replica.
 bool IsHub(const wire::Placement& placement, NodeId node);
+// The cells and the candidates without shards, which are the first of the forest's home nodes.
+size_t CountEpochJobs(const wire::Placement& placement, const ClusterOptions& options);
 
 class CellLayout {
  public:

@@ -6,6 +6,18 @@
 #include "io/logging.h"
 
 namespace spantree {
+namespace {
+
+ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
+  ApplyTotals totals;
+  for (const wire::Metric& metric : report.metrics()) {
+    if (metric.name() == "apply_microseconds_total") totals.duration = Duration(metric.value());
+    if (metric.name() == "tree_changes_total") totals.change_count = metric.value();
+  }
+  return totals;
+}
+
+}  // namespace
 
 Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconciler& reconciler)
     : rpc_(rpc),
@@ -108,13 +120,17 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
   const ReportTable::ServiceState& state = entry->second;
   const wire::ReplicaReport* report = reports_.FindReport(address, slot);
   const wire::ReplicaReport* claim = reports_.FindClaim(address, slot);
-  return {.is_failed =
-              rpc_.runtime().GetTime() - state.healthy_time > context_.options.replacement_timeout,
-          .is_healthy = reports_.IsReachable(state) && !state.report.has_storage_failure(),
-          .free_memory_bytes = state.report.free_memory_bytes(),
-          .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
-                         Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
-          .memory_bytes = report != nullptr ? report->memory_bytes() : 0};
+  return {
+      .is_failed =
+          rpc_.runtime().GetTime() - state.healthy_time > context_.options.replacement_timeout,
+      .is_healthy = reports_.IsReachable(state) && !state.report.has_storage_failure(),
+      .free_memory_bytes = state.report.free_memory_bytes(),
+      .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
+                     Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
+      .memory_bytes = report != nullptr ? report->memory_bytes() : 0,
+      .apply_totals = address.service == ServiceKind::kForest && reports_.IsServing(address, slot)
+                          ? std::optional(GetApplyTotals(state.report))
+                          : std::nullopt};
 }
 
 }  // namespace spantree

@@ -9,6 +9,12 @@
 
 namespace spantree {
 
+// Since a forest replica has started: its time for applying deltas, and their tree changes.
+struct ApplyTotals {
+  Duration duration{};
+  uint64_t change_count = 0;
+};
+
 // The index of `node` in `replicas`. Index 0 is the primary.
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node);
 
@@ -34,6 +40,7 @@ struct ReplicaCondition {
   uint64_t free_memory_bytes = 0;
   bool has_replica = false;   // Serves the replica, and claims a checkpoint that the log continues.
   uint64_t memory_bytes = 0;  // Of the replica.
+  std::optional<ApplyTotals> apply_totals;  // Of a forest replica that serves.
 };
 // The slot of a forest replica is 0. Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;

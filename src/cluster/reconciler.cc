@@ -1,5 +1,6 @@
 #include "cluster/reconciler.h"
 
+#include "cluster/cell_layout.h"
 #include "cluster/join_protocol.h"
 #include "cluster/node_admin.h"
 #include "io/logging.h"
@@ -60,6 +61,10 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
   }
   const ClusterHealth health = GetHealth(placement);
   PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
+  if (unchanged_interval_count_ == kIntervalsBetweenMoves) {
+    cell_ranking_.ExchangeSlowNode(*next.mutable_forest(), CountEpochJobs(next, context_.options),
+                                   get_condition, rpc_.runtime().GetTime());
+  }
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
   ProposeChange(placement, std::move(next));

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "cluster/cell_ranking.h"
 #include "cluster/cluster_map.h"
 #include "cluster/map_planner.h"
 #include "log/log_service.h"
@@ -41,6 +42,7 @@ class Reconciler {
   ConditionSource get_condition_;
   std::map<NodeId, LogContact> log_contacts_;
   std::map<AddressKey, wire::JoinRequest> join_requests_;
+  CellRanking cell_ranking_;
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };
