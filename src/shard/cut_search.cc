@@ -120,19 +120,24 @@ class CutSearch {
     runs_[first_rank + rank_offset].candidates.push_back(candidate);
   }
 
-  // They are marked as self-loops, which no stored link between two fragments is.
   void AddDearerLinks() {
     if (runs_.empty()) return;
-    for (CrossingLink bound : fragments_.dearer_links) {
-      bound.link.site_b = bound.link.site_a;
-      AddCandidate(bound, 0);
-    }
+    for (const CrossingLink& link : fragments_.dearer_links) AddCandidate(link, 0);
   }
 
-  // The forest has them already.
+  // The forest has them already. Both lists are in LinkKey order, and a key may repeat in both.
   void RemoveDearerLinks() {
-    std::erase_if(result_.certificate,
-                  [](const CrossingLink& crossing) { return IsSelfLoop(crossing.link); });
+    std::span<const CrossingLink> dearer_links = fragments_.dearer_links;
+    size_t kept_count = 0;
+    for (const CrossingLink& crossing : result_.certificate) {
+      while (!dearer_links.empty() && IsLighter(dearer_links.front().link, crossing.link)) {
+        dearer_links = dearer_links.subspan(1);
+      }
+      if (dearer_links.empty() || IsLighter(crossing.link, dearer_links.front().link)) {
+        result_.certificate[kept_count++] = crossing;
+      }
+    }
+    result_.certificate.resize(kept_count);
   }
 
   // Returns false if a flat scan is estimated to be faster.

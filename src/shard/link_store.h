@@ -24,8 +24,8 @@ class Tier;
 
 struct SearchResult {
   // The minimum spanning forest over the fragments of the links whose Change is kNone or kDearer,
-  // at their new costs. Fragments::dearer_links take part in it, with their keys or with upper
-  // bounds on them, but are omitted unless this store has them.
+  // at their new costs. Fragments::dearer_links take part in it but are omitted. One of those may
+  // have the key of a heavier one.
   std::vector<CrossingLink> certificate;
   // The links whose Change is kCheaper or kNewSites, in their new state, without self-loops.
   std::vector<Link> changed_links;
