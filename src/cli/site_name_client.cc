@@ -36,7 +36,13 @@ SiteId SiteNameClient::ResolveSite(std::string_view field_name, std::string_view
 }
 
 const SiteNameTable& SiteNameClient::FetchTarget(const std::string& target) {
-  const boost::json::value response = command_.SendRequest("GET", target);
+  boost::json::value response;
+  try {
+    response = command_.SendRequest("GET", target);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "cannot fetch site names (a read of ids with --site-ids needs none): {}", error.what()));
+  }
   for (const boost::json::value& site : response.at("sites").as_array()) {
     fetched_names_.AddName(site.at("name").as_string());
   }

@@ -1,12 +1,12 @@
 // A file or a pipe that a user supplies, decompressed if it is gzip data.
 #pragma once
 
+#include <zlib.h>
+
 #include <istream>
 #include <memory>
 #include <optional>
 #include <string>
-
-struct gzFile_s;
 
 namespace spantree {
 
@@ -32,7 +32,7 @@ class InputFile : private std::streambuf {
 
   std::streamsize xsgetn(char* output, std::streamsize max_bytes) override;
 
-  gzFile_s* file_ = nullptr;
+  gzFile file_ = nullptr;
   std::optional<uint64_t> byte_count_;
   std::unique_ptr<Hasher> hasher_;
   bool is_hashing_ = true;

@@ -225,7 +225,7 @@ class Client:
                             raise (SpantreeError if is_final else RetryableError)(
                                 error["code"], error["message"]
                             )
-                        state.first_failure_time = None
+                        state.reset_failures()
                         if message:
                             self._raise_floor(version := message["version"])
                             yield decode_change(message)

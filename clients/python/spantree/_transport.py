@@ -20,6 +20,7 @@ _MAX_CONNECTION_IDLE_S = 20.0
 # Replaces the timeout until any endpoint has accepted a connection.
 _FIRST_CONNECTION_TIMEOUT_S = 3.0
 _MAX_ATTEMPT_TIMEOUT_S = 30.0
+_MAX_BODY_BYTES = 32 << 20
 _TIMEOUT_S_PER_BODY_BYTE = 1e-6
 
 
@@ -51,6 +52,9 @@ class RetryState:
 
     def __init__(self, timeout_s: float) -> None:
         self.timeout_s = timeout_s
+        self.reset_failures()
+
+    def reset_failures(self) -> None:
         self.first_failure_time: float | None = None
         self.attempt_timeout_s = 2.0
         self.delay_s = 0.01
@@ -111,6 +115,8 @@ class Transport:
         self, target: str, body: bytes | None, state: RetryState
     ) -> tuple[http.client.HTTPMessage, bytes]:
         """Repeats a GET, or a POST of `body`, until it has the whole response."""
+        if body and len(body) > _MAX_BODY_BYTES:
+            raise SpantreeError("too_large", f"the request has {len(body)} bytes, above 32 MiB")
         while True:
             try:
                 with self.open_response(target, body, state) as response:
