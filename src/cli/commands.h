@@ -10,6 +10,7 @@ namespace spantree {
 void AddClusterCommand(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
 void AddNodesCommand(CLI::App& app);
+void AddPlanCommand(CLI::App& app);
 void AddSecurityCommand(CLI::App& app);
 
 // Updates and queries.

@@ -16,6 +16,7 @@ int RunCommandLine(int argc, char** argv) {
   AddClusterCommand(app);
   AddNodeCommand(app);
   AddNodesCommand(app);
+  AddPlanCommand(app);
   AddSecurityCommand(app);
 
   // Updates and queries.

@@ -15,15 +15,6 @@ void AddCountFlag(CLI::App& group, const std::string& name, uint64_t& count,
       ->capture_default_str();
 }
 
-CLI::Option* AddSizeFlag(CLI::App& group, const std::string& name, uint64_t& byte_count,
-                         const std::string& help) {
-  return group.add_option(name, byte_count, help)
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
-      ->check(CLI::Range(uint64_t{0}, kMaxValue).description(""))
-      ->type_name("SIZE")
-      ->default_str(byte_count == 0 ? "" : fmt::format("{}MiB", byte_count >> 20));
-}
-
 void AddLogFlags(CLI::App& group, LogOptions& log) {
   AddDurationFlag(group, "--session-timeout", log.session_timeout,
                   "An unused client session expires after this time");
@@ -75,6 +66,15 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
 }
 
 }  // namespace
+
+CLI::Option* AddSizeFlag(CLI::App& group, const std::string& name, uint64_t& byte_count,
+                         const std::string& help) {
+  return group.add_option(name, byte_count, help)
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->check(CLI::Range(uint64_t{0}, kMaxValue).description(""))
+      ->type_name("SIZE")
+      ->default_str(byte_count == 0 ? "" : fmt::format("{}MiB", byte_count >> 20));
+}
 
 void AddDurationFlag(CLI::App& group, const std::string& name, Duration& duration,
                      const std::string& help) {

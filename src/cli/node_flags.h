@@ -7,10 +7,12 @@
 
 namespace spantree {
 
+CLI::Option* AddSizeFlag(CLI::App& group, const std::string& name, uint64_t& byte_count,
+                         const std::string& help);
 void AddDurationFlag(CLI::App& group, const std::string& name, Duration& duration,
                      const std::string& help);
 
-// Both add flags that store into `options`, and return their group.
+// These add flags that store into their second argument, and return their group.
 CLI::App& AddTuningFlags(CLI::App& command, NodeServerOptions& options);
 CLI::App& AddFoundingFlags(CLI::App& command, wire::ClusterSettings& settings);
 CLI::App& AddSecurityFlags(CLI::App& command, SecurityOptions& options);
