@@ -14,11 +14,16 @@ bool IsLoading(const ReplicaCondition& condition) {
 class SlotMover {
  public:
   SlotMover(wire::Placement& placement, const ConditionSource& get_condition)
-      : placement_(placement), get_condition_(get_condition), nodes_(placement.next_node_id()) {
+      : placement_(placement),
+        get_condition_(get_condition),
+        nodes_(placement.next_node_id()),
+        slot_bytes_(placement.slots_size()) {
     for (int slot = 0; slot < placement.slots_size(); ++slot) {
       for (const NodeId node : placement.slots(slot).home_nodes()) ++nodes_[node].load;
       for (const NodeId node : placement.slots(slot).nodes()) {
-        if (!IsLoading(GetCondition(node, slot))) continue;
+        const ReplicaCondition condition = GetCondition(node, slot);
+        slot_bytes_[slot] = std::max(slot_bytes_[slot], condition.memory_bytes);
+        if (!IsLoading(condition)) continue;
         nodes_[node].is_loading = true;
         loading_slots_.insert(slot);
       }
@@ -71,8 +76,7 @@ class SlotMover {
   // The best other node for the home position `index` of `slot`, and its cost after the move.
   std::optional<std::pair<Cost, NodeId>> FindTarget(int slot, int index) const {
     const wire::ReplicaSet& replicas = placement_.slots(slot);
-    const uint64_t required_bytes =
-        GetReplicaBytes(replicas, ServiceKind::kShard, slot, get_condition_);
+    const uint64_t required_bytes = slot_bytes_[slot];
     std::optional<std::pair<Cost, NodeId>> best;
     for (const auto& [name, zone] : zones_) {
       const auto entry = std::ranges::find_if(zone, [&](const auto& each) {
@@ -95,6 +99,13 @@ class SlotMover {
     while (index >= 0 && nodes_[homes[index]].zone != nullptr) --index;
     if (std::cmp_less(homes.size(), kReplicaCount) && index < 0) index = homes.size();
     if (index < 0) return;
+    // The previous move's source frees its memory first.
+    if (placement_.slots(slot).nodes_size() > homes.size() &&
+        std::ranges::all_of(homes,
+                            [&](NodeId node) { return GetCondition(node, slot).has_replica; })) {
+      has_deferred_move_ = true;
+      return;
+    }
     if (const auto target = FindTarget(slot, index)) MoveReplica(slot, index, target->second);
   }
 
@@ -140,6 +151,7 @@ class SlotMover {
   const ConditionSource& get_condition_;
   std::map<std::string_view, Zone> zones_;
   std::vector<NodeState> nodes_;  // Indexed by NodeId.
+  std::vector<uint64_t> slot_bytes_;
   std::set<int> loading_slots_;
   bool has_deferred_move_ = false;
 };

@@ -106,14 +106,20 @@ void SelectLogNodes(std::vector<Candidate>& candidates, size_t count) {
   });
 }
 
-void SelectShards(std::vector<Candidate>& candidates) {
+void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
   for (Candidate& each : candidates) {
     if (each.IsFixed()) continue;
     each.roles.shard = (!each.roles.forest || candidates.size() < kMinNodesForSeparateForest) &&
                        (!each.roles.log || candidates.size() < kMinNodesForSeparateLog);
   }
-  SelectNodes(candidates, &NodeRoles::shard, kReplicaCount, [](const Candidate& each) {
-    return std::tuple(each.zone->selected_count, each.roles.forest, !each.previous_roles.shard);
+  // Log nodes keep their slots until there is another node per slot. Otherwise the sixteenth node
+  // would move the links of twelve nodes to seven.
+  const size_t available_count = std::ranges::count_if(candidates, [](const Candidate& each) {
+    return each.roles.shard || (each.previous_roles.shard && !each.roles.forest);
+  });
+  const size_t count = std::max(kReplicaCount, std::min(slot_count, available_count));
+  SelectNodes(candidates, &NodeRoles::shard, count, [](const Candidate& each) {
+    return std::tuple(each.roles.forest, !each.previous_roles.shard, each.zone->selected_count);
   });
 }
 
@@ -136,7 +142,7 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health) {
   }
   SelectForests(candidates, placement);
   SelectLogNodes(candidates, GetLogMemberCount(placement));
-  SelectShards(candidates);
+  SelectShards(candidates, placement.slots_size());
   for (const Candidate& candidate : candidates) SetRoles(*candidate.node, candidate.roles);
 }
 

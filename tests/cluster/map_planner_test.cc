@@ -179,6 +179,20 @@ TEST(MapPlannerTest, MovesOnlyTheReplicasOfAnAddedOrRemovedNode) {
   EXPECT_EQ(model.slot_load_count, 6);
 }
 
+TEST(MapPlannerTest, GrowthKeepsANodePerSlotAndMovesOneReplicaOfASlotAtATime) {
+  ClusterModel model(1, 15);
+  for (const size_t added_count : {1, 16}) {
+    model.AddNodes(added_count);
+    for (int step = 0; step < 200; ++step) {
+      model.RunStep();
+      ASSERT_GE(FindNodes(model.placement, &NodeRoles::shard).size(), 12);
+      for (const auto& replicas : model.placement.slots()) ASSERT_LE(replicas.nodes_size(), 4);
+    }
+    model.ExpectBalance();
+  }
+  EXPECT_EQ(GetRoles(model.placement.nodes(0)), NodeRoles{.log = true});
+}
+
 TEST(MapPlannerTest, LargeNodesGetTheForestAndNoOtherRole) {
   wire::Placement placement;
   for (uint64_t index = 0; index < 64; ++index) {
