@@ -55,7 +55,7 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
   AddDurationFlag(group, "--checkpoint-interval", cluster.checkpoint_interval,
                   "A replica with any new update writes a checkpoint after this time");
   AddDurationFlag(group, "--replacement-timeout", cluster.replacement_timeout,
-                  "An unreachable forest or slot replica is replaced after this time");
+                  "An unreachable replica of any role is replaced after this time");
   AddSizeFlag(group, "--history-size", cluster.history_bytes,
               "Memory for recent epochs, which lagging shards and watches read");
   group

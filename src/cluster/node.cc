@@ -52,7 +52,10 @@ class LogRole : public Service {
     if (message.has_log()) {
       log_.HandleMessage(caller, std::move(*message.mutable_log()));
     } else if (message.cluster().has_boot_probe()) {
-      ReplyToBootProbe(rpc_, caller, log_.GetStatus().state != "rejoining");
+      // A former member never rejoins, and its node's readiness must not wait for that.
+      const Address self = rpc_.runtime().GetAddress();
+      const bool is_unused = sender.node == self.node && !IsServiceActive(*placement_, self);
+      ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
     } else if (message.cluster().has_membership()) {
       reconciler_.HandleMessage(caller, message.cluster().membership());
     } else if (message.has_cluster()) {
@@ -67,11 +70,11 @@ class LogRole : public Service {
     context.map.Update(rpc_.runtime(), log_.GetPlacement());
     const auto placement = context.map.GetPlacement();
     log_.UpdateMembers(placement->log_members());
-    if (std::exchange(map_revision_, placement->revision()) == placement->revision()) return;
+    if (std::exchange(placement_, placement) == placement) return;
     log_.SetSubscribers(GetLogClients(*placement, context.options));
   }
 
-  uint64_t map_revision_ = 0;
+  std::shared_ptr<const wire::Placement> placement_;
   Rpc rpc_;
   LogService log_;
   Reconciler reconciler_;
