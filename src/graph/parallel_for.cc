@@ -1,6 +1,8 @@
 #include "graph/parallel_for.h"
 
 #include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -18,9 +20,19 @@ std::atomic<size_t>& GetComputeThreadCountSetting() {
   return thread_count;
 }
 
+// Its threads inherit the scheduling priority of the first caller.
+template <bool kIsBackground>
 boost::asio::thread_pool& GetThreadPool() {
   static boost::asio::thread_pool pool(std::max<size_t>(GetCoreCount() - 1, 1));
   return pool;
+}
+
+// Threads with a lower priority than the main thread have a pool of their own. A compaction would
+// otherwise keep all pool threads from the epochs for seconds.
+boost::asio::thread_pool& ChooseThreadPool() {
+  thread_local const bool is_background =
+      getpriority(PRIO_PROCESS, gettid()) > getpriority(PRIO_PROCESS, getpid());
+  return is_background ? GetThreadPool<true>() : GetThreadPool<false>();
 }
 
 // Shared with the pool, whose threads may start after the caller has returned. They then find no
@@ -74,7 +86,7 @@ void RunInParallel(size_t task_count, size_t thread_count,
   }
   const auto loop = std::make_shared<ParallelLoop>(task_count, function);
   for (size_t thread = 1; thread < thread_count; ++thread) {
-    boost::asio::post(GetThreadPool(), [loop] { loop->RunTasks(); });
+    boost::asio::post(ChooseThreadPool(), [loop] { loop->RunTasks(); });
   }
   loop->RunTasks();
   loop->WaitForTasks();
