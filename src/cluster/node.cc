@@ -63,6 +63,14 @@ class LogRole : public Service {
     }
   }
 
+  bool TransferLeadership() {
+    if (!log_.IsServingLeader()) return false;
+    const std::vector<NodeId> members = log_.GetStatus().active_members;
+    // The first one that is eligible takes effect.
+    for (const NodeId member : members) log_.TransferLeadership(member);
+    return members.size() > 1;
+  }
+
  private:
   // A follower needs the addresses of new members even if no leader answers its node's reports.
   void PollMap(NodeContext& context) {
@@ -93,6 +101,8 @@ class LogRoleStarter : public Service {
     if (message.cluster().has_boot_probe()) rpc_.Reply({sender, message.request_id()}, {});
   }
 
+  bool TransferLeadership() { return role_ && role_->TransferLeadership(); }
+
  private:
   void PollMap() {
     Runtime& runtime = rpc_.runtime();
@@ -118,8 +128,11 @@ Node::~Node() = default;
 
 std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
   switch (runtime.GetAddress().service) {
-    case ServiceKind::kLog:
-      return std::make_unique<LogRoleStarter>(runtime, context_);
+    case ServiceKind::kLog: {
+      auto log = std::make_unique<LogRoleStarter>(runtime, context_);
+      transfer_leadership_ = [&log = *log] { return log.TransferLeadership(); };
+      return log;
+    }
     case ServiceKind::kForest:
       return std::make_unique<ForestService>(runtime, context_, *published_view_);
     case ServiceKind::kShard:

@@ -25,6 +25,10 @@ class Node {
   // Valid while the gateway service exists. Call its methods on the gateway's thread.
   Api& GetApi() const { return *api_; }
 
+  // Call it on the log's thread, until it returns false: this node then does not lead, or has no
+  // successor.
+  bool TransferLeadership() const { return transfer_leadership_(); }
+
   // Thread-safe. Answers at once if this node has a caught-up forest replica at `min_version` or
   // later; otherwise the caller uses Api::AnswerQueries.
   std::optional<QueryResults> TryAnswerQueries(std::span<const Query> queries,
@@ -36,6 +40,7 @@ class Node {
   NodeContext context_;
   std::unique_ptr<PublishedView> published_view_;
   Api* api_ = nullptr;
+  std::function<bool()> transfer_leadership_;
 };
 
 }  // namespace spantree

@@ -50,7 +50,7 @@ ChildProcess::~ChildProcess() {
 
 void ChildProcess::Terminate() const {
   if (!is_running_) return;
-  kill(pid_, SIGTERM);
+  kill(pid_, SIGINT);  // After SIGTERM, the log leader would wait for a successor.
   kill(pid_, SIGCONT);
 }
 

@@ -22,7 +22,7 @@ class ChildProcess {
   pid_t pid() const { return pid_; }
   bool is_running() const { return is_running_; }
 
-  // Sends SIGTERM, and resumes the process if it is paused.
+  // Sends SIGINT, and resumes the process if it is paused.
   void Terminate() const;
   // Returns the wait status once, after the process has ended. Never blocks.
   std::optional<int> PollExit();

@@ -35,6 +35,9 @@ class NodeServer {
   uint16_t GetHttpPort() const { return http_server_.GetPort(); }
   // Finishes the requests in progress, within a bounded time. The process may then exit.
   void PrepareForExit();
+  // Spares the cluster an election timeout. Returns true if this node led the log and no longer
+  // does.
+  bool HandOverLog();
 
  private:
   Api& WaitForApi();
