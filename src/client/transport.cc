@@ -114,9 +114,11 @@ asio::awaitable<Result<bool>> Transport::OpenTlsConnections(Pool& pool, Duration
 
 asio::awaitable<std::optional<Error>> Transport::AwaitTlsConnection(Pool& pool, Duration timeout) {
   auto& idle = pool.idle_connections;
+  // Overtaking them would let later writes occupy all connections while they await an earlier one.
+  size_t earlier_request_count = pool.waiting_request_count;
   for (const uint64_t failure_count = pool.failure_count; pool.failure_count == failure_count;) {
     while (!idle.empty() && !idle.front().IsReusable()) idle.pop_front();
-    if (!idle.empty() || is_closed_) co_return std::nullopt;
+    if (idle.size() > std::exchange(earlier_request_count, 0) || is_closed_) co_return std::nullopt;
     ++pool.waiting_request_count;
     if (!std::exchange(pool.is_opening_connections, true)) {
       Spawn<bool>([this, &pool, timeout] { return OpenTlsConnections(pool, timeout); },
