@@ -9,6 +9,8 @@ TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
 PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) >= 32 ? 4 : ($(JOBS) + 7) / 8 )))
 SEEDS ?= 10000
 FIRST_SEED ?= 1
+FUZZ_SECONDS ?= 60
+FUZZ_TARGETS ?= $$(bin/spantree_fuzz)
 
 # Debian's Python modules are installed for this interpreter only.
 PYTHON := /usr/bin/python3
@@ -18,7 +20,7 @@ CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h'
 PYTHON_FILES = $(shell find $(wildcard tests bench scripts clients) -name '*.py')
 
 .PHONY: build test demo lint format simulate clean test-release test-sanitize test-python \
-	lint-cxx lint-python lint-javascript build-packages test-packages
+	lint-cxx lint-python lint-javascript build-packages test-packages fuzz fuzz-packages
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -32,6 +34,15 @@ demo: build
 simulate: build/release/build.ninja
 	ninja -C build/release -j $(JOBS) spantree_simulate
 	build/release/bin/spantree_simulate --first-seed $(FIRST_SEED) --seed-count $(SEEDS) --jobs $(JOBS)
+
+# An input that fails is saved as build/fuzz/TARGET-crash-HASH.
+fuzz: fuzz-packages build/fuzz/build.ninja
+	ninja -C build/fuzz -j $(JOBS) spantree_fuzz
+	cd build/fuzz && printf '%s\n' $(FUZZ_TARGETS) | xargs -P $(JOBS) -I NAME sh -c \
+		'mkdir -p corpus/NAME; \
+		bin/spantree_fuzz --target=NAME -max_total_time=$(FUZZ_SECONDS) -timeout=30 \
+			-artifact_prefix=NAME- corpus/NAME >NAME.log 2>&1 || { tail -n 40 NAME.log; exit 1; }; \
+		echo NAME: $$(tail -n 1 NAME.log)'
 
 test-release test-sanitize: test-%: build/%/build.ninja
 	ninja -C build/$* -j $(JOBS)
@@ -66,5 +77,5 @@ clean:
 build/%/build.ninja: CMakePresets.json | build-packages
 	cmake --preset $*
 
-build-packages test-packages: %-packages:
+build-packages test-packages fuzz-packages: %-packages:
 	@scripts/install_packages.sh $*

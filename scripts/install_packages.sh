@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the Debian 12 packages that are missing. Usage: install_packages.sh build|test
+# Installs the Debian 12 packages that are missing. Usage: install_packages.sh build|test|fuzz
 set -euo pipefail
 
 packages=(
@@ -10,6 +10,7 @@ packages=(
 )
 case "${1:-}" in
   build) ;;
+  fuzz) packages+=(clang-22 libclang-rt-22-dev) ;;
   test)
     packages+=(
       chromium chromium-driver eslint node-js-yaml python3-jsonschema python3-selenium python3-yaml
@@ -18,7 +19,7 @@ case "${1:-}" in
     )
     ;;
   *)
-    echo "usage: $0 build|test" >&2
+    echo "usage: $0 build|test|fuzz" >&2
     exit 2
     ;;
 esac
