@@ -59,6 +59,7 @@ void GeoJsonWriter::AddSite(const CsvHeader& header, CsvRecord record) {
   const Site site{ParseDegrees("longitude", header.GetValue(record, kLongitudeField), 180),
                   ParseDegrees("latitude", header.GetValue(record, kLatitudeField), 90),
                   std::string(RemoveFormulaGuard(header.GetValue(record, kNameField)))};
+  CheckUtf8("name", site.name);
   const SiteField key_field = header.HasField(kSiteIdField) ? kSiteIdField : kNameField;
   const std::string_view key_name = kSiteFields[key_field].name;
   const std::string_view key = RemoveFormulaGuard(header.GetValue(record, key_field));

@@ -27,9 +27,6 @@ std::string_view FindNameDefect(std::string_view text) {
   if (text.size() > kMaxSiteNameBytes) return "is longer than 255 bytes";
   if (text.front() == ' ' || text.back() == ' ') return "starts or ends with a space";
   if (std::ranges::any_of(text, is_control)) return "has a line break or another control character";
-  if (boost::nowide::utf::convert_string<char>(text.begin(), text.end()) != text) {
-    return "is not UTF-8; save the file as CSV UTF-8";
-  }
   if (ResemblesNumber(text) && (text.find("e+") != text.npos || text.find("E+") != text.npos)) {
     return "is in floating-point notation and may have lost digits; store the value as text";
   }
@@ -61,10 +58,17 @@ std::optional<SiteId> TryParseSiteId(std::string_view text) {
 
 bool ResemblesSiteName(std::string_view text) { return !ResemblesNumber(text); }
 
+void CheckUtf8(std::string_view field_name, std::string_view text) {
+  if (boost::nowide::utf::convert_string<char>(text.begin(), text.end()) == text) return;
+  throw InputError(
+      fmt::format("{} {} is not UTF-8; save the file as CSV UTF-8", field_name, QuoteValue(text)));
+}
+
 void CheckSiteName(std::string_view field_name, std::string_view text) {
   if (const std::string_view defect = FindNameDefect(text); !defect.empty()) {
     throw InputError(fmt::format("{} {} {}", field_name, QuoteValue(text), defect));
   }
+  CheckUtf8(field_name, text);
 }
 
 SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameTable* names) {

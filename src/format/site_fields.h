@@ -18,6 +18,8 @@ inline constexpr size_t kMaxSiteNameBytes = 255;
 std::optional<SiteId> TryParseSiteId(std::string_view text);
 // False for an empty text and for one that may be a damaged id, such as "-1" or "1.5".
 bool ResemblesSiteName(std::string_view text);
+// Throws an InputError that names `field_name` unless `text` is valid UTF-8.
+void CheckUtf8(std::string_view field_name, std::string_view text);
 // Throws an InputError that names `field_name` unless `text` may be the name of a site.
 void CheckSiteName(std::string_view field_name, std::string_view text);
 // Parses an id, or else a name, which it adds to `names`. Without `names` only ids are accepted.

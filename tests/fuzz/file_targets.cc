@@ -108,7 +108,8 @@ bool CheckForestBlocks(std::string_view input) {
   }
   GraphModel model;
   model.ApplyUpdates(puts);
-  const auto blocks = WriteCheckpoint(*Forest::Build(model.tree(), Epoch(1), Version(1))->GetView());
+  const auto blocks =
+      WriteCheckpoint(*Forest::Build(model.tree(), Epoch(1), Version(1))->GetView());
   const auto view = RestoreCheckpoint(blocks)->GetView();
   FUZZ_EXPECT(WriteCheckpoint(*view) == blocks && ReadSortedLinks(*view) == model.tree());
   FUZZ_EXPECT(std::ranges::equal(view->AnswerQueries(queries).results, queries, {}, {},
