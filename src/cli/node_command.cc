@@ -167,6 +167,9 @@ void ConfigureProcess() {
   } while (!signal_number);
   WriteLogLine(Severity::kInfo, address, fmt::format("stopping on signal {}", *signal_number));
   server.PrepareForExit();
+  if (signal_number == SIGTERM && server.HandOverLog()) {
+    WriteLogLine(Severity::kInfo, address, "handed over the log");
+  }
   // Everything acknowledged is durable, so there is no reason to wait for background work.
   std::_Exit(EXIT_SUCCESS);
 } catch (const RemovedError& error) {

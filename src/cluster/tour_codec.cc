@@ -32,6 +32,12 @@ class RankPredictor {
   std::array<uint64_t, 2> ranks_{};
 };
 
+// A start that wraps around would make StepFunction write outside its index.
+uint32_t AddLength(uint32_t start, uint64_t length) {
+  SPANTREE_CHECK(length > 0 && length <= UINT32_MAX - start, "start={} length={}", start, length);
+  return start + length;
+}
+
 // Consecutive dearer links share the key of the heaviest of them.
 size_t CountLinksPerBound(size_t dearer_link_count) { return dearer_link_count / 64 + 1; }
 
@@ -52,13 +58,16 @@ void WriteDearerLinks(std::span<const CrossingLink> links, ColumnWriter& writer)
 std::vector<CrossingLink> ReadDearerLinks(ColumnReader& reader) {
   const std::vector<LinkKey> bounds = ReadList<LinkKey>(reader);
   std::vector<CrossingLink> links(reader.ReadCount());
+  const size_t links_per_bound = CountLinksPerBound(links.size());
+  SPANTREE_CHECK(links.size() <= bounds.size() * links_per_bound, "link_count={} bound_count={}",
+                 links.size(), bounds.size());
   reader.ReadColumn(links.size(),
                     [&](size_t index, uint64_t value) { links[index].fragment_a = value; });
   reader.ReadColumn(links.size(), [&](size_t index, uint64_t value) {
     links[index].fragment_b = links[index].fragment_a + DecodeZigZag(value);
   });
   for (size_t index = 0; index < links.size(); ++index) {
-    const auto [cost, id] = bounds.at(index / CountLinksPerBound(links.size()));
+    const auto [cost, id] = bounds[index / links_per_bound];
     links[index].link = {.id = id, .cost = cost};
   }
   return links;
@@ -140,9 +149,11 @@ Splice DecodeSplice(std::string_view encoded) {
   std::vector<uint32_t> targets(piece_count);  // By rank: first the lengths, then the starts.
   uint32_t start = 0;
   reader.ReadColumn(piece_count, [&](size_t index, uint64_t length) {
-    targets[steps[index].value] = length;
+    const uint32_t rank = steps[index].value;
+    SPANTREE_CHECK(targets[rank] == 0, "duplicate rank={}", rank);
+    targets[rank] = length;
     steps[index].start = start;
-    start += length;
+    start = AddLength(start, length);
   });
   std::exclusive_scan(targets.begin(), targets.end(), targets.begin(), 0U);
   for (Step& step : steps) step.value = targets[step.value] - step.start;
@@ -172,7 +183,7 @@ Fragments DecodeFragments(std::string_view encoded) {
   fragments.tour_length = reader.ReadValue();
   std::vector<Step> steps(reader.ReadCount() + 1);
   reader.ReadColumn(steps.size() - 1, [&](size_t index, uint64_t length) {
-    steps[index + 1].start = steps[index].start + length;
+    steps[index + 1].start = AddLength(steps[index].start, length);
   });
   FragmentNesting nesting;
   reader.ReadColumn(steps.size(), [&](size_t index, uint64_t code) {
