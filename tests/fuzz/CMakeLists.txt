@@ -1,4 +1,5 @@
-spantree_add_library(fuzz_targets DEPENDS spantree_cluster spantree_net spantree_sim_runtime)
+spantree_add_library(fuzz_targets DEPENDS
+  spantree_backup spantree_cluster spantree_net spantree_sim_runtime GTest::gtest)
 spantree_add_test(fuzz DEPENDS spantree_fuzz_targets)
 
 if(SPANTREE_FUZZ)

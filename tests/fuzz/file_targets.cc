@@ -1,8 +1,12 @@
-// The files of a data directory.
+// The files of a data directory and of a backup.
+#include "backup/backup_reader.h"
 #include "forest/graph_model.h"
+#include "format/file_streams.h"
 #include "format/random_updates.h"
 #include "fuzz/fuzz_target.h"
+#include "graph/array_codec.h"
 #include "io/checkpoint_file.h"
+#include "io/temporary_directory.h"
 #include "log/segment_format.h"
 #include "log/segment_store.h"
 #include "sim_runtime/disk.h"
@@ -89,6 +93,56 @@ bool CheckCheckpoint(std::string_view input) {
   return copy.has_value();
 }
 
+const std::filesystem::path& GetBackupDirectory() {
+  static const TemporaryDirectory directory;
+  return directory.path();
+}
+
+void WriteBackupFile(const std::string& name, std::string_view bytes) {
+  std::filesystem::remove(GetBackupDirectory() / name);  // Truncating it would make ext4 flush.
+  OutputFile(GetBackupDirectory() / name).AppendText(bytes);
+}
+
+std::string EncodeManifest(const BackupManifest& manifest) {
+  MemoryDirectory directory;
+  WriteManifest(directory.file_system(), manifest);
+  return directory.ReadFile("manifest.json");
+}
+
+std::string GenerateManifest(Random& random) {
+  return EncodeManifest({{{"version", random()}}, 1, 3, random()});
+}
+
+bool CheckManifest(std::string_view input) {
+  WriteBackupFile("manifest.json", input);
+  const auto manifest = TryParse<IoError>([] { return ReadManifest(GetBackupDirectory()); });
+  if (manifest) FUZZ_EXPECT(manifest->unix_time_ms == 1 && manifest->slot_count == 3);
+  return manifest.has_value();
+}
+
+std::string GenerateBackupUpdates(Random& random) {
+  return EncodeUpdates(GenerateUpdates(3, random()));
+}
+
+// A backup may come from anywhere, so the input is put behind valid checksums.
+bool CheckBackupUpdates(std::string_view input) {
+  std::vector<uint64_t> checksums;
+  for (const std::string& name :
+       std::vector<std::string>{GetBackupSlotName(0), kBackupUpdatesName, kBackupSiteNamesName}) {
+    WriteBackupFile(name,
+                    EncodeCheckpoint({}, {std::string(name == kBackupUpdatesName ? input : "")}));
+    checksums.push_back(ScanBlocks(OpenBackupFile(GetBackupDirectory() / name)));
+  }
+  WriteBackupFile("manifest.json",
+                  EncodeManifest({{{"version", UINT32_MAX}}, 0, 1, CombineChecksums(checksums)}));
+  const auto updates = TryParse<InvariantViolation>([] {
+    BackupReader reader(GetBackupDirectory());
+    return reader.ReadUpdates(reader.update_count());
+  });
+  FUZZ_EXPECT(!updates || EncodeUpdates(*updates) == input);
+  return updates.has_value();
+}
+
 // Each link is three bytes: its sites and its cost.
 std::string GenerateSmallGraph(Random& random) {
   std::string bytes(3 * (random() % 20), '\0');
@@ -122,6 +176,8 @@ bool CheckForestBlocks(std::string_view input) {
 std::vector<Target> GetFileTargets() {
   return {{"segment", GenerateSegment, CheckSegment},
           {"checkpoint", GenerateCheckpoint, CheckCheckpoint},
+          {"backup_manifest", GenerateManifest, CheckManifest},
+          {"backup_updates", GenerateBackupUpdates, CheckBackupUpdates},
           {"forest_blocks", GenerateSmallGraph, CheckForestBlocks}};
 }
 

@@ -30,7 +30,9 @@ def test_leader_finishes_its_requests_and_hands_over_the_log(start_cluster, capf
     assert writer.getresponse().status == 200
     cluster.model.apply_updates(updates)
     wait_until(lambda: not is_process_running(leader["pid"]), "the node has exited")
-    assert re.search("stopping on signal(.|\n)*handed over the log", Path(leader["log"]).read_text())
+    assert re.search(
+        "stopping on signal(.|\n)*handed over the log", Path(leader["log"]).read_text()
+    )
     cluster.write_random_updates()
     cluster.verify_state()
     assert "exited with status 0" in capfd.readouterr().err
