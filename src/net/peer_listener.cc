@@ -33,6 +33,7 @@ PeerListener::PeerListener(NodeId node, const HostPort& address, TlsContext tls,
     : node_(node),
       tls_(std::move(tls)),
       max_pending_count_(std::min(kMaxPendingHandshakes, GetDescriptorLimit() / 8)),
+      max_descriptor_count_(GetDescriptorLimit() / 8 * 7),
       handler_(std::move(handler)),
       acceptor_(reactor_.io_context()) {
   try {
@@ -67,6 +68,11 @@ void PeerListener::AcceptConnection() {
 void PeerListener::StartHandshake(const std::shared_ptr<PendingConnection>& connection) {
   if (pending_connections_.size() >= max_pending_count_) {
     CloseOldestConnection(fmt::format("{} newer handshakes are pending", max_pending_count_));
+  }
+  // The kernel assigns the lowest free descriptor, so all lower ones are in use.
+  if (std::cmp_greater_equal(connection->stream.socket().native_handle(), max_descriptor_count_)) {
+    return ReportRefusal(*connection, fmt::format("{} file descriptors are in use; raise the limit",
+                                                  max_descriptor_count_));
   }
   connection->deadline = GetMonotonicTime() + kHandshakeTimeout;
   pending_connections_[connection->id] = connection;

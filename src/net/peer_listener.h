@@ -51,6 +51,7 @@ class PeerListener {
   const NodeId node_;
   const TlsContext tls_;
   const size_t max_pending_count_;
+  const size_t max_descriptor_count_;  // Leaves descriptors for files.
   const Handler handler_;
   Reactor reactor_;
   boost::asio::ip::tcp::acceptor acceptor_;

@@ -150,6 +150,17 @@ class NodeRuntimeTest : public testing::Test {
     return options;
   }
 
+  // The node reads the limit only when it starts.
+  std::unique_ptr<TestNode> StartNodeWithDescriptorLimit(rlim_t descriptor_count) {
+    rlimit original_limit = {};
+    getrlimit(RLIMIT_NOFILE, &original_limit);
+    const rlimit low_limit = {descriptor_count, original_limit.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &low_limit);
+    auto node = std::make_unique<TestNode>(GetOptions(1));
+    setrlimit(RLIMIT_NOFILE, &original_limit);
+    return node;
+  }
+
   // Repeats a message, since one that is sent to a stopped peer may be lost.
   static bool SendUntilReceived(TestNode& sender, TestNode& receiver, uint64_t id,
                                 std::vector<uint64_t>& received_ids) {
@@ -417,24 +428,35 @@ TEST_F(NodeRuntimeTest, TlsSendsTheRecordsOfAMessageInOnePacket) {
 }
 
 TEST_F(NodeRuntimeTest, SilentConnectionsAreBoundedAndDoNotKeepAPeerOut) {
-  // The listener derives its limit of 16 from the descriptor limit.
-  rlimit original_limit = {};
-  getrlimit(RLIMIT_NOFILE, &original_limit);
-  const rlimit low_limit = {128, original_limit.rlim_max};
-  setrlimit(RLIMIT_NOFILE, &low_limit);
-  TestNode node(GetOptions(1));
-  setrlimit(RLIMIT_NOFILE, &original_limit);
-
+  const auto node = StartNodeWithDescriptorLimit(8 * 16);
   std::vector<tcp::socket> sockets;
   for (int index = 0; index < 17; ++index) sockets.emplace_back(io_context).connect(GetEndpoint(1));
   const tcp::socket peer = ConnectAsPeer(1, EncodeMessage(1));
-  EXPECT_THAT(node.WaitForId(1), ElementsAre(1));
+  EXPECT_THAT(node->WaitForId(1), ElementsAre(1));
   const auto is_closed = [](tcp::socket& socket) {
     char byte = 0;
     return recv(socket.native_handle(), &byte, 1, MSG_DONTWAIT) == 0;
   };
   WaitForClose(sockets[1]);
   EXPECT_EQ(std::ranges::count_if(sockets, is_closed), 2);
+}
+
+TEST_F(NodeRuntimeTest, RefusesPeersWhileFewDescriptorsAreLeft) {
+  const auto node = StartNodeWithDescriptorLimit(128);
+  std::vector<tcp::socket> sockets;
+  while (sockets.size() < 112) sockets.emplace_back(io_context, tcp::v4());
+  tcp::socket peer = ConnectAsPeer(1, EncodeMessage(1));
+  WaitForClose(peer);
+  sockets.clear();
+  peer = ConnectAsPeer(1, EncodeMessage(2));
+  EXPECT_THAT(node->WaitForId(2), ElementsAre(2));
+}
+
+TEST_F(NodeRuntimeTest, ClosesAConnectionWithoutAHandshake) {
+  const TestNode node(GetTlsOptions(1));
+  tcp::socket silent(io_context);
+  silent.connect(GetEndpoint(1));
+  WaitForClose(silent);
 }
 
 TEST_F(NodeRuntimeTest, ReportsAPortThatIsInUse) {
