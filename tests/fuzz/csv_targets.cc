@@ -114,10 +114,11 @@ std::string GenerateSitesCsv(Random& random) {
 
 bool CheckSitesCsv(std::string_view input) {
   std::istringstream stream((std::string(input)));
-  const auto writer = TryParse<InputError>([&] { return GeoJsonWriter(stream, ""); });
+  auto writer = TryParse<InputError>([&] { return GeoJsonWriter(stream, ""); });
   if (!writer) return false;
   std::string feature;
-  const bool has_geometry = writer->AppendFeature(MakeLink(1, 1, 2, "1"), {}, feature);
+  const bool has_geometry =
+      writer->AppendFeatures(std::array{MakeLink(1, 1, 2, "1")}, {}, feature).empty();
   FUZZ_EXPECT(boost::json::parse(feature).at("geometry").is_object() == has_geometry);
   return true;
 }

@@ -60,7 +60,11 @@ std::string GenerateResponse(Random& random) {
 bool CheckResponse(std::string_view input) {
   const auto results = TryParse<std::exception>([&] { return ParseQueryResults(input); });
   if (results) {
-    FUZZ_EXPECT(ParseQueryResults(FormatBatchResults(*results)).results == results->results);
+    // One at a time, because the formatter relies on all totals of a batch being equal.
+    for (const QueryResult& result : results->results) {
+      const QueryResults batch{results->version, {result}};
+      FUZZ_EXPECT(ParseQueryResults(FormatBatchResults(batch)).results == batch.results);
+    }
   }
   const auto change = TryParse<std::exception>([&] { return ParseWatchLine(input); });
   if (change && *change) {
