@@ -79,7 +79,7 @@ TEST_P(NodeLossTest, AnswersStayExactAndPeersFewWhileTenNodesDie) {
                                     status.coordinator.value(),
                                     forests[0],
                                     forests[1],
-                                    forests[7],
+                                    forests[5],
                                     10,
                                     11,
                                     30,
