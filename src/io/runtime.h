@@ -24,8 +24,8 @@ using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using Task = std::function<void()>;
 
 enum class ServiceKind : uint8_t { kLog, kForest, kShard, kGateway };
-inline const std::vector<ServiceKind> kServiceKinds = {ServiceKind::kLog, ServiceKind::kForest,
-                                                       ServiceKind::kShard, ServiceKind::kGateway};
+inline constexpr std::initializer_list<ServiceKind> kServiceKinds = {
+    ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard, ServiceKind::kGateway};
 
 // Ids from here on are not members. An alias stands for whichever node listens at one address. The
 // receiver of a message to an alias sees a temporary id as the sender, and can only reply to it.

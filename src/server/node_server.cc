@@ -49,11 +49,16 @@ NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options,
   return runtime;
 }
 
-const wire::Placement& CheckMembership(const wire::Placement& placement, NodeId node) {
-  if (FindNode(placement, node)) return placement;
+NodeRoles GetMemberRoles(const wire::Placement& placement, NodeId node) {
+  if (const wire::NodeInfo* entry = FindNode(placement, node)) return GetRoles(*entry);
   throw RemovedError(fmt::format(
       "node {} has been removed from the cluster; to join as a new node, empty its data directory",
       node));
+}
+
+wire::Placement GetFirstPlacement(const Membership& membership) {
+  GetMemberRoles(membership.placement, membership.node);  // No service starts on a removed node.
+  return membership.placement;
 }
 
 // These threads answer the queries, so their count bounds the cores that reads can use.
@@ -81,7 +86,7 @@ NodeServer::NodeServer(const NodeServerOptions& options, const Task& on_wait)
       identity_(CompleteIdentity(options, credentials_)),
       membership_(LoadMembership(GetRuntimeOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
-      node_(options.cluster, identity_, CheckMembership(membership_.placement, membership_.node)),
+      node_(options.cluster, identity_, GetFirstPlacement(membership_)),
       runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
@@ -95,8 +100,7 @@ NodeServer::NodeServer(const NodeServerOptions& options, const Task& on_wait)
 }
 
 NodeRoles NodeServer::GetCurrentRoles() const {
-  const auto placement = node_.map().GetPlacement();
-  return GetRoles(*FindNode(CheckMembership(*placement, GetNodeId()), GetNodeId()));
+  return GetMemberRoles(*node_.map().GetPlacement(), GetNodeId());
 }
 
 void NodeServer::PrepareForExit() { http_server_.Drain(kDrainTimeout); }

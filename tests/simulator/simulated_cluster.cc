@@ -74,7 +74,7 @@ void SimulatedCluster::StartAllNodes() {
 
 std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
   const auto [node, kind] = runtime.GetAddress();
-  const bool is_first_service = kind == kServiceKinds.front();
+  const bool is_first_service = kind == *kServiceKinds.begin();
   if (is_first_service) {
     // Without a stored map the node starts with the one that a seed would return.
     const auto stored =
