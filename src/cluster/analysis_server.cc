@@ -99,7 +99,7 @@ void AnalysisServer::StartRound() {
   wire::SlotQuery query = std::holds_alternative<LinksQuery>(waiting_queries_.front().query)
                               ? TakeLinksQueries()
                               : TakeNoOpsQueries();
-  query.set_is_hedged(needs_hedge_);
+  query.mutable_hedged_slots()->Assign(late_slots_.begin(), late_slots_.end());
   round_ = std::make_unique<SlotQueryRound>(
       member_, replica_, std::move(query),
       [this](const Result<SlotQueryOutcome>& outcome) { FinishRound(outcome); });
@@ -154,7 +154,7 @@ void AnalysisServer::FinishRound(const Result<SlotQueryOutcome>& outcome) {
     AnswerNoOpsQueries(*outcome);
   }
   round_queries_.clear();
-  needs_hedge_ = !outcome || !outcome->has_all_primaries;
+  if (outcome) late_slots_ = outcome->late_slots;
   const Duration shard_duration =
       outcome ? Duration(outcome->result.shard_microseconds()) : kSlotQueryTimeout;
   is_pausing_ = true;

@@ -43,7 +43,7 @@ class AnalysisServer {
   std::list<PendingQuery> round_queries_;
   std::unique_ptr<SlotQueryRound> round_;
   bool is_pausing_ = false;
-  bool needs_hedge_ = false;  // A primary did not answer in the last round.
+  std::set<Slot> late_slots_;  // Hedged from the start of the next round.
   Lifetime lifetime_;
 };
 

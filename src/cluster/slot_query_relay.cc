@@ -66,7 +66,7 @@ void SlotQueryRelay::SendTasks(NodeId origin, ActiveQuery& active) {
         *tasks.try_emplace(shard, common).first->second.add_slots() = slot_task;
         ++active.awaited_slot_count;
       }
-      if (!query.is_hedged()) break;
+      if (!std::ranges::binary_search(query.hedged_slots(), slot)) break;
     }
   }
   for (auto& [shard, task] : tasks) {

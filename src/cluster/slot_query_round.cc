@@ -6,6 +6,7 @@ namespace spantree {
 namespace {
 
 constexpr Duration kHedgeDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxHedgeDelay = std::chrono::milliseconds(200);
 // Each plan pins a view.
 constexpr size_t kMaxPlanCount = 32;
 // The origin can be many epochs behind the cells.
@@ -32,13 +33,32 @@ void SlotQueryRound::SendQuery(const wire::SlotQuery& query) {
 void SlotQueryRound::RepeatQuery(Duration delay) {
   // Shards whose cells have all failed poll the other forest replicas.
   for (const NodeId node : member_.placement().forest().nodes()) {
-    if (query_.is_hedged() || IsCell(member_, node)) recipients_.insert(node);
+    if (!query_.hedged_slots().empty() || IsCell(member_, node)) recipients_.insert(node);
   }
   SendQuery(query_);
   member_.runtime().Schedule(delay, lifetime_.Guard([this, delay] {
-    query_.set_is_hedged(true);
+    HedgeMissingSlots(delay);
     RepeatQuery(2 * delay);
   }));
+}
+
+// After kMaxHedgeDelay all slots count as missing: the best epoch may be one that cannot complete.
+void SlotQueryRound::HedgeMissingSlots(Duration delay) {
+  const auto& [analysis, tasks] = plans_.back().second;
+  std::set<Slot> slots;
+  for (const auto& [slot, task] : tasks) slots.insert(slot);
+  const auto best = std::ranges::max_element(
+      results_, {}, [](const auto& entry) { return entry.second.slots_size(); });
+  if (best != results_.end() && delay <= kMaxHedgeDelay) {
+    for (const auto& reply : best->second.slots()) {
+      if (reply.first_version() <= query_.first_version()) slots.erase(reply.slot());
+    }
+  }
+  // While most primaries are still searching, a hedge would only triple the shards' work.
+  const bool is_searching = !analysis.cuts().links.empty() && 2 * slots.size() > tasks.size();
+  if (is_searching && delay < kMaxHedgeDelay) return;
+  slots.insert(query_.hedged_slots().begin(), query_.hedged_slots().end());
+  query_.mutable_hedged_slots()->Assign(slots.begin(), slots.end());
 }
 
 void SlotQueryRound::HandleProgress() {
@@ -85,7 +105,8 @@ std::optional<SlotQueryOutcome> SlotQueryRound::FindOutcome(const std::string& e
   for (const SlotResult& reply : merged.slots()) replies[reply.slot()][reply.node()] = &reply;
   if (replies.size() < tasks.size()) return std::nullopt;
 
-  SlotQueryOutcome outcome{analysis, merged, /*has_all_primaries=*/true};
+  SlotQueryOutcome outcome{
+      analysis, merged, {query_.hedged_slots().begin(), query_.hedged_slots().end()}};
   outcome.result.clear_slots();
   for (const auto& [slot, task] : tasks) {
     const auto& replicas = member_.placement().slots(static_cast<int>(slot)).nodes();
@@ -98,7 +119,7 @@ std::optional<SlotQueryOutcome> SlotQueryRound::FindOutcome(const std::string& e
       return std::nullopt;
     }
     *outcome.result.add_slots() = best;
-    outcome.has_all_primaries &= by_node.contains(replicas[0]);
+    if (by_node.contains(replicas[0])) outcome.late_slots.erase(slot);
   }
   return outcome;
 }

@@ -13,7 +13,7 @@ namespace spantree {
 struct SlotQueryOutcome {
   LinkAnalysis analysis;
   wire::SlotQueryResult result;  // With one element per slot, in slot order.
-  bool has_all_primaries = false;
+  std::set<Slot> late_slots;     // The hedged slots whose primaries have not answered.
 };
 
 class SlotQueryRound {
@@ -35,6 +35,7 @@ class SlotQueryRound {
   void SendQuery(const wire::SlotQuery& query);
   // Sends the query, then again after `delay`, twice that, and so on.
   void RepeatQuery(Duration delay);
+  void HedgeMissingSlots(Duration delay);
   void HandleTimeout();
   // Unless `is_final`, a slot whose no-ops start too late awaits its other replicas.
   std::optional<SlotQueryOutcome> FindOutcome(const std::string& epoch_id, bool is_final) const;

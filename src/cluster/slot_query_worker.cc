@@ -35,8 +35,12 @@ wire::SlotQueryResult ReadSlot(const wire::SlotTask& task, const wire::SlotTask:
 }  // namespace
 
 void SlotQueryWorker::HandleTask(NodeId cell, wire::SlotTask task) {
-  const NodeId origin = task.origin();
-  tasks_[origin] = {cell, std::move(task), runtime_.GetTime() + kSlotQueryTimeout};
+  PendingTask& pending = tasks_[task.origin()];
+  if (pending.task.query_id() != task.query_id()) pending = {};
+  if (pending.task.epoch_id() != task.epoch_id()) pending.results.clear();
+  pending.cell = cell;
+  pending.task = std::move(task);
+  pending.deadline = runtime_.GetTime() + kSlotQueryTimeout;
   RunTasks();
 }
 
@@ -57,7 +61,9 @@ void SlotQueryWorker::RunTask(PendingTask& pending) {
       ++slot;
       continue;
     }
-    MergeSlotQueryResults(ReadSlot(task, *slot, *store), result);
+    const auto [entry, is_new] = pending.results.try_emplace(slot->slot());
+    if (is_new) entry->second = ReadSlot(task, *slot, *store);
+    MergeSlotQueryResults(entry->second, result);
     slot = task.mutable_slots()->erase(slot);
   }
   if (result.slots().empty()) return;
@@ -65,7 +71,8 @@ void SlotQueryWorker::RunTask(PendingTask& pending) {
   result.set_origin(task.origin());
   result.set_query_id(task.query_id());
   result.set_epoch_id(task.epoch_id());
-  result.set_shard_microseconds((runtime_.GetTime() - start_time).count());
+  pending.duration += runtime_.GetTime() - start_time;
+  result.set_shard_microseconds(pending.duration.count());
   SendSlotQueryResult(runtime_, pending.cell, std::move(result));
 }
 

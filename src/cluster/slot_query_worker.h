@@ -25,6 +25,8 @@ class SlotQueryWorker {
     NodeId cell = 0;
     wire::SlotTask task;  // With only the slots that have not been reported.
     TimePoint deadline;
+    std::map<Slot, wire::SlotQueryResult> results;  // At the task's epoch, for a repeated task.
+    Duration duration{};                            // Of all tasks of the query.
   };
 
   void RunTask(PendingTask& pending);
