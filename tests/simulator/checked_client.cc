@@ -9,6 +9,8 @@ namespace spantree::sim {
 namespace {
 
 constexpr Duration kMaxStaleness = std::chrono::seconds(2);
+// The timeout of a slot query and the pause after it.
+constexpr Duration kMaxSlotQueryDelay = std::chrono::milliseconds(1500);
 
 void InsertLinks(std::span<const Link> links, LinkMap& output) {
   for (const Link& link : links) {
@@ -42,6 +44,7 @@ void CheckedClient::Write(NodeId node, RequestId id, Callback<VersionRange> call
                               is_new ? floor_ + 1 : Version(1)};
   history_.RecordAttempt(id, floor_);
   const WriteRequest& request = history_.GetRequest(id);
+  has_sent_bulk_request_ |= request.bulk_role != BulkRole::kNone;
   cluster_.Trace("write at node {}: request={} session={} sequence={}", node, id,
                  request.session.value_or(SessionId()), request.sequence);
   cluster_.Call<VersionRange>(
@@ -299,6 +302,12 @@ void CheckedClient::CheckReadError(const Invocation& invocation, const Error& er
   if (reads_history && error.code == wire::HISTORY_TRUNCATED) return;
   if (invocation.operation == "export" && error.code == wire::OVERLOADED &&
       cluster_.export_observer().last_limit_time() >= invocation.time) {
+    return;
+  }
+  // After a bulk run all replicas of a slot load at once, so slot queries have none to ask.
+  if ((invocation.operation == "analysis" || invocation.operation == "no_ops") &&
+      has_sent_bulk_request_ &&
+      cluster_.last_slot_load_time() + kMaxSlotQueryDelay >= invocation.time) {
     return;
   }
   SPANTREE_CHECK(!healthy_since_ || invocation.time < *healthy_since_,

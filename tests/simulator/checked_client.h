@@ -86,6 +86,7 @@ class CheckedClient {
   SimulatedCluster& cluster_;
   WriteHistory history_;
   Version floor_;
+  bool has_sent_bulk_request_ = false;
   VersionTimeline acknowledged_versions_;
   VersionTimeline read_versions_;
   std::optional<Duration> healthy_since_;

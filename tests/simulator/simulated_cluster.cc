@@ -90,6 +90,7 @@ std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
 }
 
 Verdict SimulatedCluster::InspectMessage(const Envelope& envelope) {
+  if (envelope.message.cluster().has_label_request()) last_slot_load_time_ = world().GetTime();
   export_observer_.ObserveMessage(envelope, world().GetTime());
   for (const UpdateRecord& record : observer_.ObserveMessage(envelope)) {
     if (commit_handler_) commit_handler_(record);

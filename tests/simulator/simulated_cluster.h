@@ -27,6 +27,8 @@ class SimulatedCluster {
   Counters& counters() { return counters_; }
   const MessageObserver& observer() const { return observer_; }
   const ExportObserver& export_observer() const { return export_observer_; }
+  // When a loading slot replica last asked for labels.
+  Duration last_slot_load_time() const { return last_slot_load_time_; }
   Machine& GetMachine(NodeId node) { return world_.GetMachine(node); }
   NodeId GetNodeCount() const { return static_cast<NodeId>(nodes_.size()); }
   // Never a node that has been removed.
@@ -85,6 +87,7 @@ class SimulatedCluster {
   Counters counters_;
   MessageObserver observer_;
   ExportObserver export_observer_;
+  Duration last_slot_load_time_{};
   std::function<void(const UpdateRecord&)> commit_handler_;
   MessageFilter message_filter_;
   bool is_tracing_ = false;
