@@ -6,6 +6,8 @@ import { formatCount, formatDecimal, getElement } from "./dom.js";
 import { renderNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 1000;
+// Bounds the log leader's work: the services of 1,000 nodes are read every 5 s.
+const NODE_POLL_INTERVAL_MS_PER_SERVICE = 5;
 
 const costChart = new Chart("total-cost", { startsAtZero: false });
 const updateChart = new Chart("update-rate");
@@ -26,6 +28,7 @@ function createRateMeter() {
 const measureUpdateRate = createRateMeter();
 const measureEpochRate = createRateMeter();
 const measureChangeRate = createRateMeter();
+let nextNodePollTime = 0;
 
 function setHealth(textContent, tone) {
   Object.assign(getElement("health"), { textContent, className: `badge ${tone}` });
@@ -38,8 +41,14 @@ async function refreshTree() {
   costChart.addSample(tree.total_cost, `${sites} in ${components}`);
 }
 
+function refreshNodes(status) {
+  nextNodePollTime = performance.now() + status.services.length * NODE_POLL_INTERVAL_MS_PER_SERVICE;
+  renderNodes(status);
+}
+
 async function refreshStatus() {
-  const status = await fetchJson("v1/status").catch((error) => {
+  const detail = performance.now() >= nextNodePollTime ? "standard" : "node";
+  const status = await fetchJson("v1/status", { detail }).catch((error) => {
     setHealth("unreachable", "bad");
     throw error;
   });
@@ -55,7 +64,7 @@ async function refreshStatus() {
   lagChart.addSample(lag, `updates not yet visible${duration}`);
   const epochs = formatCount(measureEpochRate(status.epoch), "epoch");
   if (updateRate >= 0) updateChart.addSample(updateRate, `in ${epochs} per second`);
-  renderNodes(status);
+  if (detail === "standard") refreshNodes(status);
 }
 
 function refreshChangeRate() {
