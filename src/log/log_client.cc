@@ -2,7 +2,7 @@
 
 #include "io/checksum.h"
 #include "log/messages.h"
-#include "log/packed_puts.h"
+#include "log/packed_updates.h"
 
 namespace spantree {
 namespace {

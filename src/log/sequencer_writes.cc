@@ -1,6 +1,6 @@
 // The path of a write: sequence check, admission control, append.
 #include "log/messages.h"
-#include "log/packed_puts.h"
+#include "log/packed_updates.h"
 #include "log/sequencer.h"
 
 namespace spantree {

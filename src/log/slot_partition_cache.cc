@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/packed_puts.h"
+#include "log/packed_updates.h"
 
 namespace spantree {
 

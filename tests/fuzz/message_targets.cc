@@ -8,7 +8,7 @@
 #include "graph/check.h"
 #include "graph/link_codec.h"
 #include "graph/random_splice.h"
-#include "log/packed_puts.h"
+#include "log/packed_updates.h"
 #include "net/frame.h"
 
 namespace spantree::fuzz {
@@ -47,12 +47,12 @@ bool CheckBinaryUpdates(std::string_view input) {
   return true;
 }
 
-std::string GeneratePackedPuts(Random& random) {
+std::string GeneratePackedUpdates(Random& random) {
   const Update put = Update::MakePut(MakeLink(random(), 2, 3, "4.5"));
   return PackUpdates(RepeatUpdates(EncodeUpdates({&put, 1})));
 }
 
-bool CheckPackedPuts(std::string_view input) {
+bool CheckPackedUpdates(std::string_view input) {
   const auto updates = TryParse<std::exception>([&] { return DecodePayload(input); });
   if (updates) FUZZ_EXPECT(UnpackUpdates(std::string(input)) == EncodeUpdates(*updates));
   return updates.has_value();
@@ -163,7 +163,7 @@ bool CheckQueries(std::string_view input) {
 
 std::vector<Target> GetMessageTargets() {
   return {{"binary_updates", GenerateBinaryUpdates, CheckBinaryUpdates},
-          {"packed_puts", GeneratePackedPuts, CheckPackedPuts},
+          {"packed_updates", GeneratePackedUpdates, CheckPackedUpdates},
           {"frames", GenerateConnection, CheckConnection},
           {"certificate", GenerateCertificate,
            CheckCodec<DecodeList<LabelledLink>, EncodeList<LabelledLink>>},

@@ -1,7 +1,7 @@
 #include "simulator/message_observer.h"
 
 #include "graph/check.h"
-#include "log/packed_puts.h"
+#include "log/packed_updates.h"
 
 namespace spantree::sim {
 

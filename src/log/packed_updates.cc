@@ -1,4 +1,4 @@
-#include "log/packed_puts.h"
+#include "log/packed_updates.h"
 
 #include <algorithm>
 #include <limits>

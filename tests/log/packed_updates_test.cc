@@ -1,4 +1,4 @@
-#include "log/packed_puts.h"
+#include "log/packed_updates.h"
 
 #include <gtest/gtest.h>
 
@@ -27,7 +27,7 @@ double CheckRoundTrip(const std::vector<Update>& updates) {
   return static_cast<double>(payload.size()) / static_cast<double>(updates.size());
 }
 
-TEST(PackedPutsTest, RestoresCostsOfAnySignAndScale) {
+TEST(PackedUpdatesTest, RestoresCostsOfAnySignAndScale) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
@@ -43,7 +43,7 @@ TEST(PackedPutsTest, RestoresCostsOfAnySignAndScale) {
   }
 }
 
-TEST(PackedPutsTest, ShortensAllOperations) {
+TEST(PackedUpdatesTest, ShortensAllOperations) {
   std::mt19937_64 random(1);
   const auto draw_price = [&] {
     return Cost::FromDecimal(static_cast<int64_t>(random() % 1'000'000), -2);
