@@ -1,0 +1,48 @@
+# Checking files, and the speed of the planner's interfaces
+
+## A link id twice
+
+400 million ids take 3.2 GB, and a hash set twice that. A Bloom filter needs a second pass over 28 GB for its
+false positives. Chosen: 512 hash partitions that spill to a temporary file, each searched with a small set.
+A gzip file of 400,000,001 rows, whose last repeats an id, was refused with both line numbers in 79 s and
+236 MiB.
+
+That check and the file's hash (for resuming) make validation slower. Seconds for 10.2M rows (716 MB), three
+alternating runs pinned to one core, on a machine overloaded about twofold:
+
+| Version | Wall time |
+|---|---|
+| Without the check and the hash | 0.44, 0.31, 0.29 |
+| With them | 0.97, 0.65, 0.64 |
+| The id converted by its known length | 0.93, 0.61, 0.61 |
+| Plain rows split among up to 8 threads, here on one core | 0.97, 0.64, 0.63 |
+
+- Wrong guess: that measuring a row is bound by latency, since each row's start depends on the last. A separate
+  `memchr` for the line end gave 0.94, 0.95, 0.78 against 0.86, 0.83, 0.82, and was removed.
+- The threads cover about half of the profile (rows 42%, search 8%), but their gain is **not measured**: no core
+  was idle. Unpinned, the runs took 0.79, 1.04, 0.73 with them and 0.95, 0.92, 0.93 without.
+- A whole import into three local nodes took 12.1, 10.1, 11.1, 9.8 s before and 10.2, 8.9, 11.7, 9.1 s after, so
+  the difference is below the noise. The client's CPU time rose from 1.7-1.9 s to 2.6-2.7 s.
+
+About 230 variants of four sample files, as spreadsheets and editors would save them, gave no silent misreading.
+
+## Interfaces
+
+`bench/time_interfaces.py` on the same machine, median in ms:
+
+| | 10 rows | 100,000 rows |
+|---|---|---|
+| `import` with names, quotes and decimal commas | 55 | 633 |
+| The same with gzip | 82 | 714 |
+| The same with new names and the check of numbered ids (one run) | 102 | 932 |
+| Python: rows, DataFrame, NetworkX | 8, 5, 8 | 781, 582, 954 |
+| Python: batched queries by name | 1.2 | 1,222 |
+
+For 554,000 tree links, CSV export took 316 ms, GeoJSON 2,119 ms and Python's export 1,991 ms.
+
+GeoJSON writes four times the bytes and reads a sites file, but 22% of its time was cache misses in the site
+lookups. With those in a loop of their own and a compiled format string, a million links take 2.87, 2.46, 2.83,
+2.50 s instead of 3.44, 2.87, 3.02, 2.47 s. The two changes were not timed separately.
+
+Python's export is bound by creating objects. For a million links, 2.7 to 2.8 s of CPU time became 2.5 to 3.5 s with
+`tuple.__new__`, and 3.4 to 4.8 s by converting column by column. Neither was kept.
