@@ -11,7 +11,7 @@ import random
 import statistics
 import urllib.request
 
-from time_interfaces import InterfaceTimer, print_timing
+from request_timing import print_timing, send_request
 
 # The name, the suffix of the path, and the largest batch.
 LINK_QUERIES = (("details", "", 10_000), ("tolerance", "/tolerance", 1000))
@@ -32,13 +32,13 @@ def main() -> None:
     print(f"{'':<24}{'rows':>10}{'runs':>6}{'median ms':>12}{'max ms':>12}{'rows/s':>12}")
 
     def time_request(target: str, body: bytes | None = None) -> float:
-        return InterfaceTimer.send_request(connection, target, body)[0]
+        return send_request(connection, target, body)[0]
 
     durations_s, link_counts = [], []
     for _ in range(options.runs):
         site_a, site_b = (link["site_a"] for link in random.sample(tree, 2))
         target = f"/v1/tree/path?site_a={site_a}&site_b={site_b}"
-        duration_s, path = InterfaceTimer.send_request(connection, target)
+        duration_s, path = send_request(connection, target)
         durations_s.append(duration_s)
         link_counts.append(len(path["links"]))
     print_timing("path", statistics.median_low(link_counts), durations_s)
@@ -54,7 +54,7 @@ def main() -> None:
             print_timing(f"{name}, {kind}", batch_size, durations_s)
 
     for count, run_count in ((10, options.runs), (100_000, 5)):
-        version = InterfaceTimer.send_request(connection, "/v1/tree")[1]["version"]
+        version = send_request(connection, "/v1/tree")[1]["version"]
         count = min(count, version)
         target = f"/v1/no-ops?first_version={version - count + 1}&version={version}"
         print_timing("no-ops", count, [time_request(target) for _ in range(run_count)])

@@ -12,7 +12,6 @@ import http.client
 import itertools
 import json
 import random
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -20,10 +19,10 @@ import time
 import timeit
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
 
 import networkx
 import pandas
+from request_timing import print_timing, send_request
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "clients/python"))
 import spantree  # noqa: E402
@@ -33,15 +32,6 @@ Row = dict[str, str]
 SMALL_REQUESTS = (10, 200)
 LARGE_REQUESTS = (100_000, 5)
 SINGLE_QUERY_COUNT = 1000
-
-
-def print_timing(label: str, row_count: int, durations_s: list[float]) -> None:
-    median_s = statistics.median(durations_s)
-    print(
-        f"{label:<24}{row_count:>10}{len(durations_s):>6}{1e3 * median_s:>12.2f}"
-        f"{1e3 * max(durations_s):>12.2f}{row_count / median_s:>12.0f}",
-        flush=True,
-    )
 
 
 def time_calls(label: str, row_count: int, call: Callable[[], object], call_count: int = 3) -> None:
@@ -58,7 +48,7 @@ class InterfaceTimer:
         connections = {}
         for endpoint in endpoints.split(","):
             connection = http.client.HTTPConnection(endpoint.removeprefix("http://"), timeout=600)
-            status = self.send_request(connection, "/v1/status")[1]
+            status = send_request(connection, "/v1/status")[1]
             connection.close()
             connections[status["node"]] = connection
         if status["version"] != 0:
@@ -66,20 +56,6 @@ class InterfaceTimer:
         forest_nodes = [entry["node"] for entry in status["services"] if entry["role"] == "forest"]
         self.write_connection = connections.get(status["leader"], connection)
         self.read_connection = connections.get(forest_nodes[-1], connection)
-
-    @staticmethod
-    def send_request(
-        connection: http.client.HTTPConnection, target: str, body: bytes | None = None
-    ) -> tuple[float, Any]:
-        """Returns the duration in seconds and the decoded response."""
-        start_time = time.perf_counter()
-        connection.request("GET" if body is None else "POST", target, body)
-        response = connection.getresponse()
-        text = response.read()
-        duration_s = time.perf_counter() - start_time
-        if response.status != 200:
-            raise SystemExit(f"error: {target} returned status {response.status}: {text!r}")
-        return duration_s, json.loads(text)
 
     def run_command(self, *arguments: object) -> tuple[float, bytes]:
         """Returns the duration in seconds and the standard output of a client command."""
@@ -104,12 +80,10 @@ class InterfaceTimer:
             lines = [",".join(rows[0]), *(",".join(row.values()) for row in rows)]
             updates = [{name: value for name, value in row.items() if value} for row in rows]
             body = "\n".join(lines) if encoding == "CSV" else json.dumps({"updates": updates})
-            duration_s, reply = self.send_request(
-                self.write_connection, "/v1/updates", body.encode()
-            )
+            duration_s, reply = send_request(self.write_connection, "/v1/updates", body.encode())
             durations_s.append(duration_s)
             self.version = reply["version"]
-            self.send_request(self.write_connection, "/v1/tree")
+            send_request(self.write_connection, "/v1/tree")
         print_timing(f"POST updates, {encoding}", len(batches[0]), durations_s)
 
     def time_export(self) -> list[Row]:
@@ -129,7 +103,7 @@ class InterfaceTimer:
         }
         for label, template in templates.items():
             targets = [template.format(**draw_fields(tree)) for _ in range(SINGLE_QUERY_COUNT)]
-            durations_s = [self.send_request(self.read_connection, path)[0] for path in targets]
+            durations_s = [send_request(self.read_connection, path)[0] for path in targets]
             print_timing(label, 1, durations_s)
 
     def time_batched_queries(self, tree: list[Row], row_count: int, request_count: int) -> None:
@@ -137,7 +111,7 @@ class InterfaceTimer:
         durations_s = []
         for _ in range(request_count):
             body = json.dumps({"queries": [draw_query(tree) for _ in range(row_count)]})
-            duration_s, reply = self.send_request(
+            duration_s, reply = send_request(
                 self.read_connection, f"/v1/queries?min_version={self.version}", body.encode()
             )
             durations_s.append(duration_s)

@@ -38,7 +38,8 @@ Nine local processes on a 32-core machine that other work kept at a load average
 | No-ops of 10 versions; of 100,000 | 9.0; 13 | 1.1; 9.8 |
 
 The 9.0 ms are for 10 versions in an epoch of 100,000 no-ops, which is converted whole. At 50,000 updates/s a
-linearizable tolerance took 72 ms, and the details of a tree link, which need no slot, 64 ms.
+linearizable tolerance took 72 ms, and the details of a tree link, which need no slot, 64 ms. With 100 processes,
+200,000 links, 5,000 updates/s, and one forest node and one shard killed, they took 148 and 84 ms, and no request failed.
 
 ## The worst gap: batches of tree links
 

@@ -1,0 +1,30 @@
+"""Timed HTTP requests, and the rows of the tables that report them."""
+
+import http.client
+import json
+import statistics
+import time
+from typing import Any
+
+
+def print_timing(label: str, row_count: int, durations_s: list[float]) -> None:
+    median_s = statistics.median(durations_s)
+    print(
+        f"{label:<24}{row_count:>10}{len(durations_s):>6}{1e3 * median_s:>12.2f}"
+        f"{1e3 * max(durations_s):>12.2f}{row_count / median_s:>12.0f}",
+        flush=True,
+    )
+
+
+def send_request(
+    connection: http.client.HTTPConnection, target: str, body: bytes | None = None
+) -> tuple[float, Any]:
+    """Returns the duration in seconds and the decoded response."""
+    start_time = time.perf_counter()
+    connection.request("GET" if body is None else "POST", target, body)
+    response = connection.getresponse()
+    text = response.read()
+    duration_s = time.perf_counter() - start_time
+    if response.status != 200:
+        raise SystemExit(f"error: {target} returned status {response.status}: {text!r}")
+    return duration_s, json.loads(text)
