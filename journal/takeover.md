@@ -24,3 +24,17 @@ write, and a coordinator whose forest service is silent for 1.5 s gets no rival 
 A timeout remains for a coordinator that is alive but cannot commit. Its first value, 250 ms plus 20 µs per
 update, was below the duration of overloaded `tree-hits` epochs on one-core machines. It is now 1 s plus 100 µs,
 at most 8 s. The price is that a partition between the coordinator and only the log leader or the shards costs that long.
+
+## A planned stop
+
+On SIGTERM the log leader hands over before it exits. Three local nodes at 5,000 updates/s, the leader signalled
+after 2 s, alternating, three runs:
+
+| Signal | Longest write stall, ms | Highest lag, ms |
+|---|---|---|
+| SIGKILL | 278, 407, 339 | 328, 433, 353 |
+| SIGINT: drains requests only | 318, 315, 380 | 332, 350, 412 |
+| SIGTERM: also hands over | 33, 28, 60 | 431, 59, 443 |
+
+The lag does not improve reliably, because the node's other roles are not handed over. `cluster up` stops its
+nodes with SIGINT, since a leader would otherwise wait for successors that are exiting too.

@@ -39,7 +39,40 @@ whole backlog on handshakes. It now waits 0.5 ms per open connection before the 
 whichever connection becomes free first: 16,730 queries/s against 13,712 in one 10 s run each, the latter under a
 profiler.
 
-RESULTS
+The p99.9 lag was then still 598 to 791 ms against 72 to 100 ms in plaintext. A new request could take a free
+connection ahead of a waiting one, so later writes held connections while the server awaited an earlier one. With
+requests served in order it was 143 to 228 ms against 159 to 179 ms.
+
+## Cost
+
+One node's CPU per query on one established connection, the three variants alternating every 2,000 queries on one
+core; three runs. "Before" is commit 6e20e8d, which also lacks the routes added since.
+
+| Before | Plaintext | TLS and a token |
+|---|---|---|
+| 13.84, 13.89, 13.96 µs | 13.98, 14.13, 14.19 µs | 19.57, 19.78, 19.65 µs |
+
+Plaintext lost 0.2 µs. A profile shows no single cause; a request now has a second route lookup and four more
+header lookups.
+
+Three local nodes with one HTTP thread each and `metro` with 3M links, alternating, three runs of 10 s. The load
+average was 40 to 61 on 32 cores, so only the packet counts are precise. CPU is the sum over the nodes.
+
+| Measure | Before | Plaintext | TLS |
+|---|---|---|---|
+| Import, s | 4.1, 2.5, 3.9 | 2.9, 3.5, 3.4 | 7.1, 4.2, 4.8 |
+| Import, thousand packets | 13.4, 13.0, 13.2 | 9.7, 9.8, 10.0 | 10.6, 9.9, 10.0 |
+| At 50,000 updates/s: CPU per update, µs | 29, 37, 31 | 31, 31, 32 | 60, 32, 34 |
+| p99.9 lag, ms | 98, 78, 125 | 179, 159, 168 | 218, 228, 143 |
+| At 10,000 queries/s: CPU per query, µs | 50, 73, 57 | 59, 55, 62 | 101, 99, 87 |
+| Packets per query | 2.21, 2.20, 2.24 | 2.21, 2.15, 2.21 | 2.25, 2.29, 2.26 |
+| p99 query latency, ms | 76, 20, 90 | 42, 8, 67 | 1,012, 1,163, 1,090 |
+| Unanswered of 100,000 queries | 0, 0, 0 | 0, 0, 0 | 0, 7,101, 938 |
+
+Three earlier pairs had imports of 2.0, 3.0 and 2.0 s in plaintext and 3.2, 3.2 and 3.0 s with TLS.
+
+A TLS run includes about 400 handshakes, roughly 16 µs per query, and its client thread needed a whole core that
+the machine did not always give it. A client that starts at its full rate has a backlog while its pool grows.
 
 ## Certificates and tokens
 
