@@ -52,7 +52,7 @@ a fault of the link store that 410fdc8 fixes. Checking each certificate's fragme
 The first was meant to take the secondaries' share off the critical path. With 9 slots every cell needs all of
 them; it was not tried with more.
 
-## Merging certificates: kept
+## Merging certificates: replaced since ([epoch-bytes.md](epoch-bytes.md))
 
 Certificates are sorted already, so a tournament tree replaces concatenation and sorting. Thread CPU time in ns
 per link, for synthetic certificates over 12,000 fragments:

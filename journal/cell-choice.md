@@ -1,0 +1,28 @@
+# Which replicas lead cells and coordinate
+
+## Problem
+
+The cells were the first four of 16 forest replicas, although the same work takes up to four times as long on one
+machine as on another, and an epoch waits for its slowest cell. One of them also planned, so it had almost no idle
+time for compaction. More cells did not help: on 64 one-core machines at 40,000 `tree-hits` updates/s, the median
+of the highest lag per 100 ms was 155 ms with 4 cells, 183 with 8 and 180 with 16.
+
+## Changes
+
+Neither has been measured alone on separate machines. [epoch-bytes.md](epoch-bytes.md) has the combined result.
+
+- **A coordinator without shards** (f742c53), where half of the replicas remain for reads. The busiest forest node's
+  bytes hardly change (280 to 296 per update, against 293 to 322), because it is then a cell. The purpose is that the
+  coordinator compacts while the cells work, and they compact while it plans.
+- **Cells by measured speed** (6cf2973). All replicas apply the same deltas, so the log leader compares their apply
+  time per tree change, and exchanges the slowest node that has a job with the fastest one that has none. Four
+  local runs of 12 to 25 s with 64 processes made 2, 0, 0 and 1 exchanges under load, and all were verified.
+
+## Trade-offs
+
+- The measure is wall time, which also rises with a replica's reads. It therefore favours the nodes that already
+  have a job. That damps exchanges, but a faster read replica can go unnoticed.
+- Reads are left to the slower machines.
+- A client that chose its endpoints before an exchange keeps reading from the new cell.
+- An exchange is a revision of the cluster map, so it voids the checkpoint claims until the next reports.
+- The simulator's computations take no time, so it never exchanges. A unit test covers the policy.
