@@ -63,6 +63,8 @@ LogStatus Replica::GetStatus() const {
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
+  } else if (raft_.IsRemovedSince(raft_.GetMembers().revision())) {
+    status.state = "inactive";
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {

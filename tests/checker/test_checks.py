@@ -169,7 +169,11 @@ def test_valid_history_has_no_violation_but_is_too_short():
     report = check_operations(make_operations())
     assert not report.violation_counts, report.format_text()
     assert report.get_verdict() is Verdict.INCONCLUSIVE
-    assert set(MINIMUM_COUNTS) - set(report.check_counts) == {"no_crash", "bulk_visible"}
+    assert set(MINIMUM_COUNTS) - set(report.check_counts) == {
+        "no_crash",
+        "bulk_visible",
+        "resize_completes",
+    }
 
 
 @pytest.mark.parametrize("promise, operation_name, doctor", DOCTORED_CASES)

@@ -241,7 +241,13 @@ void CheckedClient::Isolate(const std::vector<NodeId>& nodes) {
   cluster_.Trace("isolated nodes: {}", fmt::join(nodes, ","));
   cluster_.world().Isolate(nodes);
   const auto is_isolated = [&](NodeId node) { return std::ranges::count(nodes, node) > 0; };
-  const std::vector<NodeId> members = FindNodes(cluster_.config(), &NodeRoles::log);
+  const wire::LogMembers& list = cluster_.observer().log_members();
+  if (!list.target().empty()) return;
+  if (list.revision() > minority_revision_) minority_since_.clear();
+  minority_revision_ = std::max(minority_revision_, list.revision());
+  const std::vector<NodeId> members =
+      list.revision() == 0 ? GetLogMembers(cluster_.GetPlacement())
+                           : std::vector<NodeId>(list.voters().begin(), list.voters().end());
   const size_t isolated_count = std::ranges::count_if(members, is_isolated);
   for (NodeId node = 0; node < cluster_.GetNodeCount(); ++node) {
     const size_t reachable_count =
@@ -277,7 +283,8 @@ void CheckedClient::CheckSuccess(const Invocation& invocation, Version version) 
   ++cluster_.counters()[fmt::format("client.{}.ok", operation)];
   SPANTREE_CHECK(version >= min_version, "{} at node={} returned version={} below version={}",
                  operation, node, version, min_version);
-  if (minority_since_.contains(node) && time > minority_since_[node]) {
+  if (minority_since_.contains(node) && time > minority_since_[node] &&
+      cluster_.observer().log_members().revision() <= minority_revision_) {
     SPANTREE_CHECK(!needs_majority, "{} succeeded at node={} in a minority", operation, node);
     ++cluster_.counters()["check.minority_answered_locally"];
   }

@@ -91,6 +91,7 @@ class CheckedClient {
   VersionTimeline read_versions_;
   std::optional<Duration> healthy_since_;
   std::map<NodeId, Duration> minority_since_;
+  uint64_t minority_revision_ = 1;  // Of the log's member list that minority_since_ is valid for.
   Task acknowledgement_task_;
 };
 

@@ -13,6 +13,7 @@ std::vector<NodeId> FindNodes(const ClusterConfig& config, bool NodeRoles::* rol
 }
 
 std::vector<ServiceKind> GetServiceKinds(const ClusterConfig& config, NodeId node) {
+  if (!config.has_fixed_roles) return kServiceKinds;
   wire::Placement placement;
   placement.add_nodes()->set_id(node);
   SetRoles(*placement.mutable_nodes(0), config.nodes[node]);

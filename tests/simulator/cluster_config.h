@@ -14,7 +14,7 @@ struct ClusterConfig {
 
 // For example FindNodes(config, &NodeRoles::log). In ascending order.
 std::vector<NodeId> FindNodes(const ClusterConfig& config, bool NodeRoles::* role);
-// The services that are active on `node` at the start; the gateway is always among them.
+// The services that can be active on `node`; the gateway is always among them.
 std::vector<ServiceKind> GetServiceKinds(const ClusterConfig& config, NodeId node);
 // The command line of `node`. Its seeds are all nodes up to `last_seed`.
 wire::JoinRequest CreateIdentity(NodeId node, std::optional<NodeRoles> fixed_roles,

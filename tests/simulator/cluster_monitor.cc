@@ -16,6 +16,12 @@ std::string ClusterMonitor::GetServiceState(NodeId node, std::string_view role) 
   return {};
 }
 
+NodeId ClusterMonitor::DrawTarget() const {
+  const NodeId any_node = cluster_.DrawNode();
+  return cluster_.random().DrawElement(
+      {status_.leader, status_.coordinator.value_or(any_node), any_node, any_node});
+}
+
 std::string ClusterMonitor::DescribeStatus() const {
   const LogBounds& bounds = status_.bounds;
   std::string text = fmt::format(

@@ -20,6 +20,8 @@ class ClusterMonitor {
   // Empty if the status does not list that service.
   std::string GetServiceState(NodeId node, std::string_view role) const;
   // One line per service, for error messages.
+  // Often the leader or the coordinator.
+  NodeId DrawTarget() const;
   std::string DescribeStatus() const;
 
  private:

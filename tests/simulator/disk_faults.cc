@@ -70,7 +70,7 @@ bool FaultInjector::FlipBit(NodeId node) {
 
 bool FaultInjector::EraseAllForests(NodeId /*node*/) {
   const std::vector services = {ServiceKind::kForest};
-  for (const NodeId node : FindNodes(cluster_.config(), &NodeRoles::forest)) {
+  for (const NodeId node : FindNodes(cluster_.GetPlacement(), &NodeRoles::forest)) {
     ReplaceDirectories(node, services, {});
     ScheduleRestart(node);
   }
@@ -79,7 +79,7 @@ bool FaultInjector::EraseAllForests(NodeId /*node*/) {
 
 // A bare majority commits. Then `node` forgets that, and joins the members that never knew it.
 bool FaultInjector::FormMajorityWithOldDisk(NodeId node) {
-  std::vector<NodeId> witnesses = FindNodes(cluster_.config(), &NodeRoles::log);
+  std::vector<NodeId> witnesses = GetLogMembers(cluster_.GetPlacement());
   const std::vector services = {ServiceKind::kLog};
   if (std::erase(witnesses, node) == 0 || !fault_model_.TryBeginDamage(node, services)) {
     return false;

@@ -11,9 +11,11 @@ FaultInjector::FaultInjector(CheckedClient& client, const ClusterMonitor& monito
       random_(cluster_.random()),
       monitor_(monitor),
       fault_model_(client, monitor) {
-  for (NodeId node = 0; node < cluster_.GetNodeCount(); ++node) {
-    cluster_.GetMachine(node).SetTerminationHandler([this, node] { HandleTermination(node); });
-  }
+  for (NodeId node = 0; node < cluster_.GetNodeCount(); ++node) MonitorMachine(node);
+}
+
+void FaultInjector::MonitorMachine(NodeId node) {
+  cluster_.GetMachine(node).SetTerminationHandler([this, node] { HandleTermination(node); });
 }
 
 void FaultInjector::Start() {
@@ -56,32 +58,20 @@ void FaultInjector::Stop() {
   // A node can have terminated in one of those steps.
   cluster_.StartAllNodes();
   world_.RunFor({});
-  for (NodeId node = 0; node < cluster_.GetNodeCount(); ++node) {
-    cluster_.GetMachine(node).SetTerminationHandler([this, node] {
-      throw InvariantViolation(fmt::format("node={} terminated after all faults had ended: {}",
-                                           node, cluster_.GetMachine(node).termination_reason()));
-    });
-  }
+  have_faults_ended_ = true;
 }
 
 void FaultInjector::ScheduleNextFault() {
   world_.Schedule(random_.DrawDuration({}, max_fault_interval_), [this] {
     if (is_stopped_) return;
     const FaultKind kind = random_.DrawElement(enabled_kinds_);
-    const NodeId node = DrawTarget();
+    const NodeId node = monitor_.DrawTarget();
     if ((this->*kind.inject)(node)) {
       cluster_.Trace("FAULT {} at node {}", kind.name, node);
       ++cluster_.counters()[fmt::format("fault.{}", kind.name)];
     }
     ScheduleNextFault();
   });
-}
-
-NodeId FaultInjector::DrawTarget() {
-  const ClusterStatus& status = monitor_.status();
-  const NodeId any_node = cluster_.DrawNode();
-  return random_.DrawElement(
-      {status.leader, status.coordinator.value_or(any_node), any_node, any_node});
 }
 
 Duration FaultInjector::DrawFaultDuration() {
@@ -99,6 +89,9 @@ void FaultInjector::ScheduleStep(Duration delay, Task step) {
 void FaultInjector::HandleTermination(NodeId node) {
   const std::string& reason = cluster_.GetMachine(node).termination_reason();
   cluster_.Trace("node {} terminated: {}", node, reason);
+  if (reason == kRemovalReason && !FindNode(cluster_.GetPlacement(), node)) return;
+  SPANTREE_CHECK(!have_faults_ended_, "node={} terminated after all faults had ended: {}", node,
+                 reason);
   const bool has_lost_power = reason == kPowerLossReason;
   SPANTREE_CHECK(has_lost_power || nodes_with_disk_errors_.contains(node),
                  "node={} terminated without a disk fault: {}", node, reason);

@@ -10,6 +10,8 @@ class FaultInjector {
  public:
   FaultInjector(CheckedClient& client, const ClusterMonitor& monitor);
 
+  // Call it for each machine that is added later.
+  void MonitorMachine(NodeId node);
   void Start();
   // Ends all faults at once. From then on a node that terminates is a violation.
   void Stop();
@@ -22,7 +24,6 @@ class FaultInjector {
   };
 
   void ScheduleNextFault();
-  NodeId DrawTarget();
   Duration DrawFaultDuration();
   // Runs `step` after `delay`, or in Stop.
   void ScheduleStep(Duration delay, Task step);
@@ -73,6 +74,7 @@ class FaultInjector {
   std::vector<FaultKind> enabled_kinds_;
   Duration max_fault_interval_{};
   bool is_stopped_ = false;
+  bool have_faults_ended_ = false;
   uint64_t next_step_id_ = 0;
   std::map<uint64_t, Task> pending_steps_;
   std::set<NodeId> nodes_with_disk_errors_;  // Only these may terminate with an IoError.

@@ -33,8 +33,12 @@ void FaultModel::EndDamage() {
 }
 
 size_t FaultModel::GetMaxDamagedNodeCount(ServiceKind service) const {
-  const ClusterConfig& config = client_.cluster().config();
-  if (service == ServiceKind::kLog) return (FindNodes(config, &NodeRoles::log).size() - 1) / 2;
+  const ClusterConfig& config = initial_config_;
+  if (service == ServiceKind::kLog) {
+    // Automatic roles can reduce the log to three members.
+    const size_t max_member_count = config.has_fixed_roles ? SIZE_MAX : 3;
+    return (std::min(FindNodes(config, &NodeRoles::log).size(), max_member_count) - 1) / 2;
+  }
   if (service == ServiceKind::kShard) {
     // A restored third replica counts once a later truncation proves that it has a checkpoint.
     const std::optional<Version> reduced_version =

@@ -31,6 +31,7 @@ class FaultModel {
 
   CheckedClient& client_;
   const ClusterMonitor& monitor_;
+  const ClusterConfig initial_config_ = client_.cluster().config();
   std::map<ServiceKind, std::set<NodeId>> damaged_nodes_;
   size_t active_damage_count_ = 0;
   Version last_damage_version_;

@@ -19,7 +19,7 @@ struct Options {
   unsigned job_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 10;
   bool is_verbose = false;
-  bool has_bulk_writes = false;
+  SimulationMode mode;
 };
 
 // Thread-safe.
@@ -64,11 +64,10 @@ class Report {
 };
 
 SimulationResult RunSeed(uint64_t seed, const Options& options) {
-  SimulationResult result = RunSimulation(seed, options.is_verbose, options.has_bulk_writes);
+  SimulationResult result = RunSimulation(seed, options.is_verbose, options.mode);
   if (!result.failure && seed % kRepeatInterval == 0 && !options.is_verbose) {
     ++result.counters["check.determinism"];
-    if (RunSimulation(seed, /*is_verbose=*/false, options.has_bulk_writes).trace_hash !=
-        result.trace_hash) {
+    if (RunSimulation(seed, /*is_verbose=*/false, options.mode).trace_hash != result.trace_hash) {
       result.failure = "because a second run has another trace_hash";
     }
   }
@@ -104,7 +103,9 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.is_verbose, "Print faults, operations and the nodes' logs");
-  app.add_flag("--bulk", options.has_bulk_writes, "Send most writes as bulk requests");
+  app.add_flag("--bulk", options.mode.has_bulk_writes, "Send most writes as bulk requests");
+  app.add_flag("--resize", options.mode.resizes_cluster,
+               "Add, drain and remove nodes during the faults");
   CLI11_PARSE(app, argc, argv);
 
   spantree::SetMinimumSeverity(options.is_verbose ? spantree::Severity::kInfo

@@ -1,6 +1,7 @@
 #include "simulator/message_observer.h"
 
 #include "graph/check.h"
+#include "log/entry.h"
 #include "log/packed_updates.h"
 
 namespace spantree::sim {
@@ -8,6 +9,8 @@ namespace spantree::sim {
 std::vector<UpdateRecord> MessageObserver::ObserveMessage(const Envelope& envelope) {
   const wire::Message& message = envelope.message;
   ObservePlacement(message.cluster().report_reply().placement());
+  for (const wire::LogEntry& entry : message.log().raft().append_request().entries())
+    ObserveEntry(entry);
   const wire::LogReadRequest& request = message.log().read_request();
   if (request.slot_count() != 0) slot_request_ids_.insert(message.request_id());
   if (Version(request.after_version()) > last_version_) {
@@ -36,6 +39,15 @@ void MessageObserver::ReleaseDeferredRecords(std::vector<UpdateRecord>& records)
   while (!deferred_records_.empty() && deferred_records_.begin()->first <= last_version_) {
     records.push_back(std::move(deferred_records_.extract(deferred_records_.begin()).mapped()));
     last_version_ = std::max(last_version_, records.back().version);
+  }
+}
+
+void MessageObserver::ObserveEntry(const wire::LogEntry& entry) {
+  wire::LogCommand command;
+  if (DecodeStruct<EntryHeader>(entry.header()).kind == EntryKind::kCommand &&
+      command.ParseFromString(entry.payload()) &&
+      command.members().revision() > log_members_.revision()) {
+    log_members_ = command.members();
   }
 }
 

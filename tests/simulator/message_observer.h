@@ -19,11 +19,15 @@ class MessageObserver {
   uint64_t placement_revision() const { return placement_revision_; }
   // The last version up to which a slot has had only two replicas, if any has.
   std::optional<Version> last_reduced_version() const { return last_reduced_version_; }
+  // The newest list that a leader has sent, committed or not.
+  const wire::LogMembers& log_members() const { return log_members_; }
 
  private:
+  void ObserveEntry(const wire::LogEntry& entry);
   void ObservePlacement(const wire::Placement& placement);
   void ReleaseDeferredRecords(std::vector<UpdateRecord>& records);
 
+  wire::LogMembers log_members_;
   uint64_t placement_revision_ = 0;
   bool has_reduced_slot_ = false;
   std::optional<Version> last_reduced_version_;

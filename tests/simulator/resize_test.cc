@@ -25,14 +25,6 @@ class ResizeScenario : public Scenario {
     return Administer(request);
   }
 
-  wire::NodeList WaitUntilSettled() {
-    for (const Duration deadline = world().GetTime() + 120s; world().GetTime() < deadline;) {
-      if (const auto list = Administer({}); list && list->is_settled()) return *list;
-      world().RunFor(200ms);
-    }
-    throw InvariantViolation("the cluster does not settle; " + monitor().DescribeStatus());
-  }
-
   void CheckFinalState() { CheckRecovery(workload_); }
 
  private:

@@ -84,8 +84,7 @@ std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
     nodes_[node] = std::make_unique<Node>(config_.options, CreateIdentity(node, {}, last_seed),
                                           stored ? stored->placement : newest_placement);
   }
-  if (!FindNode(*nodes_[node]->map().GetPlacement(), node))
-    throw IoError("the node has been removed");
+  if (!FindNode(*nodes_[node]->map().GetPlacement(), node)) throw IoError(kRemovalReason);
   return nodes_[node]->CreateService(runtime);
 }
 

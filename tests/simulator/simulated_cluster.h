@@ -16,6 +16,8 @@ namespace spantree::sim {
 // How often each kind of event has occurred.
 using Counters = std::map<std::string, uint64_t>;
 
+inline constexpr const char* kRemovalReason = "the node has been removed";
+
 class SimulatedCluster {
  public:
   // The machines are down until StartAllNodes.

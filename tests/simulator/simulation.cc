@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include "simulator/fault_injector.h"
+#include "simulator/resizer.h"
 #include "simulator/test_bed.h"
 
 namespace spantree::sim {
@@ -79,35 +80,48 @@ void TraceConfig(const SimulatedCluster& cluster) {
       options.replacement_timeout.count(), options.history_bytes);
 }
 
-void RunPhases(TestBed& bed, bool has_bulk_writes) {
+void RunPhases(TestBed& bed, SimulationMode mode) {
   Random& random = bed.cluster().random();
   DrawHardware(bed.cluster());
   WorkloadOptions options = DrawWorkloadOptions(random);
-  if (has_bulk_writes) {
+  if (mode.has_bulk_writes) {
     options.bulk_probability = random.DrawElement({0.5, 0.9, 0.97});
     options.replacement_probability = random.DrawElement({0.0, 0.02, 0.3});
   }
   Workload workload(bed.client(), options);
   FaultInjector injector(bed.client(), bed.monitor());
+  Resizer resizer(bed.cluster(), bed.monitor(),
+                  [&](NodeId node) { injector.MonitorMachine(node); });
   bed.Start();
   workload.Start();
   // Faults also hit the bootstrap of the log.
   if (random.DrawBool(0.8)) bed.WaitUntilHealthy();
   injector.Start();
+  if (mode.resizes_cluster) resizer.Start();
   // A long run has time to recover from damage, and to be damaged elsewhere.
   const Duration max_duration =
       random.DrawBool(0.03) ? 120'000ms : random.DrawElement({8000ms, 20'000ms});
   bed.world().RunFor(random.DrawDuration(2000ms, max_duration));
+  resizer.Stop();
   injector.Stop();
+  if (mode.resizes_cluster) {
+    bed.WaitUntil("the new node has joined", [&] { return !bed.cluster().IsNodeJoining(); });
+    bed.WaitUntilSettled();
+  }
   bed.CheckRecovery(workload);
 }
 
 }  // namespace
 
-SimulationResult RunSimulation(uint64_t seed, bool is_verbose, bool has_bulk_writes) {
+SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mode) {
   Random random(seed);
   ClusterConfig config{DrawRoles(random), DrawClusterOptions(random)};
-  if (has_bulk_writes) DrawBulkOptions(random, config.options);
+  if (mode.has_bulk_writes) DrawBulkOptions(random, config.options);
+  if (mode.resizes_cluster) {
+    // The roles separate at 16 nodes.
+    config.nodes = ChooseRoles(random.DrawElement({1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 8, 15}));
+    config.has_fixed_roles = false;
+  }
   // Some small clusters behave like large ones, and some relay only their reports.
   if (seed % 5 == 0) config.options.max_direct_node_count = 0;
   if (seed % 10 == 1) config.options.max_direct_node_count = config.nodes.size();
@@ -117,7 +131,7 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, bool has_bulk_wri
 
   SimulationResult result;
   try {
-    RunPhases(bed, has_bulk_writes);
+    RunPhases(bed, mode);
   } catch (const std::exception& error) {
     result.failure = fmt::format("at time_us={}: {}", bed.world().GetTime().count(), error.what());
   }

@@ -5,6 +5,11 @@
 
 namespace spantree::sim {
 
+struct SimulationMode {
+  bool has_bulk_writes = false;
+  bool resizes_cluster = false;
+};
+
 struct SimulationResult {
   std::optional<std::string> failure;
   uint64_t trace_hash = 0;
@@ -12,7 +17,6 @@ struct SimulationResult {
 };
 
 // With `is_verbose`, writes the configuration, faults and operations to standard error.
-SimulationResult RunSimulation(uint64_t seed, bool is_verbose = false,
-                               bool has_bulk_writes = false);
+SimulationResult RunSimulation(uint64_t seed, bool is_verbose = false, SimulationMode mode = {});
 
 }  // namespace spantree::sim

@@ -30,6 +30,14 @@ void TestBed::WaitUntilHealthy() {
   WaitUntil("the cluster is healthy", [&] { return monitor_.IsHealthyAfter(start_time); });
 }
 
+wire::NodeList TestBed::WaitUntilSettled() {
+  for (const Duration deadline = world().GetTime() + 120'000ms; world().GetTime() < deadline;) {
+    if (const auto list = Administer({}); list && list->is_settled()) return *list;
+    world().RunFor(200ms);
+  }
+  throw InvariantViolation("the cluster does not settle; " + monitor_.DescribeStatus());
+}
+
 void TestBed::WaitUntilTruncated(Version version) {
   WaitUntil(fmt::format("the log is truncated at version={}", version),
             [&] { return monitor_.status().bounds.truncated_version >= version; });

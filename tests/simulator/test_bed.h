@@ -24,6 +24,8 @@ class TestBed {
   void WaitUntil(std::string_view description, const std::function<bool()>& condition,
                  Duration timeout = kProgressTimeout);
   void WaitUntilHealthy();
+  // Returns once no replica or log member is moving.
+  wire::NodeList WaitUntilSettled();
   void WaitUntilTruncated(Version version);
 
   // Runs the simulation until the operation that `start` begins has completed.

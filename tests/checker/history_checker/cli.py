@@ -22,6 +22,7 @@ from .fault_summary import format_fault_summary
 from .history import FAULTS_FILE, History, read_history, write_faults
 from .local.cluster import choose_bulk_flags, run_cluster
 from .local.faults import INJECTIONS, FaultInjector
+from .local.resizing import run_resize_schedule
 from .recording.client import LoadOptions
 from .recording.connections import parse_endpoint, set_credentials
 from .recording.recorder import make_manifest, record_history
@@ -54,7 +55,13 @@ def print_report(history: History, report: Report, settle_s: float, series: list
 def run_record(arguments: argparse.Namespace) -> int:
     set_credentials(arguments.ca_file, arguments.token_file)
     endpoints = [parse_endpoint(text) for text in arguments.endpoints.split(",")]
-    manifest = make_manifest(endpoints, arguments.seed, arguments.exclusive, arguments.forest_nodes)
+    manifest = make_manifest(
+        endpoints,
+        arguments.seed,
+        arguments.exclusive,
+        arguments.forest_nodes,
+        arguments.transient_nodes,
+    )
     with record_history(arguments.output, manifest, make_load_options(arguments)):
         print(f"recording to {arguments.output} with seed {arguments.seed}", flush=True)
         with suppress(KeyboardInterrupt):
@@ -91,21 +98,33 @@ def run_local(arguments: argparse.Namespace) -> int:
         arguments.binary.resolve(),
         directory / "cluster",
         arguments.nodes,
+        arguments.added_nodes,
         arguments.base_port,
         arguments.seed,
         [*(choose_bulk_flags(arguments.seed) if arguments.bulk else []), *arguments.cluster_flags],
     ) as cluster:
-        endpoints = [node.endpoint for node in cluster.nodes]
+        endpoints = [node.endpoint for node in cluster.all_nodes]
         forest_nodes = [node.index for node in cluster.select_nodes("forest")]
-        manifest = make_manifest(endpoints, arguments.seed, True, forest_nodes)
+        transient_nodes = []
+        if arguments.added_nodes:
+            forest_nodes, transient_nodes = [], list(range(1, len(endpoints)))
+        manifest = make_manifest(endpoints, arguments.seed, True, forest_nodes, transient_nodes)
+        schedule = (arguments.fault_kinds, arguments.duration)
         injector = FaultInjector(cluster, arguments.seed)
         with record_history(directory, manifest, make_load_options(arguments)):
-            injector.run_schedule(arguments.fault_kinds, arguments.duration)
-            write_faults(directory / FAULTS_FILE, injector.faults)
+            injector.wait_before_faults()
+            if arguments.added_nodes:
+                has_settled = run_resize_schedule(cluster, injector, arguments.seed, *schedule)
+            else:
+                injector.inject_faults(*schedule)
+            injector.wait_after_faults()
+            write_faults(directory / FAULTS_FILE, injector.faults + injector.events)
     history = read_history(directory, None, [])
     report = check_history(history)
     exits = injector.unexpected_exits
     report.expect("no_crash", not exits, "nodes exited without a fault that explains it", *exits)
+    if arguments.added_nodes:
+        report.expect("resize_completes", has_settled, "the cluster did not settle at its new size")
     if arguments.bulk:
         run_count = cluster.count_bulk_runs()
         print(f"{run_count} bulk runs were applied")
@@ -146,6 +165,7 @@ def make_parser() -> argparse.ArgumentParser:
     add = local.add_argument
     add("--binary", type=Path, default=DEFAULT_BINARY, help="the spantree executable")
     add("--nodes", type=int, default=7, help="at least 3")
+    add("--added-nodes", type=int, default=0, help="grow by this many nodes, then shrink back")
     add("--base-port", type=int, help="free ports unless given")
     add("--fault-kinds", nargs="+", choices=INJECTIONS, default=list(INJECTIONS))
     add("--tls", action="store_true", help="use mutual TLS, HTTPS and tokens")
@@ -160,6 +180,7 @@ def make_parser() -> argparse.ArgumentParser:
     add("--token-file", type=Path, help="the write token, or else $SPANTREE_TOKEN")
     add("--exclusive", action="store_true", help="the cluster is empty and has no other writer")
     add("--forest-nodes", nargs="*", type=int, default=[], help="indexes into --endpoints")
+    add("--transient-nodes", nargs="*", type=int, default=[], help="those that join or leave")
 
     check = add_command("check", "check a record")
     check.set_defaults(run=run_check)

@@ -14,6 +14,12 @@ FAULTS_FILE = "faults.csv"
 FAULT_COLUMNS = ("start_unix_s", "end_unix_s", "kind", "target")
 IDS_PER_RECORD = 1 << 16
 
+# Kinds of the rows in a fault file that are no faults. Their target lists endpoint indexes.
+JOIN_EVENT = "join"  # The nodes were first started.
+LEAVE_EVENT = "leave"  # Their removal was requested.
+FOREST_EVENT = "forest"  # They had serving forest replicas throughout the interval.
+EVENT_KINDS = (JOIN_EVENT, LEAVE_EVENT, FOREST_EVENT)
+
 # Values of Operation.status besides HTTP status codes.
 NOT_SENT = -1
 NO_RESPONSE = 0
@@ -31,6 +37,7 @@ class Manifest:
     exclusive: bool  # The cluster started empty and has no other writer.
     clock_offset_s: float  # Unix time minus monotonic time, fixed when recording starts.
     forest_nodes: list[int] = field(default_factory=list)
+    transient_nodes: list[int] = field(default_factory=list)  # They may join or leave.
     format_version: int = FORMAT_VERSION
 
     def owns_id(self, identifier: int) -> bool:
@@ -95,6 +102,12 @@ class History:
     faults: list[Fault]
     # (first_version, version) of the other writers' requests, or None if they are not known.
     foreign_ranges: list[tuple[int, int]] | None = None
+    events: list[Fault] = field(default_factory=list)
+
+    def select_events(self, kind: str, node: int) -> list[Fault]:
+        return [
+            each for each in self.events if each.kind == kind and str(node) in each.target.split()
+        ]
 
     def select_operations(self, *kinds: str) -> list[Operation]:
         return [operation for operation in self.operations if operation.kind in kinds]
@@ -156,7 +169,9 @@ def read_history(directory: Path, faults_path: Path | None, range_paths: list[Pa
     if faults_path is None and (directory / FAULTS_FILE).exists():
         faults_path = directory / FAULTS_FILE
     operations = sorted(read_operations(directory), key=lambda operation: operation.end)
-    history = History(manifest, operations, read_faults(faults_path) if faults_path else [])
+    history = History(manifest, operations, [])
+    for row in read_faults(faults_path) if faults_path else []:
+        (history.events if row.kind in EVENT_KINDS else history.faults).append(row)
     if range_paths:
         history.foreign_ranges = [
             (int(row["first_version"]), int(row["version"]))

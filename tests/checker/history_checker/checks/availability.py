@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from ..history import NO_RESPONSE, History, Operation
+from ..history import FOREST_EVENT, NO_RESPONSE, Fault, History, Operation
 from .ordering import VersionTimeline
 from .periods import FAULT_START_MARGIN_S, Periods
 from .report import Report
@@ -34,6 +34,8 @@ def check_healthy_reads(history: History, periods: Periods, report: Report) -> N
         if read.client == "future-reader" or read.status == 429 or is_client_timeout:
             continue
         if duration_s <= FRESHNESS_LIMIT_S and periods.is_stale_connection_reset(read):
+            continue
+        if not periods.is_member(read.node, read.start, read.end):
             continue
         if periods.is_healthy(read.start, read.end):
             is_answered = read.status == 200 and duration_s <= FRESHNESS_LIMIT_S
@@ -72,6 +74,10 @@ def check_without_majority(history: History, requests: list[Request], report: Re
                 report.expect("majority_required", is_refused, message, fault, request.attempts[-1])
 
 
+def is_within(operation: Operation, intervals: list[Fault]) -> bool:
+    return any(each.start < operation.start and operation.end < each.end for each in intervals)
+
+
 def check_local_reads(history: History, periods: Periods, report: Report) -> None:
     """A forest replica in a partition still answers at a version that it has answered before."""
     partitions = [
@@ -80,14 +86,16 @@ def check_local_reads(history: History, periods: Periods, report: Report) -> Non
         if fault.kind.startswith("partition")
         and periods.is_healthy(fault.start - 1, fault.start - 1)
     ]
-    versions = dict.fromkeys(history.manifest.forest_nodes, -1)
+    versions = dict.fromkeys(range(len(history.manifest.endpoints)), -1)
+    events = {node: history.select_events(FOREST_EVENT, node) for node in versions}
     for read in history.select_operations("read"):
         min_version = read.request["min_version"]
-        if read.node not in versions or min_version is None or read.status <= NO_RESPONSE:
+        if min_version is None or read.status <= NO_RESPONSE:
             continue
-        if min_version <= versions[read.node] and any(
-            fault.start < read.start and read.end < fault.end for fault in partitions
-        ):
+        has_forest = read.node in history.manifest.forest_nodes or is_within(
+            read, events[read.node]
+        )
+        if has_forest and min_version <= versions[read.node] and is_within(read, partitions):
             message = "a forest replica refused a min_version that it had reached"
             report.expect("local_reads_in_partition", read.status in (200, 429), message, read)
         if read.status == 200:

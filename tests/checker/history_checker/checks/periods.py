@@ -4,7 +4,15 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 
-from ..history import IDLE_SINCE_KEY, NO_RESPONSE, Fault, History, Operation
+from ..history import (
+    IDLE_SINCE_KEY,
+    JOIN_EVENT,
+    LEAVE_EVENT,
+    NO_RESPONSE,
+    Fault,
+    History,
+    Operation,
+)
 
 # A fault's recorded start may come from another machine's clock.
 FAULT_START_MARGIN_S = 0.5
@@ -39,8 +47,20 @@ class IntervalSet:
         return max(longest, end - start)
 
 
+def find_member_interval(
+    history: History, node: int, ready_times: list[float]
+) -> tuple[float, float]:
+    """Returns from when to when `node` must serve."""
+    start, end = float("-inf"), float("inf")
+    for event in history.select_events(JOIN_EVENT, node):
+        start = min([event.end + MAX_RECOVERY_S, *ready_times[:1]])
+    for event in history.select_events(LEAVE_EVENT, node):
+        end = max([event.start, *ready_times[-1:]])
+    return start, end
+
+
 class Periods:
-    """A fault lasts until every node reports ready again, plus `settle_s`."""
+    """A fault lasts until every member reports ready again, plus `settle_s`."""
 
     def __init__(self, history: History, settle_s: float) -> None:
         self._ready_times: dict[int, list[float]] = {
@@ -53,6 +73,10 @@ class Periods:
             elif probe.status <= 0:
                 failed_probes[probe.node].append((probe.start, probe.end))
         self._failed_probes = {node: IntervalSet(failed_probes[node]) for node in self._ready_times}
+        self._member_intervals = {
+            node: find_member_interval(history, node, times)
+            for node, times in self._ready_times.items()
+        }
         self._faults = history.faults
         self.unhealthy = IntervalSet(
             (
@@ -63,13 +87,19 @@ class Periods:
         )
 
     def measure_recovery(self, fault: Fault) -> float:
-        """Returns the seconds from the end of `fault` until each node has reported ready."""
+        """Returns the seconds from the end of `fault` until each member has reported ready."""
         recovery_s = 0.0
-        for times in self._ready_times.values():
+        for node, times in self._ready_times.items():
+            if self._member_intervals[node][0] > fault.end:
+                continue
             index = bisect_left(times, fault.end)
-            ready_time = times[index] if index < len(times) else float("inf")
+            ready_time = times[index] if index < len(times) else self._member_intervals[node][1]
             recovery_s = max(recovery_s, ready_time - fault.end)
         return min(recovery_s, MAX_RECOVERY_S)
+
+    def is_member(self, node: int, start: float, end: float) -> bool:
+        member_start, member_end = self._member_intervals[node]
+        return member_start <= start and end <= member_end
 
     def is_healthy(self, start: float, end: float) -> bool:
         return not self.unhealthy.overlaps_interval(start, end)

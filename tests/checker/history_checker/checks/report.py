@@ -42,6 +42,7 @@ MINIMUM_COUNTS = {
     "local_reads_in_partition": 0,
     "quick_refusal": 200,
     "no_crash": 0,
+    "resize_completes": 0,
     "invalid_input_refused": 10,
     "response_shape": 500,
     "error_shape": 10,

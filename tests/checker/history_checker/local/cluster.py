@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -61,6 +62,13 @@ class Node:
     log_path: Path
     shim: Shim
     process: subprocess.Popen[bytes] | None = None
+    is_leaving: bool = False
+
+    def has_left(self) -> bool:
+        """Returns whether the process has exited because its removal was requested."""
+        if not self.is_leaving or self.is_running():
+            return False
+        return b"has been removed from the cluster" in self.log_path.read_bytes()[-2000:]
 
     def is_running(self) -> bool:
         return self.process is not None and self.process.poll() is None
@@ -88,11 +96,11 @@ class Node:
             self.process.wait()
             self.process = None
 
-    def fetch_resource(self, target: str) -> bytes | None:
+    def fetch_resource(self, target: str, method: str = "GET") -> bytes | None:
         """Returns the body, or None unless the status is 200."""
         connection = create_connection(self.endpoint, timeout_s=1)
         try:
-            connection.request("GET", target, headers=get_authorization_headers())
+            connection.request(method, target, headers=get_authorization_headers())
             response = connection.getresponse()
             return response.read() if response.status == 200 else None
         except NETWORK_ERRORS:
@@ -102,12 +110,14 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, directory: Path, descriptions: list[dict[str, Any]]) -> None:
+    def __init__(
+        self, directory: Path, descriptions: list[dict[str, Any]], founder_count: int
+    ) -> None:
         self.directory = directory
         self.network = ProxyNetwork()
         shim_library = compile_shim(directory)
         commands = [description["command"] for description in descriptions]
-        self.nodes = [
+        self.all_nodes = [
             Node(
                 index=index,
                 node_id=description["id"],
@@ -120,23 +130,65 @@ class Cluster:
             )
             for index, description in enumerate(descriptions)
         ]
+        self.nodes = self.all_nodes[:founder_count]  # Those that have started and not left.
+        self.spare_nodes = self.all_nodes[founder_count:]
+
+    def start_spare_nodes(self) -> None:
+        for node in self.spare_nodes:
+            node.data_directory.mkdir()
+            node.start_process()
+            self.nodes.append(node)
+
+    def drop_removed_nodes(self) -> None:
+        self.nodes = [node for node in self.nodes if not node.has_left()]
+
+    def fetch_json(self, target: str, method: str = "GET") -> Any:
+        """Returns the first successful response of any node, or an empty object."""
+        for node in self.nodes:
+            if body := node.fetch_resource(target, method):
+                return json.loads(body)
+        return {}
+
+    def update_nodes(self) -> Any:
+        """Takes the ids and roles from the node table, which it returns."""
+        table = self.fetch_json("/v1/admin/nodes")
+        for entry in table.get("nodes", []):
+            node = next(each for each in self.all_nodes if each.endpoint == entry["http"])
+            node.node_id, node.roles = entry["id"], entry["roles"]
+        return table
+
+    def is_settled(self, node_count: int) -> bool:
+        self.drop_removed_nodes()
+        table = self.update_nodes()
+        return bool(table.get("settled")) and len(table["nodes"]) == len(self.nodes) == node_count
+
+    def request_removal(self, nodes: list[Node]) -> bool:
+        for node in nodes:
+            node.is_leaving = True
+        node_ids = ",".join(str(node.node_id) for node in nodes)
+        return bool(self.fetch_json(f"/v1/admin/nodes/remove?nodes={node_ids}", "POST"))
+
+    def list_serving_forests(self) -> list[Node]:
+        services = self.fetch_json("/v1/status").get("services", [])
+        states = {each["node"]: each["state"] for each in services if each["role"] == "forest"}
+        return [
+            node for node in self.nodes if states.get(node.node_id) in ("serving", "coordinator")
+        ]
 
     def select_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes if role in node.roles]
 
     def wait_until_ready(self, timeout_s: float) -> bool:
         def is_ready() -> bool:
+            self.drop_removed_nodes()
             return all(node.fetch_resource("/healthz") is not None for node in self.nodes)
 
         return wait_until(is_ready, timeout_s)
 
     def find_node_by_status(self, field: str) -> Node | None:
         """Returns the node that `field` of /v1/status names: the leader or the coordinator."""
-        for node in self.nodes:
-            if body := node.fetch_resource("/v1/status"):
-                node_id = json.loads(body)[field]
-                return next((each for each in self.nodes if each.node_id == node_id), None)
-        return None
+        node_id = self.fetch_json("/v1/status").get(field)
+        return next((each for each in self.nodes if each.node_id == node_id), None)
 
     def count_bulk_runs(self) -> int:
         logs = "".join(node.log_path.read_text(errors="replace") for node in self.nodes)
@@ -150,6 +202,20 @@ class Cluster:
                 port = self.network.add_route(source, destination, int(address.split(":")[1]))
                 flags += ["--connect-to", f"{address}=127.0.0.1:{port}"]
         return [*commands[source], *flags]
+
+
+def describe_spare_node(founder: dict[str, Any], data_directory: Path, port: int) -> dict[str, Any]:
+    """Returns an entry of cluster.json for a node like `founder` that has not joined."""
+    values = {
+        "--data-dir": str(data_directory),
+        "--http-port": str(port),
+        "--peer-port": str(port + 1),
+        "--advertise": f"127.0.0.1:{port + 1}",
+        "--role": "auto",
+    }
+    command = [values.get(flag, word) for flag, word in pairwise(["", *founder["command"]])]
+    url = f"{founder['http'].rpartition(':')[0]}:{port}"
+    return {"id": -1, "roles": [], "http": url, "data_dir": data_directory, "command": command}
 
 
 def choose_flags(generator: random.Random, choices: dict[str, tuple[str, ...]]) -> list[str]:
@@ -203,6 +269,7 @@ def run_cluster(
     binary: Path,
     directory: Path,
     node_count: int,
+    spare_count: int,
     base_port: int | None,
     seed: int,
     flags: list[str],
@@ -210,10 +277,15 @@ def run_cluster(
     """Creates a cluster in `directory`, and its logs beside `directory`."""
     command = [str(binary), "cluster", "up", "--data-dir", str(directory)]
     command += ["--nodes", str(node_count), *choose_tuning_flags(seed), *flags]
-    command += ["--base-port", str(base_port or find_base_port(node_count))]
+    base_port = base_port or find_base_port(node_count + spare_count)
+    command += ["--base-port", str(base_port)]
     print(*command, flush=True)
     initialize_cluster(command, directory)
-    cluster = Cluster(directory, json.loads((directory / "cluster.json").read_text())["nodes"])
+    descriptions = json.loads((directory / "cluster.json").read_text())["nodes"]
+    for index in range(node_count, node_count + spare_count):
+        port = base_port + PORTS_PER_NODE * index
+        descriptions.append(describe_spare_node(descriptions[0], directory / f"node-{index}", port))
+    cluster = Cluster(directory, descriptions, node_count)
     try:
         for node in cluster.nodes:
             node.start_process()

@@ -9,7 +9,7 @@ from itertools import product
 
 from ..checks.availability import FRESHNESS_LIMIT_S, NO_MAJORITY_FAULT, REFUSAL_LIMIT_S
 from ..checks.periods import DEFAULT_SETTLE_S, MAX_RECOVERY_S
-from ..history import Fault
+from ..history import FOREST_EVENT, Fault
 from .cluster import Cluster, Node
 
 HEALTHY_PERIOD_S = DEFAULT_SETTLE_S + FRESHNESS_LIMIT_S + 2
@@ -21,26 +21,37 @@ class FaultInjector:
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self.faults: list[Fault] = []
+        self.events: list[Fault] = []
         self.unexpected_exits: list[str] = []
+        self._pending_kinds: list[str] = []
         self._cluster = cluster
         self._generator = random.Random(seed)
 
-    def run_schedule(self, kinds: list[str], duration_s: float) -> None:
+    def record_event(self, kind: str, nodes: list[Node], start: float) -> None:
+        target = " ".join(str(node.index) for node in nodes)
+        self.events.append(Fault(start, time.time(), kind, target))
+
+    def wait_before_faults(self) -> None:
+        time.sleep(HEALTHY_PERIOD_S - DEFAULT_SETTLE_S)
+
+    def inject_faults(self, kinds: list[str], duration_s: float) -> None:
         """Injects `kinds` in shuffled rounds, with a healthy period after every third fault."""
         deadline = time.monotonic() + duration_s
-        time.sleep(HEALTHY_PERIOD_S - DEFAULT_SETTLE_S)
-        pending_kinds: list[str] = []
         while time.monotonic() < deadline:
-            pending_kinds = pending_kinds or self._generator.sample(kinds, len(kinds))
-            self._run_fault(pending_kinds.pop())
-            if not self._cluster.wait_until_ready(MAX_RECOVERY_S):
-                break  # The healthy period below makes the checks report it.
+            self._pending_kinds = self._pending_kinds or self._generator.sample(kinds, len(kinds))
+            if not self._run_fault(self._pending_kinds.pop()):
+                break  # The final healthy period makes the checks report it.
             time.sleep(HEALTHY_PERIOD_S if len(self.faults) % 3 == 0 else 0.5)
+
+    def wait_after_faults(self) -> None:
         time.sleep(HEALTHY_PERIOD_S)
         self._record_unexpected_exits()
 
-    def _run_fault(self, kind: str) -> None:
+    def _run_fault(self, kind: str) -> bool:
+        """Returns whether the cluster has recovered."""
         self._record_unexpected_exits()
+        self._cluster.update_nodes()
+        forest_nodes = self._cluster.list_serving_forests()
         field = self._generator.choice(("leader", "leader", "coordinator", None))
         if kind in LEADER_ONLY_KINDS:
             field = "leader"
@@ -52,10 +63,17 @@ class FaultInjector:
         self.faults.append(Fault(start, time.time(), kind, target))
         print(f"{start:.3f} {kind} {target}", flush=True)
         self._repair_cluster()
+        is_ready = self._cluster.wait_until_ready(MAX_RECOVERY_S)
+        remaining_nodes = [
+            each for each in self._cluster.list_serving_forests() if each in forest_nodes
+        ]
+        self.record_event(FOREST_EVENT, remaining_nodes, start)
+        return is_ready
 
     def _record_unexpected_exits(self) -> None:
+        self._cluster.drop_removed_nodes()
         for node in self._cluster.nodes:
-            if node.process is not None and not node.is_running():
+            if node.process is not None and not node.is_running() and not node.has_left():
                 status = node.process.returncode
                 self.unexpected_exits.append(f"exit status {status}; see {node.log_path}")
                 node.process = None
@@ -75,7 +93,7 @@ class FaultInjector:
 
     def _isolate_nodes(self, nodes: Iterable[Node], one_way: bool = False) -> None:
         inside = {node.index for node in nodes}
-        outside = set(range(len(self._cluster.nodes))) - inside
+        outside = set(range(len(self._cluster.all_nodes))) - inside
         directions = [product(inside, outside), product(outside, inside)]
         if one_way:
             directions = [self._generator.choice(directions)]
@@ -100,8 +118,10 @@ class FaultInjector:
     def _replace_data(self, node: Node) -> None:
         """Kills `node`, and gives it the last copy of its data, or no data if there is no copy."""
         node.kill_process()
-        shutil.rmtree(node.data_directory)
         old_data = self._cluster.directory / "old-data"
+        if node.is_leaving and not old_data.exists():
+            return  # Once removed, it would join as a new node.
+        shutil.rmtree(node.data_directory)
         old_data.mkdir(exist_ok=True)
         old_data.rename(node.data_directory)
 
@@ -176,7 +196,7 @@ class FaultInjector:
         self._wait_during_fault()
 
     def _inject_partition_all(self, _: Node) -> None:
-        indexes = range(len(self._cluster.nodes))
+        indexes = range(len(self._cluster.all_nodes))
         self._cluster.network.set_blocked_pairs(product(indexes, indexes))
         time.sleep(REFUSAL_LIMIT_S + 1)
 

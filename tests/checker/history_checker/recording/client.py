@@ -4,6 +4,7 @@ import json
 import random
 import threading
 import time
+from collections.abc import MutableSequence
 from dataclasses import dataclass, field
 from multiprocessing.synchronize import Event
 from typing import Any
@@ -35,12 +36,20 @@ class Context:
     options: LoadOptions
     log: OperationLog
     stop_event: Event
+    # By node, shared between the processes: 1 if its last probe got a response.
+    probe_results: MutableSequence[int]
     highest_version: int = 0  # Racy by design: any version seen is a valid `min_version`.
     # The bulk writer clears it during an import.
     writers_enabled: threading.Event = field(default_factory=threading.Event)
 
     def __post_init__(self) -> None:
         self.writers_enabled.set()
+
+    def list_nodes(self) -> list[int]:
+        """Returns all nodes but the transient ones that are not running."""
+        transient_nodes = self.manifest.transient_nodes
+        results = enumerate(self.probe_results)
+        return [node for node, result in results if result or node not in transient_nodes]
 
 
 class Client:
@@ -54,7 +63,7 @@ class Client:
         self._deadline: float | None = None
 
     def choose_node(self, excluded_node: int | None = None) -> int:
-        nodes = range(len(self.context.manifest.endpoints))
+        nodes = self.context.list_nodes()
         return self.generator.choice([node for node in nodes if node != excluded_node] or nodes)
 
     def wait_for_next_iteration(self, mean_interval_s: float) -> bool:

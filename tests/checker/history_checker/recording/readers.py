@@ -3,6 +3,7 @@
 import json
 import time
 
+from ..history import NO_RESPONSE
 from .binary_body import BINARY_CONTENT_TYPE, make_invalid_bodies
 from .client import Client, Context
 from .transport import LONG_TIMEOUT_S, SHORT_TIMEOUT_S, HttpRequest
@@ -10,7 +11,7 @@ from .writers import RETRY_DELAY_S, Writer
 from .workload import MARKER_COUNT
 
 HEALTH_INTERVAL_S = 0.25
-UNREACHABLE_VERSION = 1 << 50
+UNREACHABLE_VERSION = (1 << 53) - 1
 
 
 def run_reader(context: Context, node: int, linearizable: bool) -> None:
@@ -39,7 +40,9 @@ def run_reader(context: Context, node: int, linearizable: bool) -> None:
 def run_health_probe(context: Context, node: int) -> None:
     client = Client(context, f"health-{node}")
     while client.wait_for_next_iteration(HEALTH_INTERVAL_S):
-        client.transport.send_request("health", node, HttpRequest("/healthz"), {}, SHORT_TIMEOUT_S)
+        request = HttpRequest("/healthz")
+        probe = client.transport.send_request("health", node, request, {}, SHORT_TIMEOUT_S)
+        context.probe_results[node] = probe.status > NO_RESPONSE
 
 
 def make_invalid_requests(link_id: int) -> list[tuple[HttpRequest, list[str]]]:

@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, MutableSequence, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import contextmanager
 from functools import partial
@@ -28,12 +28,20 @@ SEQUENTIAL_WRITER_COUNT = 6
 
 
 def make_manifest(
-    endpoints: list[str], seed: int, exclusive: bool, forest_nodes: list[int]
+    endpoints: list[str],
+    seed: int,
+    exclusive: bool,
+    forest_nodes: list[int],
+    transient_nodes: list[int],
 ) -> Manifest:
+    if not set(transient_nodes) < set(range(len(endpoints))):
+        raise ValueError(f"--transient-nodes must be some of the indexes 0 to {len(endpoints) - 1}")
     # The id range follows the start time, so consecutive records on one cluster do not overlap.
     first_id = FIRST_RESERVED_ID + int(time.time()) * IDS_PER_RECORD % RESERVED_ID_COUNT
     clock_offset_s = time.time() - time.monotonic()
-    return Manifest(endpoints, seed, first_id, exclusive, clock_offset_s, forest_nodes)
+    return Manifest(
+        endpoints, seed, first_id, exclusive, clock_offset_s, forest_nodes, transient_nodes
+    )
 
 
 def run_concurrently(tasks: Sequence[Callable[[], object]]) -> None:
@@ -58,7 +66,7 @@ def run_writers(context: Context) -> None:
         + ([BulkWriter(context, count + 4).run_imports] if context.options.has_bulk_writes else [])
     )
     readers.delete_tree_layers(context, count + 3)
-    nodes = range(len(context.manifest.endpoints))
+    nodes = context.list_nodes()
     run_concurrently([partial(readers.run_final_read, context, node) for node in nodes])
 
 
@@ -98,13 +106,20 @@ def exit_with_parent() -> None:
 
 
 def run_process(
-    name: str, directory: Path, manifest: Manifest, options: LoadOptions, stop_event: Event
+    name: str,
+    directory: Path,
+    manifest: Manifest,
+    options: LoadOptions,
+    stop_event: Event,
+    probe_results: MutableSequence[int],
 ) -> None:
     # The parent turns these signals into `stop_event`, also when they go to the process group.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     threading.Thread(target=exit_with_parent, daemon=True).start()
-    PROCESSES[name](Context(manifest, options, OperationLog(directory, name), stop_event))
+    PROCESSES[name](
+        Context(manifest, options, OperationLog(directory, name), stop_event, probe_results)
+    )
 
 
 def write_acknowledged_updates(directory: Path) -> None:
@@ -131,10 +146,14 @@ def record_history(directory: Path, manifest: Manifest, options: LoadOptions) ->
     write_manifest(directory, manifest)
     spawner = multiprocessing.get_context("spawn")
     stop_event = spawner.Event()
-    processes = [
-        spawner.Process(None, run_process, name, (name, directory, manifest, options, stop_event))
-        for name in PROCESSES
-    ]
+    arguments = (
+        directory,
+        manifest,
+        options,
+        stop_event,
+        spawner.RawArray("b", len(manifest.endpoints)),
+    )
+    processes = [spawner.Process(None, run_process, name, (name, *arguments)) for name in PROCESSES]
     for process in processes:
         process.start()
     try:
