@@ -97,6 +97,11 @@ class LogRoleStarter : public Service {
   }
 
   void HandleMessage(Address sender, wire::Message message) override {
+    // The stored map may be older than the log's member list, and the log may need this vote.
+    if (!role_ && message.log().has_raft() &&
+        FindNode(*context_.map.GetPlacement(), rpc_.runtime().GetAddress().node)) {
+      role_ = std::make_unique<LogRole>(rpc_.runtime(), context_);
+    }
     if (role_) return role_->HandleMessage(sender, std::move(message));
     if (message.cluster().has_boot_probe()) rpc_.Reply({sender, message.request_id()}, {});
   }
@@ -105,6 +110,7 @@ class LogRoleStarter : public Service {
 
  private:
   void PollMap() {
+    if (role_) return;
     Runtime& runtime = rpc_.runtime();
     if (IsServiceActive(*context_.map.GetPlacement(), runtime.GetAddress())) {
       role_ = std::make_unique<LogRole>(runtime, context_);

@@ -12,7 +12,7 @@ class Replica;
 struct ReplicaContext;
 
 struct LogStatus {
-  std::string state;  // "leader", "follower", "learner", "candidate", "rejoining" or "inactive".
+  std::string state;  // "leader", "follower", "learner", "candidate" or "rejoining".
   uint64_t term = 0;
   uint64_t commit_index = 0;
   uint64_t disk_bytes = 0;

@@ -23,7 +23,9 @@ Raft::Raft(RaftConfig config, StoredLog stored)
       log_(std::move(stored.snapshot), std::move(stored.entries)),
       hard_state_(stored.hard_state),
       durable_hard_state_(stored.hard_state),
-      commit_index_(log_.GetSnapshotIndex()),
+      // The election needs the addresses of the voters, which are in the state committed by then.
+      commit_index_(
+          std::max(log_.GetSnapshotIndex(), log_.GetMembers(log_.GetLastIndex()).commit_index())),
       voted_for_(config_.self) {
   SPANTREE_CHECK(config_.boot_nonce != 0, "self={}", config_.self);
   // Entries without a term mean that the term file is corrupt, not that the disk is new.

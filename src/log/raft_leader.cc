@@ -21,6 +21,7 @@ void Raft::BecomeLeader() {
   // A forced recovery may have lost lists whose revisions the nodes already know.
   if (log_.GetLastIndex() == 0 || command.forced_recovery()) {
     *command.mutable_members() = GetMembers();
+    command.mutable_members()->set_commit_index(commit_index_);
     command.mutable_members()->set_revision(
         std::max(GetMembers().revision(), config_.known_members.revision()) + 1);
   }

@@ -53,6 +53,7 @@ void Raft::ChangeMembers(const std::set<NodeId>& target) {
 
 void Raft::ProposeMembers(wire::LogMembers members) {
   members.set_revision(members.revision() + 1);
+  members.set_commit_index(commit_index_);
   std::erase_if(followers_, [&](const auto& item) { return !IsLogMember(members, item.first); });
   wire::LogCommand command;
   *command.mutable_members() = std::move(members);

@@ -27,6 +27,7 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       committed_(raft_.log().snapshot()),
       transport_(runtime_),
       read_server_(rpc_, raft_, committed_, std::bind_front(&Replica::LoadPayloads, this)) {
+  ApplyCommittedEntries();
   // Members that tick in phase would split votes more often.
   const Duration phase(runtime_.GetRandom() % kRaftTickInterval.count());
   runtime_.Schedule(phase, lifetime_.Guard([this] { HandleTick(); }));
@@ -63,8 +64,6 @@ LogStatus Replica::GetStatus() const {
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
-  } else if (raft_.IsRemovedSince(raft_.GetMembers().revision())) {
-    status.state = "inactive";
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {

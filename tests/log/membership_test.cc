@@ -74,6 +74,17 @@ TEST_F(MembershipTest, OnlyARemovedMemberErasesItsLog) {
   EXPECT_EQ(cluster.GetService(0).GetBounds().last_version, Version(1));
 }
 
+TEST_F(MembershipTest, RestartedMemberKnowsThePlacementFromBeforeItsListWithoutALeader) {
+  wire::Placement placement;
+  placement.set_revision(1);
+  cluster.GetService(leader).ProposePlacement(placement, 0);
+  cluster.ChangeMembers({0, 1, 3});
+  cluster.world().Isolate({0});
+  cluster.RestartAll();
+  cluster.world().RunFor(1s);
+  EXPECT_EQ(cluster.GetService(0).GetPlacement().revision(), 1);
+}
+
 TEST_F(MembershipTest, NextLeaderCompletesTheReplacementOfADeadOne) {
   std::vector<NodeId> target = {0, 1, 2, 3};
   std::erase(target, leader);

@@ -36,7 +36,7 @@ class Mutation:
     description: str
     substitutions: list[Substitution]
     simulator_flags: list[str]
-    unit_test: str | None  # Replaces the simulator for a bug that needs a larger graph.
+    unit_test: str | None  # Replaces the simulator for a bug that is out of its reach.
 
 
 def load_mutations() -> dict[str, Mutation]:
