@@ -164,7 +164,7 @@ wire::WorkRequest Cell::SelectReplicas(wire::WorkRequest request) const {
 bool Cell::HasWork(const Poll& poll) const {
   const wire::WorkRequest request = SelectReplicas(poll.request);
   return feed_.NeedsSearch(request, attempt_.get()) ||
-         (is_large_attempt_ && feed_.NeedsAdvance(request));
+         feed_.NeedsAdvance(request, is_large_attempt_);
 }
 
 void Cell::AnswerPollsWithWork() {
@@ -177,7 +177,7 @@ void Cell::AnswerPollsWithWork() {
 
 void Cell::AdvanceIdleShards() {
   std::erase_if(polls_, [&](const auto& entry) {
-    if (attempt_ || !feed_.NeedsAdvance(entry.second.request)) return false;
+    if (attempt_ || !feed_.NeedsAdvance(entry.second.request, /*is_eager=*/true)) return false;
     AnswerPoll(entry.second);
     return true;
   });

@@ -156,7 +156,8 @@ void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRe
                  fmt::format("the cluster has {} nodes, which is the limit", kMaxNodeCount)});
   } else {
     wire::Message forwarded;
-    *AddMembership(forwarded).mutable_join_request() = request;
+    wire::JoinRequest& copy = *AddMembership(forwarded).mutable_join_request() = request;
+    copy.set_placement_revision(placement->revision());
     member_.log().CallLeader(std::move(forwarded), [](const auto&) {});
   }
   member_.rpc().Reply(caller, std::move(message));

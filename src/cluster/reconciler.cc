@@ -56,7 +56,10 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
   wire::Placement next = placement;
   *next.mutable_log_members() = log_.GetMembers();
   for (const auto& [address, request] : std::exchange(join_requests_, {})) {
-    const bool is_removed = request.has_cluster_id() && !FindNode(placement, request.node().id());
+    // A delayed request may be that of a node which has joined and left since.
+    const bool is_removed = request.has_cluster_id()
+                                ? !FindNode(placement, request.node().id())
+                                : request.placement_revision() < placement.last_removal_revision();
     if (!is_removed) AdmitNode(next, request.node());
   }
   const ClusterHealth health = GetHealth(placement);
@@ -148,6 +151,10 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
   }
   LogChanges(rpc_.runtime(), placement, next);
   next.set_revision(std::max(placement.revision() + 1, min_revision));
+  if (std::ranges::any_of(placement.nodes(),
+                          [&](const auto& node) { return !FindNode(next, node.id()); })) {
+    next.set_last_removal_revision(next.revision());
+  }
   log_.ProposePlacement(std::move(next), log_revision);
   return true;
 }

@@ -31,9 +31,10 @@ bool ShardFeed::NeedsSearch(const wire::WorkRequest& request, const Attempt* att
          });
 }
 
-bool ShardFeed::NeedsAdvance(const wire::WorkRequest& request) const {
+bool ShardFeed::NeedsAdvance(const wire::WorkRequest& request, bool is_eager) const {
   return std::ranges::any_of(request.slots(), [&](const auto& state) {
-    return Epoch(state.label_epoch()) < replica_.view()->GetEpoch();
+    return Epoch(state.label_epoch()) < replica_.view()->GetEpoch() &&
+           (is_eager || Version(state.version()) <= replica_.history().first_version());
   });
 }
 

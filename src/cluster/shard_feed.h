@@ -26,7 +26,8 @@ class ShardFeed {
   // True if FillWork would ask for a search.
   bool NeedsSearch(const wire::WorkRequest& request, const Attempt* attempt) const;
   // True if FillWork would advance a replica by at least one epoch.
-  bool NeedsAdvance(const wire::WorkRequest& request) const;
+  // Unless `is_eager`, only a replica that the history would drop next counts.
+  bool NeedsAdvance(const wire::WorkRequest& request, bool is_eager) const;
 
   Result<wire::LabelReply> GetLabels(const wire::LabelRequest& request) const;
 

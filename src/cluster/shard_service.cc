@@ -11,8 +11,6 @@ namespace spantree {
 namespace {
 
 constexpr Duration kIdlePollDelay = std::chrono::milliseconds(50);
-// A slot that has just loaded may be at the very start of its cell's history.
-constexpr Duration kLoadingPollDelay = std::chrono::milliseconds(5);
 // While searches and their results are below these limits, the second replica of each slot is
 // eager. That doubles the node's searches and its cell's input, and shortens a hedge to one round
 // trip between coordinator and cell.
@@ -78,10 +76,7 @@ void ShardService::PollCell() {
   request.set_cached_splice_count(last_run_.splices.size());
   request.set_cached_epoch(last_run_.epoch.value);
   request.set_cached_tour_hash(last_run_.tour_hash);
-  if (request.slots().empty()) {
-    return runtime().Schedule(replicas_.empty() ? kIdlePollDelay : kLoadingPollDelay,
-                              [this] { PollCell(); });
-  }
+  if (request.slots().empty()) return runtime().Schedule(kIdlePollDelay, [this] { PollCell(); });
 
   cells_.Call(std::move(message), [this](const Result<CellReply>& reply) {
     if (reply) RunWork(reply->cell, reply->message.cluster().work_reply());
