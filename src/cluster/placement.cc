@@ -19,6 +19,9 @@ std::vector<NodeId> FindForestSubstitutes(const wire::Placement& placement) {
   std::erase_if(nodes, [&](NodeId node) {
     return FindNode(placement, node)->memory_bytes() < home_bytes / 4 * 3;
   });
+  // Neighbors share slots, which would slow all of their replicas, and the log takes the lowest
+  // ids.
+  std::ranges::sort(nodes, {}, [](NodeId node) { return std::pair(node % kReplicaCount, ~node); });
   return nodes;
 }
 

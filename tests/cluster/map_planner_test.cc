@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "cluster/cell_layout.h"
 #include "cluster/node_admin.h"
 #include "log/members.h"
 
@@ -177,6 +178,30 @@ TEST(MapPlannerTest, MovesOnlyTheReplicasOfAnAddedOrRemovedNode) {
   model.AddNodes(1);
   model.RunUntilSettled();
   EXPECT_EQ(model.slot_load_count, 6);
+}
+
+TEST(MapPlannerTest, FailuresInALargeClusterKeepTheCellsAndSpreadTheSubstitutes) {
+  ClusterModel model(1, 200);
+  const wire::Placement initial = model.placement;
+  const auto& forests = initial.forest().nodes();
+  model.failed_nodes = {1, 3, forests[0], forests[1], forests[7], 40, 41, 90, 130};
+  model.slot_load_count = 0;
+  for (int step = 0; step < 40; ++step) model.RunStep();
+
+  // Of the four failed shard nodes, and of the two that become log members.
+  EXPECT_LE(model.slot_load_count, 3 * (4 + 2));
+  for (const NodeId node : FindNodes(model.placement, &NodeRoles::shard)) {
+    const NodeId home = CellLayout(initial, {}, node).preferred_forests().front();
+    if (model.failed_nodes.contains(node) || model.failed_nodes.contains(home)) continue;
+    EXPECT_EQ(CellLayout(model.placement, {}, node).preferred_forests().front(), home) << node;
+  }
+  for (const wire::ReplicaSet& replicas : model.placement.slots()) {
+    const auto is_hub = [&](NodeId node) { return IsHub(model.placement, node); };
+    EXPECT_LE(std::ranges::count_if(replicas.nodes(), is_hub), 1) << replicas.nodes(0);
+  }
+  for (const NodeId node : GetLogMembers(model.placement)) {
+    EXPECT_FALSE(FindReplica(model.placement.forest(), node)) << node;
+  }
 }
 
 TEST(MapPlannerTest, GrowthKeepsANodePerSlotAndMovesOneReplicaOfASlotAtATime) {
