@@ -14,6 +14,8 @@ using std::chrono::seconds;
 
 constexpr Duration kMinRequestInterval = milliseconds(20);
 constexpr Duration kMaxRequestInterval = seconds(1);
+// A seed gets about 500 requests per second from 1,000 expected nodes.
+constexpr Duration kRequestIntervalPerNode = milliseconds(2);
 // After the first map, the other seeds get this long to return a newer one.
 constexpr Duration kNewerMapTimeout = milliseconds(50);
 constexpr Duration kFounderTimeout = seconds(10);
@@ -49,11 +51,11 @@ void Joiner::SendRequest(Contact& contact) {
   *AddMembership(message).mutable_join_request() = request_;
   rpc_.Call(RegisterAlias(rpc_.runtime(), contact.address), std::move(message), kJoinCallTimeout,
             [this, &contact](const auto& result) { HandleReply(contact, result); });
-  // A seed gets at most about 1,000 requests per second from the expected nodes.
-  const Duration interval = std::max<Duration>((GetTime() - start_time_) / 4,
-                                               milliseconds(request_.plan().expected_node_count()));
-  rpc_.runtime().Schedule(std::clamp(interval, kMinRequestInterval, kMaxRequestInterval),
-                          [this, &contact] { SendRequest(contact); });
+  const Duration interval = std::max(
+      std::clamp<Duration>((GetTime() - start_time_) / 4, kMinRequestInterval, kMaxRequestInterval),
+      std::min(kRequestIntervalPerNode * request_.plan().expected_node_count(),
+               kFounderTimeout / 5));
+  rpc_.runtime().Schedule(interval, [this, &contact] { SendRequest(contact); });
 }
 
 void Joiner::HandleReply(Contact& contact, const Result<wire::Message>& result) {

@@ -16,6 +16,15 @@ constexpr Duration kFirstReportTimeout = seconds(3);
 constexpr Duration kReportTimeout = seconds(12);
 constexpr Duration kErrorInterval = seconds(10);
 constexpr int kNeighborCount = 4;
+// Limits the maps that a node sends to about 4 MB/s, or 50 per second at 1,000 nodes.
+constexpr Duration kMapIntervalPerNode = std::chrono::microseconds(20);
+constexpr Duration kMaxMapBurst = std::chrono::milliseconds(500);
+
+wire::Message CreateReply() {
+  wire::Message message;
+  AddMembership(message).mutable_join_reply()->set_knows_cluster(true);
+  return message;
+}
 
 }  // namespace
 
@@ -23,7 +32,8 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
     : member_(member),
       context_(context),
       stored_revision_(context.first_revision),
-      map_request_time_(member.runtime().GetTime() + kFirstReportTimeout) {
+      map_request_time_(member.runtime().GetTime() + kFirstReportTimeout),
+      next_map_time_(member.runtime().GetTime()) {
   member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
 }
 
@@ -131,17 +141,31 @@ void MembershipAgent::HandleMessage(const Caller& caller, const wire::Membership
   if (!message.has_join_request()) return;
   const wire::JoinRequest& request = message.join_request();
   if (!CheckClusterName(member_.rpc(), caller, request, context_.identity)) return;
+  if (!ReserveMapBandwidth(request)) return member_.rpc().Reply(caller, CreateReply());
   if (request.has_cluster_id()) return HandleJoinRequest(caller, request);
   VerifyAddress(member_.rpc(), caller, request,
                 [this, caller, request] { HandleJoinRequest(caller, request); });
 }
 
+// Replies that wait in a send queue expire, and their senders keep asking, so the queue would never
+// drain. Hubs are exempt, because the other nodes need them.
+bool MembershipAgent::ReserveMapBandwidth(const wire::JoinRequest& request) {
+  const auto placement = context_.map.GetPlacement();
+  if (request.has_cluster_id() && request.placement_revision() >= placement->revision())
+    return true;
+  const wire::NodeInfo* entry = FindNodeByAddress(*placement, request.node().address());
+  if (entry == nullptr || IsHub(*placement, entry->id())) return true;
+  const TimePoint now = member_.runtime().GetTime();
+  if (next_map_time_ > now + kMaxMapBurst) return false;
+  next_map_time_ = std::max(next_map_time_, now) + kMapIntervalPerNode * placement->nodes_size();
+  return true;
+}
+
 // A listed node is answered without the log, which may be waiting for that very node.
 void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {
   const auto placement = context_.map.GetPlacement();
-  wire::Message message;
+  wire::Message message = CreateReply();
   wire::JoinReply& reply = *AddMembership(message).mutable_join_reply();
-  reply.set_knows_cluster(true);
   if (request.has_cluster_id()) {
     if (request.cluster_id() != placement->cluster_id()) {
       return member_.rpc().ReplyWithError(caller, {wire::INVALID_ARGUMENT, "cluster_id differs"});

@@ -24,6 +24,8 @@ class MembershipAgent {
   void UpdateOwnEntry(const wire::Placement& placement, const wire::NodeInfo& entry);
   void RequestNewerMap(const wire::Placement& placement);
   void SendNotices(const wire::Placement& placement);
+  // Returns false if `request` needs a map, and has to be repeated later.
+  bool ReserveMapBandwidth(const wire::JoinRequest& request);
   void HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request);
   void ReportOtherCluster(const wire::PeerAddress& address);
 
@@ -34,6 +36,7 @@ class MembershipAgent {
   bool is_updating_entry_ = false;
   TimePoint map_request_time_;  // Unless a report is answered before.
   size_t map_request_count_ = 0;
+  TimePoint next_map_time_;
   TimePoint next_error_time_;
 };
 

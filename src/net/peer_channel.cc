@@ -66,7 +66,7 @@ void PeerChannel::Send(const wire::Message& message) {
   local_.counters.sent_bytes += queue_.back().frame.byte_count;
   ++local_.counters.sent_messages;
 
-  if (SelectWriter() == nullptr && !is_check_scheduled_) connector_.StartAttempt();
+  if (SelectWriter() == nullptr && (!is_check_scheduled_ || IsToAlias())) connector_.StartAttempt();
   ScheduleCheck();
   // A handler's first message leaves at once, since a long computation may follow it. Its further
   // small messages share one system call.
@@ -210,7 +210,7 @@ void PeerChannel::CheckConnection() {
   if (queue_.empty()) {
     connector_.CancelAttempts();
   } else {
-    connector_.StartAttempt();
+    if (!IsToAlias()) connector_.StartAttempt();
     ScheduleCheck();
   }
 }

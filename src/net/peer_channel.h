@@ -42,6 +42,8 @@ class PeerChannel {
     return handshake_.source < handshake_.destination ||
            handshake_.destination.node >= kFirstTemporaryId;
   }
+  // Such a channel makes one connection attempt per message: all joining nodes contact one seed.
+  bool IsToAlias() const { return handshake_.destination.node >= kFirstAliasId; }
   std::shared_ptr<PeerConnection> StartConnection(SocketStream stream);
   void HandleConnected(SocketStream stream);
   // Also drops the message that is partly written to it. Queued messages use another connection.
