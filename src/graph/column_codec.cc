@@ -151,7 +151,8 @@ ColumnReader::ColumnReader(std::string_view bytes) : bytes_(bytes) {
   bytes_.remove_suffix(kPaddingBytes);
 }
 
-void ColumnReader::CheckBounds() const {
+// Flattened into ReadBlock, the formatting code takes over 15 minutes to compile with sanitizers.
+[[gnu::noinline]] void ColumnReader::CheckBounds() const {
   SPANTREE_CHECK(bit_count_ <= 8 * bytes_.size(), "truncated columns: bit_count={} byte_count={}",
                  bit_count_, bytes_.size());
 }
