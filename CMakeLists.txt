@@ -13,3 +13,5 @@ foreach(target_file IN LISTS target_files)
   cmake_path(GET target_file PARENT_PATH target_directory)
   add_subdirectory(${target_directory})
 endforeach()
+
+include(cmake/packaging.cmake)

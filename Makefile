@@ -19,12 +19,15 @@ ESLINT := NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/console/
 CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 PYTHON_FILES = $(shell find $(wildcard tests bench scripts clients) -name '*.py')
 
-.PHONY: build test demo lint format simulate clean test-release test-sanitize test-python \
+.PHONY: build package test demo lint format simulate clean test-release test-sanitize test-python \
 	lint-cxx lint-python lint-javascript build-packages test-packages fuzz fuzz-packages
 .NOTPARALLEL:
 
 build: build/release/build.ninja
 	ninja -C build/release -j $(JOBS) spantree
+
+package: build
+	cpack --config build/release/CPackConfig.cmake -B build/package
 
 test: test-release test-python test-sanitize lint
 

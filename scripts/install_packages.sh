@@ -3,10 +3,10 @@
 set -euo pipefail
 
 packages=(
-  cmake g++ mold ninja-build protobuf-compiler python3
+  ccache cmake dpkg-dev file g++ mold ninja-build protobuf-compiler python3
   libbenchmark-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev
   libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libssl-dev libxxhash-dev
-  zlib1g-dev
+  libtomlplusplus-dev zlib1g-dev
 )
 case "${1:-}" in
   build) ;;
@@ -14,6 +14,7 @@ case "${1:-}" in
   test)
     packages+=(
       chromium chromium-driver eslint node-js-yaml python3-jsonschema python3-selenium python3-yaml
+      curl iproute2 prometheus systemd
       black clang-format-22 clang-tidy-22 flake8 git mypy python3-networkx python3-pytest
       python3-build python3-pandas python3-pytest-xdist python3-setuptools python3-pip python3-wheel
     )

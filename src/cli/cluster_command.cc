@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/config_file.h"
 #include "cli/node_flags.h"
 #include "server/local_cluster.h"
 #include "server/role_list.h"
@@ -20,6 +21,7 @@ void AddClusterCommand(CLI::App& app) {
       *app.add_subcommand("cluster", "Run a cluster on this machine")
            ->require_subcommand(1)
            ->add_subcommand("up", "Run one process per node until SIGINT or SIGTERM");
+  AddConfigFlag(command);
   command.add_option("--data-dir", options.directory, "An existing cluster in it is reopened")
       ->required();
   command.add_option("--nodes", options.node_count, "Number of nodes; 3 for a new cluster")

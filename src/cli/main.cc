@@ -1,7 +1,7 @@
 #include <exception>
-#include <iostream>
 
 #include "cli/commands.h"
+#include "io/logging.h"
 
 namespace spantree {
 namespace {
@@ -41,7 +41,7 @@ int main(int argc, char** argv) {
   try {
     return spantree::RunCommandLine(argc, argv);
   } catch (const std::exception& error) {
-    std::cerr << "error: " << error.what() << '\n';
+    spantree::WriteExitMessage("error", error.what());
     return 1;
   }
 }

@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include "cli/commands.h"
+#include "cli/config_file.h"
 #include "cli/node_flags.h"
 #include "format/fields.h"
 #include "graph/check.h"
@@ -67,7 +68,7 @@ NodeServerOptions ParseOptions(const NodeArguments& arguments) {
   try {
     if (const std::exception_ptr error = std::current_exception()) std::rethrow_exception(error);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    WriteExitMessage("error", error.what());
     std::_Exit(EXIT_FAILURE);
   }
   std::abort();
@@ -92,7 +93,7 @@ void ConfigureProcess() {
 }
 
 [[noreturn]] void ExitAfterRemoval(const RemovedError& error) {
-  fmt::print(stderr, "exiting: {}\n", error.what());
+  WriteExitMessage("exiting", error.what());
   std::_Exit(kRemovedExitStatus);
 }
 
@@ -175,6 +176,7 @@ void AddNodeCommand(CLI::App& app) {
   const auto arguments = std::make_shared<NodeArguments>();
   NodeServerOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand("node", "Run one node of a cluster");
+  AddConfigFlag(command);
   command.add_option("--data-dir", options.runtime.data_directory, "Created if it does not exist")
       ->required();
   AddJoinFlags(command, *arguments);

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "io/logging.h"
+
 namespace spantree {
 namespace {
 
@@ -13,6 +15,26 @@ void AddCountFlag(CLI::App& group, const std::string& name, uint64_t& count,
       ->check(CLI::Range(uint64_t{1}, kMaxValue).description(""))
       ->type_name("COUNT")
       ->capture_default_str();
+}
+
+void AddDiagnosticFlags(CLI::App& group) {
+  static const std::map<std::string, Severity> levels = {
+      {"info", Severity::kInfo}, {"warning", Severity::kWarning}, {"error", Severity::kError}};
+  group
+      .add_option_function<std::string>(
+          "--log-level", [](const auto& name) { SetMinimumSeverity(levels.at(name)); },
+          "The least severe messages on standard error")
+      ->check(CLI::IsMember(levels))
+      ->default_str("info");
+  group
+      .add_option_function<std::string>(
+          "--log-format",
+          [](const auto& name) {
+            if (name == "json") UseJsonLogFormat();
+          },
+          "Format of those messages; json is one object per line")
+      ->check(CLI::IsMember({"text", "json"}))
+      ->default_str("text");
 }
 
 void AddLogFlags(CLI::App& group, LogOptions& log) {
@@ -103,6 +125,7 @@ CLI::App& AddTuningFlags(CLI::App& command, NodeServerOptions& options) {
       .add_option("--compute-threads", options.compute_thread_count,
                   "Threads of one large computation; the number of cores by default")
       ->check(CLI::Range(1, 256));
+  AddDiagnosticFlags(group);
   AddLogFlags(group, options.cluster.log);
   AddClusterFlags(group, options.cluster);
   return group;

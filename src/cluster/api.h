@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/node_status.h"
 #include "graph/analysis.h"
 #include "graph/query.h"
 #include "io/result.h"
@@ -25,14 +26,6 @@ struct ExportPage {
   Version version;
   std::vector<Link> links;
   std::optional<ExportCursor> next;  // Absent on the last page.
-};
-
-struct ServiceStatus {
-  NodeId node = 0;
-  std::string role;   // "log", "forest" or "shard".
-  std::string state;  // For example "leader", "serving", "recovering" or "unreachable".
-  // Names follow Prometheus conventions: a counter's name ends in "_total".
-  std::map<std::string, uint64_t> metrics;
 };
 
 // The log leader's view of the cluster.
@@ -81,6 +74,7 @@ class Api {
                           Callback<wire::BackupReply> callback) = 0;
 
   virtual void GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) = 0;
+  virtual void GetNodeStatus(Callback<NodeStatus> callback) = 0;
   // Succeeds with the committed version if the cluster is available and this node has caught up.
   virtual void CheckReadiness(Callback<Version> callback) = 0;
 };

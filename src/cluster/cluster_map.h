@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "cluster/config.h"
+#include "cluster/node_status.h"
 #include "cluster/node_table.h"
 
 namespace spantree {
@@ -29,6 +30,7 @@ struct NodeContext {
   const wire::JoinRequest identity;  // What the command line says about this node and its cluster.
   ClusterMap map;
   const uint64_t first_revision = map.GetPlacement()->revision();  // The node has stored this one.
+  NodeStatusStore status;
 };
 
 }  // namespace spantree

@@ -30,9 +30,7 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconcil
 }
 
 void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& message) {
-  if (!message.status_request().is_local() && !RefreshLeadership()) {
-    return log_.RedirectToLeader(caller);
-  }
+  if (!RefreshLeadership()) return log_.RedirectToLeader(caller);
   if (message.has_report_batch()) {
     HandleReports(caller, *message.mutable_report_batch());
   } else if (message.has_status_request()) {
@@ -76,6 +74,7 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
 void Controller::RunPeriodicTasks() {
   rpc_.runtime().Schedule(GetReportInterval(*context_.map.GetPlacement()),
                           [this] { RunPeriodicTasks(); });
+  PublishOwnStatus();
   if (!RefreshLeadership()) return;
   UpdatePutRefusal();
   TruncateLog();

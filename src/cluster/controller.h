@@ -39,6 +39,7 @@ class Controller {
   Health ComputeHealth() const;
   wire::StatusReply GetStatus(const wire::StatusRequest& request);
   void AddOwnStatus(wire::StatusReply& status) const;
+  void PublishOwnStatus();
 
   Rpc& rpc_;
   LogService& log_;

@@ -62,12 +62,18 @@ void Controller::AddOwnStatus(wire::StatusReply& status) const {
   AddResourceMetrics(metrics, rpc_.runtime().GetResourceUsage());
 }
 
+void Controller::PublishOwnStatus() {
+  wire::StatusReply status;
+  AddOwnStatus(status);
+  const Address self = rpc_.runtime().GetAddress();
+  const bool is_active = IsServiceActive(*context_.map.GetPlacement(), self);
+  context_.status.SetServiceStatus(self, is_active ? status.services(0).state() : "",
+                                   status.services(0).metrics());
+  context_.status.SetEpochLag(log_.GetStatus().epoch_lag);
+}
+
 wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) {
   wire::StatusReply status;
-  if (request.is_local()) {
-    AddOwnStatus(status);
-    return status;
-  }
   const wire::Placement& placement = reports_.placement();
   if (!health_ || !IsLargeCluster(placement, context_.options) ||
       rpc_.runtime().GetTime() - health_->time > kMaxHealthAge) {

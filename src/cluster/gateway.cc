@@ -47,10 +47,8 @@ ClusterStatus DecodeStatus(const wire::Message& message) {
                        .bounds = DecodeStruct<LogBounds>(reply.bounds())};
   if (reply.has_coordinator()) status.coordinator = reply.coordinator();
   for (const wire::StatusReply::Service& service : reply.services()) {
-    status.services.push_back({service.node(), service.role(), service.state()});
-    for (const wire::Metric& metric : service.metrics()) {
-      status.services.back().metrics[metric.name()] = metric.value();
-    }
+    status.services.push_back(
+        {service.node(), service.role(), service.state(), DecodeMetrics(service.metrics())});
   }
   return status;
 }
@@ -83,6 +81,7 @@ std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view
 Gateway::Gateway(Runtime& runtime, NodeContext& context, const PublishedView& published_view)
     : Member(runtime, context),
       published_view_(published_view),
+      status_(context.status),
       router_(*this),
       membership_(*this, context),
       hubs_(*this, [this] { report_relay_.FailOpenBatches(); }),
@@ -108,6 +107,15 @@ void Gateway::HandleMessage(Address sender, wire::Message message) {
   if (!message.has_forward_to()) return Member::HandleMessage(sender, std::move(message));
   const Caller caller{sender, message.request_id()};
   log_forwarder_.ForwardRequest(caller, std::move(message));
+}
+
+void Gateway::FillReport(wire::ServiceReport& report) {
+  auto& metrics = *report.mutable_metrics();
+  const uint64_t limit_bytes = runtime().GetMemoryLimitBytes();
+  AddMetric(metrics, "resident_bytes", runtime().GetMemoryUtilization() * limit_bytes);
+  AddMetric(metrics, "memory_limit_bytes", limit_bytes);
+  AddMetric(metrics, "free_disk_bytes", runtime().GetFileSystem().GetFreeBytes());
+  AddResourceMetrics(metrics, runtime().GetResourceUsage());
 }
 
 void Gateway::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {

@@ -37,11 +37,12 @@ class Gateway : public Member, public Api {
   void CallBackup(const wire::BackupRequest& request,
                   Callback<wire::BackupReply> callback) override;
   void GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) override;
+  void GetNodeStatus(Callback<NodeStatus> callback) override { callback(status_.GetStatus()); }
   void CheckReadiness(Callback<Version> callback) override;
 
  private:
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
-  void FillReport(wire::ServiceReport& /*report*/) override {}
+  void FillReport(wire::ServiceReport& report) override;
   void HandleReportReply(const wire::ReportReply& /*reply*/) override {
     membership_.RecordReportReply();
   }
@@ -57,6 +58,7 @@ class Gateway : public Member, public Api {
 
   SiteNameTable cached_site_names_;
   const PublishedView& published_view_;
+  const NodeStatusStore& status_;
   ForestRouter router_;
   MembershipAgent membership_;
   HubSelector hubs_;

@@ -100,6 +100,12 @@ void Member::RefreshPlacement() {
   if (std::exchange(placement_, placement) != placement) layout_ = {*placement, options(), node()};
 }
 
+void Member::PublishStatus(const wire::ServiceReport& report) {
+  const bool is_serving = std::ranges::all_of(report.replicas(), &wire::ReplicaReport::is_serving);
+  const char* state = report.metrics().empty() ? "" : is_serving ? "serving" : "recovering";
+  context_.status.SetServiceStatus(runtime().GetAddress(), state, report.metrics());
+}
+
 void Member::SendReport() {
   log_.UpdateMembers(context_.map.GetPlacement()->log_members());
   if (!has_reported_ && !IsServiceActive(*placement_, runtime().GetAddress())) {
@@ -124,9 +130,13 @@ void Member::SendReport() {
     report.set_free_memory_bytes(std::max(free_fraction, 0.0) * runtime().GetMemoryLimitBytes());
   }
   FillReport(report);
-  if (!report.replicas().empty())
+  if (!report.replicas().empty()) {
     AddResourceMetrics(*report.mutable_metrics(), runtime().GetResourceUsage());
-
+    AddMetric(*report.mutable_metrics(), "has_storage_failure",
+              report.has_storage_failure() ? 1 : 0);
+  }
+  PublishStatus(report);
+  if (report.replicas().empty()) report.clear_metrics();
   batch.set_is_idle(has_reported_ && report.replicas().empty());
 
   const Address gateway{node(), ServiceKind::kGateway};

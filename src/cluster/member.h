@@ -57,6 +57,7 @@ class Member : public Service {
 
  private:
   void RefreshPlacement();
+  void PublishStatus(const wire::ServiceReport& report);
   void SendReport();
   void RemoveObsoleteCheckpoints(Version truncated_version);
 

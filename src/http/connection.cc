@@ -171,7 +171,12 @@ Awaitable<bool> Connection::ServeRequest() {
   try {
     Request request{std::move(*target), FindEncoding(message[http::field::content_type]),
                     std::move(message.body())};
+    const Clock::time_point start_time = Clock::now();
     response = co_await RouteRequest(*this, GetRouteMethod(message), request);
+    if (response && request.route_index) {
+      context_.counters.request_durations[*request.route_index].RecordDuration(
+          std::chrono::ceil<Duration>(Clock::now() - start_time));
+    }
   } catch (const InputError& input_error) {
     response = MakeErrorResponse({wire::INVALID_ARGUMENT, input_error.what()});
   }

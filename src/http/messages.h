@@ -40,7 +40,8 @@ struct Request {
   RequestTarget target;
   UpdateEncoding encoding = UpdateEncoding::kJson;  // By Content-Type; kJson for an unknown one.
   std::string body;
-  std::string path_argument;  // The path segment that matches the route's {placeholder}.
+  std::string path_argument;          // The path segment that matches the route's {placeholder}.
+  std::optional<size_t> route_index;  // Into ListRoutes().
 };
 
 struct Response {

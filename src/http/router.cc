@@ -117,10 +117,18 @@ Access GetRequiredAccess(std::string_view method, const RequestTarget& target) {
   return route != nullptr ? route->access : Access::kRead;
 }
 
+std::vector<RouteName> ListRoutes() {
+  std::vector<RouteName> names;
+  names.reserve(kRoutes.size());
+  for (const Route& route : kRoutes) names.push_back({route.method, route.path});
+  return names;
+}
+
 HandlerResult RouteRequest(Connection& connection, std::string_view method, Request& request) {
   const Route* route = FindRoute(method, request.target.path());
   if (route == nullptr) return ReturnResponse(DescribeUnknownPath(request.target.path()));
   if (method != route->method) return ReturnResponse(DescribeWrongMethod(*route, method));
+  request.route_index = route - kRoutes.data();
   request.target.CheckParameters(route->parameter_names);
   request.path_argument = *MatchPath(route->path, request.target.path());
   if (!request.target.GetFlag("names")) return route->handle(connection, request);

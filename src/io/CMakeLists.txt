@@ -1,1 +1,1 @@
-spantree_add_library(io DEPENDS spantree_graph spantree_wire Threads::Threads)
+spantree_add_library(io DEPENDS spantree_graph spantree_wire Boost::json Threads::Threads)

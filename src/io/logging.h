@@ -14,8 +14,12 @@ enum class Severity : uint8_t { kInfo, kWarning, kError, kOff };
 std::string_view GetServiceName(ServiceKind kind);
 
 void SetMinimumSeverity(Severity severity);
+// From now on each line is a JSON object.
+void UseJsonLogFormat();
 // Writes one line to standard error, prefixed with `source`.
 void WriteLogLine(Severity severity, Address source, std::string_view text);
+// Says why the process is about to exit: "label: text", or an error in the JSON format.
+void WriteExitMessage(std::string_view label, std::string_view text);
 
 template <class... Arguments>
 void LogInfo(const Runtime& runtime, fmt::format_string<Arguments...> format,

@@ -1,6 +1,7 @@
 // One replica of the log: Raft, segments, sessions, admission control and reads.
 #pragma once
 
+#include "io/latency_histogram.h"
 #include "log/log_client.h"
 #include "log/log_options.h"
 #include "wire/placement.pb.h"
@@ -18,6 +19,9 @@ struct LogStatus {
   uint64_t disk_bytes = 0;
   uint64_t session_count = 0;
   std::vector<NodeId> active_members;  // On the leader: members that count toward a majority.
+  // Of each update outside a bulk run whose epoch this member committed as the leader: the log time
+  // from its entry to that of the delta.
+  LatencyHistogram<> epoch_lag;
 };
 
 class LogService {

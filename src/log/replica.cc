@@ -61,6 +61,7 @@ bool Replica::IsServingLeader() const {
 LogStatus Replica::GetStatus() const {
   LogStatus status{"candidate", raft_.term(), raft_.commit_index(), disk_.byte_count(),
                    committed_.sessions().size()};
+  status.epoch_lag = epoch_lag_;
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
@@ -146,9 +147,21 @@ void Replica::ApplyCommittedEntries() {
   if (committed_.last_header().index < log.GetSnapshotIndex())
     committed_ = LogState(log.snapshot());
   while (committed_.last_header().index < raft_.commit_index()) {
-    committed_.Apply(log.GetEntry(committed_.last_header().index + 1));
+    const Entry& entry = log.GetEntry(committed_.last_header().index + 1);
+    if (sequencer_ && entry.header.kind == EntryKind::kDelta) RecordEpochLag(entry.header);
+    committed_.Apply(entry);
   }
   read_server_.ResumeReads();
+}
+
+void Replica::RecordEpochLag(const EntryHeader& delta) {
+  const RaftLog& log = raft_.log();
+  for (LogIndex index = log.FindFirstIndexAfter(committed_.last_header().epoch_version);
+       index < delta.index && log.GetHeader(index).version <= delta.epoch_version; ++index) {
+    const EntryHeader& header = log.GetHeader(index);
+    if (header.bulk_role != BulkRole::kNone) continue;
+    epoch_lag_.RecordDuration(delta.log_time - header.log_time, header.update_count);
+  }
 }
 
 // The snapshot describes the start of the retained log, not its end, so that a member which

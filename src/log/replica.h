@@ -46,6 +46,7 @@ class Replica {
   void HandleRead(const Caller& caller, const wire::LogReadRequest& request);
   void TrackLeadership();
   void ApplyCommittedEntries();
+  void RecordEpochLag(const EntryHeader& delta);
   void CompactLog();
   void ScheduleFlush();
   void Flush();
@@ -69,6 +70,7 @@ class Replica {
   bool is_disk_full_ = false;
   uint64_t tick_count_ = 0;
   bool is_round_scheduled_ = false;
+  LatencyHistogram<> epoch_lag_;
   Lifetime lifetime_;
 };
 

@@ -73,7 +73,8 @@ void ServiceRuntime::CloseIdleConnections() {
   std::set<NodeId> recent_peers;
   for (auto& [peer, channel] : channels_) {
     const Duration idle_duration = channel.GetIdleDuration();
-    if (idle_duration < options_.idle_timeout / 2) recent_peers.insert(peer.node);
+    if (idle_duration < options_.idle_timeout / 2 && peer.node < kFirstAliasId)
+      recent_peers.insert(peer.node);
     if (idle_duration > options_.idle_timeout) channel.CloseConnections();
   }
   options_.recent_peers->SetPeers(local_.address.service, std::move(recent_peers));

@@ -126,6 +126,10 @@ class FakeApi : public Api {
                                         {1, "log", "leader", {{"term", 3}}}}});
   }
 
+  void GetNodeStatus(Callback<NodeStatus> callback) override {
+    callback(NodeStatus{{{0, "shard", "serving", {{"searches_total", 5}}}}});
+  }
+
   void CheckReadiness(Callback<Version> callback) override {
     if (!InjectError("CheckReadiness", callback)) callback(GetVersion());
   }

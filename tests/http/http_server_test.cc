@@ -216,13 +216,12 @@ TEST_F(HttpServerTest, WatchStartsAtTheCurrentVersionAndStopsRetrying) {
 }
 
 TEST_F(HttpServerTest, MetricsCoverThisNodeAndSurviveAnUnavailableCluster) {
-  EXPECT_THAT(Call("GET /metrics"),
-              AllOf(HasSubstr("scans_total counter\nspantree_shard_scans_total 5\n"),
-                    Not(HasSubstr("log_term"))));
+  EXPECT_THAT(Call("GET /metrics"), HasSubstr("spantree_cluster_available 1\n"));
   api.FailCalls("GetStatus", wire::UNAVAILABLE);
   EXPECT_THAT(Call("GET /metrics"),
               AllOf(HasSubstr("spantree_http_responses_total{status=\"200\"} 1\n"),
-                    EndsWith("spantree_cluster_reachable 0\n")));
+                    HasSubstr("searches_total counter\nspantree_shard_searches_total 5\n"),
+                    HasSubstr("spantree_cluster_reachable 0\n"), Not(HasSubstr("log_term"))));
 }
 
 TEST_F(HttpServerTest, DropsCallbacksThatArriveAfterDestruction) {

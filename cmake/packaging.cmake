@@ -1,0 +1,25 @@
+# `cmake --install` and the Debian package; see docs/installation.md.
+install(TARGETS spantree)
+install(FILES packaging/spantree.service DESTINATION lib/systemd/system)
+install(FILES packaging/spantree.sysusers DESTINATION lib/sysusers.d RENAME spantree.conf)
+install(FILES packaging/spantree.toml packaging/alerts.yml DESTINATION share/spantree)
+install(FILES README.md DESTINATION share/doc/spantree)
+install(DIRECTORY docs DESTINATION share/doc/spantree)
+# Only the package has this file, since dpkg keeps an operator's edits and `cmake --install` cannot.
+install(FILES packaging/spantree.toml DESTINATION /etc/spantree
+        COMPONENT configuration EXCLUDE_FROM_ALL)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_COMPONENTS_GROUPING ALL_COMPONENTS_IN_ONE)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "spantree maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Exact minimum spanning forest of a changing graph")
+set(CPACK_PACKAGE_DESCRIPTION "A replicated, sharded service and its command-line client.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA packaging/debian/*)
+include(CPack)

@@ -1,0 +1,44 @@
+// What a node knows about itself, with or without a log leader.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "io/latency_histogram.h"
+#include "io/runtime.h"
+
+namespace spantree {
+
+struct ServiceStatus {
+  NodeId node = 0;
+  std::string role;   // "log", "forest" or "shard"; in a NodeStatus also "gateway".
+  std::string state;  // For example "leader", "serving", "recovering" or "unreachable".
+  // Names follow Prometheus conventions: a counter's name ends in "_total".
+  std::map<std::string, uint64_t> metrics;
+};
+
+struct NodeStatus {
+  std::vector<ServiceStatus> services;
+  LatencyHistogram<> epoch_lag;  // See LogStatus.
+};
+
+// Each service stores its status here about once per report interval. Thread-safe.
+class NodeStatusStore {
+ public:
+  using Metrics = google::protobuf::RepeatedPtrField<wire::Metric>;
+
+  // An empty `state` marks a service that holds nothing.
+  void SetServiceStatus(Address service, std::string state, const Metrics& metrics);
+  void SetEpochLag(const LatencyHistogram<>& epoch_lag);
+  NodeStatus GetStatus() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<Address, std::pair<std::string, Metrics>> services_;
+  LatencyHistogram<> epoch_lag_;
+};
+
+std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics);
+
+}  // namespace spantree
