@@ -62,7 +62,8 @@ void AddConfigFlag(CLI::App& command) {
       .add_option_function<std::string>(
           "--config", [&command](const std::string& path) { ApplyConfigFile(command, path); },
           "A TOML file with a key per flag, like data-dir = \"/srv/x\"; flags take precedence")
-      ->check(CLI::ExistingFile)->configurable(false);
+      ->check(CLI::ExistingFile)
+      ->configurable(false);
 }
 
 }  // namespace spantree

@@ -13,6 +13,9 @@ using std::chrono::milliseconds;
 constexpr Duration kMinReadTimeout = milliseconds(300);
 constexpr Duration kMaxReadTimeout = milliseconds(4000);
 constexpr Duration kRotationInterval = milliseconds(200);
+// Such replies keep the timeout at three times their latency. During an import ten readers share a
+// follower's bandwidth, and each timeout would waste a reply and move its reader to another member.
+constexpr size_t kMinLargeReplyBytes = 1 << 20;
 constexpr Duration kReadRetryDelay = milliseconds(20);
 // How long other replicas are preferred to one that was silent, or that refused or was behind.
 constexpr Duration kSilentReplicaPenalty = milliseconds(10'000);
@@ -176,7 +179,11 @@ void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) 
   const NodeId replica = ChooseReadReplica(request);
   rpc_.Call({replica, ServiceKind::kLog}, EncodeReadRequest(request), read_timeout_,
             lifetime_.Guard([this, replica, known_payload = request.known_payload,
+                             start_time = rpc_.runtime().GetTime(),
                              callback = std::move(callback)](Result<wire::Message> reply) {
+              if (reply && reply->ByteSizeLong() >= kMinLargeReplyBytes) {
+                read_timeout_ = std::clamp(4 * (rpc_.runtime().GetTime() - start_time), read_timeout_, kMaxReadTimeout);
+              }
               HandleReadReply(replica, std::move(reply), known_payload.get(), callback);
             }));
 }

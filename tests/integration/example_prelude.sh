@@ -35,7 +35,7 @@ spantree() {
 }
 
 # An error response fails the example.
-curl() { command curl --fail-with-body --no-progress-meter --noproxy '*' "$@"; }
+curl() { command curl --fail --no-progress-meter --noproxy '*' "$@"; }
 
 start_example_cluster() {
   stop_servers

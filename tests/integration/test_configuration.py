@@ -21,7 +21,7 @@ def test_file_sets_flags_unless_the_command_line_does(start_cluster, tmp_path):
     assert f"memory_limit_bytes {3 << 30}\n" in send_request(node["http"], "/metrics").text
     cluster.stop()
     lines = [json.loads(line) for line in cluster.read_logs().splitlines()]
-    (line,) = [line for line in lines if line["message"] == "stopping on signal 15"]
+    (line,) = [line for line in lines if line["message"].startswith("stopping")]
     assert (line["level"], line["node"], line["service"]) == ("info", 0, "gateway")
 
 

@@ -1,0 +1,51 @@
+# Few peers per node
+
+## Problem
+
+Three services of every node reported to the log leader, a new leader announced itself to all of them, and during an
+import every forest replica asked every shard node what it had staged. With 1,000 nodes that is 999 peers for the leader
+and for each forest replica. Reports had been slowed to one per 2 s to make that bearable, so a failure showed after 6 s.
+On the machines for that run, the first packet to a peer after 30 s of silence can take seconds.
+
+## Options
+
+| Question | Chosen | Rejected, by reasoning unless a figure is given |
+|---|---|---|
+| Writes through a cell | The hub forwards the unchanged proposal, like a router | The hub calls the leader itself: it would need its own filter for duplicates, valid across its restarts |
+| Reports through a cell | Held until the leader has answered the batch | Answered from a cache: a restart could then proceed before its old claims were void, and a hub could keep a dead node alive |
+| Merge tree | A root without shards, with four candidates | A coordinator that leads a cell: 28 more peers. A middle level: one more hop per epoch, and a failover of its own, to save peers only beyond 1,000 nodes |
+| Cold paths | Keep-alives among hubs only | Also from each shard node to a second cell: it doubles a cell's peers, and the slot's other replicas cover the delay |
+| Slots that fall behind an import | Wait for their own cell; the log caches entries divided by slot | Each cell spools the whole run to disk |
+
+## Peers in the simulator
+
+The most distinct peers of any node, over an import and 5 s of load, and then over ten deaths and their replacement.
+
+| Version | 100 nodes | 1,000 nodes |
+|---|---|---|
+| First | 60, 42 | 43, 77 |
+| Final | 27, 46 | 43, 58 |
+
+- **Wrong guess: that a shard node should prefer whichever cells the controller lists as serving.** One cell then had 60
+  peers, probably because few cells are listed right after a bulk run. Now the first two choices are fixed, and the list only picks the third.
+- The 77 was a substitute forest replica: it asked all 37 others for a checkpoint, then took over a cell. It now asks eight.
+
+## 200 processes on one machine
+
+200,000 sites, 5,000 updates/s and 2,000 queries/s for 60 s, on 32 cores at a load average of 70 to 140, so the lag says
+little. One run. The cluster was ready in 5 s. The leader, the coordinator, three cells and five shard nodes were killed one
+second apart, and were replaced. The p99.9 lag was 514 ms, the longest write stall 297 ms, and the tree and the sampled answers were exact.
+
+| | Leader | Forest node | Shard node |
+|---|---|---|---|
+| Most peers before the deaths | 34 | 26 | 4, and 1 for all but three |
+| After them | 33 | 33 | 9, without the substitutes for forest nodes |
+| Messages sent per epoch | | 23 | 3.8 |
+
+A cell forwarded 2.5 results per epoch, not one: late primaries and hedged slots each add a message.
+A status was 1 KB with `detail=node`, 31 KB by default and 99 KB in full.
+
+## Not measured
+
+The longer timeouts of `cell_selector`, the fewer probes of late takeover ranks, the cache of divided log entries and the
+read timeout that follows large replies come from estimates for one-core machines. None has an old-against-new figure.
