@@ -182,7 +182,8 @@ void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) 
                              start_time = rpc_.runtime().GetTime(),
                              callback = std::move(callback)](Result<wire::Message> reply) {
               if (reply && reply->ByteSizeLong() >= kMinLargeReplyBytes) {
-                read_timeout_ = std::clamp(4 * (rpc_.runtime().GetTime() - start_time), read_timeout_, kMaxReadTimeout);
+                read_timeout_ = std::clamp(4 * (rpc_.runtime().GetTime() - start_time),
+                                           read_timeout_, kMaxReadTimeout);
               }
               HandleReadReply(replica, std::move(reply), known_payload.get(), callback);
             }));

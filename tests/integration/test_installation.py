@@ -23,7 +23,11 @@ def package_path(tmp_path_factory):
 
 
 def run_dpkg(root, *arguments):
-    options = [f"--root={root}", f"--log={root}/dpkg.log", "--force-script-chrootless,depends,bad-path"]
+    options = [
+        f"--root={root}",
+        f"--log={root}/dpkg.log",
+        "--force-script-chrootless,depends,bad-path",
+    ]
     get_output("unshare", "--map-root-user", "dpkg", *options, *arguments)
 
 

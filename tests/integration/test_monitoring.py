@@ -56,7 +56,9 @@ def describe_alert_test(changed_series, expected_alerts):
         {"series": name.replace("}", 'job="spantree"}'), "values": re.sub(r"\b0x", "0+0x", values)}
         for name, values in (HEALTHY_SERIES | changed_series).items()
     ]
-    samples = [{"labels": f'{{alertname="Spantree{name}"}}', "value": 1} for name in expected_alerts]
+    samples = [
+        {"labels": f'{{alertname="Spantree{name}"}}', "value": 1} for name in expected_alerts
+    ]
     expression = 'count by (alertname) (ALERTS{alertstate="firing"})'
     check = {"expr": expression, "eval_time": "30m", "exp_samples": samples}
     return {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
