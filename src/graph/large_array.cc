@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kBaseRetainedBytes = size_t{256} << 20;
 constexpr size_t kTrimGrowthDivisor = 64;
+constexpr size_t kUsedBytesPerReservedByte = 64;
 
 size_t RoundDownToHugePage(size_t value) { return value - value % kHugePageBytes; }
 
@@ -38,9 +39,13 @@ std::byte* MapAlignedBytes(size_t byte_count) {
 // A virtual machine with free page reporting also gives pages that stay free for 2 s back to its
 // host, and faulting those in again is about 100 times slower (journal/shard-memory.md).
 //
-// Freed pages are retained up to kBaseRetainedBytes plus half the bytes in use. They are used
-// before any fresh page, so the blocks' peak memory does not rise. When that peak does rise by
-// a fraction, malloc's free memory is released, so that the two peaks do not add up.
+// Freed pages are retained up to kBaseRetainedBytes plus the bytes in use, which covers the next
+// rebuild of a forest. They are used before any fresh page, so the blocks' peak memory hardly
+// rises. When that peak does rise by a fraction, malloc's free memory is released, so that the two
+// peaks do not add up.
+//
+// A compaction's blocks must not delay an epoch's (journal/rebuild-stalls.md). So no system call
+// holds the mutex, and the last free pages are reserved for small blocks.
 class BlockMapper {
  public:
   struct Block {
@@ -50,19 +55,23 @@ class BlockMapper {
 
   Block MapBlock(size_t byte_count) {
     Block block{MapAlignedBytes(byte_count)};
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     used_bytes_ += byte_count;
-    if (used_bytes_ > trimmed_peak_bytes_ + trimmed_peak_bytes_ / kTrimGrowthDivisor) {
-      trimmed_peak_bytes_ = used_bytes_;
-      malloc_trim(0);
-    }
-    while (!free_pages_.empty() && block.recycled_bytes + kHugePageBytes <= byte_count) {
+    const bool must_trim =
+        used_bytes_ > trimmed_peak_bytes_ + trimmed_peak_bytes_ / kTrimGrowthDivisor;
+    if (must_trim) trimmed_peak_bytes_ = used_bytes_;
+    const size_t reserved_bytes = used_bytes_ / kUsedBytesPerReservedByte;
+    const std::vector<std::byte*> pages = TakeFreePages(
+        byte_count, /*kept_bytes=*/2 * byte_count > reserved_bytes ? reserved_bytes : 0);
+    lock.unlock();
+
+    if (must_trim) malloc_trim(0);
+    for (std::byte* page : pages) {
       // One page per call, because the source of mremap must lie within one mapping.
-      if (mremap(free_pages_.back(), kHugePageBytes, kHugePageBytes, MREMAP_MAYMOVE | MREMAP_FIXED,
+      if (mremap(page, kHugePageBytes, kHugePageBytes, MREMAP_MAYMOVE | MREMAP_FIXED,
                  block.bytes + block.recycled_bytes) == MAP_FAILED) {
         throw std::bad_alloc();
       }
-      free_pages_.pop_back();
       block.recycled_bytes += kHugePageBytes;
     }
     return block;
@@ -71,15 +80,15 @@ class BlockMapper {
   void RetireBlock(std::byte* bytes, size_t byte_count) {
     const size_t huge_bytes = RoundDownToHugePage(byte_count);
     munmap(bytes + huge_bytes, kHugePageBytes);
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     used_bytes_ -= byte_count;
     for (size_t offset = 0; offset < huge_bytes; offset += kHugePageBytes) {
       free_pages_.push_back(bytes + offset);
     }
-    const size_t max_page_count = (kBaseRetainedBytes + used_bytes_ / 2) / kHugePageBytes;
-    for (; free_pages_.size() > max_page_count; free_pages_.pop_back()) {
-      munmap(free_pages_.back(), kHugePageBytes);
-    }
+    const std::vector<std::byte*> excess_pages =
+        TakeFreePages(SIZE_MAX, /*kept_bytes=*/kBaseRetainedBytes + used_bytes_);
+    lock.unlock();
+    for (std::byte* page : excess_pages) munmap(page, kHugePageBytes);
   }
 
   size_t GetUsedBytes() {
@@ -88,6 +97,17 @@ class BlockMapper {
   }
 
  private:
+  // Takes up to `max_bytes`, and leaves at least `kept_bytes`. Requires the mutex.
+  std::vector<std::byte*> TakeFreePages(size_t max_bytes, size_t kept_bytes) {
+    std::vector<std::byte*> pages;
+    while (pages.size() < max_bytes / kHugePageBytes &&
+           free_pages_.size() > kept_bytes / kHugePageBytes) {
+      pages.push_back(free_pages_.back());
+      free_pages_.pop_back();
+    }
+    return pages;
+  }
+
   std::mutex mutex_;
   std::vector<std::byte*> free_pages_;
   size_t used_bytes_ = 0;
