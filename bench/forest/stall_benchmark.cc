@@ -52,35 +52,38 @@ void RunEpoch(const Options& options, std::mt19937_64& random, Forest& forest) {
   forest.ApplyDelta(delta, Version());
 }
 
+struct RunningJob {
+  explicit RunningJob(BackgroundJob job)
+      : finish(std::move(job.finish)),
+        duration_ms(std::async(std::launch::async, [run = std::move(job.run)] {
+          setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 5);
+          return Timer().MeasureMilliseconds(run, CLOCK_MONOTONIC);
+        })) {}
+
+  std::function<void()> finish;
+  std::future<double> duration_ms;
+};
+
 // Epochs are paced only while a job runs.
 void RunBenchmark(const Options& options) {
   std::mt19937_64 random(options.site_count);
   const std::unique_ptr<Forest> forest = BuildRandomForest(options.site_count, random);
   std::map<std::string, Timer> timers;
-  const auto measure_epoch = [&](const std::string& name) {
-    timers[name].MeasureMilliseconds([&] { RunEpoch(options, random, *forest); }, CLOCK_MONOTONIC);
-  };
+  std::vector<RunningJob> jobs;
   for (size_t rebuild_count = 0; rebuild_count < options.rebuild_count;) {
-    measure_epoch("epoch alone");
-    std::optional<BackgroundJob> job = forest->StartCompaction();
-    if (!job) continue;
-    const BaseTree* old_base = forest->GetView()->tree().base.get();
-    const double job_ms = Timer().MeasureMilliseconds(
-        [&] {
-          const auto result = std::async(std::launch::async, [&] {
-            setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 5);
-            job->run();
-          });
-          while (result.wait_for(kEpochInterval) == std::future_status::timeout) {
-            measure_epoch("epoch with job");
-          }
-        },
-        CLOCK_MONOTONIC);
-    timers["job finish"].MeasureMilliseconds([&] { std::exchange(job, {})->finish(); },
-                                             CLOCK_MONOTONIC);
-    const bool is_rebuild = forest->GetView()->tree().base.get() != old_base;
-    timers[is_rebuild ? "rebuild" : "layer merge"].AddSample(job_ms);
-    rebuild_count += static_cast<size_t>(is_rebuild);
+    timers[forest->IsRebuilding() ? "during rebuild" : "other epochs"].MeasureMilliseconds(
+        [&] { RunEpoch(options, random, *forest); }, CLOCK_MONOTONIC);
+    if (auto job = forest->StartCompaction()) jobs.emplace_back(*std::move(job));
+    if (!jobs.empty()) std::this_thread::sleep_for(kEpochInterval);
+    std::erase_if(jobs, [&](RunningJob& job) {
+      if (job.duration_ms.wait_for(kEpochInterval * 0) != std::future_status::ready) return false;
+      const bool was_rebuilding = forest->IsRebuilding();
+      timers["job finish"].MeasureMilliseconds(job.finish, CLOCK_MONOTONIC);
+      const bool is_rebuild = was_rebuilding && !forest->IsRebuilding();
+      timers[is_rebuild ? "rebuild" : "layer merge"].AddSample(job.duration_ms.get());
+      rebuild_count += static_cast<size_t>(is_rebuild);
+      return true;
+    });
   }
   for (auto& [name, timer] : timers) timer.PrintRow(name);
   fmt::print("peak_bytes_per_site={:.0f}\n", ReadMemoryBytes("VmHWM") / options.site_count);

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMaxLag = std::chrono::seconds(1);
 constexpr Duration kLogContactTimeout = std::chrono::seconds(1);
 constexpr Duration kDeltaRetryDelay = std::chrono::milliseconds(20);
+constexpr Duration kIdleCompactionDelay = std::chrono::seconds(3);
 constexpr uint64_t kCheckpointBytesPerSite = 64;
 constexpr uint64_t kMemoryBytesPerSite = 200;
 // In larger epochs the leader's bytes matter more than the hop that reading from it saves.
@@ -123,6 +124,7 @@ void ForestReplica::PublishEpoch(const AppliedDelta& applied) {
   last_epoch_update_count_ = forest_->GetView()->GetVersion() - view_->GetVersion();
   view_ = forest_->GetView();
   history_.AddEpoch(*view_, &applied.splice, applied.change);
+  publication_time_ = member_.runtime().GetTime();
   tree_change_count_ += applied.change.removed.size() + applied.change.added.size();
 }
 
@@ -199,8 +201,11 @@ void ForestReplica::TrackLag(Epoch last_epoch) {
 }
 
 void ForestReplica::StartBackgroundWork() {
-  if (std::optional<BackgroundJob> job = forest_->StartCompaction()) {
-    member_.runtime().RunInBackground(Lane::kCompute, std::move(job->run),
+  const bool is_idle = member_.runtime().GetTime() - publication_time_ > kIdleCompactionDelay &&
+                       bulk_follower_.GetSiteCount() == 0;
+  const Lane lane = forest_->IsRebuilding() ? Lane::kSecondCompute : Lane::kCompute;
+  if (std::optional<BackgroundJob> job = forest_->StartCompaction(is_idle)) {
+    member_.runtime().RunInBackground(lane, std::move(job->run),
                                       forest_lifetime_.Guard(std::move(job->finish)));
   }
   checkpointer_.WriteIfDue(

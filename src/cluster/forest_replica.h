@@ -91,6 +91,7 @@ class ForestReplica {
   BulkFollower bulk_follower_;
   std::optional<NodeId> last_coordinator_;
   std::optional<TimePoint> log_contact_time_;
+  TimePoint publication_time_;  // Of the last ordinary epoch.
   std::optional<Milestone> next_milestone_;
   bool has_caught_up_ = false;
   bool is_behind_ = false;

@@ -21,6 +21,7 @@ size_t SumLayerSizes(const LayeredTree& tree, size_t first_layer) {
 constexpr double kRelativeRebuildCost = 0.7;
 // Bounds the layers' memory, in entries per base node.
 constexpr double kMaxLayerShare = 0.12;
+constexpr size_t kNodesPerIdleLayerEntry = 500;
 constexpr double kSmoothingEpochCount = 16;
 
 }  // namespace
@@ -43,16 +44,18 @@ size_t Compactor::ChooseFirstMergedLayer(const LayeredTree& tree, size_t change_
   const auto sqrt_node_count = static_cast<size_t>(std::sqrt(tree.base->nodes().size()));
   const size_t max_open_size = std::min(ComputeThresholds(tree).merge_size * 6 / 5,
                                         std::max(40 * change_size, 8 * sqrt_node_count));
+  const size_t job_layer_count =
+      merged_layers_.value_or(rebuilt_layers_.value_or(LayerRange())).end;
   size_t first = tree.layers.size();
-  for (; first > job_layer_count_; --first) {
+  for (; first > job_layer_count; --first) {
     const size_t size = tree.layers[first - 1]->change().GetSize();
     const bool is_open =
         first == tree.layers.size() && first > sealed_layer_count_ && size < max_open_size;
     if (!is_open && size > 4 * change_size) break;
   }
   // Two layers above those of a job keep the cost of an epoch low even if that job never finishes.
-  const size_t max_layer_count = std::max(kMaxLayerCount, job_layer_count_ + 2);
-  return first < max_layer_count ? first : std::max<size_t>(job_layer_count_, 1);
+  const size_t max_layer_count = std::max(kMaxLayerCount, job_layer_count + 2);
+  return first < max_layer_count ? first : std::max<size_t>(job_layer_count, 1);
 }
 
 void Compactor::ApplyChange(TourChange change, LayeredTree& tree) {
@@ -61,7 +64,9 @@ void Compactor::ApplyChange(TourChange change, LayeredTree& tree) {
       (static_cast<double>(change_size) - mean_change_size_) / kSmoothingEpochCount;
   if (SumLayerSizes(tree, 0) + change_size > tree.base->nodes().size() + 32) {
     tree.RebuildBase(std::move(change));
-    job_layer_count_ = sealed_layer_count_ = 0;
+    sealed_layer_count_ = 0;
+    if (rebuilt_layers_) rebuilt_layers_ = LayerRange();
+    if (merged_layers_) merged_layers_ = LayerRange();
     return;
   }
   const size_t first_layer = ChooseFirstMergedLayer(tree, change_size);
@@ -69,36 +74,55 @@ void Compactor::ApplyChange(TourChange change, LayeredTree& tree) {
   sealed_layer_count_ = std::min(sealed_layer_count_, first_layer);
 }
 
-std::optional<BackgroundJob> Compactor::StartJob(const LayeredTree& tree,
-                                                 std::function<void(LayeredTree)> on_finished) {
-  if (is_job_running_) return std::nullopt;
-  const Thresholds thresholds = ComputeThresholds(tree);
+bool Compactor::IsRebuildDue(const LayeredTree& tree, bool is_idle) const {
+  const size_t size = SumLayerSizes(tree, 0);
+  const size_t rebuild_size = ComputeThresholds(tree).rebuild_size;
   // While the retired base is in use, a rebuild would hold three bases.
-  const bool rebuilds_base =
-      SumLayerSizes(tree, 0) >= thresholds.rebuild_size * (retired_base_.expired() ? 1 : 2);
-  if (!rebuilds_base && SumLayerSizes(tree, sealed_layer_count_) < thresholds.merge_size) {
-    return std::nullopt;
-  }
-  sealed_layer_count_ = tree.layers.size();
-  if (!rebuilds_base && tree.layers.size() == 1) return std::nullopt;
-
-  is_job_running_ = true;
-  job_layer_count_ = tree.layers.size();
-  auto result = std::make_shared<LayeredTree>(tree);
-  return BackgroundJob{
-      [result, rebuilds_base] { rebuilds_base ? result->RebuildBase() : result->MergeLayers(); },
-      [result, on_finished = std::move(on_finished)] { on_finished(std::move(*result)); }};
+  if (!retired_base_.expired()) return size >= 2 * rebuild_size;
+  return size >= rebuild_size ||
+         (is_idle && size > tree.base->nodes().size() / kNodesPerIdleLayerEntry);
 }
 
-void Compactor::InstallResult(LayeredTree result, LayeredTree& tree) {
-  is_job_running_ = false;
-  if (job_layer_count_ == 0) return;
-  if (result.base != tree.base) retired_base_ = tree.base;
-  sealed_layer_count_ = result.layers.size();
-  result.layers.insert(result.layers.end(), tree.layers.begin() + job_layer_count_,
-                       tree.layers.end());
-  tree = std::move(result);
-  job_layer_count_ = 0;
+std::optional<BackgroundJob> Compactor::StartJob(
+    const LayeredTree& tree, bool is_idle, std::function<void(const Installer&)> on_finished) {
+  if (merged_layers_ || (rebuilt_layers_ && tree.layers.size() > kMaxLayerCount)) {
+    return std::nullopt;
+  }
+  const bool rebuilds_base = !rebuilt_layers_ && IsRebuildDue(tree, is_idle);
+  if (!rebuilds_base &&
+      SumLayerSizes(tree, sealed_layer_count_) < ComputeThresholds(tree).merge_size) {
+    return std::nullopt;
+  }
+  const LayerRange layers = {rebuilt_layers_.value_or(LayerRange()).end, tree.layers.size()};
+  sealed_layer_count_ = layers.end;
+  if (!rebuilds_base && layers.end - layers.begin == 1) return std::nullopt;
+
+  (rebuilds_base ? rebuilt_layers_ : merged_layers_) = layers;
+  const auto result = std::make_shared<LayeredTree>(tree);
+  const auto install = [this, result, rebuilds_base](LayeredTree& current) {
+    const LayeredTree finished = std::move(*result);
+    rebuilds_base ? InstallBase(finished, current) : InstallMergedLayer(finished, current);
+  };
+  return BackgroundJob{
+      [=] { rebuilds_base ? result->RebuildBase() : result->MergeLayers(layers.begin); },
+      [install, on_finished = std::move(on_finished)] { on_finished(install); }};
+}
+
+void Compactor::InstallBase(const LayeredTree& result, LayeredTree& tree) {
+  const size_t layer_count = std::exchange(rebuilt_layers_, std::nullopt)->end;
+  if (layer_count == 0) return;
+  retired_base_ = std::exchange(tree.base, result.base);
+  tree.layers.erase(tree.layers.begin(), tree.layers.begin() + layer_count);
+  sealed_layer_count_ -= layer_count;
+  if (merged_layers_) merged_layers_ = {0, merged_layers_->end - layer_count};
+}
+
+void Compactor::InstallMergedLayer(const LayeredTree& result, LayeredTree& tree) {
+  const auto [begin, end] = *std::exchange(merged_layers_, std::nullopt);
+  if (end == 0) return;
+  tree.layers[begin] = result.layers.back();
+  tree.layers.erase(tree.layers.begin() + begin + 1, tree.layers.begin() + end);
+  sealed_layer_count_ = begin + 1;
 }
 
 }  // namespace spantree

@@ -1,8 +1,9 @@
 // Decides when layers are merged and when the base is rebuilt. Single-threaded.
 //
 // In the steady state there are two layers. Each epoch rebuilds the small upper one; a background
-// job merges it into the lower one; another rebuilds the base when the layers have grown large. If
-// jobs run late or never, the same work is done synchronously at higher thresholds.
+// job merges it into the lower one; another rebuilds the base when the layers have grown large.
+// During a rebuild, a second job merges the layers above it. If jobs run late or never, the same
+// work is done synchronously at higher thresholds.
 #pragma once
 
 #include <functional>
@@ -17,11 +18,14 @@ class Compactor {
  public:
   void ApplyChange(TourChange change, LayeredTree& tree);
 
-  // The job's `finish` passes its result to `on_finished`, which must call InstallResult.
-  std::optional<BackgroundJob> StartJob(const LayeredTree& tree,
-                                        std::function<void(LayeredTree)> on_finished);
-  // Replaces the base and the layers that the job read with `result`.
-  void InstallResult(LayeredTree result, LayeredTree& tree);
+  // Replaces what a finished job has read, in the current tree, with the job's result.
+  using Installer = std::function<void(LayeredTree&)>;
+
+  // The job's `finish` calls `on_finished`, which must call its argument. `is_idle` lowers the
+  // threshold of a rebuild, which makes queries faster.
+  std::optional<BackgroundJob> StartJob(const LayeredTree& tree, bool is_idle,
+                                        std::function<void(const Installer&)> on_finished);
+  bool is_rebuilding() const { return rebuilt_layers_.has_value(); }
 
  private:
   // The sizes at which a job starts.
@@ -30,12 +34,20 @@ class Compactor {
     size_t rebuild_size;  // Of all layers.
   };
 
+  // The layers that a running job reads. Empty if its result has become obsolete.
+  struct LayerRange {
+    size_t begin = 0;
+    size_t end = 0;
+  };
+
   Thresholds ComputeThresholds(const LayeredTree& tree) const;
   size_t ChooseFirstMergedLayer(const LayeredTree& tree, size_t change_size) const;
+  bool IsRebuildDue(const LayeredTree& tree, bool is_idle) const;
+  void InstallBase(const LayeredTree& result, LayeredTree& tree);
+  void InstallMergedLayer(const LayeredTree& result, LayeredTree& tree);
 
-  bool is_job_running_ = false;
-  // The lowest layers, which the running job reads. 0 if its result has become obsolete.
-  size_t job_layer_count_ = 0;
+  std::optional<LayerRange> rebuilt_layers_;
+  std::optional<LayerRange> merged_layers_;  // Above the rebuilt ones.
   // The lowest layers, which small epochs leave alone.
   size_t sealed_layer_count_ = 0;
   // The base before the last rebuild, which an export or a checkpoint may still read.

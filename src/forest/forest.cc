@@ -209,12 +209,13 @@ AppliedDelta Forest::ApplyDelta(std::string_view encoded_delta, Version version)
   return applied;
 }
 
-std::optional<BackgroundJob> Forest::StartCompaction() {
-  return compactor_.StartJob(view_->tree(), [this](LayeredTree result) {
-    LayeredTree tree = view_->tree();
-    compactor_.InstallResult(std::move(result), tree);
-    view_ = std::make_shared<const ForestView>(view_->header(), std::move(tree));
-  });
+std::optional<BackgroundJob> Forest::StartCompaction(bool is_idle) {
+  return compactor_.StartJob(
+      view_->tree(), is_idle, [this](const Compactor::Installer& install_result) {
+        LayeredTree tree = view_->tree();
+        install_result(tree);
+        view_ = std::make_shared<const ForestView>(view_->header(), std::move(tree));
+      });
 }
 
 }  // namespace spantree

@@ -42,8 +42,9 @@ class Forest {
   // epoch.
   AppliedDelta ApplyDelta(std::string_view encoded_delta, Version version);
 
-  // Returns a job if compaction is due and none is running.
-  std::optional<BackgroundJob> StartCompaction();
+  // Returns a job if compaction is due. While IsRebuilding(), a second job may run beside that one.
+  std::optional<BackgroundJob> StartCompaction(bool is_idle = false);
+  bool IsRebuilding() const { return compactor_.is_rebuilding(); }
 
  private:
   std::shared_ptr<const ForestView> view_;

@@ -210,10 +210,10 @@ void LayeredTree::PushChange(TourChange change, size_t first_layer) {
       [this](auto segments, auto maxima) { RaiseMaxima(segments, maxima); }));
 }
 
-void LayeredTree::MergeLayers() {
+void LayeredTree::MergeLayers(size_t first_layer) {
   TourChange top_change = layers.back()->change();
   layers.pop_back();
-  PushChange(std::move(top_change), 0);
+  PushChange(std::move(top_change), first_layer);
 }
 
 void LayeredTree::RebuildBase() { RebuildBase(TourChange()); }

@@ -54,8 +54,8 @@ struct LayeredTree {
 
   // Applies `change`, which becomes one layer together with the layers from `first_layer` on.
   void PushChange(TourChange change, size_t first_layer);
-  // Replaces all layers with one.
-  void MergeLayers();
+  // Replaces the layers from `first_layer` on with one.
+  void MergeLayers(size_t first_layer);
   // Replaces the base and all layers with a new base. O(sites).
   void RebuildBase();
   // Applies `change` by rebuilding the base.

@@ -41,12 +41,13 @@ struct Address {
 
 // Each lane of a service runs its work serially, in order, and independently of the other lanes.
 enum class Lane : uint8_t {
-  kUrgentDisk,  // Log appends.
-  kBulkDisk,    // Checkpoints and catch-up reads.
-  kCompute,     // Compaction, at a lower scheduling priority.
-  kQuery,       // Large query batches, at the same lower priority.
+  kUrgentDisk,     // Log appends.
+  kBulkDisk,       // Checkpoints and catch-up reads.
+  kCompute,        // Compaction, at a lower scheduling priority.
+  kSecondCompute,  // Short compactions during a long one, at the same lower priority.
+  kQuery,          // Large query batches, at the same lower priority.
 };
-inline constexpr size_t kLaneCount = 4;
+inline constexpr size_t kLaneCount = 5;
 
 // The messages of one service to and from other nodes.
 struct NetworkCounters {

@@ -35,6 +35,7 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
       file_system_(OpenPosixFileSystem(options.data_directory / GetServiceName(kind))),
       lanes_{CreateLane(kind, "urgent", 0), CreateLane(kind, "bulk", 0),
              CreateLane(kind, "compute", kComputeNiceIncrement),
+             CreateLane(kind, "compute2", kComputeNiceIncrement),
              CreateLane(kind, "query", kComputeNiceIncrement)},
       local_{{options.node, kind}, options.tls} {
   reactor_.Post([this, create_service] {

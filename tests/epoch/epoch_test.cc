@@ -24,19 +24,20 @@ struct Scenario {
 struct Replica {
   int job_delay_epochs = 0;
   std::unique_ptr<Forest> forest = std::make_unique<Forest>();
-  std::optional<BackgroundJob> job;
-  int job_age_epochs = 0;
+  std::multimap<int, BackgroundJob> jobs;  // By the epoch at which they finish.
+  int epoch_count = 0;
 
   void AdvanceCompaction() {
     if (job_delay_epochs == 0) return;
-    if (!job) {
-      job = forest->StartCompaction();
-      job_age_epochs = 0;
+    if (std::optional<BackgroundJob> job = forest->StartCompaction()) {
+      // A job beside a rebuild may finish before or after it.
+      const int delay_epochs = jobs.empty() ? job_delay_epochs : 1 + epoch_count % 3;
+      jobs.emplace(epoch_count + delay_epochs, *std::move(job));
     }
-    if (job && ++job_age_epochs >= job_delay_epochs) {
-      job->run();
-      job->finish();
-      job.reset();
+    ++epoch_count;
+    while (const auto entry = jobs.extract(epoch_count)) {
+      entry.mapped().run();
+      entry.mapped().finish();
     }
   }
 };

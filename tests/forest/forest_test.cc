@@ -198,6 +198,38 @@ TEST_F(ForestTest, DefersRebuildWhileTheRetiredBaseIsInUse) {
   EXPECT_GT(count_epochs_until_rebuild(), usual_epoch_count * 3 / 2);
 }
 
+TEST_F(ForestTest, MergesTheLayersAboveARebuildBeforeOrAfterItFinishes) {
+  PutPath(4000);
+  uint64_t link_id = 5000;
+  const auto put_links_until_job = [&](bool is_idle) {
+    while (true) {
+      ++link_id;
+      PutLinks({MakeLink(link_id, link_id * 7 % 4000, link_id * 13 % 4000, -1)});
+      const std::optional<BackgroundJob> job = forest->StartCompaction(is_idle);
+      if (!job) continue;
+      job->run();
+      if (forest->IsRebuilding()) return *job;
+      job->finish();
+    }
+  };
+  for (const size_t first_index : {0, 1}) {
+    const std::array jobs = {put_links_until_job(true), put_links_until_job(false)};
+    jobs[first_index].finish();
+    jobs[1 - first_index].finish();
+    EXPECT_EQ(forest->GetView()->tree().layers.size(), 1U);
+    EXPECT_EQ(ReadSortedLinks(*forest->GetView()), model.tree());
+  }
+}
+
+TEST_F(ForestTest, RebuildsEarlierWhenIdle) {
+  PutPath(400);
+  forest = Forest::Build(model.tree(), Epoch(1), forest->GetView()->GetVersion());
+  PutLinks({MakeLink(1000, 3, 20, -1)});
+  EXPECT_FALSE(forest->StartCompaction());
+  EXPECT_TRUE(forest->StartCompaction(/*is_idle=*/true));
+  EXPECT_TRUE(forest->IsRebuilding());
+}
+
 TEST_F(ForestTest, RejectsDamagedCheckpoints) {
   PutPath(4);
   const std::vector<std::string> blocks = WriteCheckpoint(*forest->GetView());
