@@ -1,4 +1,4 @@
-// Times small epochs while another thread compacts a large forest, as in a node.
+// Times epochs while another thread compacts a large forest, as in a node.
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -14,12 +14,14 @@
 namespace spantree {
 namespace {
 
-constexpr auto kEpochInterval = std::chrono::milliseconds(20);
+using std::chrono::milliseconds;
+
 constexpr uint32_t kMaxLinkSpan = 1000;
 
 struct Options {
   uint32_t site_count = 40'000'000;
   size_t swaps_per_epoch = 200;
+  int64_t pause_ms = 20;
   size_t thread_count = 4;
   size_t rebuild_count = 3;
 };
@@ -74,9 +76,9 @@ void RunBenchmark(const Options& options) {
     timers[forest->IsRebuilding() ? "during rebuild" : "other epochs"].MeasureMilliseconds(
         [&] { RunEpoch(options, random, *forest); }, CLOCK_MONOTONIC);
     if (auto job = forest->StartCompaction()) jobs.emplace_back(*std::move(job));
-    if (!jobs.empty()) std::this_thread::sleep_for(kEpochInterval);
+    if (!jobs.empty()) std::this_thread::sleep_for(milliseconds(options.pause_ms));
     std::erase_if(jobs, [&](RunningJob& job) {
-      if (job.duration_ms.wait_for(kEpochInterval * 0) != std::future_status::ready) return false;
+      if (job.duration_ms.wait_for(milliseconds(0)) != std::future_status::ready) return false;
       const bool was_rebuilding = forest->IsRebuilding();
       timers["job finish"].MeasureMilliseconds(job.finish, CLOCK_MONOTONIC);
       const bool is_rebuild = was_rebuilding && !forest->IsRebuilding();
@@ -94,10 +96,11 @@ void RunBenchmark(const Options& options) {
 
 int main(int argc, char** argv) {
   spantree::Options options;
-  CLI::App app("Times small epochs while another thread compacts the forest");
+  CLI::App app("Times epochs while another thread compacts the forest");
   app.option_defaults()->always_capture_default();
   app.add_option("--sites", options.site_count)->check(CLI::Range(10'000, 500'000'000));
   app.add_option("--swaps", options.swaps_per_epoch, "Per epoch")->check(CLI::PositiveNumber);
+  app.add_option("--pause-ms", options.pause_ms, "Between epochs, while a job runs");
   app.add_option("--threads", options.thread_count);
   app.add_option("--rebuilds", options.rebuild_count);
   CLI11_PARSE(app, argc, argv);

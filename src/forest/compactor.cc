@@ -54,7 +54,9 @@ size_t Compactor::ChooseFirstMergedLayer(const LayeredTree& tree, size_t change_
     if (!is_open && size > 4 * change_size) break;
   }
   // Two layers above those of a job keep the cost of an epoch low even if that job never finishes.
-  const size_t max_layer_count = std::max(kMaxLayerCount, job_layer_count + 2);
+  // A rebuild needs one more, for the result of the second job.
+  const size_t max_layer_count = std::max(
+      {kMaxLayerCount, job_layer_count + 2, rebuilt_layers_.value_or(LayerRange()).end + 3});
   return first < max_layer_count ? first : std::max<size_t>(job_layer_count, 1);
 }
 
@@ -85,9 +87,7 @@ bool Compactor::IsRebuildDue(const LayeredTree& tree, bool is_idle) const {
 
 std::optional<BackgroundJob> Compactor::StartJob(
     const LayeredTree& tree, bool is_idle, std::function<void(const Installer&)> on_finished) {
-  if (merged_layers_ || (rebuilt_layers_ && tree.layers.size() > kMaxLayerCount)) {
-    return std::nullopt;
-  }
+  if (merged_layers_) return std::nullopt;
   const bool rebuilds_base = !rebuilt_layers_ && IsRebuildDue(tree, is_idle);
   if (!rebuilds_base &&
       SumLayerSizes(tree, sealed_layer_count_) < ComputeThresholds(tree).merge_size) {
