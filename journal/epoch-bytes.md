@@ -39,15 +39,15 @@ machines than before.
   tournament tree of [epoch-pipeline.md](epoch-pipeline.md), so that one function merges in cells and plan; the two
   were not timed against each other.
 - **Packed requests in the log** (345f249), for all operations and from 2 KiB on. The unit test's mix of `metro`
-  operations takes under 15 bytes per update instead of 19. The requests above are smaller than 2 KiB, so the table does
-  not show it, and its effect on the sustained rate was not measured alone.
+  operations takes under 15 bytes per update instead of 19. The table's last row includes it, but there the leader's
+  bytes did not fall beyond their variation. Its effect on the sustained rate was not measured alone.
 
 ## Wrong guesses and defects
 
 - Positions were expected to save CPU as well, since the coordinator no longer looks sites up. `PlanDelta` fell by
   4 to 6%, but classification rose by 6 to 10%, and the forest's total did not change.
 - Zigzag coding of cost differences made the negative ones odd, which destroyed their common power of ten: 8.8
-  bytes per link with dense ids, against under 5 with a bias.
+  bytes per link with dense ids, against under 5 with a bias and a separate first key.
 - The first form of the quantile bounds marked them and removed only the marked links from a certificate. A stored
   link that tied with its own bound then stayed or not, depending on the store's tiers. The tree was right, and no
   test saw it; `shard_benchmark`, which compares certificates with a recording, did (fixed in 9011a34).

@@ -19,8 +19,8 @@ ran at the same time on one core of a loaded machine, three times. Each row incl
 
 Epochs became 8 to 10% cheaper and their p99 about 30% lower, but the total fell by only 3 to 7%. The prefetching is
 near the noise here; it saved 8% of the jobs in one pair of runs with epochs of 30,000. The last row costs queries 6
-to 10%, since they see one more layer during a rebuild. In one run of `metro` with epochs of 1,500, the second row's
-epochs took 3.12 s, and 3.06 s with the third and the last change.
+to 10%, since they see one more layer during a rebuild. With 1,500 `metro` epochs of 1,500 updates, the
+epochs took 3.45, 3.83 and 3.58 s in the first build, and 3.35, 3.75 and 3.51 s in the last.
 
 ## What did not work
 
