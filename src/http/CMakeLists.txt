@@ -1,2 +1,6 @@
 spantree_add_library(
   http DEPENDS spantree_cluster spantree_console spantree_format spantree_security Boost::url)
+
+# With sanitizers, g++ 12 inlines the operator new of an Asio coroutine frame but not its operator
+# delete, and reports them as mismatched.
+set_source_files_properties(connection.cc PROPERTIES COMPILE_OPTIONS -Wno-mismatched-new-delete)
