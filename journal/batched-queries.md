@@ -28,4 +28,4 @@ These explain a factor of about four. The rest of the gap on the 64 machines may
 [forest-path-index.md](forest-path-index.md) compares three indexes: a link-cut tree is 2.5 to 12 times slower per
 query, and a range maximum in Kruskal order is up to a third faster but builds 6 to 8 times slower.
 [forest-compaction.md](forest-compaction.md) has a third layer, which made queries 52% slower. Not tried: a binary
-query body, to cut the traffic, and a rebuild when a replica is idle.
+query body, to cut the traffic. A rebuild when a replica is idle came later ([rebuild-stalls.md](rebuild-stalls.md)).

@@ -75,5 +75,5 @@ The estimate had been 7.5 s; it assumed that the 20 MB union-find stays in the c
 - A slot holds its staged puts (33 B per link) when it starts to load. With them in `std::string`s,
   the peak was 108-142 B per link replica, against 78-87 by ordinary epochs. In large arrays, whose pages
   the store reuses, it was 79-89 (one run, with a later link store).
-- 400M links were not run. They take seven runs, each with a rebuild, a reload and checkpoints.
+- 400M links would have taken seven runs; see [full-size-import.md](full-size-import.md).
 - Not tried: a site dictionary per run (about 21 B per put), since records must be readable alone.
