@@ -102,11 +102,7 @@ TEST_F(CatalogTest, DeposedLeaderDoesNotOmitANewerName) {
   cluster.GetMachine(old_leader).Pause();
   ASSERT_TRUE(AddNames("Aachen\n"));
 
-  // A new client reaches only the old leader.
-  cluster.network().Heal();
-  cluster.world().Isolate({old_leader, cluster.GetClientNode()});
-  cluster.GetMachine(cluster.GetClientNode()).Crash();
-  cluster.GetMachine(cluster.GetClientNode()).Start();
+  cluster.IsolateWithNewClient(old_leader);
   cluster.GetMachine(old_leader).Resume();
   ASSERT_TRUE(cluster.GetService(old_leader).IsServingLeader());
   EXPECT_EQ(GetErrorCode(FindAllNames()), wire::UNAVAILABLE);

@@ -137,6 +137,13 @@ void LogCluster::RestartAll(sim::PowerLossMode mode) {
   for (const NodeId member : members_) GetMachine(member).Start();
 }
 
+void LogCluster::IsolateWithNewClient(NodeId member) {
+  network().Heal();
+  world_.Isolate({member, GetClientNode()});
+  GetMachine(GetClientNode()).Crash();
+  GetMachine(GetClientNode()).Start();
+}
+
 Result<ReadResult> LogCluster::Read(const ReadRequest& request) {
   for (int attempt = 0;; ++attempt) {
     Result<ReadResult> result = WaitForResult(StartCall<ReadResult>(&LogClient::Read, request));

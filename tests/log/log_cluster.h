@@ -53,6 +53,8 @@ class LogCluster {
     return (member + distance) % members_.size();
   }
   void RestartAll(sim::PowerLossMode mode = sim::PowerLossMode::kDropUnsynced);
+  // Restarts the client in a partition with only `member`, which replaces any other partition.
+  void IsolateWithNewClient(NodeId member);
 
   // Calls a method of the client whose last parameter is a Callback<Value>.
   template <class Value, class Method, class... Arguments>

@@ -117,11 +117,7 @@ TEST_F(SessionTest, DeposedLeaderDoesNotCallANewerSessionExpired) {
   cluster.GetMachine(old_leader).Pause();
   session = cluster.CreateSession().value();
 
-  // A new client reaches only the old leader.
-  cluster.network().Heal();
-  cluster.world().Isolate({old_leader, cluster.GetClientNode()});
-  cluster.GetMachine(cluster.GetClientNode()).Crash();
-  cluster.GetMachine(cluster.GetClientNode()).Start();
+  cluster.IsolateWithNewClient(old_leader);
   cluster.GetMachine(old_leader).Resume();
   ASSERT_TRUE(cluster.GetService(old_leader).IsServingLeader());
   EXPECT_EQ(GetErrorCode(Write(1)), wire::UNAVAILABLE);
