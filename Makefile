@@ -20,7 +20,8 @@ CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h'
 PYTHON_FILES = $(shell find $(wildcard tests bench scripts clients) -name '*.py')
 
 .PHONY: build package test demo lint format simulate clean test-release test-sanitize test-python \
-	lint-cxx lint-python lint-javascript build-packages test-packages fuzz fuzz-packages
+	lint-cxx lint-python lint-javascript build-packages test-packages fuzz fuzz-packages \
+	build-release build-sanitize
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -29,7 +30,12 @@ build: build/release/build.ninja
 package: build
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: test-release test-python test-sanitize lint
+# The tests of the release build mostly wait, so the sanitizer build and the linters run
+# concurrently, at the lowest priority. --default-signal lets SIGINT reach the background job.
+test: test-packages build-release
+	env --default-signal nice -n 19 $(MAKE) build-sanitize lint NINJA_FLAGS=--quiet & \
+		$(MAKE) test-release test-python; exit_status=$$?; wait $$! && exit $$exit_status
+	$(MAKE) test-sanitize
 
 demo: build
 	$(PYTHON) -u scripts/demo.py $(DEMO_FLAGS)
@@ -47,8 +53,13 @@ fuzz: fuzz-packages build/fuzz/build.ninja
 			-artifact_prefix=NAME- corpus/NAME >NAME.log 2>&1 || { tail -n 40 NAME.log; exit 1; }; \
 		echo NAME: $$(tail -n 1 NAME.log)'
 
-test-release test-sanitize: test-%: build/%/build.ninja
-	ninja -C build/$* -j $(JOBS)
+build-release: build/release/build.ninja
+	ninja -C build/release -j $(JOBS)
+
+build-sanitize: build/sanitize/build.ninja
+	ninja -C build/sanitize -j $(JOBS) $(NINJA_FLAGS) test_executables
+
+test-release test-sanitize: test-%: build-%
 	ctest --test-dir build/$* -j $(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
 
 test-python: test-packages build
