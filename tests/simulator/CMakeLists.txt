@@ -4,6 +4,14 @@ spantree_add_test(simulator DEPENDS spantree_simulator)
 add_executable(spantree_simulate main.cc)
 target_link_libraries(spantree_simulate PRIVATE spantree_simulator)
 add_dependencies(test_executables spantree_simulate)
-add_test(NAME simulator_seeds COMMAND spantree_simulate --seed-count 300 --jobs 2)
-add_test(NAME simulator_bulk_seeds COMMAND spantree_simulate --bulk --seed-count 100 --jobs 2)
-add_test(NAME simulator_resize_seeds COMMAND spantree_simulate --resize --seed-count 60 --jobs 2)
+
+# Runs the seeds 1 to seed_count in ranges of 10, which ctest runs in parallel.
+function(spantree_add_seed_tests name seed_count)
+  foreach(first_seed RANGE 1 ${seed_count} 10)
+    add_test(NAME ${name}/${first_seed}
+             COMMAND spantree_simulate ${ARGN} --first-seed ${first_seed} --seed-count 10 --jobs 2)
+  endforeach()
+endfunction()
+spantree_add_seed_tests(simulator_seeds 300)
+spantree_add_seed_tests(simulator_bulk_seeds 100 --bulk)
+spantree_add_seed_tests(simulator_resize_seeds 60 --resize)

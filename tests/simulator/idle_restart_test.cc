@@ -76,12 +76,18 @@ void RunIdleRestart(uint64_t seed) {
   scenario.CheckAllLinks();
 }
 
-TEST(IdleRestartTest, ClusterBecomesAndStaysHealthy) {
-  for (uint64_t seed = 1; seed <= 400; ++seed) {
+// The parameter is the first seed. ctest runs the ranges in parallel.
+using IdleRestartTest = testing::TestWithParam<uint64_t>;
+constexpr uint64_t kSeedsPerTest = 25;
+
+TEST_P(IdleRestartTest, ClusterBecomesAndStaysHealthy) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     ASSERT_NO_THROW(RunIdleRestart(seed));
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, IdleRestartTest, testing::Range<uint64_t>(1, 401, kSeedsPerTest));
 
 }  // namespace
 }  // namespace spantree::sim
