@@ -9,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::AllOf;
-using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;

@@ -58,9 +58,9 @@ class LogCluster {
 
   // Calls a method of the client whose last parameter is a Callback<Value>.
   template <class Value, class Method, class... Arguments>
-  Future<Value> StartCall(Method method, Arguments... arguments) {
+  Future<Value> StartCall(Method method, Arguments&&... arguments) {
     auto future = std::make_shared<std::optional<Result<Value>>>();
-    (GetClient().*method)(std::move(arguments)...,
+    (GetClient().*method)(std::forward<Arguments>(arguments)...,
                           [future](Result<Value> result) { *future = std::move(result); });
     return future;
   }

@@ -117,86 +117,86 @@ class HubTest : public testing::Test {
     return config;
   }
 
-  const std::vector<NodeId> hubs_ = GetLayout(MakeConfig(), kFirstShard).preferred_forests();
-  Scenario scenario_{MakeConfig()};
+  const std::vector<NodeId> hubs = GetLayout(MakeConfig(), kFirstShard).preferred_forests();
+  Scenario scenario{MakeConfig()};
 };
 
 TEST_F(HubTest, ShardsOfFailedCellsNeverLookFailed) {
-  scenario_.GetMachine(hubs_[0]).CutPower();
-  scenario_.GetMachine(hubs_[1]).CutPower();
+  scenario.GetMachine(hubs[0]).CutPower();
+  scenario.GetMachine(hubs[1]).CutPower();
   for (int step = 0; step < 150; ++step) {
-    scenario_.world().RunFor(100ms);
+    scenario.world().RunFor(100ms);
     for (NodeId node = kFirstShard; node < kNodeCount; ++node) {
-      ASSERT_EQ(scenario_.monitor().GetServiceState(node, "shard"), "serving") << "step " << step;
+      ASSERT_EQ(scenario.monitor().GetServiceState(node, "shard"), "serving") << "step " << step;
     }
   }
-  EXPECT_EQ(scenario_.monitor().GetServiceState(hubs_[0], "forest"), "unreachable");
+  EXPECT_EQ(scenario.monitor().GetServiceState(hubs[0], "forest"), "unreachable");
 }
 
 TEST_F(HubTest, FailedShardIsNoticedWithAndWithoutItsHub) {
   const auto wait_until_unreachable = [&](NodeId node, Duration timeout) {
-    scenario_.WaitUntil(
+    scenario.WaitUntil(
         "the shard is unreachable",
-        [&] { return scenario_.monitor().GetServiceState(node, "shard") == "unreachable"; },
+        [&] { return scenario.monitor().GetServiceState(node, "shard") == "unreachable"; },
         timeout);
   };
-  for (const NodeId node : {hubs_[0], kFirstShard, kFirstShard + 1}) {
-    scenario_.GetMachine(node).CutPower();
+  for (const NodeId node : {hubs[0], kFirstShard, kFirstShard + 1}) {
+    scenario.GetMachine(node).CutPower();
   }
   wait_until_unreachable(kFirstShard + 1, 4s);
   wait_until_unreachable(kFirstShard, 10s);
 }
 
 TEST_F(HubTest, WriteWithoutSessionAppliesOnceAlthoughEveryHopDuplicatesIt) {
-  scenario_.world().network().options().duplication_probability = 1;
-  const Version first_version = scenario_.ReadTree().version;
+  scenario.world().network().options().duplication_probability = 1;
+  const Version first_version = scenario.ReadTree().version;
   for (uint64_t index = 0; index < 20; ++index) {
-    ASSERT_TRUE(scenario_.WriteOnce(kFirstShard, {Update::MakeDelete(LinkId(index))}));
+    ASSERT_TRUE(scenario.WriteOnce(kFirstShard, {Update::MakeDelete(LinkId(index))}));
   }
-  scenario_.world().RunFor(1s);
-  EXPECT_EQ(scenario_.ReadTree().version, first_version + 20 * kUpdatesPerWrite);
+  scenario.world().RunFor(1s);
+  EXPECT_EQ(scenario.ReadTree().version, first_version + 20 * kUpdatesPerWrite);
 }
 
 TEST_F(HubTest, WriteWhoseHubFailsHasAnUnknownOutcome) {
-  scenario_.cluster().SetMessageFilter([&](const Envelope& envelope) {
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
     if (!envelope.message.log().has_proposal_reply()) return Verdict::kDeliver;
-    scenario_.world().Schedule({}, [&] { scenario_.GetMachine(hubs_[0]).CutPower(); });
+    scenario.world().Schedule({}, [&] { scenario.GetMachine(hubs[0]).CutPower(); });
     return Verdict::kDeliver;
   });
-  const Version first_version = scenario_.ReadTree().version;
-  EXPECT_EQ(GetErrorCode(scenario_.WriteOnce(kFirstShard, {Update::MakeDelete(LinkId(1))})),
+  const Version first_version = scenario.ReadTree().version;
+  EXPECT_EQ(GetErrorCode(scenario.WriteOnce(kFirstShard, {Update::MakeDelete(LinkId(1))})),
             wire::OUTCOME_UNKNOWN);
-  scenario_.world().RunFor(5s);
-  EXPECT_EQ(scenario_.ReadTree().version, first_version + kUpdatesPerWrite);
+  scenario.world().RunFor(5s);
+  EXPECT_EQ(scenario.ReadTree().version, first_version + kUpdatesPerWrite);
 }
 
 TEST_F(HubTest, NodeLeavesHubThatCannotReachTheLog) {
-  scenario_.world().network().Partition({hubs_.data(), 1}, std::vector<NodeId>{0, 1, 2});
-  scenario_.world().RunFor(5s);
+  scenario.world().network().Partition({hubs.data(), 1}, std::vector<NodeId>{0, 1, 2});
+  scenario.world().RunFor(5s);
   for (int step = 0; step < 20; ++step) {
-    ASSERT_TRUE(scenario_.WriteOnce(kFirstShard, scenario_.generator().DrawUpdates()));
-    scenario_.world().RunFor(200ms);
+    ASSERT_TRUE(scenario.WriteOnce(kFirstShard, scenario.generator().DrawUpdates()));
+    scenario.world().RunFor(200ms);
   }
 }
 
 TEST_F(HubTest, ReadIndexRequestsOfOneCellAreShared) {
   size_t sent_count = 0;
   size_t received_count = 0;
-  scenario_.cluster().SetMessageFilter([&](const Envelope& envelope) {
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
     if (envelope.message.log().has_bounds_request()) {
       ++(envelope.destination.service == ServiceKind::kLog ? received_count : sent_count);
     }
     return Verdict::kDeliver;
   });
-  scenario_.client().ExpectHealthyCluster();
+  scenario.client().ExpectHealthyCluster();
   for (int step = 0; step < 50; ++step) {
-    scenario_.StartWrites(0, 1);
+    scenario.StartWrites(0, 1);
     for (NodeId node = kFirstShard; node < kNodeCount; ++node) {
-      scenario_.client().AnswerQueries(node, {TotalQuery{}}, std::nullopt, kIgnoreResponse);
+      scenario.client().AnswerQueries(node, {TotalQuery{}}, std::nullopt, kIgnoreResponse);
     }
-    scenario_.world().RunFor(2ms);
+    scenario.world().RunFor(2ms);
   }
-  scenario_.world().RunFor(1s);
+  scenario.world().RunFor(1s);
   EXPECT_GT(received_count, 0);
   EXPECT_LT(4 * received_count, sent_count);
 }

@@ -6,7 +6,6 @@
 namespace spantree::sim {
 namespace {
 
-using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 using testing::ElementsAre;
 
