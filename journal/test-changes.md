@@ -56,3 +56,17 @@ changed, and no test was removed.
 | 5b0e8f7: `--bulk` requests have at most 6 puts, and a run of the simulator at most 1,000 new links | Less coverage, in a mode that was half an hour old, and no failure was hidden by it: the model copies the graph for each request and export page, and 1,500 seeds had not finished after 34 CPU minutes. All planted bulk bugs are still caught. `test_bulk_import.py` covers larger requests |
 | `workload_test.cc`, `node_runtime_test.cc`, `test_benchmark.py` | An extracted helper, a renamed header and one more workload; the assertions are the same |
 | e585ebe: the history checker exempts bulk successes from three promises, and its unit test allows `bulk_visible` to be unchecked in a history without bulk writes | Only with `--bulk`. Without the new flags the generators draw the same values. This change is the reviewer's own, so it has had no independent review |
+
+## The recorder's own pause counted as a stall
+
+`test_tls_cluster.py` failed once, at a load average of 112 on 32 cores: `available_when_healthy`
+found 3.3 s without an acknowledgement. The record shows that the writers' process had no request in
+flight for 2.8 s of them. The gap lay between the end of the load and the final deletes, which start
+when the last writer has stopped. A pipelined writer had just begun a sleep of 0.6-1.8 s, and looked at
+the stop event only afterwards. The record does not show where the remaining second or more went;
+the overload is the likely cause.
+
+Clients now look at the stop event every 0.2 s of their sleep. The check, its limit, the seeds and
+the intervals between requests are unchanged.
+
+`IdleRestartTest` and the three simulator runs of ctest are split into ranges of the same seeds.

@@ -17,6 +17,8 @@ from .transport import LONG_TIMEOUT_S, HttpRequest, Transport
 from .workload import Query, Workload
 
 QUERY_FIELDS = ("type", "link_id"), ("type", "site_a", "site_b")
+# The final writes wait for the last writer to stop, and the checks count that time as a stall.
+STOP_POLL_INTERVAL_S = 0.2
 
 
 @dataclass(frozen=True)
@@ -68,8 +70,12 @@ class Client:
 
     def wait_for_next_iteration(self, mean_interval_s: float) -> bool:
         """Returns False once the stop event is set."""
-        time.sleep(mean_interval_s * self.generator.uniform(0.5, 1.5))
-        return not self.context.stop_event.is_set()
+        deadline = time.monotonic() + mean_interval_s * self.generator.uniform(0.5, 1.5)
+        while not self.context.stop_event.is_set():
+            if (remaining_s := deadline - time.monotonic()) <= 0:
+                return True
+            time.sleep(min(remaining_s, STOP_POLL_INTERVAL_S))
+        return False
 
     def may_retry(self) -> bool:
         """Returns True until `resolve_timeout_s` after this client saw the stop event."""
