@@ -59,17 +59,17 @@ class BackupAttempt {
     WriteCheckpoint(
         files_, kBackupUpdatesName, {.version = log_version_}, [&](const BlockSink& sink) {
           // The start of the log is truncated soonest, so it is copied before the long downloads.
-          CopyUpdatesThroughTree(manifest, sink);
+          CopyUpdatesThroughTree(/*is_linearizable=*/false, sink);
           while (downloads_.size() < kDownloadThreadCount) {
             downloads_.push_back(std::async(std::launch::async, [this] { DownloadSlots(); }));
           }
           for (std::future<void>& download : downloads_) {
             while (download.wait_for(kRetryDelay) != std::future_status::ready) {
-              CopyUpdatesThroughTree(manifest, sink);
+              CopyUpdatesThroughTree(/*is_linearizable=*/false, sink);
             }
             download.get();
           }
-          CopyUpdatesThroughTree(manifest, sink);
+          manifest.tree = CopyUpdatesThroughTree(/*is_linearizable=*/true, sink);
         });
 
     // A name never changes, and is stored before a link uses it.
@@ -91,10 +91,12 @@ class BackupAttempt {
   }
 
  private:
-  // The linearizable read returns a version that no existing checkpoint exceeds.
-  void CopyUpdatesThroughTree(BackupManifest& manifest, const BlockSink& sink) {
-    manifest.tree = client_.FetchObject("GET", "/v1/tree");
-    while (log_version_ < manifest.GetVersion()) {
+  // Returns the tree. Only a linearizable read names a version that no checkpoint exceeds, but it
+  // waits while the cluster is overloaded.
+  boost::json::object CopyUpdatesThroughTree(bool is_linearizable, const BlockSink& sink) {
+    boost::json::object tree =
+        client_.FetchObject("GET", is_linearizable ? "/v1/tree" : "/v1/tree?min_version=0");
+    while (log_version_.value < tree.at("version").to_number<uint64_t>()) {
       wire::BackupRequest request;
       request.set_updates_after_version(log_version_.value);
       const wire::BackupReply reply = client_.Call(request);
@@ -102,6 +104,7 @@ class BackupAttempt {
       ReportProgress(Version(reply.updates().version()) - log_version_);
       log_version_ = Version(reply.updates().version());
     }
+    return tree;
   }
 
   void DownloadSlots() {
