@@ -26,7 +26,7 @@ Wrong guess: that the reload loop came from the 50 ms for which a shard without 
 uncommitted maps was considered for the second row and dropped: two leaders can give one id to different
 nodes.
 
-With all fixes, 3,900 seeds passed. No seed gave a wrong answer or lost a write.
+With all fixes, 3,900 seeds passed, and 700 with `--bulk`. No seed gave a wrong answer or lost a write.
 
 ## The history checker
 
