@@ -45,6 +45,15 @@ second apart, and were replaced. The p99.9 lag was 514 ms, the longest write sta
 A cell forwarded 2.5 results per epoch, not one: late primaries and hedged slots each add a message.
 A status was 1 KB with `detail=node`, 31 KB by default and 99 KB in full.
 
+## 64 processes, before and after
+
+Three alternating runs at a load average of about 45. The writes had one update each and went to a shard node; their path did not change.
+
+| | 2607d79 | 9556b1d |
+|---|---|---|
+| Messages per second from the idle leader | 246, 251, 251 | 123, 122, 124 |
+| Median acknowledgement, ms | 8.8, 5.8, 5.4 | 9.6, 5.8, 3.9 |
+
 ## Not measured
 
 The longer timeouts of `cell_selector`, the fewer probes of late takeover ranks, the cache of divided log entries and the

@@ -10,3 +10,6 @@
 | Ports in documented examples | A network namespace per page | Substituting ports: it misses the default endpoint, which most examples use |
 
 The unit's sandbox has been checked by `systemd-analyze`, but has not run under systemd: the test machines have another init process.
+Under `strace`, a start, an import, checkpoints and a stop made no system call outside its filter.
+
+A scrape of a node with all roles is 12 KB and took 2.0 to 2.6 ms. With ccache, the test of a fresh clone took 18 s.
