@@ -4,7 +4,7 @@
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { jobs = int($$2 / 2097152); \
 	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # A test may run several threads or processes.
-TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
+TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 1)
 # A Python test runs up to nine nodes. At most four workers have port ranges.
 PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) >= 32 ? 4 : ($(JOBS) + 7) / 8 )))
 SEEDS ?= 10000
