@@ -6,6 +6,7 @@
 #include "cli/site_name_client.h"
 #include "client/bulk_writer.h"
 #include "format/csv_validation.h"
+#include "format/duplicate_finder.h"
 #include "io/checksum.h"
 
 namespace spantree {
@@ -31,17 +32,30 @@ Version AwaitStoredVersion(ClientCommand& command) {
   return version;
 }
 
-void CheckLinkIdsAreUnused(ClientCommand& command, LinkId first_id, uint64_t id_count) {
+std::optional<LinkId> FindStoredLinkId(ClientCommand& command, LinkId first_id, uint64_t id_count) {
   LinksQuery query;
   for (uint64_t index = 0; index < id_count; ++index) query.link_ids.push_back(first_id + index);
   const auto response = command.Await<boost::json::value>(
       [&](const auto& callback) { command.client().AnswerAnalysis(query, callback); });
   for (const boost::json::value& result : response.at("results").as_array()) {
     if (result.at("link").is_null()) continue;
-    throw InputError(fmt::format(
-        "a numbered row would replace the stored link {}; pass --first-link-id or --replace",
-        result.at("link").at("link_id").as_string().c_str()));
+    return LinkId(ParseUnsigned("link_id", result.at("link").at("link_id").as_string()));
   }
+  return std::nullopt;
+}
+
+void CheckLinkIdsAreDistinct(std::span<const Update> rows, uint64_t first_row) {
+  std::vector<LinkId> ids;
+  for (const Update& row : rows) ids.push_back(row.link.id);
+  DuplicateFinder finder;
+  finder.AddIds(ids);
+  const std::optional<LinkId> id = finder.FindDuplicate(/*thread_count=*/1);
+  if (!id) return;
+  const auto first = std::ranges::find(ids, *id);
+  const auto second = std::find(first + 1, ids.end(), *id);
+  throw InputError(fmt::format("row {}: link_id {} appears twice, first in row {}",
+                               first_row + (second - ids.begin()), *id,
+                               first_row + (first - ids.begin())));
 }
 
 class FileImport {
@@ -87,6 +101,11 @@ class FileImport {
       CheckSkippedRowCount(file_rows_->row_count);
     }
     CsvReader reader(input.stream(), options_.csv);
+    if (options_.has_explicit_first_link_id && reader.HasField(kLinkIdField)) {
+      throw InputError(
+          "the input has a link_id column; omit --first-link-id, or ignore the column with "
+          "--columns link_id=");
+    }
     if (options_.job_name != "") ResumeJob(input.FinishHash());
     RowSummary skipped;
     while (reader.SkipRows(std::min<uint64_t>(4096, skipped_row_count_ - skipped.row_count),
@@ -95,6 +114,9 @@ class FileImport {
     CheckSkippedRowCount(skipped.row_count);
     if (!reader.HasField(kLinkIdField)) StartNumbering();
     WriteRows(reader);
+    if (!reader.HasField(kLinkIdField) && options_.replaces_links && !report_.error) {
+      WarnOfRemainingLink();
+    }
   }
 
   void CheckSkippedRowCount(uint64_t row_count) const {
@@ -150,13 +172,28 @@ class FileImport {
     checked_row_count_ = skipped_row_count_;
   }
 
+  // An input that has become shorter does not replace the last links of its predecessor.
+  void WarnOfRemainingLink() {
+    const LinkId next_id =
+        *options_.csv.first_link_id + (skipped_row_count_ + report_.stored_row_count);
+    if (!FindStoredLinkId(link_id_checker_, next_id, 1)) return;
+    fmt::print(stderr,
+               "warning: link {} follows the last row and remains stored; if the input had more "
+               "rows before, delete their links\n",
+               next_id);
+  }
+
   // Precedes the sending of the rows through `last_row`. It may run on the parser's thread.
   void PrepareRows(uint64_t last_row) {
     while (checks_link_ids_ && checked_row_count_ < last_row) {
       const uint64_t row_count =
           std::min<uint64_t>(kMaxLinksPerQuery, last_row - checked_row_count_);
-      CheckLinkIdsAreUnused(link_id_checker_, *options_.csv.first_link_id + checked_row_count_,
-                            row_count);
+      if (const std::optional<LinkId> id = FindStoredLinkId(
+              link_id_checker_, *options_.csv.first_link_id + checked_row_count_, row_count)) {
+        throw InputError(fmt::format(
+            "a numbered row would replace the stored link {}; pass --first-link-id or --replace",
+            *id));
+      }
       checked_row_count_ += row_count;
     }
     site_name_client_.StoreNewNames(site_names_);
@@ -176,6 +213,8 @@ class FileImport {
   void WriteRows(CsvReader& reader) {
     const std::vector<Update> prefetched_rows =
         reader.ReadUpdates(file_rows_ || options_.is_bulk ? 0 : kMinBulkRowCount);
+    if (!reader.HasField(kOpField))
+      CheckLinkIdsAreDistinct(prefetched_rows, skipped_row_count_ + 1);
     const auto is_put = [](const Update& update) { return update.operation == Operation::kPut; };
     const RowSummary rows =
         file_rows_

@@ -12,6 +12,7 @@ namespace spantree {
 struct ImportOptions {
   std::string path;
   CsvOptions csv{.first_link_id = LinkId(1)};
+  bool has_explicit_first_link_id = false;
   std::optional<bool> has_site_names;
   bool replaces_links = false;
   std::optional<std::string> job_name;

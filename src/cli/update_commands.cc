@@ -25,6 +25,7 @@ void AddFormatOptions(CLI::App& command, ImportOptions& options) {
           "--first-link-id",
           [&](const std::string& text) {
             options.csv.first_link_id = LinkId(ParseUnsigned("--first-link-id", text));
+            options.has_explicit_first_link_id = true;
           },
           "Without a link_id column, number the rows from here instead of 1")
       ->type_name("UINT");

@@ -27,6 +27,7 @@ class CsvHeader {
   CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields, std::string_view mapping);
 
   bool HasField(size_t field) const { return column_indices_[field] != kNoColumn; }
+  size_t column_count() const { return titles_.size(); }
   void RequireField(size_t field) const;
   // True if the columns are exactly the fields from `first_field` on, in order.
   bool HasOnlyFieldsFrom(size_t first_field) const;

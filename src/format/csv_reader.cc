@@ -25,6 +25,25 @@ bool MayGroupThousands(std::string_view cost, size_t index) {
   return index > start && index - start <= 3 && cost[start] != '0' && cost.size() == index + 4;
 }
 
+bool HasOnlyDigits(std::string_view text) {
+  return !text.empty() && text.find_first_not_of("0123456789") == text.npos;
+}
+
+// An unquoted comma in a cost passes the check of the field count if the last column is empty.
+void CheckCostIsNotSplit(const CsvHeader& header, const CsvTokenizer& tokenizer) {
+  const CsvRecord record = tokenizer.fields();
+  if (tokenizer.delimiter() != ',' || record.size() <= header.column_count()) return;
+  const std::string_view cost = header.GetValue(record, kCostField);
+  const std::string_view next_value = header.GetValue(record.subspan(1), kCostField);
+  if (cost.empty() || cost.find('.') != cost.npos ||
+      !HasOnlyDigits(next_value.substr(0, next_value.find('.')))) {
+    return;
+  }
+  throw InputError(fmt::format(
+      "cost {} may continue in the next field {}: the row has {} fields, but the header has {}",
+      QuoteValue(cost), QuoteValue(next_value), record.size(), header.column_count()));
+}
+
 }  // namespace
 
 DecimalSeparator ParseDecimalSeparator(std::string_view text) {
@@ -171,6 +190,7 @@ Update CsvReader::ParseRow() {
   }
   Update update = ParseUpdate(fields, SelectSiteNames(fields[kSiteAField], fields[kSiteBField]));
   header_.CheckFieldCount(tokenizer_, /*allows_fewer=*/update.operation == Operation::kDelete);
+  CheckCostIsNotSplit(header_, tokenizer_);
   if (!HasField(kLinkIdField)) {
     update.link.id = *options_.first_link_id + (row_count_ - 1);
     if (update.link.id < *options_.first_link_id) {
@@ -190,8 +210,12 @@ SiteNameTable* CsvReader::SelectSiteNames(std::string_view site_a, std::string_v
   if (!options_.detects_site_names) return options_.site_names;
   for (const auto& [field_name, text] :
        {std::pair("site_a", site_a), std::pair("site_b", site_b)}) {
-    if ((text.starts_with('0') || text.ends_with(".0")) && text != "0" && options_.is_stored_name &&
-        options_.is_stored_name(text)) {
+    if (text.size() > 1 && text[0] == '0' && HasOnlyDigits(text)) {
+      throw InputError(fmt::format(
+          "{} {} has a leading zero; pass --site-names to keep it, or --no-site-names to drop it",
+          field_name, QuoteValue(text)));
+    }
+    if (text.ends_with(".0") && options_.is_stored_name && options_.is_stored_name(text)) {
       throw InputError(
           fmt::format("{} {} is both an id and a stored name; pass --site-names or --no-site-names",
                       field_name, QuoteValue(text)));

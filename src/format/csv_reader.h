@@ -29,7 +29,7 @@ struct CsvOptions {
   SiteNameTable* site_names = nullptr;
   // If true, that holds only if both sites of the first put resemble names.
   bool detects_site_names = false;
-  // If set, a site such as "007" in an input that was detected to have ids is refused if this
+  // If set, a site such as "7.0" in an input that was detected to have ids is refused if this
   // returns true for it.
   std::function<bool(std::string_view)> is_stored_name;
 };

@@ -54,6 +54,14 @@ TEST(ColumnMappingTest, ErrorsNameTheColumnAndTheFix) {
   EXPECT_THAT(ConvertRows("op,cost\nreprice,4\n"), HasSubstr("no column link_id"));
 }
 
+TEST(ColumnMappingTest, UnquotedCommaInACostIsRefusedBeforeAnEmptyColumn) {
+  const std::string header = "from,to,cost,note\n";
+  EXPECT_THAT(ConvertRows(header + "1,2,3,5,\n"), HasSubstr("may continue in the next field"));
+  EXPECT_THAT(ConvertRows(header + "1,2,3,500.25,\n"), HasSubstr("may continue in the next field"));
+  EXPECT_EQ(ConvertRows(header + "1,2,3,5\n1,2,3,x,\n1,2,3.5,5,\n"),
+            "1,1,2,3\n2,1,2,3\n3,1,2,3.5\n");
+}
+
 TEST(SiteNamesTest, FirstRowDecidesWhetherAWordIsAName) {
   const std::string header(kGraphCsvHeader);
   const std::string rows = "1,A,a,1\n2,007,7,1\n3,7.0,18446744073709551616,1\n";

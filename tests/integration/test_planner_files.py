@@ -121,6 +121,27 @@ def test_numbered_rows_do_not_replace_stored_links(start_cluster, tmp_path):
     links = cluster.run_json_command("export")["links"]
     assert sorted(link["link_id"] for link in links) == ["4", "5", "6"]
 
+    command = ["import", path, "--first-link-id", 4, "--replace"]
+    assert "warning" not in cluster.run_client_command(*command).stderr
+    path.write_text("source,target,weight\n1,2,5\n2,3,6\n")
+    result = cluster.run_client_command(*command)
+    assert result.returncode == 0 and "warning: link 6 follows the last row" in result.stderr
+
+
+def test_input_that_would_lose_a_link_or_merge_sites_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph.csv"
+    path.write_text("id,from,to,cost\n1,1,2,5\n2,2,3,5\n1,3,4,5\n")
+    errors = run_with_pipe(cluster, path, "import", "-")[1]
+    assert "row 3: link_id 1 appears twice, first in row 1" in errors
+    path.write_text("id,from,to,cost\n1,0,2,5\n2,01067,1067,5\n")
+    assert 'site_a "01067" has a leading zero' in cluster.run_client_command("import", path).stderr
+    result = cluster.run_client_command("import", path, "--site-names", "--first-link-id", 9)
+    assert "the input has a link_id column" in result.stderr
+    assert get_stored_version(cluster) == 0
+    assert cluster.run_json_command("import", path, "--site-names")["site_count"] == 4
+    assert cluster.run_json_command("import", path, "--no-site-names")["site_count"] == 2
+
 
 def test_names_work_in_commands_and_over_http_after_a_restart(start_cluster, tmp_path):
     cluster = start_cluster(3)
@@ -130,7 +151,8 @@ def test_names_work_in_commands_and_over_http_after_a_restart(start_cluster, tmp
     cluster.stop()
     cluster.start()
 
-    path.write_text("id,from,to,cost\n20,007,8,1\n")
+    cluster.client.fetch_json("/v1/sites/add", {"sites": [{"name": "7.0"}]})
+    path.write_text("id,from,to,cost\n20,7.0,8,1\n")
     assert "both an id and a stored name" in cluster.run_client_command("apply", path).stderr
     expected = {"link_id": "1", "site_a": "Aachen", "site_b": "Köln", "cost": "61.5"}
     assert cluster.run_json_command("path-max", "007", FORMULA_NAME)["link"] == expected

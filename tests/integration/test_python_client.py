@@ -129,6 +129,8 @@ def test_queries_on_a_named_graph(start_cluster):
         client.get_path_max("Bonn", 7)
     with pytest.raises(ValueError, match="would replace the stored link 5"):
         client.put_links(graph, first_link_id=5)
+    with pytest.raises(ValueError, match="the links have ids"):
+        client.put_links([{"id": 5, "from": 1, "to": 2, "cost": 3}], first_link_id=900)
     with pytest.raises(ValueError, match="would be one site"):
         client.put_links(networkx.Graph([(7, "7")]))
     with pytest.raises(spantree.WriteError, match="stored_count=0, unknown_count=0"):

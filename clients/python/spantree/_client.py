@@ -91,7 +91,7 @@ class Client:
         links: Iterable[Any],
         *,
         columns: Columns | None = None,
-        first_link_id: int = 1,
+        first_link_id: int | None = None,
         replace: bool = False,
     ) -> model.WriteResult:
         """Stores a graph: tuples, mappings, a pandas DataFrame or a NetworkX graph.
@@ -100,10 +100,14 @@ class Client:
         to its title, as in {"cost": "Length km"}. Links without ids are numbered from
         `first_link_id`; if such an id is in use, that is an error unless `replace` is set.
         """
-        first_link_id = convert_id("first_link_id", first_link_id)
-        updates = EncodedUpdates(links, columns or {}, first_link_id)
+        first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
+        updates = EncodedUpdates(links, columns or {}, first_id)
+        if first_link_id is not None and updates.numbered_count < len(updates.objects):
+            raise ValueError(
+                "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
+            )
         if updates.numbered_count and not replace:
-            self._check_unused_ids(range(first_link_id, first_link_id + updates.numbered_count))
+            self._check_unused_ids(range(first_id, first_id + updates.numbered_count))
         row_count = len(updates.objects)
         if row_count < _MIN_BULK_ROW_COUNT or row_count < self.get_total().site_count:
             return self._write_updates(updates, is_bulk=False)
