@@ -37,10 +37,12 @@ seeded mutations. A mutation almost never passes a checksum, so the decoders beh
 | Target | Finding | Fix |
 |---|---|---|
 | `csv_sites` | A name that is not UTF-8 made the GeoJSON export invalid JSON | It is refused, like a site name |
+| `backup_manifest` | libFuzzer forged the checksum, which is compared as text. A missing field then gave only "out of range" | The error names the file; a slot count of 0 is refused too |
 | `certificate`, `delta`, `splice`, `fragments` | A count was allocated before it was compared with the input size | `ColumnReader::ReadCount` |
 | `splice`, `fragments` | Lengths that wrap around gave unsorted steps and a segmentation fault | Lengths, ranks and bounds are checked |
 
-The last two need a faulty or hostile member of the cluster.
+The last two need a faulty or hostile member of the cluster. One failure of `json_responses` was the target's own:
+it put two different totals into one batch. With 60 s per target, 11.7M inputs found nothing in the other 20 targets.
 
 `Forest::Restore` still trusts the tour positions in blocks whose checksums match. Validating them would take a
 further pass with random access over every site at each restart, against an attacker who can already write the data

@@ -56,9 +56,17 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
     throw IoError(fmt::format("{} has format_version {}, expected {}", path,
                               serialize(fields["format_version"]), kFormatVersion));
   }
-  return {fields.at("tree").as_object(), fields.at("unix_time_ms").to_number<int64_t>(),
-          fields.at("slot_count").to_number<uint32_t>(),
-          std::stoull(fields.at("files_checksum").as_string().c_str())};
+  try {
+    BackupManifest manifest{fields.at("tree").as_object(),
+                            fields.at("unix_time_ms").to_number<int64_t>(),
+                            fields.at("slot_count").to_number<uint32_t>(),
+                            std::stoull(fields.at("files_checksum").as_string().c_str())};
+    if (manifest.slot_count == 0) throw std::out_of_range("slot_count is 0");
+    std::ignore = manifest.GetVersion();
+    return manifest;
+  } catch (const std::exception& cause) {
+    throw CorruptionError(fmt::format("{} has a missing or invalid field: {}", path, cause.what()));
+  }
 }
 
 CheckpointReader OpenBackupFile(const std::filesystem::path& path) {

@@ -116,8 +116,15 @@ std::string GenerateManifest(Random& random) {
 bool CheckManifest(std::string_view input) {
   WriteBackupFile("manifest.json", input);
   const auto manifest = TryParse<IoError>([] { return ReadManifest(GetBackupDirectory()); });
-  if (manifest) FUZZ_EXPECT(manifest->unix_time_ms == 1 && manifest->slot_count == 3);
-  return manifest.has_value();
+  if (!manifest) return false;
+  // libFuzzer can forge this checksum, because it sees the operands of string comparisons.
+  FUZZ_EXPECT(manifest->slot_count > 0);
+  WriteBackupFile("manifest.json", EncodeManifest(*manifest));
+  const BackupManifest copy = ReadManifest(GetBackupDirectory());
+  FUZZ_EXPECT(copy.GetVersion() == manifest->GetVersion() &&
+              copy.slot_count == manifest->slot_count &&
+              copy.files_checksum == manifest->files_checksum);
+  return true;
 }
 
 std::string GenerateBackupUpdates(Random& random) {
