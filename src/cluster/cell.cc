@@ -187,7 +187,8 @@ void Cell::HandleEpochRequest(NodeId coordinator, const wire::EpochRequest& requ
   const Epoch base_epoch(request.attempt().base_epoch());
   Subscriber& subscriber = coordinators_[coordinator];
   if (base_epoch < subscriber.base_epoch) return;
-  if (base_epoch > subscriber.base_epoch) subscriber = {base_epoch, 0};
+  // The coordinator discards results that arrive before its own attempt has started.
+  if (base_epoch > subscriber.base_epoch || is_anticipated_attempt_) subscriber = {base_epoch, 0};
   RequestAttempt(request);
   if (attempt_ && attempt_->base_epoch() == base_epoch && !request.missing_slots().empty()) {
     const std::vector<Slot> missing_slots(request.missing_slots().begin(),

@@ -115,6 +115,30 @@ TEST(EpochProtocolTest, IdleCellsStartAnAttemptWithoutARequest) {
   scenario.CheckAllLinks();
 }
 
+TEST(EpochProtocolTest, ResultsThatPrecedeTheCoordinatorsUpdatesAreSentAgain) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
+  scenario.world().RunFor(1s);
+  std::set<NodeId> reporting_cells;
+  int retry_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::ClusterMessage& message = envelope.message.cluster();
+    if (message.has_cell_result()) reporting_cells.insert(envelope.sender.node);
+    retry_count += message.epoch_request().missing_slots().empty() ? 0 : 1;
+    if (message.slot_result().is_from_secondary()) return Verdict::kDrop;
+    const bool is_late = reporting_cells.size() < 2 && envelope.destination.node == kFirstForest &&
+                         !envelope.message.log().read_reply().updates().empty();
+    return is_late ? Verdict::kHold : Verdict::kDeliver;
+  });
+  scenario.StartWrites(0, 1);
+  scenario.WaitUntil("the other cells have reported", [&] { return reporting_cells.size() == 2; });
+  scenario.world().RunFor(5ms);
+  scenario.world().network().ReleaseHeldMessages();
+  scenario.world().RunFor(1s);
+  scenario.ReadTree();
+  EXPECT_EQ(retry_count, 0);
+  scenario.cluster().SetMessageFilter(nullptr);
+}
+
 TEST(EpochProtocolTest, LargeDeltaIsRelayedOnlyToCellsAndOmittedByTheLog) {
   auto config = MakeScenarioConfig(MakeSeparateRoles(1, 4, 3));
   config.options.max_epoch_updates = 1;  // Every delta is large.
