@@ -4,6 +4,7 @@
 
 #include "cluster/checkpointer.h"
 #include "cluster/placement.h"
+#include "io/disk_task.h"
 #include "io/logging.h"
 
 namespace spantree {
@@ -55,9 +56,13 @@ Member::Member(Runtime& runtime, NodeContext& context)
       if (!layout_.is_large() || IsHub(*placement_, node())) return std::nullopt;
       return Address{node(), ServiceKind::kGateway};
     });
-    runtime.RunInBackground(
-        Lane::kBulkDisk, [&files = runtime.GetFileSystem()] { RemoveIncompleteCheckpoints(files); },
-        [] {});
+    RunDiskTask<size_t>(
+        runtime, wire::INTERNAL,
+        [&files = runtime.GetFileSystem()] {
+          RemoveIncompleteCheckpoints(files);
+          return files.ListFiles().size();
+        },
+        [this](const Result<size_t>& count) { has_started_with_files_ = count && *count > 0; });
   }
   runtime.Schedule(0ms, [this] { SendReport(); });
 }
@@ -108,7 +113,8 @@ void Member::PublishStatus(const wire::ServiceReport& report) {
 
 void Member::SendReport() {
   log_.UpdateMembers(context_.map.GetPlacement()->log_members());
-  if (!has_reported_ && !IsServiceActive(*placement_, runtime().GetAddress())) {
+  if (!has_reported_ && !has_started_with_files_ &&
+      !IsServiceActive(*placement_, runtime().GetAddress())) {
     RefreshPlacement();
     return runtime().Schedule(250ms, [this] { SendReport(); });
   }

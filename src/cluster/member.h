@@ -70,6 +70,8 @@ class Member : public Service {
   std::vector<NodeId> serving_forests_;
   Version truncated_version_;
   bool has_reported_ = false;
+  // An inactive service then reports too, since the replies tell it when to delete them.
+  bool has_started_with_files_ = false;
   std::optional<TimePoint> storage_failure_time_;
 };
 

@@ -4,6 +4,7 @@
 #include "cluster/forest_service.h"
 #include "cluster/gateway.h"
 #include "cluster/shard_service.h"
+#include "io/disk_task.h"
 
 namespace spantree {
 namespace {
@@ -94,14 +95,19 @@ class LogRoleStarter : public Service {
  public:
   LogRoleStarter(Runtime& runtime, NodeContext& context) : rpc_(runtime), context_(context) {
     PollMap();
+    if (role_) return;
+    // A former member may have stopped before it erased its log.
+    RunDiskTask<size_t>(
+        runtime, wire::INTERNAL,
+        [&files = runtime.GetFileSystem()] { return files.ListFiles().size(); },
+        [this](const Result<size_t>& count) {
+          if (count && *count > 0) StartRole();
+        });
   }
 
   void HandleMessage(Address sender, wire::Message message) override {
     // The stored map may be older than the log's member list, and the log may need this vote.
-    if (!role_ && message.log().has_raft() &&
-        FindNode(*context_.map.GetPlacement(), rpc_.runtime().GetAddress().node)) {
-      role_ = std::make_unique<LogRole>(rpc_.runtime(), context_);
-    }
+    if (message.log().has_raft()) StartRole();
     if (role_) return role_->HandleMessage(sender, std::move(message));
     if (message.cluster().has_boot_probe()) rpc_.Reply({sender, message.request_id()}, {});
   }
@@ -109,11 +115,16 @@ class LogRoleStarter : public Service {
   bool TransferLeadership() { return role_ && role_->TransferLeadership(); }
 
  private:
+  void StartRole() {
+    if (role_ || !FindNode(*context_.map.GetPlacement(), rpc_.runtime().GetAddress().node)) return;
+    role_ = std::make_unique<LogRole>(rpc_.runtime(), context_);
+  }
+
   void PollMap() {
     if (role_) return;
     Runtime& runtime = rpc_.runtime();
     if (IsServiceActive(*context_.map.GetPlacement(), runtime.GetAddress())) {
-      role_ = std::make_unique<LogRole>(runtime, context_);
+      StartRole();
     } else {
       runtime.Schedule(kMapPollInterval, [this] { PollMap(); });
     }

@@ -1,6 +1,8 @@
 // Nodes join, drain and leave under a checked workload.
 #include <gmock/gmock.h>
 
+#include "cluster/join_protocol.h"
+#include "io/logging.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -92,6 +94,35 @@ TEST(ResizeTest, ADeadLogMemberIsReplacedAndIsRefusedAfterItsRemoval) {
   EXPECT_EQ(scenario.WaitUntilSettled().entries_size(), 4);
   scenario.GetMachine(1).Start();
   scenario.WaitUntil("node 1 has exited", [&] { return !scenario.GetMachine(1).IsUp(); });
+  scenario.CheckFinalState();
+}
+
+TEST(ResizeTest, ANodeThatRestartsWithoutRolesDeletesItsFiles) {
+  ResizeScenario scenario(4, 2s);
+  constexpr NodeId kNode = 2;
+  const auto open_directory = [&](ServiceKind kind) {
+    return scenario.GetMachine(kNode).disk().OpenDirectory(kind);
+  };
+  const auto has_data = [&](ServiceKind kind) {
+    const auto directory = open_directory(kind);
+    return std::ranges::any_of(directory->ListFiles(), [&](const std::string& name) {
+      constexpr uint64_t kMaxEmptySnapshotBytes = 256;
+      if (name == "snapshot") return directory->OpenFile(name)->GetSize() > kMaxEmptySnapshotBytes;
+      return name.ends_with(".checkpoint");
+    });
+  };
+  const std::array kinds = {ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard};
+  scenario.WaitUntil("all roles have files", [&] { return std::ranges::all_of(kinds, has_data); });
+  scenario.GetMachine(kNode).Crash();
+  while (!scenario.ChangeNodes(wire::AdminRequest::DRAIN, {kNode})) {
+    ASSERT_LT(scenario.world().GetTime(), 60s);
+  }
+  scenario.WaitUntilSettled();
+  // The state after a crash that directly follows the write of the new map.
+  WriteMembership(*open_directory(ServiceKind::kGateway), kNode, scenario.cluster().GetPlacement());
+  scenario.GetMachine(kNode).Start();
+  scenario.world().RunFor(5s);
+  for (const ServiceKind kind : kinds) EXPECT_FALSE(has_data(kind)) << GetServiceName(kind);
   scenario.CheckFinalState();
 }
 
