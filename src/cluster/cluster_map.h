@@ -29,7 +29,6 @@ struct NodeContext {
   const ClusterOptions options;
   const wire::JoinRequest identity;  // What the command line says about this node and its cluster.
   ClusterMap map;
-  const uint64_t first_revision = map.GetPlacement()->revision();  // The node has stored this one.
   NodeStatusStore status;
 };
 

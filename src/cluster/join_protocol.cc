@@ -8,18 +8,17 @@
 namespace spantree {
 namespace {
 
-constexpr const char* kMembershipFileName = "membership";
+// Two copies, since no seed can replace the file of a node that is the only seed.
+constexpr std::array kMembershipFileNames = {"membership", "membership-copy"};
 constexpr Duration kAddressProbeTimeout = std::chrono::seconds(1);
 
 NodeId HashAddress(const wire::PeerAddress& address) {
   return ComputeChecksum(FormatAddress(address)) % (kFirstTemporaryId - kFirstAliasId);
 }
 
-}  // namespace
-
-std::optional<Membership> ReadMembership(FileSystem& file_system) {
+std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char* name) {
   try {
-    const auto reader = CheckpointReader::Open(file_system, kMembershipFileName);
+    const auto reader = CheckpointReader::Open(file_system, name);
     if (!reader) return std::nullopt;
     const std::string node_bytes = reader->ReadBlock().value_or("");
     Membership membership;
@@ -34,12 +33,23 @@ std::optional<Membership> ReadMembership(FileSystem& file_system) {
   }
 }
 
+}  // namespace
+
+std::optional<Membership> ReadMembership(FileSystem& file_system) {
+  for (const char* name : kMembershipFileNames) {
+    if (auto membership = ReadMembershipFile(file_system, name)) return membership;
+  }
+  return std::nullopt;
+}
+
 void WriteMembership(FileSystem& file_system, NodeId node, const wire::Placement& placement) {
   RemoveIncompleteCheckpoints(file_system);
-  WriteCheckpoint(file_system, kMembershipFileName, {}, [&](const BlockSink& sink) {
-    sink(std::string(GetStructBytes(node)));
-    sink(placement.SerializeAsString());
-  });
+  for (const char* name : kMembershipFileNames) {
+    WriteCheckpoint(file_system, name, {}, [&](const BlockSink& sink) {
+      sink(std::string(GetStructBytes(node)));
+      sink(placement.SerializeAsString());
+    });
+  }
 }
 
 NodeId GetTemporaryId(const wire::PeerAddress& own_address) {

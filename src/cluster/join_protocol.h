@@ -16,7 +16,7 @@ struct Membership {
   wire::Placement placement;
 };
 
-// Blocking. Returns nullopt if the file is absent or damaged: the seeds can replace it.
+// Blocking. Returns nullopt if both copies are absent or damaged: the seeds can replace them.
 std::optional<Membership> ReadMembership(FileSystem& file_system);
 // Blocking, atomic and durable. Throws IoError.
 void WriteMembership(FileSystem& file_system, NodeId node, const wire::Placement& placement);

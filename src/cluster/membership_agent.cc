@@ -31,7 +31,6 @@ wire::Message CreateReply() {
 MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
     : member_(member),
       context_(context),
-      stored_revision_(context.first_revision),
       map_request_time_(member.runtime().GetTime() + kFirstReportTimeout),
       next_map_time_(member.runtime().GetTime()) {
   member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });

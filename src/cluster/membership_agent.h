@@ -31,7 +31,7 @@ class MembershipAgent {
 
   Member& member_;
   NodeContext& context_;
-  uint64_t stored_revision_;
+  std::optional<uint64_t> stored_revision_;  // In this boot, whose first write repairs any damage.
   bool is_storing_ = false;
   bool is_updating_entry_ = false;
   TimePoint map_request_time_;  // Unless a report is answered before.

@@ -19,6 +19,15 @@ Membership LoadMembership(NodeRuntimeOptions options, const wire::JoinRequest& i
   const std::unique_ptr<FileSystem> file_system =
       OpenPosixFileSystem(options.data_directory / GetServiceName(ServiceKind::kGateway));
   if (std::optional<Membership> stored = ReadMembership(*file_system)) return std::move(*stored);
+  // A new cluster would take this node's log and checkpoints for its own, under another node id.
+  if (std::filesystem::exists(options.data_directory / GetServiceName(ServiceKind::kLog))) {
+    WriteLogLine(
+        Severity::kWarning, {options.temporary_id, ServiceKind::kGateway},
+        fmt::format("data directory {} belongs to a cluster but has no valid membership file; "
+                    "--seeds must name another member, or the directory must be emptied",
+                    options.data_directory.native()));
+    founding_delay = Duration::max();
+  }
 
   std::promise<Result<Membership>> promise;
   std::future<Result<Membership>> future = promise.get_future();

@@ -98,6 +98,37 @@ def test_cluster_grows_across_zones_and_outlives_its_only_seed(nodes):
     assert entry["roles"] == ["forest", "shard"] and entry["forest_replica"]
 
 
+def test_seed_with_a_damaged_membership_file_keeps_its_id_and_cluster(nodes):
+    flags = ("--founding-delay", "0.001")
+    nodes.start_node(0, [0], *flags)
+    ApiClient([nodes.get_url(0)]).write_updates([PUT])
+    nodes.start_node(1, [0])
+    nodes.administer_nodes(0, "list", "--wait", "--expect-nodes", 2)
+    for name in ("membership", "membership-copy"):
+        for process in nodes.processes.values():
+            process.kill()
+            process.wait()
+        (nodes.directory / "1/gateway" / name).write_text("damaged")
+        nodes.start_node(1, [1], *flags)
+        nodes.wait_for_log(1, "gateway:")
+        assert "founding" not in (nodes.directory / "1.log").read_text()
+        nodes.start_node(0, [1])
+        assert nodes.read_total_cost(1) == "2.5"
+
+    nodes.processes[1].kill()
+    nodes.processes[1].wait()
+    shutil.rmtree(nodes.directory / "1/gateway")
+    nodes.start_node(1, [1], *flags)
+    nodes.wait_for_log(1, "has no valid membership file")
+    nodes.wait_for_log(1, "waiting to")
+
+
+def test_fixed_roles_without_a_forest_found_no_cluster(nodes):
+    nodes.start_node(0, [0], "--founding-delay", "0.001", "--role", "log+shard")
+    assert nodes.processes[0].wait(TIMEOUT_S) == 1
+    nodes.wait_for_log(0, "has the role forest")
+
+
 def test_mistakes_in_the_command_found_no_cluster_and_name_their_cause(nodes):
     nodes.start_node(0, [0, 1], "--founding-delay", "0.001")
     nodes.start_node(1, [0, 1, 7], "--founding-delay", "0.001")
