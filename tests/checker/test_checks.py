@@ -205,6 +205,15 @@ def test_only_a_bulk_write_may_stay_invisible_until_the_idle_timeout(
     assert set(report.violation_counts) == expected_violations
 
 
+def test_bulk_request_with_a_delete_must_be_visible():
+    write = make_write(1, 1, [FIRST_ROWS[0], "delete,2,,,"], 1)
+    write.request["bulk"] = "true"
+    request = {"queries": [["in_tree", 9]], "min_version": None, "timeout_s": 12}
+    read = make_operation("read", 5, request, {"version": 0, "in_tree": False})
+    report = check_operations({"write": write, "read": read})
+    assert set(report.violation_counts) == {"fresh", "linearizable_reads", "read_your_writes"}
+
+
 @pytest.mark.parametrize(
     "foreign_ranges, expected_violations",
     [([(4, 4)], set()), ([(3, 4)], {"versions_disjoint"}), ([(6, 7)], {"versions_gapless"})],

@@ -37,6 +37,15 @@ def test_malformed_row_stops_a_file_before_sending_and_a_pipe_at_its_request(
     assert cluster.run_json_command("total")["version"] == 20
 
 
+def test_skip_rows_omits_the_first_rows(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph.csv"
+    path.write_text(format_path_graph(25))
+    assert cluster.run_json_command("import", path, "--skip-rows", 22)["version"] == 3
+    links = cluster.run_json_command("export")["links"]
+    assert sorted(link["link_id"] for link in links) == ["22", "23", "24"]
+
+
 def test_bulk_import_takes_one_epoch_and_matches_ordinary_puts(start_cluster, tmp_path):
     generator = random.Random(1)
     rows = [

@@ -156,9 +156,11 @@ void RaftGroup::CheckCommittedEntries(Member& member) {
   for (index = std::max(index, raft.log().GetSnapshotIndex()); index < raft.commit_index();) {
     const Entry& entry = raft.log().GetEntry(++index);
     if (index > committed_.size()) committed_.push_back({entry, raft.term()});
-    const Entry& expected = committed_.at(index - 1).entry;
+    Entry& expected = committed_.at(index - 1).entry;
+    if (!expected.payload) expected.payload = entry.payload;  // The leader had evicted it.
     SPANTREE_CHECK(entry.header.term == expected.header.term &&
-                       entry.header.payload_hash == expected.header.payload_hash,
+                       entry.header.payload_hash == expected.header.payload_hash &&
+                       (!entry.payload || *entry.payload == *expected.payload),
                    "index={} term={} expected_term={}", index, entry.header.term,
                    expected.header.term);
   }

@@ -120,6 +120,7 @@ TEST(RaftScenarioTest, EntryThatAwaitsItsRoundIsReplicatedWithoutADiskRead) {
   group.GetRaft(kA).EvictPayloads(0);
   group.Settle({kA, kB, kC});
   EXPECT_EQ(group.GetRaft(kA).commit_index(), index);
+  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x", "y"));
 }
 
 TEST(RejoiningTest, BootstrapNeedsAllMembers) {

@@ -107,8 +107,9 @@ void CheckedClient::AnswerAnalysis(NodeId node, const AnalysisQuery& query,
                                    std::optional<Version> min_version,
                                    Callback<AnalysisResult> callback) {
   const auto* no_ops = std::get_if<NoOpsQuery>(&query);
+  const char* operation = std::holds_alternative<PathQuery>(query) ? "path" : "analysis";
   const Invocation invocation = no_ops != nullptr ? BeginRead("no_ops", node, no_ops->versions.last)
-                                                  : BeginRead("analysis", node, min_version);
+                                                  : BeginRead(operation, node, min_version);
   cluster_.Call<AnalysisResult>(
       node,
       [query, min_version](Node& target, auto respond) {
@@ -313,6 +314,7 @@ void CheckedClient::CheckReadError(const Invocation& invocation, const Error& er
   }
   // After a bulk run all replicas of a slot load at once, so slot queries have none to ask.
   if ((invocation.operation == "analysis" || invocation.operation == "no_ops") &&
+      (error.code == wire::UNAVAILABLE || error.code == wire::OVERLOADED) &&
       has_sent_bulk_request_ &&
       cluster_.last_slot_load_time() + kMaxSlotQueryDelay >= invocation.time) {
     return;

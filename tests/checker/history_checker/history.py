@@ -67,7 +67,9 @@ class Operation:
 
     def is_bulk_write(self) -> bool:
         """The success of a bulk write means that it is durable, but not that it is visible."""
-        return self.kind == "write" and "bulk" in self.request
+        if self.kind != "write" or "bulk" not in self.request:
+            return False
+        return all(row.startswith("put,") for row in self.request["updates"])
 
     def is_outcome_unknown(self) -> bool:
         return self.status == NO_RESPONSE or (self.status >= 500 and self.status != 503)
