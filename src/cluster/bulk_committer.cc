@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kMinRequestInterval = std::chrono::milliseconds(200);
 constexpr Duration kReplyTimeout = std::chrono::seconds(4);
+constexpr Duration kTakeoverTimeout = std::chrono::seconds(2);
 constexpr Duration kCommitInterval = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -23,9 +24,19 @@ Duration BulkCommitter::GetRequestInterval() const {
   return kMinRequestInterval * (std::ranges::find(order, member_.node()) - order.begin() + 1);
 }
 
+// The candidates may have failed, or may have abandoned a run that this replica continues. Their
+// ordinary epochs would then wait for this replica's shards forever.
+bool BulkCommitter::ShouldActivate() const {
+  if (!member_.layout().is_large() || member_.layout().IsCandidate(member_.node())) return true;
+  const TimePoint time =
+      std::max(start_time_, member_.staging_request_time().value_or(start_time_));
+  return member_.runtime().GetTime() - time > kTakeoverTimeout + 2 * GetRequestInterval();
+}
+
 void BulkCommitter::RequestStaging(Version version) {
+  is_active_ = is_active_ || ShouldActivate();
   const TimePoint now = member_.runtime().GetTime();
-  if (now < next_request_time_) return;
+  if (!is_active_ || now < next_request_time_) return;
   next_request_time_ = now + GetRequestInterval();
 
   wire::Message message;

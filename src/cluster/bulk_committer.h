@@ -1,7 +1,8 @@
 // Asks the shards to stage a bulk run, and commits its epoch once they cover every slot.
 //
-// Every forest replica has one, so there is no takeover. Later replicas in takeover order ask less
-// often until they have a delta. Rival deltas are harmless: the log commits one per epoch.
+// Every forest replica has one. Later replicas in takeover order ask less often until they have a
+// delta. In a large cluster only the candidates ask, unless their requests stop. Rival deltas are
+// harmless: the log commits one per epoch.
 #pragma once
 
 #include "cluster/member.h"
@@ -18,9 +19,12 @@ class BulkCommitter {
 
  private:
   Duration GetRequestInterval() const;
+  bool ShouldActivate() const;
 
   Member& member_;
   const Version base_version_;
+  const TimePoint start_time_ = member_.runtime().GetTime();
+  bool is_active_ = false;
   std::vector<Version> staged_versions_;  // By slot: the highest of its replicas.
   TimePoint next_request_time_;
   TimePoint next_commit_time_;

@@ -44,6 +44,10 @@ class Member : public Service {
   // Up to `count` forests: the two most preferred, then the serving ones, then the others.
   std::vector<NodeId> ListNearbyForests(size_t count) const;
 
+  // When this forest service last received a staging request of a bulk run.
+  std::optional<TimePoint> staging_request_time() const { return staging_request_time_; }
+  void RecordStagingRequest() { staging_request_time_ = runtime().GetTime(); }
+
   // A checkpoint could not be stored. Repeated failures get this node's replicas replaced.
   void RecordStorageFailure(std::string_view cause);
 
@@ -73,6 +77,7 @@ class Member : public Service {
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
   std::optional<TimePoint> storage_failure_time_;
+  std::optional<TimePoint> staging_request_time_;
 };
 
 }  // namespace spantree

@@ -10,19 +10,10 @@ namespace {
 constexpr Duration kRequestInterval = std::chrono::milliseconds(300);
 constexpr Duration kShardTimeout = std::chrono::seconds(10);
 
-// True for a candidate, and if no serving replica precedes this one in the takeover order.
-bool IsCommitter(const Member& member) {
-  const std::vector<NodeId>& order = member.layout().takeover_order();
-  return member.layout().IsCandidate(member.node()) ||
-         std::none_of(order.begin(), std::ranges::find(order, member.node()),
-                      [&](NodeId node) { return member.IsForestServing(node); });
-}
-
 }  // namespace
 
 std::vector<Address> ListStagingTargets(const Member& member) {
   if (member.layout().is_large()) {
-    if (!IsCommitter(member)) return {};
     return GetAddresses(member.placement().forest(), ServiceKind::kForest);
   }
   std::set<Address> shards;
@@ -33,6 +24,7 @@ std::vector<Address> ListStagingTargets(const Member& member) {
 }
 
 void StagingRelay::HandleRequest(const Caller& caller, const wire::StagingRequest& request) {
+  member_.RecordStagingRequest();
   if (request.base_version() != request_.base_version()) {
     request_ = request;
     staged_versions_.clear();

@@ -71,6 +71,21 @@ TEST(BulkRunTest, IsInvisibleUntilItEndsAndTakesOneEpoch) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, CellOfALargeClusterCommitsIfServingCandidatesDoNot) {
+  ClusterConfig config = MakeBulkConfig();
+  config.nodes = MakeSeparateRoles(3, 5, 4);
+  config.options.max_direct_node_count = 0;
+  BulkScenario scenario(std::move(config));
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const bool is_from_candidate = envelope.sender.node >= kFirstForest + 3;
+    const bool is_lost = is_from_candidate && envelope.message.cluster().has_staging_request();
+    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.StoreNewLinks(10);
+  scenario.WaitUntilVisible(scenario.EndRun());
+  scenario.CheckAllLinks();
+}
+
 TEST(BulkRunTest, EndsWhenItsClientStops) {
   BulkScenario scenario;
   scenario.WaitUntilVisible(scenario.StoreNewLinks(10), 11s);
