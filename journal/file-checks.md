@@ -26,6 +26,16 @@ alternating runs pinned to one core, on a machine overloaded about twofold:
 
 About 230 variants of four sample files, as spreadsheets and editors would save them, gave no silent misreading.
 
+A later trial from the manual alone found five cases that succeeded with a graph that the user did not mean:
+
+| Input | Happened | Now |
+|---|---|---|
+| `--first-link-id`, or Python's `first_link_id`, with an `id` column | The option was ignored, and stored links were replaced | Refused |
+| Sites `01067` and `1067` in a file without words | One site | Refused without `--site-names` or `--no-site-names` |
+| A link id twice, through `cat` | The first link was lost | Refused within the first million rows, which are buffered anyway |
+| An unquoted cost `1,5` before an empty last column | Cost 1, because the extra field was empty | Refused |
+| `--replace` with a numbered file that had lost rows | The old last links remained | A warning; they may belong to another file, so they are not deleted |
+
 ## Interfaces
 
 `bench/time_interfaces.py` on the same machine, median in ms:

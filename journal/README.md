@@ -1,0 +1,95 @@
+# Journal
+
+One entry per design decision: the problem, the options with their measurements, and what failed. An entry
+describes the code of its time; [docs/](../docs) describes the current product.
+
+## Algorithm and epochs
+
+- [algorithm-choice](algorithm-choice.md): Why epochs, certificates and a replicated forest
+- [epoch-protocol](epoch-protocol.md): The messages between coordinator, cells and shards
+- [epoch-pipeline](epoch-pipeline.md): Overlapping and shortening the stages
+- [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
+- [large-epochs](large-epochs.md): The rate at which a backlog drains
+- [hedged-searches](hedged-searches.md): One search per slot, and few cells
+- [cell-choice](cell-choice.md): Which replicas lead cells and coordinate
+- [takeover](takeover.md): Detecting a dead coordinator
+- [idle-latency](idle-latency.md): One update in an idle cluster
+- [slot-queries](slot-queries.md): Link details, tolerances and no-ops at one version
+- [cost-key](cost-key.md): An exact decimal cost in 64 bits
+
+## Forest
+
+- [forest-tour](forest-tour.md): The Euler tour and its splices
+- [forest-path-index](forest-path-index.md): The path-max index and its alternatives
+- [forest-speed](forest-speed.md): The cost per tree change
+- [forest-compaction](forest-compaction.md): When to merge layers and rebuild the base
+- [layer-merges](layer-merges.md): Cheaper merges
+- [rebuild-stalls](rebuild-stalls.md): Lag during a base rebuild at 40M sites
+- [forest-memory](forest-memory.md): Peak bytes per site
+
+## Shards
+
+- [shard-search](shard-search.md): The link store and its cut search
+- [shard-large-epochs](shard-large-epochs.md): The link store under many splices
+- [shard-memory](shard-memory.md): Peak bytes per link
+
+## Log
+
+- [own-raft](own-raft.md): Why Raft is written here
+- [rejoining](rejoining.md): Members that return with an old or empty disk
+- [member-changes](member-changes.md): Adding and removing members under that rule
+- [segment-format](segment-format.md): Distinguishing a torn tail from corruption
+- [log-truncation](log-truncation.md): Truncation that stalled acknowledgements
+- [leader-packets](leader-packets.md): Fewer packets at the leader
+
+## Cluster and recovery
+
+- [membership](membership.md): Seeds, joining and resizing
+- [large-clusters](large-clusters.md): Few peers per node, up to 1,000 nodes
+- [recovery-and-placement](recovery-and-placement.md): Recovery, truncation and replacement of replicas
+- [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
+- [backup](backup.md): Backup and restore without reusing a version
+
+## Runtime and network
+
+- [threading](threading.md): The threads of a node
+- [transport](transport.md): Connections between nodes
+- [one-core-nodes](one-core-nodes.md): Lag on one-core machines
+- [multi-core](multi-core.md): One node on many cores
+- [http-stack](http-stack.md): The HTTP server and client
+- [client-requests](client-requests.md): What a request costs a node
+- [batched-queries](batched-queries.md): Query throughput on small machines
+
+## Files and import
+
+- [parsing](parsing.md): Parsing CSV and JSON exactly
+- [file-checks](file-checks.md): Refusing damaged files; the times of the planner's interfaces
+- [site-names](site-names.md): Names as hashed ids
+- [resuming-imports](resuming-imports.md): Resuming without applying a row twice
+- [bulk-import](bulk-import.md): A large import in one epoch
+- [import-phases](import-phases.md): The time outside its storing phase
+- [full-size-import](full-size-import.md): Importing and verifying 400M links
+
+## Operation
+
+- [tls](tls.md): TLS, certificates and tokens, and their cost
+- [limits-and-fuzzing](limits-and-fuzzing.md): What one client could exhaust; fuzzing
+- [operator-tools](operator-tools.md): Metrics, configuration and packaging
+- [web-console](web-console.md): The console at high rates and with many nodes
+
+## Testing and measurement
+
+- [simulator](simulator.md): The whole-cluster simulator and the bugs that it found
+- [history-checker](history-checker.md): Checking real processes against the promises
+- [fault-runs](fault-runs.md): Faults on separate machines
+- [resize-faults](resize-faults.md): Faults during resizing
+- [scale-runs](scale-runs.md): The full-size, 8 to 64 node, resize and 1,000-node runs
+- [workloads](workloads.md): Updates that keep hitting the tree
+- [load-generator](load-generator.md): Measuring lag and verifying a run
+- [own-gains](own-gains.md): Five changes, measured one at a time
+
+## Reviews
+
+- [review-findings](review-findings.md): What the simulator cannot detect
+- [review-of-speed-work](review-of-speed-work.md): The correctness of the optimizations
+- [test-changes](test-changes.md): Whether each changed fault test is as strict
