@@ -70,3 +70,26 @@ Clients now look at the stop event every 0.2 s of their sleep. The check, its li
 the intervals between requests are unchanged.
 
 `IdleRestartTest` and the three simulator runs of ctest are split into ranges of the same seeds.
+
+## Changes from 6e20e8d to f880992
+
+Model-reviewed, independently of their writing. Four changes had reduced coverage, and one older exemption
+was too wide. The tightened checks (c571e94, d737665) pass, and are the reviewer's own.
+
+| Change | Verdict |
+|---|---|
+| 1bf6536: committed entries are compared by hash | The old check read an evicted payload. The new one was **weaker**: the hash is in the header, so a wrong payload passed. Payloads are compared again wherever they are present, and the dropped assertion is back. |
+| 2bc67ee: slot queries may fail while slots reload after a bulk run | The old check was wrong, but the exemption was **too wide**: it covered paths, which need no slot, and any error. It now covers neither paths nor errors other than `UNAVAILABLE` and `OVERLOADED`. It still covers any slot load after the first bulk request. |
+| e585ebe: bulk successes are exempt from `fresh`, `read_your_writes` and `linearizable_reads` | It matches the API, and durability, exactly-once and write order remain checked. It was **too wide** for a bulk request with a delete or reprice, which is an ordinary write; those are checked now. `bulk_visible` still grants `bulk=last` the idle timeout, and has no minimum count. |
+| The tests of interrupted imports resume by job | Stricter: they add SIGKILL and a restart. But `--skip-rows` **lost its only tests**; it has a new one. |
+| The cases for `--id`, `--peers` and `--roles` are replaced | Those flags are gone. A node's refusal of roles without a forest **lost its test**; it has a new one. |
+| 2c2c8fe: deleting tree layers stops at an empty tree | As strict. The model decides, and that empty state has just been compared. |
+| 1b99bde: the checker's clients poll the stop event | As strict. It shortens only the recorder's own idle time. |
+| Simulator seeds draw analysis queries, a fifth act as large clusters, and nodes write a membership file | No fault or limit was removed, but every seed has another history, so seed numbers in older entries no longer replay. 240 instead of 300 CI seeds reach the log directly. The planted bugs were not run again for this review. |
+| The simulator's minority check and log damage limit follow the member list | Unchanged with fixed roles. With `--resize`, the check is off during a member change, and at most one log disk is damaged. |
+| The checker excuses nodes that join or leave | Only with such events. A leaving node must serve until its last successful probe. |
+| `UNREACHABLE_VERSION` rises to 2^53 - 1 | As strict; restored versions are large |
+| `ClosesSilentConnections` first sends a request | The silent connection is now in `ClosesAConnectionWithAnIncompleteHeader` |
+| The manifest's fuzz target no longer expects the original values | The old check was wrong, since the fuzzer can forge the checksum. `test_backup.py` damages the backup's files. |
+| Sizes of deltas, bounds for dearer links, packed deletes, metric names, identity fields | They follow changed formats. The delta's size is now an upper bound instead of an equality. |
+| The certificate merge test moves; Raft tests gain spare nodes; seed ranges are split | The same assertions, counts and draws for the existing cases |
