@@ -352,14 +352,15 @@ paths:
         - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
       responses:
         "200":
-          description: The number of updates that the job has stored
+          description: The number of updates that the job has stored, and of all others since its first
           content:
             application/json:
               schema:
                 type: object
-                required: [update_count]
+                required: [update_count, other_update_count]
                 properties:
                   update_count: {$ref: "#/components/schemas/Count"}
+                  other_update_count: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/finish:
     post:

@@ -58,6 +58,11 @@ void CheckLinkIdsAreDistinct(std::span<const Update> rows, uint64_t first_row) {
                                first_row + (first - ids.begin())));
 }
 
+struct JobProgress {
+  uint64_t stored_row_count = 0;    // By earlier runs.
+  uint64_t other_update_count = 0;  // Stored outside the job since its first row.
+};
+
 class FileImport {
  public:
   FileImport(ClientCommand& command, ImportOptions options)
@@ -92,6 +97,9 @@ class FileImport {
 
  private:
   void StoreInput() {
+    if (options_.resumes_after_other_updates && options_.job_name == "") {
+      throw InputError("--resume excludes --job '', which disables resuming");
+    }
     InputFile input(options_.path);
     if (input.is_seekable()) {
       ProgressReporter progress("validating");
@@ -127,36 +135,54 @@ class FileImport {
 
   void ResumeJob(uint64_t content_hash) {
     const std::string option_text =
-        fmt::format("{} {} {}", options_.skipped_row_count, *options_.csv.first_link_id,
+        fmt::format("{} {} {} {}", options_.skipped_row_count, *options_.csv.first_link_id,
+                    options_.has_site_names ? fmt::to_string(*options_.has_site_names) : "detected",
                     options_.csv.column_mapping);
     job_name_ = options_.job_name.value_or(
         fmt::format("{:016x}", ComputeChecksum(option_text, content_hash)));
-    uint64_t stored_row_count = StartJob();
+    JobProgress progress = StartJob();
     if (options_.restarts_job) {
       FinishJob();
-      stored_row_count = StartJob();
+      progress = StartJob();
     }
-    if (stored_row_count == 0) return;
-    if (!IsInputIdentified()) {
-      throw InputError(
-          fmt::format("an interrupted pipe with the same beginning has stored {} rows, and it is "
-                      "unknown whether the rest is the same; {}, or pass --restart",
-                      stored_row_count, DescribeResumption()));
-    }
-    skipped_row_count_ += stored_row_count;
+    if (progress.stored_row_count == 0) return;
+    CheckResumptionIsUnambiguous(progress);
+    skipped_row_count_ += progress.stored_row_count;
     fmt::print(stderr,
                "resuming after row {} of an interrupted run; --restart applies all rows again\n",
                skipped_row_count_);
   }
 
-  // Returns the number of rows that earlier runs have stored.
-  uint64_t StartJob() {
+  void CheckResumptionIsUnambiguous(const JobProgress& progress) const {
+    if (options_.job_name) return;
+    std::string cause = fmt::format("has stored {} rows", progress.stored_row_count);
+    if (progress.other_update_count > 0) {
+      cause +=
+          fmt::format(", which {} other update{} may have overwritten since",
+                      progress.other_update_count, progress.other_update_count == 1 ? "" : "s");
+    }
+    if (!IsInputIdentified()) {
+      throw InputError(
+          fmt::format("an interrupted pipe with the same beginning {}, and it is "
+                      "unknown whether the rest is the same; {}, or pass --restart",
+                      cause, DescribeResumption()));
+    }
+    if (progress.other_update_count == 0 || options_.resumes_after_other_updates) return;
+    throw InputError(
+        fmt::format("an interrupted run of this file {}; pass --resume to continue after row {}, "
+                    "or --restart to apply all rows",
+                    cause, skipped_row_count_ + progress.stored_row_count));
+  }
+
+  JobProgress StartJob() {
     const boost::json::value session = command_.SendRequest("POST", "/v1/sessions");
     job_session_ = SessionId(ParseUnsigned("session", session.at("session").as_string()));
     command_.client().UseOnlySession(*job_session_);
     const std::string target =
         fmt::format("/v1/jobs?key={}&session={}", ComputeChecksum(job_name_), *job_session_);
-    return command_.SendRequest("POST", target).at("update_count").to_number<uint64_t>();
+    const boost::json::value job = command_.SendRequest("POST", target);
+    return {job.at("update_count").to_number<uint64_t>(),
+            job.at("other_update_count").to_number<uint64_t>()};
   }
 
   void FinishJob() {
@@ -245,8 +271,10 @@ class FileImport {
   bool IsInputIdentified() const { return file_rows_ || options_.job_name; }
 
   std::string DescribeResumption() const {
-    if (IsInputIdentified()) return "run the same command again to resume";
-    return fmt::format("send the same rows with --job {} to resume", job_name_);
+    const std::string_view exclusion = options_.restarts_job ? ", without --restart," : "";
+    if (IsInputIdentified())
+      return fmt::format("run the same command again{} to resume", exclusion);
+    return fmt::format("send the same rows with --job {}{} to resume", job_name_, exclusion);
   }
 
   std::string DescribeStoredRows() const {

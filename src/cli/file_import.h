@@ -1,7 +1,9 @@
 // Stores the rows of a CSV file or pipe exactly once, across interruptions.
 //
 // A file is validated before anything is sent. The rows are written within a job (log/catalog.h)
-// whose key is the input's hash, so the cluster knows how many an earlier run has stored.
+// whose key is the input's hash, so the cluster knows how many an earlier run has stored. By
+// default they are skipped only if no other update, which could have overwritten them, has been
+// stored.
 #pragma once
 
 #include "cli/client_command.h"
@@ -16,6 +18,7 @@ struct ImportOptions {
   std::optional<bool> has_site_names;
   bool replaces_links = false;
   std::optional<std::string> job_name;
+  bool resumes_after_other_updates = false;
   bool restarts_job = false;
   uint64_t skipped_row_count = 0;
   std::optional<size_t> rows_per_request;

@@ -39,6 +39,10 @@ void AddTransferOptions(CLI::App& command, ImportOptions& options) {
   command.add_flag("--restart", options.restarts_job,
                    "Do not resume an interrupted run: apply its rows again");
   command
+      .add_flag("--resume", options.resumes_after_other_updates,
+                "Resume an interrupted run even if other updates were stored since its first row")
+      ->excludes("--restart");
+  command
       .add_option_function<std::string>(
           "--skip-rows",
           [&](const std::string& text) {

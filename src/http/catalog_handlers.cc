@@ -122,7 +122,8 @@ HandlerResult HandleStartJob(Connection& connection, Request& request) {
   job.set_session(request.target.GetUnsigned("session"));
   const auto reply = co_await CallCatalog(connection, std::move(call));
   if (!reply) co_return MakeErrorResponse(reply.error());
-  co_return Response{fmt::format("{{\"update_count\":{}}}\n", reply->update_count())};
+  co_return Response{fmt::format("{{\"update_count\":{},\"other_update_count\":{}}}\n",
+                                 reply->update_count(), reply->other_update_count())};
 }
 
 HandlerResult HandleFinishJob(Connection& connection, Request& request) {

@@ -27,7 +27,8 @@ SessionId Catalog::Apply(const wire::CatalogRequest& request) {
   const SessionId session(job.session());
   SessionId previous_session;
   if (const wire::Job* previous = FindJob(job.key())) {
-    job.set_update_count(previous->update_count());
+    job = *previous;
+    job.set_session(session.value);
     previous_session = SessionId(previous->session());
     jobs_.erase(previous_session);
   }
@@ -35,8 +36,9 @@ SessionId Catalog::Apply(const wire::CatalogRequest& request) {
   return previous_session == session ? SessionId() : previous_session;
 }
 
-void Catalog::CountUpdates(SessionId session, uint64_t update_count) {
+void Catalog::CountUpdates(SessionId session, Version base_version, uint64_t update_count) {
   if (const auto job = jobs_.find(session); job != jobs_.end()) {
+    if (job->second.update_count() == 0) job->second.set_base_version(base_version.value);
     job->second.set_update_count(job->second.update_count() + update_count);
   }
 }

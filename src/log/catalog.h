@@ -22,7 +22,7 @@ class Catalog {
 
   // Returns the session that `request` ends, or session 0.
   SessionId Apply(const wire::CatalogRequest& request);
-  void CountUpdates(SessionId session, uint64_t update_count);
+  void CountUpdates(SessionId session, Version base_version, uint64_t update_count);
   void HandleExpiry(SessionId session);
 
   const wire::Job* FindJob(uint64_t key) const;

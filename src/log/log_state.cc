@@ -82,7 +82,7 @@ void LogState::RecordWrite(const EntryHeader& header) {
                  session.last_sequence);
   session.last_sequence = header.sequence;
   session.last_use = header.log_time;
-  catalog_.CountUpdates(header.session, header.update_count);
+  catalog_.CountUpdates(header.session, last_header_.version, header.update_count);
   std::vector<AppliedWrite>& writes = session.recent_writes;
   if (writes.size() == kSessionWindow) writes.erase(writes.begin());
   writes.push_back({{last_header_.version + 1, header.version}, header.payload_hash});

@@ -54,7 +54,12 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest 
   *command.mutable_catalog() = request;
   AppendCommand(command);
   if (request.has_start_job()) {
-    reply.set_update_count(catalog.FindJob(request.start_job().key())->update_count());
+    const wire::Job& job = *catalog.FindJob(request.start_job().key());
+    reply.set_update_count(job.update_count());
+    if (job.update_count() > 0) {
+      reply.set_other_update_count(tail_.last_header().version.value - job.base_version() -
+                                   job.update_count());
+    }
   }
   replies_.ReplyAfterCommit(caller, std::move(message));
 }

@@ -69,6 +69,25 @@ TEST_F(CatalogTest, ResumedJobCountsUnacknowledgedWritesAndRefusesDelayedOnes) {
   EXPECT_EQ(ResumeJob(7), 0);
 }
 
+TEST_F(CatalogTest, OtherUpdatesAreCountedFromTheFirstUpdateOfAJob) {
+  const SessionId other_session = cluster.CreateSession().value();
+  ASSERT_EQ(ResumeJob(7), 0);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(other_session, 1, 2)));
+  EXPECT_EQ(StartJob(7, session).value().other_update_count(), 0);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 5)));
+  EXPECT_EQ(StartJob(7, session).value().other_update_count(), 0);
+
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(other_session, 2, 3)));
+  ASSERT_EQ(ResumeJob(7), 5);
+  EXPECT_EQ(StartJob(7, session).value().other_update_count(), 3);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 4)));
+  cluster.TruncateAll();
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  ASSERT_EQ(ResumeJob(7), 9);
+  EXPECT_EQ(StartJob(7, session).value().other_update_count(), 3);
+}
+
 TEST_F(CatalogTest, JobsAndNamesSurviveExpiryTruncationAndEmptiedDisks) {
   ASSERT_TRUE(AddNames("Aachen\nWesel\n"));
   ASSERT_EQ(ResumeJob(7), 0);
