@@ -93,3 +93,30 @@ was too wide. The tightened checks (c571e94, d737665) pass, and are the reviewer
 | The manifest's fuzz target no longer expects the original values | The old check was wrong, since the fuzzer can forge the checksum. `test_backup.py` damages the backup's files. |
 | Sizes of deltas, bounds for dearer links, packed deletes, metric names, identity fields | They follow changed formats. The delta's size is now an upper bound instead of an equality. |
 | The certificate merge test moves; Raft tests gain spare nodes; seed ranges are split | The same assertions, counts and draws for the existing cases |
+
+## A reset under TLS was recorded as an orderly close
+
+A run with TLS on real machines (8 to 16 to 8 nodes, 10 faults, 18241d6) failed with five violations
+of `available_when_healthy`. Each was a read that ended in `RemoteDisconnected` after 3 to 9 ms, and
+each was the first request on its connection since a power loss of that node:
+
+| Client | Node | Previous response, s before the power loss | Read, s after it |
+|---|---|---|---|
+| writer-6.1 | 2 | 3.4 | 54.2 |
+| writer-7.2 | 2 | 41.6 | 60.0 |
+| writer-7.29 | 2 | 6.2 | 148.4 |
+| writer-7.12 | 0 | 47.5 | 163.0 |
+| writer-7.16 | 11 | 20.8 | 275.8 |
+
+The process that had accepted each connection died before its idle timeout of 60 s, so no server
+closed a live connection. In plaintext such a read gets ECONNRESET and is exempt. Python 3.11's
+`SSLSocket` discards errno (CPython issue 115627) and then suppresses the resulting `SSLEOFError`: the
+record has no `ConnectionResetError` at all. Against a mock server, 3.11.2 and 3.11.7 return `b""` for
+RST, FIN and `close_notify` alike. `suppress_ragged_eofs=False` is not enough: 3.11.7 then raises
+`SSLEOFError` for both RST and FIN, and the TCP state is `CLOSE` after both.
+
+The recorder now runs TLS over memory buffers, so the plain socket reports the kernel's errno. The
+checks and the exemption are unchanged. `test_connection_resets.py` runs each transport case over
+HTTP and HTTPS, and adds `close_notify` and a close during the request. Its two exempt HTTPS cases
+fail with the old recorder. The old record lacks the errno, so that run remains a failure.
+This change has had no independent review yet.

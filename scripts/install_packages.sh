@@ -3,7 +3,7 @@
 set -euo pipefail
 
 packages=(
-  ccache cmake dpkg-dev file g++ mold ninja-build protobuf-compiler python3
+  ccache cmake dpkg-dev file g++ mold ninja-build openssl protobuf-compiler python3
   libbenchmark-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev
   libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libssl-dev libxxhash-dev
   libtomlplusplus-dev zlib1g-dev

@@ -1,8 +1,11 @@
 """A reset is exempt only on a connection that was idle during a fault of its node."""
 
 import socket
+import ssl
 import struct
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -60,35 +63,82 @@ def test_resolved_write_on_stale_connection_passes():
     assert not find_violations(make_write(18, 2, ["put,3,3,1,5"], 3), 9, 11)
 
 
-def serve_connections(listener, connections, sends_reset):
-    """Answers each request with the next bytes of its connection, then closes with RST or FIN."""
+@pytest.fixture(params=["http", "https"])
+def server_context(request, tmp_path, monkeypatch):
+    """Returns None for HTTP, or a TLS context whose certificate the recorder trusts."""
+    if request.param == "http":
+        return None
+    certificate_file, key_file = tmp_path / "server.crt", tmp_path / "server.key"
+    command = "openssl req -x509 -newkey ed25519 -noenc -subj /CN=server".split()
+    command += ["-addext", "subjectAltName=IP:127.0.0.1"]
+    subprocess.run([*command, "-out", certificate_file, "-keyout", key_file], check=True)
+    monkeypatch.setenv("SPANTREE_CA_FILE", str(certificate_file))
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate_file, key_file)
+    return context
+
+
+def serve_connections(listener, context, connections, close_mode):
+    """Answers each request with the next bytes of its connection, then closes by `close_mode`."""
     for responses in connections:
-        with listener.accept()[0] as connection, connection.makefile("rb") as lines:
-            connection.settimeout(TIMEOUT_S)
+        connection = listener.accept()[0]
+        connection.settimeout(TIMEOUT_S)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if context:
+            connection = context.wrap_socket(connection, server_side=True)
+        with connection, connection.makefile("rb") as lines:
             for response in responses:
                 while lines.readline().strip():
                     pass
                 connection.sendall(response)
-            if sends_reset and responses[-1] != LAST_RESPONSE:
+            if close_mode == "reset" and responses[-1] != LAST_RESPONSE:
                 connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            if close_mode == "close_notify" and context:
+                connection.setblocking(False)
+                with suppress(ssl.SSLError):  # The client sends no close_notify.
+                    connection.unwrap()
+
+
+@contextmanager
+def open_transport(directory, context, connections, close_mode):
+    """Yields a transport to a mock server, and the future of that server's thread."""
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as executor:
+        listener.settimeout(TIMEOUT_S)
+        server = executor.submit(serve_connections, listener, context, connections, close_mode)
+        scheme = "https" if context else "http"
+        manifest = Manifest([f"{scheme}://127.0.0.1:{listener.getsockname()[1]}"], 0, 0, True, 0)
+        yield Transport(manifest, OperationLog(directory, "client"), "client"), server
+
+
+@pytest.mark.parametrize("close_mode", ["reset", "fin", "close_notify"])
+def test_close_while_request_is_sent(tmp_path, server_context, close_mode):
+    def generate_body():
+        server.result()
+        yield from (b"first", b"second")  # After a FIN, the second write fails with EPIPE.
+
+    connections = [[RESPONSE, b""]]
+    with open_transport(tmp_path, server_context, connections, close_mode) as (transport, server):
+        assert transport.send_request("read", 0, HttpRequest("/"), {}).status == 200
+        failure = transport.send_request("read", 0, HttpRequest("/", generate_body()), {})
+    assert failure.status == NO_RESPONSE
+    assert (IDLE_SINCE_KEY in failure.response) == (close_mode == "reset")
 
 
 @pytest.mark.parametrize(
-    "connections, sends_reset, has_idle_since",
+    "connections, close_mode, has_idle_since",
     [
-        pytest.param([[RESPONSE, RESPONSE, b""]], True, True, id="reused_connection"),
-        pytest.param([[b""]], True, False, id="new_connection"),
-        pytest.param([[LAST_RESPONSE], [b""]], True, False, id="reopened_connection"),
-        pytest.param([[RESPONSE, RESPONSE[:-1]]], True, False, id="reset_after_header"),
-        pytest.param([[RESPONSE, b""]], False, False, id="closed_with_fin"),
+        pytest.param([[RESPONSE, RESPONSE, b""]], "reset", True, id="reused_connection"),
+        pytest.param([[b""]], "reset", False, id="new_connection"),
+        pytest.param([[LAST_RESPONSE], [b""]], "reset", False, id="reopened_connection"),
+        pytest.param([[RESPONSE, RESPONSE[:-1]]], "reset", False, id="reset_after_header"),
+        pytest.param([[RESPONSE, b""]], "fin", False, id="closed_with_fin"),
+        pytest.param([[RESPONSE, b""]], "close_notify", False, id="closed_with_close_notify"),
     ],
 )
-def test_transport_records_idle_since(tmp_path, connections, sends_reset, has_idle_since):
-    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as executor:
-        listener.settimeout(TIMEOUT_S)
-        server = executor.submit(serve_connections, listener, connections, sends_reset)
-        manifest = Manifest([f"http://127.0.0.1:{listener.getsockname()[1]}"], 0, 0, True, 0)
-        transport = Transport(manifest, OperationLog(tmp_path, "client"), "client")
+def test_transport_records_idle_since(
+    tmp_path, server_context, connections, close_mode, has_idle_since
+):
+    with open_transport(tmp_path, server_context, connections, close_mode) as (transport, server):
         *successes, failure = [
             transport.send_request("read", 0, HttpRequest("/"), {})
             for _ in range(sum(map(len, connections)))

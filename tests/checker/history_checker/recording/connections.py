@@ -3,9 +3,11 @@
 import os
 import ssl
 from functools import cache
-from http.client import HTTPConnection, HTTPSConnection
+from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
+
+from .tls_connection import TlsConnection
 
 
 def set_credentials(ca_file: Path | None, token_file: Path | None) -> None:
@@ -41,4 +43,4 @@ def create_connection(endpoint: str, timeout_s: float) -> HTTPConnection:
     if url.scheme != "https":
         return HTTPConnection(url.netloc, timeout=timeout_s)
     context = load_tls_context(os.environ.get("SPANTREE_CA_FILE"))
-    return HTTPSConnection(url.netloc, timeout=timeout_s, context=context)
+    return TlsConnection(url.netloc, timeout_s, context)
