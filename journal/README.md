@@ -87,9 +87,11 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [workloads](workloads.md): Updates that keep hitting the tree
 - [load-generator](load-generator.md): Measuring lag and verifying a run
 - [own-gains](own-gains.md): Five changes, measured one at a time
+- [ci-time](ci-time.md): The duration of the builds, tests and linters
 
 ## Reviews
 
 - [review-findings](review-findings.md): What the simulator cannot detect
 - [review-of-speed-work](review-of-speed-work.md): The correctness of the optimizations
+- [review-of-membership](review-of-membership.md): The correctness of joining and resizing
 - [test-changes](test-changes.md): Whether each changed fault test is as strict
