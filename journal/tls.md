@@ -74,6 +74,24 @@ Three earlier pairs had imports of 2.0, 3.0 and 2.0 s in plaintext and 3.2, 3.2 
 A TLS run includes about 400 handshakes, roughly 16 µs per query, and its client thread needed a whole core that
 the machine did not always give it. A client that starts at its full rate has a backlog while its pool grows.
 
+### The plaintext lag, measured again
+
+The rise from 78-125 ms to 159-179 ms did not reproduce. `bench/run.sh metro --sites 300000 --duration 10
+--update-rate 50000` with default threads, alternating, seeds 1 to 3, all verified. A second run of 5 s sent only
+queries. The load average rose during the three rounds (13-20, 25-40, 42-45), and each TLS run came last.
+
+| Measure | 6e20e8d | f880992 | f880992 with TLS |
+|---|---|---|---|
+| Import to first answer, s | 2.1, 2.1, 1.8 | 1.3, 2.4, 2.9 | 1.5, 2.6, 2.4 |
+| p50 lag, ms | 9.0, 12.4, 18.2 | 8.6, 23.3, 18.2 | 9.7, 21.0, 18.9 |
+| p99.9 lag, ms | 19.1, 57.3, 50.2 | 18.8, 69.6, 44.8 | 50.7, 87.0, 140.3 |
+| At 10,000 queries/s: answers/s | 9,999; 10,000; 9,999 | 10,000; 9,999; 9,996 | 5,632; 6,157; 7,361 |
+| p99 query latency, ms | 1, 1, 66 | 53, 73, 69 | 1,106; 1,098; 1,090 |
+
+The client's one thread limits the TLS query rate. In one further run each, at a load average of 40, it ran for 53%
+of the time and waited for a core for the rest; in plaintext it ran for 45% and waited for 46%. It was still opening
+TLS connections after 6 s. With TLS it sustained 5,000 queries/s. The cost on an idle machine is not measured.
+
 ## Certificates and tokens
 
 - Nodes check that a peer's certificate comes from the cluster's CA, but not its host name. A member can already
