@@ -5,11 +5,11 @@ import os
 from api_client import ApiClient
 from cluster_processes import run_command, wait_until
 
-NODE_COUNT = int(os.environ.get("SPANTREE_LARGE_NODE_COUNT", 65))
+CLUSTER_SIZE = int(os.environ.get("SPANTREE_LARGE_CLUSTER_SIZE", 65))
 
 
 def test_peers_are_few_and_load_is_exact_after_hubs_die(start_cluster, tmp_path):
-    cluster = start_cluster(NODE_COUNT, "--http-threads", "1", "--compute-threads", "1")
+    cluster = start_cluster(CLUSTER_SIZE, "--http-threads", "1", "--compute-threads", "1")
     selection = ("metro", "--sites", 2000, "--seed", 3)
 
     def run_at_shard_nodes(*arguments):
