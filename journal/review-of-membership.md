@@ -22,12 +22,29 @@ one per request. That change is reasoned and has no test.
 
 | Fault | Consequence |
 |---|---|
-| `--resize --bulk` seeds 1828 and 1902 fail at f880992: one node's slot loads restart forever with "no splices from epoch" | The cluster stays available, but is not healthy and does not truncate. Both have `history_bytes=1000` and one request per epoch. A load restarts whenever one step outlasts the cell's history, normally 96 MiB; why that node's steps do was not traced. Nothing replaces a replica that reports but never loads. |
+| `--resize --bulk` seeds 1828 and 1902 fail at f880992: one node's slot loads restart forever with "no splices from epoch" | The cluster stays available, but is not healthy and does not truncate. Both have `history_bytes=1000` and one request per epoch. A load restarts whenever one step outlasts the cell's history, normally 96 MiB; see the next section. Nothing replaces a replica that reports but never loads. |
 | The first election needs every founding log member | One that is lost between 10 s before the founding and that election must be started again |
 | A paused hub can deliver a report of an earlier boot after a newer one | A voided claim counts until the next report, as with a delayed message before. The replica then needs a peer's checkpoint. By reading only. |
 | A slot's replicas have consecutive ids | Without zones, three neighbors are a whole slot: about 3% of random losses of 30 nodes in 1,000, and 0.1% of 10 |
 | A join that changes the cell count moves nearly every shard to another cell | By reading only; the cost was not measured |
 | After 12 s without a log leader, all nodes ask the seeds for a newer map | A seed then has 1,000 peers. By reading only. |
+
+## Slot loads that restart
+
+The restarts occur while `SlotLoader` reads the checkpoint: 182 of 184 traced restarts of seed 1828, and
+536 of 544 of seed 1902. The traces cover about 150 simulated seconds each, with the attempt below applied.
+
+Each block needs one label request, which fails if the cell has dropped the epoch of the previous reply.
+The load then starts again at the first block. In these seeds a block has 3 links, so a load has many steps,
+and `history_bytes=1000` retains little more than the minimum of 2 epochs. One burst of writes during any
+step discards all progress. By reading, the default configuration needs 96 MiB of history, or a tour reset,
+within one step for such a restart.
+
+| Attempt | Result |
+|---|---|
+| Complete a load once its lag stops decreasing, because `max_epoch_updates=1` might be unreachable | Wrong guess: that rule applies after the checkpoint. Seed 1902 still fails. Reverted. |
+| A minimum history size, or merging small blocks into one request | Not tried. Either only overrides the simulator's parameters. |
+| A cell retains the splices since each loader's last reply, with a timeout and a separate byte limit | Proposed, not implemented. It needs new state in `EpochHistory`. |
 
 ## Wrong guesses
 
