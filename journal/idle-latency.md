@@ -37,5 +37,8 @@ The first option is kept. It removes the hop from the coordinator to the cells, 
 changes no state. Serving all replicas from the leader saves a hop too, but its 16 replies delay the acknowledgement
 and the cells by 1 ms, so the two gains do not add.
 
+The kept change (6234e8a) then gave 20.9 and 26.6 ms in two other clusters, so the machines decide whether the target
+is met.
+
 Not built: searching on entries that the log has not committed yet. It would save about 3 ms, but a forest replica's
 history would have to roll back.

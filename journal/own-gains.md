@@ -43,9 +43,10 @@ The other two ran on one 8-core machine, in rotation: `bench/run.sh metro --site
 |---|---|---|
 | None | 58, 157, 79 | 36, 40, 32 |
 | Segments freed on the appending thread | 143, 145, 67 | 48, 36, 35 |
-| Checkpoints stay in the page cache | 96, 147 | 36, 62 |
+| Checkpoints stay in the page cache | 96, 147, 62 | 36, 62, 53 |
 
 The last row's third run had not ended after three minutes, where the others took two, and was abandoned unexamined.
+Its figures are from a repeat on another machine.
 
 - **Background segment removal: no gain in these runs**, so it was not the cause of the 300 ms stalls of
   [log-truncation.md](log-truncation.md), or not on this machine. Timed by itself, removing eight synced files of 64 MiB

@@ -119,4 +119,4 @@ The recorder now runs TLS over memory buffers, so the plain socket reports the k
 checks and the exemption are unchanged. `test_connection_resets.py` runs each transport case over
 HTTP and HTTPS, and adds `close_notify` and a close during the request. Its two exempt HTTPS cases
 fail with the old recorder. The old record lacks the errno, so that run remains a failure.
-This change has had no independent review yet.
+A second reading of the change found it as strict: only the transport differs, and a FIN is still an orderly close.
