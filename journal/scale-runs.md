@@ -1,0 +1,43 @@
+# The large runs
+
+[docs/scaling.md](../docs/scaling.md) has the results. This entry has what went wrong, and what each miss was traced to.
+
+## The full graph
+
+- The import worked at the first attempt, at 1.08M rows/s during its first bulk run.
+- At the planner's load the lag rose from about 80 to 200-260 ms every 65 s, and the read latency with it. That put
+  the cause on the forest nodes. [rebuild-stalls.md](rebuild-stalls.md) has the profile and three changes, which came
+  after these runs and have not been measured at this size on separate machines.
+- **A short trial misled again.** 500,000 updates/s had a maximum lag of 1,640 ms over 20 s, and 4,146 ms over 300 s.
+  An epoch of 349,000 updates took 147 ms to advance the slowest shard, 130 to search it, 118 to apply, 61 to plan,
+  52 to find cuts and 44 to classify.
+- A run at 350,000 updates/s was lost after 30 s: a file left by an earlier attempt made it look finished, and its
+  machines were released.
+
+## From 8 to 64 nodes
+
+- The rate ladder stops at the first 15 s trial above 1.2 s, which understates 64 nodes: 325,000 updates/s had a maximum
+  of only 771 ms. So 425,000 was tried for 300 s. It lost a forest machine, the replica moved to a shard node, and the lag
+  then reached 36 s. The guess, not traced, is that the substitute inherited a cell while it still had three slots.
+- The first measurement of reads was unusable, because most generators missed their common start time.
+
+## Resizing
+
+The first run, with 51M links, **failed the history checker** with five refused reads. They were half-open connections
+that the recorder could not recognize under TLS ([test-changes.md](test-changes.md)). It had no wrong answer, and a maximum
+lag of 1,652 ms. The repeat had the corrected recorder, a later build and the same ten faults, but only 15M links, so
+that it was shorter.
+
+A paused log member stalled the generator's writes for 1.2 to 1.4 s in both runs, with an attempt timeout of 1 s. The
+checker's clients stalled for 0.5 s.
+
+## 1,000 machines
+
+- The rehearsals were the simulator, 200 processes on one machine, and 96 processes on 32 machines. Before the run, a
+  review found that founding would have livelocked ([review-of-membership.md](review-of-membership.md)).
+- The 96 processes at first formed no cluster, because a seed without a port takes the node's own peer port.
+- The estimates were an import of 130 to 250 s and a median lag of 100 to 150 ms. Both were pessimistic: 88 s and 78 ms.
+- The p99.9 of 170 s is decided by any stall over 170 ms, so one leader failure sets it. The generator's attempt timeout
+  had been raised from 300 to 1,000 ms for fear of slow first packets, and the stall was that long. The default was not tried.
+- The killed coordinator candidate had coordinated when the run began. The lag did not rise, so it probably no longer did.
+- A warm-up of 15 s without faults had a p99.9 of 436 ms, all in its first seconds.
