@@ -9,7 +9,7 @@ of the highest lag per 100 ms was 155 ms with 4 cells, 183 with 8 and 180 with 1
 
 ## Changes
 
-Neither has been measured alone on separate machines. [epoch-bytes.md](epoch-bytes.md) has the combined result.
+[own-gains.md](own-gains.md) has each one alone, and [epoch-bytes.md](epoch-bytes.md) the combined result.
 
 - **A coordinator without shards** (f742c53), where half of the replicas remain for reads. The busiest forest node's
   bytes hardly change (280 to 296 per update, against 293 to 322), because it is then a cell. The purpose is that the

@@ -1,4 +1,4 @@
-# Measuring five changes one at a time
+# Measuring changes one at a time
 
 ## Problem
 
@@ -53,3 +53,28 @@ Its figures are from a repeat on another machine.
   took 37, 33 and 33 ms, and 0.34, 0.25 and 0.38 ms while they were held open. So it saves the appending thread 4 ms
   per segment.
 - **Dropping checkpoints from the cache: no gain in lag.** Its purpose is memory.
+
+## Six later changes
+
+The same method with a throwaway build of 1060312, `tree-hits` at 50,000 updates/s and 2,000 queries/s on `metro` with
+3M sites, verified afterwards.
+
+| Switch, on 64 one-core machines | Windows of 10 s | All |
+|---|---|---|
+| None | 111, 96, 97 | 98 |
+| Cells in placement order, not by speed | 114, 122, 122 | 120 |
+| The coordinator leads a cell | 91, 95, 102 | 96 |
+| Large deltas are relayed to all replicas | 130, 93, 95, 111 | 105 |
+
+- **Cells by speed: 18%.** The exchanges took about 10 s, so the window after each reset is left out (132, 123, 103).
+- **A coordinator without shards: no gain** at this rate. It was not compared at the sustained maximum.
+- **Large deltas to the cells only:** 7%, within the spread.
+- **Rotating a bulk run's reads over the followers: no gain.** Windows of 6 s stored 454,000 (the first), 880,000 and
+  796,000 rows/s with it, and 800,000, 896,000 and 786,000 without.
+
+With one node on an 8-core machine:
+
+- **A thread pool for background jobs:** 182, 187 and 215 ms with it, and 226, 227, 129 and 254 without. That is 9%,
+  within the spread.
+- **Compaction when idle: no clear gain** after only 6 s of updates. Batched queries per CPU second were 467,000,
+  581,000 and 649,000 with it, and 540,000, 541,000 and 591,000 without.
