@@ -19,8 +19,8 @@ alternating runs pinned to one core, on a machine overloaded about twofold:
 
 - Wrong guess: that measuring a row is bound by latency, since each row's start depends on the last. A separate
   `memchr` for the line end gave 0.94, 0.95, 0.78 against 0.86, 0.83, 0.82, and was removed.
-- The threads cover about half of the profile (rows 42%, search 8%), but their gain is **not measured**: no core
-  was idle. Unpinned, the runs took 0.79, 1.04, 0.73 with them and 0.95, 0.92, 0.93 without.
+- The threads cover about half of the profile (rows 42%, search 8%), and on an idle machine the check took
+  0.70, 0.69, 0.74 s against 0.95, 1.16, 0.72 on one core. On the busy machine, the runs took 0.79, 1.04, 0.73 with them and 0.95, 0.92, 0.93 without.
 - A whole import into three local nodes took 12.1, 10.1, 11.1, 9.8 s before and 10.2, 8.9, 11.7, 9.1 s after, so
   the difference is below the noise. The client's CPU time rose from 1.7-1.9 s to 2.6-2.7 s.
 

@@ -31,7 +31,7 @@ arrived, again and again. The mean epoch hardly gains, and the first run of each
 
 **Two thread pools.** The one pool's threads inherited the priority of their first caller, which after an import was
 the low one. A rebuild also occupied them for seconds, while the epochs ran on one thread. This change is in both
-columns above, and its own gain was not measured.
+columns above, and [own-gains.md](own-gains.md) has its own gain.
 
 **Idle replicas** rebuild their base after 3 s without an epoch, if the layers have an entry per 500 sites.
 [batched-queries.md](batched-queries.md) measured twice the query rate without layers; that was not repeated.

@@ -94,5 +94,6 @@ the final checks for lost updates. A backlog accumulates during 55 s with faults
 `max_epoch_updates=1` (one request per epoch) with `max_backlog_updates=1000000`. After the faults the
 visible version advances by about 70 per second, from 966 to 3,240 in 32 s. At the timeout the cluster
 reports healthy and the log is at version 6,646. The likely cause is that this epoch size cannot
-drain the backlog within the timeout; no longer run has confirmed that. It is not fixed, and the test
-is unchanged.
+drain the backlog within the timeout. In a diagnostic build with a tenfold timeout it drains, and all
+final checks pass. It is not fixed, and the test is unchanged. A backlog limit that follows the epoch
+size has not been tried.
