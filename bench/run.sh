@@ -5,10 +5,12 @@ set -euo pipefail
 
 print_usage() {
   cat <<USAGE
-usage: bench/run.sh metro|random|tree-hits|tree-deletes|middle-cuts|single-cuts|hubs|burst [OPTION]...
+usage: bench/run.sh WORKLOAD [OPTION]...
+
+'spantree bench --help' lists the workloads and the graphs.
 
   --sites N          sites in the graph, with about 10 links each (default 100000)
-  --graph NAME       metro, random, clusters or hubs, instead of the workload's default graph
+  --graph NAME       another graph than the workload's default
   --seed N           (default: random)
   --duration S       seconds of load (default 30)
   --nodes N          processes in the cluster (default 3)

@@ -36,9 +36,8 @@ class Recorder {
   void RecordTrace() {
     LoadGraph();
     const auto stream = workload_.CreateUpdateStream();
-    const auto burst_stream = options_.workload.kind == workload::WorkloadKind::kBurst
-                                  ? workload_.CreateBurstStream()
-                                  : nullptr;
+    const auto burst_stream =
+        options_.workload.HasBursts() ? workload_.CreateBurstStream() : nullptr;
     workload::QueryStream query_stream(workload_.graph(), 0);
     writer_.WriteArray(std::array{options_.epoch_count});
     for (uint64_t index = 0; index < options_.epoch_count; ++index) {

@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 #include <deque>
 #include <ranges>
+#include <thread>
 
 #include "client/client.h"
 
@@ -13,6 +14,9 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(3);
+// Services report their metrics to the log leader at least once per second.
+constexpr Duration kReportTimeout = std::chrono::seconds(3);
+constexpr Duration kReportPollInterval = std::chrono::milliseconds(50);
 
 // A status is null if its endpoint did not answer.
 std::vector<json::value> FetchStatuses(const std::vector<Endpoint>& endpoints,
@@ -39,13 +43,43 @@ bool HasEpochJob(const Metrics& forest_metrics) {
   return entry != forest_metrics.end() && entry->second != 0;
 }
 
+// True if the last report of `service` does not count all its work for the updates up to `version`.
+bool IsBehind(const json::value& service, uint64_t version) {
+  const json::value& metrics = service.at("metrics");
+  return metrics.as_object().contains("version") && GetNumber(metrics, "version") < version;
+}
+
+// Repeats the request until the reachable services have reported `version`. The result has no
+// counters of those that are still behind after kReportTimeout.
+json::value FetchStatusAtVersion(const Endpoint& endpoint, uint64_t version) {
+  const auto is_awaited = [&](const json::value& service) {
+    return service.at("state") != "unreachable" && IsBehind(service, version);
+  };
+  for (const auto deadline = std::chrono::steady_clock::now() + kReportTimeout;;
+       std::this_thread::sleep_for(kReportPollInterval)) {
+    json::value status = FetchStatuses({endpoint}, "full").front();
+    if (!status.is_object()) return status;
+    json::array& services = status.at("services").as_array();
+    if (std::ranges::any_of(services, is_awaited) && std::chrono::steady_clock::now() < deadline)
+      continue;
+    for (json::value& service : services) {
+      if (!IsBehind(service, version)) continue;
+      auto metrics = json::value_to<Metrics>(service.at("metrics"));
+      std::erase_if(metrics, [](const auto& metric) { return IsCounter(metric.first); });
+      service.at("metrics") = json::value_from(metrics);
+    }
+    return status;
+  }
+}
+
 }  // namespace
 
 std::optional<ClusterProbe> ProbeCluster(const std::vector<Endpoint>& endpoints) {
   const std::vector<json::value> statuses = FetchStatuses(endpoints, "node");
   const auto answer = std::ranges::find_if(statuses, &json::value::is_object);
   if (answer == statuses.end()) return std::nullopt;
-  const json::value status = FetchStatuses({endpoints[answer - statuses.begin()]}, "full").front();
+  const json::value status =
+      FetchStatusAtVersion(endpoints[answer - statuses.begin()], GetNumber(*answer, "version"));
   if (!status.is_object()) return std::nullopt;
 
   ClusterProbe probe{.version = Version(GetNumber(status, "version")),

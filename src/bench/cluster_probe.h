@@ -13,6 +13,8 @@ namespace spantree::bench {
 
 using Metrics = std::map<std::string, uint64_t>;
 
+inline bool IsCounter(std::string_view name) { return name.ends_with("_total"); }
+
 struct ClusterProbe {
   // All endpoints: the log leader, the other log nodes, the rest, and last those that did not
   // answer.
@@ -28,7 +30,8 @@ struct ClusterProbe {
 };
 
 // Asks every endpoint, because only a node itself tells which endpoint is its own. Returns nullopt
-// if none answers within a few seconds.
+// if none answers within a few seconds. The counters include the work for all updates that were
+// stored before the call.
 std::optional<ClusterProbe> ProbeCluster(const std::vector<Endpoint>& endpoints);
 
 }  // namespace spantree::bench

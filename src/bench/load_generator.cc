@@ -70,9 +70,8 @@ class LoadGenerator {
         1.0,
         std::ceil(options_.updates_per_s / options_.generator_count / kUpdatesPerSecondPerWriter)));
     result_.partition_count = writer_count * options_.generator_count;
-    const uint64_t burst_size = options_.burst_size.value_or(
-        options_.workload.kind == workload::WorkloadKind::kBurst ? workload_.GetRegionLinkCount()
-                                                                 : 0);
+    const uint64_t burst_size =
+        options_.burst_size.value_or(options_.workload.HasBursts() ? workload_.GetBurstSize() : 0);
     const Duration burst_period = ConvertSeconds(options_.burst_period_s);
     for (uint32_t partition = options_.generator_index; partition < result_.partition_count;
          partition += options_.generator_count) {
@@ -81,7 +80,9 @@ class LoadGenerator {
             {.partition_index = partition,
              .schedule = Schedule::MakeUniform(options_.updates_per_s / result_.partition_count)});
       }
-      if (const uint64_t share = (burst_size + partition) / result_.partition_count; share > 0) {
+      const uint64_t share =
+          workload::Partition{partition, result_.partition_count}.GetShare(burst_size);
+      if (share > 0) {
         result_.writers.push_back(
             {.is_burst = true,
              .partition_index = partition,

@@ -32,7 +32,7 @@ struct LoadOptions {
   BatchOptions batch;
   UpdateEncoding update_encoding = UpdateEncoding::kBinary;
 
-  std::optional<uint64_t> burst_size;  // The default is the region for kBurst, otherwise 0.
+  std::optional<uint64_t> burst_size;  // The default is the workload's, or 0.
   double burst_period_s = 10;
 
   double queries_per_s = 20'000;

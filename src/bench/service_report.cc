@@ -11,8 +11,6 @@ namespace json = boost::json;
 using NodeValues = std::map<uint64_t, double>;
 using RoleValues = std::map<std::string, NodeValues>;  // By metric.
 
-bool IsCounter(std::string_view name) { return name.ends_with("_total"); }
-
 RoleValues CollectValues(const std::map<uint64_t, Metrics>& before,
                          const std::map<uint64_t, Metrics>& after) {
   RoleValues values;

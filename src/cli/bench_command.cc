@@ -35,7 +35,7 @@ void AddScheduleOptions(CLI::App& command, bench::LoadOptions& options) {
       ->check(CLI::Range(0.0, 1.0));
   command
       .add_option("--burst-size", options.burst_size,
-                  "Updates per burst; the default is the whole region for `burst`, otherwise 0")
+                  "Updates per burst; the default is 0, except for `burst` and `tree-burst`")
       ->check(rate);
   command
       .add_option("--burst-period", options.burst_period_s,

@@ -49,18 +49,18 @@ void WriteGraph(const GenerateOptions& options) {
              graph->site_count(), file ? path.string() : "standard output");
 }
 
-// For the burst workload, bursts alternate with as many steady updates.
+// Bursts alternate with as many steady updates.
 void WriteUpdates(const GenerateOptions& options) {
   const workload::Workload workload(options.workload);
   const std::array streams = {workload.CreateUpdateStream(), workload.CreateBurstStream()};
-  const uint64_t stream_count = options.workload.kind == workload::WorkloadKind::kBurst ? 2 : 1;
+  const uint64_t stream_count = options.workload.HasBursts() ? 2 : 1;
   const std::filesystem::path path = options.output_directory / "updates.csv";
   OutputFile output(path);
   output.AppendText(kUpdatesCsvHeader);
   for (uint64_t row = 0; row < options.update_count;) {
     std::vector<Update> updates(std::min(kRowsPerChunk, options.update_count - row));
     for (Update& update : updates) {
-      update = streams[row++ / workload.GetRegionLinkCount() % stream_count]->DrawUpdate();
+      update = streams[row++ / workload.GetBurstSize() % stream_count]->DrawUpdate();
     }
     std::string text;
     AppendUpdatesCsvRows(updates, text);

@@ -8,8 +8,7 @@ namespace spantree::workload {
 class RegionStream : public PartitionStream {
  public:
   RegionStream(const Workload& workload, Partition stream_partition)
-      : PartitionStream(workload, stream_partition),
-        region_link_count_(workload.GetRegionLinkCount()) {}
+      : PartitionStream(workload, stream_partition), region_link_count_(workload.GetBurstSize()) {}
 
   Update DrawUpdate() override {
     while (!partition().OwnsLink(position_ % region_link_count_)) ++position_;

@@ -9,6 +9,8 @@ namespace spantree::workload {
 namespace {
 
 constexpr int64_t kMaxRandomCostUnits = 100'000'000;
+constexpr int64_t kUnitsPerCost = 10'000;
+constexpr uint64_t kBridgesPerPair = 4;
 constexpr uint64_t kMaxHubDegree = 2'000'000;
 
 // Cycle walking restricts the bijection MixBits to the ids outside the reserved range.
@@ -47,12 +49,64 @@ class ClusteredGraph : public SyntheticGraph {
 
  private:
   static constexpr uint64_t kClusterCount = 16;
-  static constexpr uint64_t kBridgesPerPair = 4;
 
   uint64_t DrawSite(uint64_t cluster, Random& random) const {
     const uint64_t first_site = cluster * site_count() / kClusterCount;
     return first_site + random.DrawBelow((cluster + 1) * site_count() / kClusterCount - first_site);
   }
+};
+
+class TiedGraph : public SyntheticGraph {
+ public:
+  TiedGraph(uint64_t site_count, uint64_t seed) : SyntheticGraph(site_count, 0, seed) {}
+
+  IndexedLink DrawLink(uint64_t /*link_index*/, Random& random) const override {
+    return {random.DrawBelow(site_count()), random.DrawBelow(site_count()),
+            static_cast<int64_t>(1 + random.DrawBelow(kDistinctCostCount)) * kUnitsPerCost};
+  }
+
+ private:
+  static constexpr uint64_t kDistinctCostCount = 8;
+};
+
+// A region is a range of sites. The first link of a site leads to the previous site and costs less
+// than 1. In region r, counted from 1, its other links cost between r and r + 1. So a search in
+// cost order finds the replacement of a tree link only after the links of all cheaper regions.
+class RegionGraph : public SyntheticGraph {
+ public:
+  RegionGraph(uint64_t site_count, uint64_t region_count, uint64_t seed)
+      : SyntheticGraph(site_count, 0, seed), region_count_(region_count) {}
+
+  IndexedLink DrawLink(uint64_t link_index, Random& random) const override {
+    const uint64_t site = link_index / kLinksPerSite;
+    const uint64_t region_index = site * region_count_ / site_count();
+    const bool is_first_site = site == GetFirstSite(region_index);
+    if (is_first_site && region_index > 0 && link_index % kLinksPerSite < kBridgesPerPair) {
+      return {DrawSite(region_index, random), DrawSite(region_index - 1, random),
+              DrawCostUnits(region_count_ + 1, random)};
+    }
+    if (!is_first_site && link_index % kLinksPerSite == 0) {
+      return {site, site - 1, DrawCostUnits(0, random)};
+    }
+    return {site, DrawSite(region_index, random), DrawCostUnits(region_index + 1, random)};
+  }
+
+ private:
+  // The cost is strictly between `min_cost` and min_cost + 1.
+  static int64_t DrawCostUnits(uint64_t min_cost, Random& random) {
+    return static_cast<int64_t>(min_cost * kUnitsPerCost + 1 + random.DrawBelow(kUnitsPerCost - 1));
+  }
+
+  uint64_t GetFirstSite(uint64_t region_index) const {
+    return (region_index * site_count() + region_count_ - 1) / region_count_;
+  }
+
+  uint64_t DrawSite(uint64_t region_index, Random& random) const {
+    const uint64_t first_site = GetFirstSite(region_index);
+    return first_site + random.DrawBelow(GetFirstSite(region_index + 1) - first_site);
+  }
+
+  const uint64_t region_count_;
 };
 
 }  // namespace
@@ -65,6 +119,11 @@ std::unique_ptr<SyntheticGraph> SyntheticGraph::Create(Topology topology, uint64
   }
   if (topology == Topology::kMetro) return std::make_unique<MetroGraph>(site_count, seed);
   if (topology == Topology::kClusters) return std::make_unique<ClusteredGraph>(site_count, seed);
+  if (topology == Topology::kTies) return std::make_unique<TiedGraph>(site_count, seed);
+  if (topology == Topology::kTwoRegions || topology == Topology::kSixtyFourRegions) {
+    const uint64_t region_count = topology == Topology::kTwoRegions ? 2 : 64;
+    return std::make_unique<RegionGraph>(site_count, region_count, seed);
+  }
   const uint64_t hub_degree =
       topology == Topology::kHubs ? std::min(kMaxHubDegree, site_count * 2 / 5) : 0;
   return std::make_unique<RandomGraph>(site_count, hub_degree, seed);

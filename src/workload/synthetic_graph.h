@@ -15,6 +15,10 @@ enum class Topology : uint8_t {
   kRandom,    // Uniform sites and costs.
   kClusters,  // A chain of random clusters, neighbours joined by four expensive links.
   kHubs,      // kRandom, plus four hubs of up to 2 million links each.
+  kTies,      // kRandom with 8 distinct costs.
+  // A chain of regions with disjoint cost ranges, each spanned by a path of light links.
+  kTwoRegions,
+  kSixtyFourRegions,
 };
 
 inline constexpr uint64_t kMinSiteCount = 1'000;

@@ -10,10 +10,12 @@ namespace spantree::workload {
 // tree: each update hits it, without the stream maintaining a dynamic tree.
 class TreeHitStream : public PartitionStream {
  public:
-  TreeHitStream(const Workload& workload, double delete_share, Partition stream_partition)
+  // `tree_links` is a subset of the initial tree.
+  TreeHitStream(const Workload& workload, const std::vector<uint32_t>& tree_links,
+                double delete_share, Partition stream_partition)
       : PartitionStream(workload, stream_partition),
         delete_share_(delete_share),
-        intact_links_(SelectOwnedLinks(workload.initial_tree())),
+        intact_links_(SelectOwnedLinks(tree_links)),
         max_modified_count_(intact_links_.size() / 5) {}
 
   // A tenth of the tree is modified in the steady state, so a link is seldom restored within the
@@ -32,6 +34,30 @@ class TreeHitStream : public PartitionStream {
   std::vector<uint32_t> intact_links_;
   std::vector<uint32_t> modified_links_;
   const uint64_t max_modified_count_;
+};
+
+// One burst deletes or raises random links of the initial tree, and the next one restores them.
+class TreeBurstStream : public PartitionStream {
+ public:
+  TreeBurstStream(const Workload& workload, Partition stream_partition)
+      : PartitionStream(workload, stream_partition),
+        tree_links_(SelectOwnedLinks(workload.initial_tree())),
+        burst_size_(stream_partition.GetShare(workload.GetBurstSize())) {}
+
+  Update DrawUpdate() override {
+    const uint64_t index = update_count_ % burst_size_;
+    if (update_count_++ / burst_size_ % 2 == 1) return MakeRestore(tree_links_[index]);
+    // One step of a Fisher-Yates shuffle.
+    std::swap(tree_links_[index],
+              tree_links_[index + random().DrawBelow(tree_links_.size() - index)]);
+    return random().DrawBool(0.5) ? MakeDelete(tree_links_[index])
+                                  : DrawReprice(tree_links_[index], 1.1, 3);
+  }
+
+ private:
+  std::vector<uint32_t> tree_links_;  // The first `burst_size_` belong to the current burst.
+  const uint64_t burst_size_;
+  uint64_t update_count_ = 0;
 };
 
 // Deletes and restores each of `tree_links` in turn, so that each delete cuts the initial tree.

@@ -14,7 +14,7 @@ namespace spantree::workload {
 namespace {
 
 constexpr uint64_t kQuerySeedOffset = 0x3000'0000'0000;
-constexpr uint64_t kMaxRegionLinkCount = 400'000;
+constexpr uint64_t kMaxBurstSize = 400'000;
 
 std::vector<uint32_t> GetInitialTree(const SyntheticGraph& graph, const WorkloadOptions& options) {
   if (options.cache_directory.empty()) return ComputeInitialTree(graph, options.thread_count);
@@ -25,6 +25,16 @@ std::vector<uint32_t> GetInitialTree(const SyntheticGraph& graph, const Workload
                   static_cast<int>(options.GetTopology()), options.site_count, options.seed));
 }
 
+// In a graph of regions, the upper half of the sites forms the most expensive ones.
+std::vector<uint32_t> SelectUpperTreeLinks(const Workload& workload) {
+  const SyntheticGraph& graph = workload.graph();
+  std::vector<uint32_t> link_indexes = workload.initial_tree();
+  std::erase_if(link_indexes, [&](uint32_t link_index) {
+    return graph.GetIndexedLink(link_index).site_a < graph.site_count() / 2;
+  });
+  return link_indexes;
+}
+
 }  // namespace
 
 Topology WorkloadOptions::GetTopology() const {
@@ -32,6 +42,8 @@ Topology WorkloadOptions::GetTopology() const {
   if (kind == WorkloadKind::kRandom || kind == WorkloadKind::kMiddleCuts ||
       kind == WorkloadKind::kSingleCuts)
     return Topology::kRandom;
+  if (kind == WorkloadKind::kPriceRegions) return Topology::kTwoRegions;
+  if (kind == WorkloadKind::kTies) return Topology::kTies;
   return kind == WorkloadKind::kHubs ? Topology::kHubs : Topology::kMetro;
 }
 
@@ -43,16 +55,23 @@ const std::map<std::string, WorkloadKind>& GetWorkloadNames() {
       {"middle-cuts", WorkloadKind::kMiddleCuts},
       {"hubs", WorkloadKind::kHubs},
       {"burst", WorkloadKind::kBurst},
+      {"price-regions", WorkloadKind::kPriceRegions},
+      {"ties", WorkloadKind::kTies},
+      {"tree-burst", WorkloadKind::kTreeBurst},
       {"tree-deletes", WorkloadKind::kTreeDeletes},
       {"single-cuts", WorkloadKind::kSingleCuts}};
   return names;
 }
 
 const std::map<std::string, Topology>& GetTopologyNames() {
-  static const std::map<std::string, Topology> names = {{"metro", Topology::kMetro},
-                                                        {"random", Topology::kRandom},
-                                                        {"clusters", Topology::kClusters},
-                                                        {"hubs", Topology::kHubs}};
+  static const std::map<std::string, Topology> names = {
+      {"metro", Topology::kMetro},
+      {"random", Topology::kRandom},
+      {"clusters", Topology::kClusters},
+      {"hubs", Topology::kHubs},
+      {"ties", Topology::kTies},
+      {"regions-2", Topology::kTwoRegions},
+      {"regions-64", Topology::kSixtyFourRegions}};
   return names;
 }
 
@@ -86,9 +105,15 @@ Workload::Workload(const WorkloadOptions& options)
 }
 
 std::unique_ptr<UpdateStream> Workload::CreateUpdateStream(Partition partition) const {
-  if (kind_ == WorkloadKind::kTreeHits || kind_ == WorkloadKind::kTreeDeletes) {
+  if (kind_ == WorkloadKind::kTreeHits || kind_ == WorkloadKind::kTies ||
+      kind_ == WorkloadKind::kTreeDeletes) {
     return std::make_unique<TreeHitStream>(
-        *this, /*delete_share=*/kind_ == WorkloadKind::kTreeHits ? 0.5 : 1, partition);
+        *this, initial_tree_, /*delete_share=*/kind_ == WorkloadKind::kTreeDeletes ? 1 : 0.5,
+        partition);
+  }
+  if (kind_ == WorkloadKind::kPriceRegions) {
+    return std::make_unique<TreeHitStream>(*this, SelectUpperTreeLinks(*this), /*delete_share=*/1,
+                                           partition);
   }
   if (kind_ == WorkloadKind::kSingleCuts)
     return std::make_unique<SingleCutStream>(*this, middle_links_, partition);
@@ -100,11 +125,13 @@ std::unique_ptr<UpdateStream> Workload::CreateUpdateStream(Partition partition) 
 }
 
 std::unique_ptr<UpdateStream> Workload::CreateBurstStream(Partition partition) const {
+  if (kind_ == WorkloadKind::kTreeBurst) return std::make_unique<TreeBurstStream>(*this, partition);
   return std::make_unique<RegionStream>(*this, partition);
 }
 
-uint64_t Workload::GetRegionLinkCount() const {
-  return std::min(kMaxRegionLinkCount, graph_->link_count() / 10);
+uint64_t Workload::GetBurstSize() const {
+  return std::min(kMaxBurstSize, kind_ == WorkloadKind::kTreeBurst ? graph_->site_count() / 5
+                                                                   : graph_->link_count() / 10);
 }
 
 std::vector<uint64_t> Workload::CountCrossingLinks(size_t thread_count) const {

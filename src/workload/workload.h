@@ -29,7 +29,10 @@ enum class WorkloadKind : uint8_t {
   kMiddleCuts,
   kSingleCuts,
   kHubs,
-  kBurst
+  kBurst,
+  kPriceRegions,
+  kTies,
+  kTreeBurst
 };
 
 const std::map<std::string, WorkloadKind>& GetWorkloadNames();
@@ -37,6 +40,9 @@ const std::map<std::string, Topology>& GetTopologyNames();
 
 struct WorkloadOptions {
   Topology GetTopology() const;
+  bool HasBursts() const {
+    return kind == WorkloadKind::kBurst || kind == WorkloadKind::kTreeBurst;
+  }
 
   WorkloadKind kind = WorkloadKind::kMetro;
   uint64_t site_count = 100'000;
@@ -56,6 +62,8 @@ struct Partition {
   uint64_t stream_seed = 0;  // Selects another sequence of updates on the same graph.
 
   bool OwnsLink(uint64_t link_index) const { return MixBits(link_index) % count == index; }
+  // The results of all partitions add up to `update_count`.
+  uint64_t GetShare(uint64_t update_count) const { return (update_count + index) / count; }
 };
 
 class UpdateStream {
@@ -86,11 +94,13 @@ class Workload {
   // Link indexes, in increasing (cost, link id) order.
   const std::vector<uint32_t>& initial_tree() const { return initial_tree_; }
 
-  // For kBurst this is the background traffic, equal to that of kMetro.
+  // For a workload with bursts this is the background traffic, equal to that of kMetro.
   std::unique_ptr<UpdateStream> CreateUpdateStream(Partition partition = {}) const;
-  // Reprices one region of GetRegionLinkCount() links, alternately up and down.
+  // Reprices one region, alternately up and down. For kTreeBurst it alternately modifies and
+  // restores tree links.
   std::unique_ptr<UpdateStream> CreateBurstStream(Partition partition = {}) const;
-  uint64_t GetRegionLinkCount() const;
+  // The updates of one burst, over all partitions.
+  uint64_t GetBurstSize() const;
   // For kSingleCuts, the crossing links of each of its cuts, in their order. Otherwise empty.
   std::vector<uint64_t> CountCrossingLinks(size_t thread_count) const;
 

@@ -16,7 +16,8 @@ using namespace std::chrono_literals;
 class ImportedApi : public FakeApi {
  public:
   void GetStatus(StatusDetail /*detail*/, Callback<ClusterStatus> callback) override {
-    callback(ClusterStatus{.bounds = {.last_version = Version(10'000)}});
+    callback(
+        ClusterStatus{.bounds = {.last_version = Version(10'000)}, .services = list_services()});
   }
   void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
                      Callback<QueryResults> callback) override {
@@ -28,6 +29,9 @@ class ImportedApi : public FakeApi {
   }
 
   std::function<Version(Version)> map_version = std::identity();
+  std::function<std::vector<ServiceStatus>()> list_services = [] {
+    return std::vector<ServiceStatus>();
+  };
 };
 
 class LoadGeneratorTest : public testing::Test {
@@ -61,6 +65,27 @@ TEST_F(LoadGeneratorTest, AppliesItsShareOfTheScheduleOnceDespiteLostAcknowledge
   EXPECT_EQ(result.invisible_count, 0);
   EXPECT_EQ(result.stale_answer_count, 0);
   EXPECT_EQ(result.write_error_counts.at("outcome_unknown"), 3);
+}
+
+TEST_F(LoadGeneratorTest, InitialCountersIncludeTheWholeImport) {
+  api.list_services = [request_count = 0]() mutable -> std::vector<ServiceStatus> {
+    const uint64_t forest_version = ++request_count < 4 ? 6'000 : 10'000;
+    const uint64_t shard_version = request_count < 6 ? 6'000 : 10'000;
+    return {{0,
+             "forest",
+             "serving",
+             {{"version", forest_version}, {"tree_changes_total", forest_version / 10}}},
+            {0,
+             "shard",
+             "serving",
+             {{"version", shard_version}, {"searches_total", shard_version / 100}}},
+            {1, "forest", "unreachable", {{"version", 0}, {"tree_changes_total", 0}}}};
+  };
+  const auto server = api.StartServer();
+  ClusterProbe probe = ProbeCluster({GetEndpoint(*server)}).value();
+  EXPECT_EQ(probe.metrics["forest"][0]["tree_changes_total"], 1'000);
+  EXPECT_EQ(probe.metrics["shard"][0]["searches_total"], 100);
+  EXPECT_FALSE(probe.metrics["forest"][1].contains("tree_changes_total"));
 }
 
 TEST_F(LoadGeneratorTest, CountsEveryQueryOfABatch) {

@@ -11,8 +11,9 @@ from cluster_processes import BINARY, REPOSITORY, TIMEOUT_S, find_free_ports, ru
 LIGHT_LOAD = ("--duration", "1", "--update-rate", "4000", "--query-rate", "1000")
 
 
-def test_script_prints_the_lag_last(tmp_path):
-    command = [REPOSITORY / "bench/run.sh", "burst", "--sites", "1000", "--seed", "1", *LIGHT_LOAD]
+@pytest.mark.parametrize("workload, burst_update_count", [("burst", 2040), ("tree-burst", 400)])
+def test_script_prints_the_lag_last(tmp_path, workload, burst_update_count):
+    command = [REPOSITORY / "bench/run.sh", workload, "--sites", "1000", "--seed", "1", *LIGHT_LOAD]
     command += ["--burst-period=0.4", "--binary", BINARY, "--output-dir", tmp_path]
     command += ["--base-port", str(find_free_ports(12))]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
@@ -20,10 +21,14 @@ def test_script_prints_the_lag_last(tmp_path):
     summary = json.loads((tmp_path / "summary.json").read_text())
     assert result.stdout.endswith(f"\np99.9 lag: {summary['lag_ms']['p99.9']:.1f} ms\n")
     assert re.search(r"verified: [1-9]\d* of \d+ answers", result.stdout)
-    assert (summary["steady_lag_ms"]["count"], summary["burst_lag_ms"]["count"]) == (4000, 2040)
+    assert summary["steady_lag_ms"]["count"] == 4000
+    assert summary["burst_lag_ms"]["count"] == burst_update_count
 
 
-@pytest.mark.parametrize("workload", ["random", "tree-hits", "middle-cuts", "hubs", "single-cuts"])
+@pytest.mark.parametrize(
+    "workload",
+    ["random", "tree-hits", "middle-cuts", "hubs", "single-cuts", "price-regions", "ties"],
+)
 def test_verify_needs_every_writers_updates(start_cluster, tmp_path, workload):
     cluster = start_cluster(1)
     selection = (workload, "--sites", 1000, "--seed", 2)

@@ -92,7 +92,8 @@ class TopologyTest : public testing::TestWithParam<Topology> {
 
 INSTANTIATE_TEST_SUITE_P(All, TopologyTest,
                          testing::Values(Topology::kMetro, Topology::kRandom, Topology::kClusters,
-                                         Topology::kHubs));
+                                         Topology::kHubs, Topology::kTies, Topology::kTwoRegions,
+                                         Topology::kSixtyFourRegions));
 
 TEST_P(TopologyTest, RowsAreDistinctAndInitialTreeIsMinimum) {
   const Workload workload = CreateWorkload(WorkloadKind::kMetro);
@@ -245,12 +246,97 @@ TEST(WorkloadTest, BurstsRepriceOneRegionUpAndDown) {
   GraphModel model(workload.graph());
   const auto stream = workload.CreateBurstStream();
   for (const bool is_raise : {true, false, true}) {
-    for (uint64_t index = 0; index < workload.GetRegionLinkCount(); ++index) {
+    for (uint64_t index = 0; index < workload.GetBurstSize(); ++index) {
       const Update update = stream->DrawUpdate();
       ASSERT_EQ(update.link.cost > model.GetLink(update.link.id).cost, is_raise);
       model.Apply(update);
     }
   }
+}
+
+TEST_P(TopologyTest, TreeBurstsOfConcurrentStreamsHitTheTreeAndThenRestoreIt) {
+  const Workload workload = CreateWorkload(WorkloadKind::kTreeBurst);
+  ASSERT_EQ(workload.GetBurstSize(), 200);
+  const GraphModel initial_model(workload.graph());
+  const std::set<LinkId> initial_tree = initial_model.ComputeTree();
+  uint64_t total_size = 0;
+  for (Partition partition{0, 3}; partition.index < partition.count; ++partition.index) {
+    const auto stream = workload.CreateBurstStream(partition);
+    const uint64_t burst_size = partition.GetShare(workload.GetBurstSize());
+    total_size += burst_size;
+    for (int cycle = 0; cycle < 3; ++cycle) {
+      std::set<LinkId> modified_ids;
+      for (uint64_t index = 0; index < burst_size; ++index) {
+        const Update update = stream->DrawUpdate();
+        ASSERT_TRUE(initial_tree.contains(update.link.id));
+        ASSERT_TRUE(update.operation == Operation::kDelete ||
+                    update.link.cost > initial_model.GetLink(update.link.id).cost);
+        ASSERT_TRUE(modified_ids.insert(update.link.id).second);
+      }
+      while (!modified_ids.empty()) {
+        const Update update = stream->DrawUpdate();
+        ASSERT_EQ(modified_ids.erase(update.link.id), 1);
+        ASSERT_EQ(update, Update::MakePut(initial_model.GetLink(update.link.id)));
+      }
+    }
+  }
+  EXPECT_EQ(total_size, 200);
+}
+
+TEST(WorkloadTest, SteadyUpdatesLeaveMostLinksOfATreeBurstInTheTree) {
+  for (const Topology topology : {Topology::kMetro, Topology::kHubs, Topology::kTwoRegions}) {
+    const Workload workload({WorkloadKind::kTreeBurst, /*site_count=*/1'003, /*seed=*/7, topology});
+    GraphModel model(workload.graph());
+    const auto steady_stream = workload.CreateUpdateStream();
+    for (int index = 0; index < 100'000; ++index) model.Apply(steady_stream->DrawUpdate());
+    const std::set<LinkId> tree = model.ComputeTree();
+    const auto burst_stream = workload.CreateBurstStream();
+    int hit_count = 0;
+    for (int index = 0; index < 200; ++index)
+      hit_count += tree.contains(burst_stream->DrawUpdate().link.id);
+    EXPECT_GE(hit_count, 160);
+  }
+}
+
+TEST(WorkloadTest, PriceRegionsHaveDisjointCostsAndUpdatesInTheExpensiveHalf) {
+  for (const auto& [topology, region_count] :
+       {std::pair(Topology::kTwoRegions, 2), std::pair(Topology::kSixtyFourRegions, 64)}) {
+    const Workload workload(
+        {WorkloadKind::kPriceRegions, /*site_count=*/1'280, /*seed=*/3, topology});
+    const SyntheticGraph& graph = workload.graph();
+    std::map<int64_t, int> counts_by_whole_cost;
+    for (uint64_t index = 0; index < graph.link_count(); ++index) {
+      const IndexedLink link = graph.GetIndexedLink(index);
+      const int64_t whole_cost = link.cost_units / 10'000;
+      ++counts_by_whole_cost[whole_cost];
+      if (whole_cost == 0) {
+        ASSERT_EQ(link.site_a, link.site_b + 1);
+      } else if (whole_cost <= region_count) {
+        ASSERT_EQ(1 + link.site_a * region_count / 1'280, whole_cost);
+        ASSERT_EQ(1 + link.site_b * region_count / 1'280, whole_cost);
+      }
+    }
+    EXPECT_EQ(counts_by_whole_cost[0], 1'280 - region_count);
+    EXPECT_EQ(counts_by_whole_cost[region_count + 1], 4 * (region_count - 1));
+
+    std::set<LinkId> expensive_tree_ids;
+    for (const uint32_t index : workload.initial_tree()) {
+      if (index >= graph.link_count() / 2) expensive_tree_ids.insert(graph.GetLinkId(index));
+    }
+    const auto stream = workload.CreateUpdateStream();
+    for (int index = 0; index < 2'000; ++index) {
+      const Update update = stream->DrawUpdate();
+      ASSERT_NE(update.operation, Operation::kReprice);
+      ASSERT_TRUE(expensive_tree_ids.contains(update.link.id));
+    }
+  }
+}
+
+TEST(WorkloadTest, TiesHasEightDistinctCosts) {
+  const auto graph = CreateGraph({.kind = WorkloadKind::kTies, .site_count = 1'000});
+  std::set<Cost> costs;
+  for (uint64_t row = 0; row < graph->link_count(); ++row) costs.insert(graph->GetRow(row).cost);
+  EXPECT_EQ(costs.size(), 8);
 }
 
 TEST(WorkloadTest, RejectsInvalidSizes) {

@@ -151,9 +151,12 @@ void ShardService::SendResult(Address cell, wire::SlotResult result) {
 void ShardService::FillReport(wire::ServiceReport& report) {
   uint64_t link_count = 0;
   uint64_t reserved_bytes = 0;
+  std::optional<Version> min_version;
   for (const auto& [slot, replica] : replicas_) {
     replica->FillReport(*report.add_replicas());
     link_count += replica->GetLinkCount();
+    const Version version = replica->store() != nullptr ? replica->store()->version() : Version(0);
+    min_version = std::min(min_version.value_or(version), version);
     reserved_bytes += replica->GetReservedMemoryBytes();
   }
   // Freed pages stay resident, so the node would stay full after losing links. Near its peak link
@@ -165,6 +168,7 @@ void ShardService::FillReport(wire::ServiceReport& report) {
   report.set_free_memory_bytes(free_bytes - std::min(free_bytes, reserved_bytes));
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "slots", replicas_.size());
+  if (min_version) AddMetric(metrics, "version", min_version->value);
   AddMetric(metrics, "links", link_count);
   AddMetric(metrics, "searches_total", search_count_);
   AddMetric(metrics, "examined_links_total", examined_count_);
