@@ -23,6 +23,20 @@ paths:
                 properties:
                   session: {$ref: "#/components/schemas/Id"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/{session}:
+    delete:
+      operationId: closeSession
+      summary: Close a session, whose later writes and retries are refused
+      security: [{token: [write]}, {}]
+      parameters:
+        - {name: session, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: The session is closed, or was not open
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/updates:
     post:
       operationId: applyUpdates
@@ -350,6 +364,7 @@ paths:
           example: "7"
           schema: {$ref: "#/components/schemas/Id"}
         - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: restart, in: query, description: Count from 0, schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The number of updates that the job has stored, and of all others since its first

@@ -21,18 +21,12 @@ ImportJob::ImportJob(ClientCommand& command, const ImportOptions& options, uint6
       options_(options),
       name_(options.job_name.value_or(DeriveJobName(options, content_hash))),
       is_input_identified_(!is_pipe || options.job_name) {
-  StartJob();
-  if (!options.restarts_job) return;
-  FinishJob();
-  StartJob();
-}
-
-void ImportJob::StartJob() {
   const boost::json::value session = command_.SendRequest("POST", "/v1/sessions");
   session_ = SessionId(ParseUnsigned("session", session.at("session").as_string()));
   command_.client().UseOnlySession(session_);
   const boost::json::value job = command_.SendRequest(
-      "POST", fmt::format("/v1/jobs?key={}&session={}", ComputeChecksum(name_), session_));
+      "POST", fmt::format("/v1/jobs?key={}&session={}&restart={}", ComputeChecksum(name_), session_,
+                          options.restarts_job));
   stored_row_count_ = job.at("update_count").to_number<uint64_t>();
   other_update_count_ = job.at("other_update_count").to_number<uint64_t>();
 }

@@ -23,8 +23,6 @@ class ImportJob {
   std::string DescribeResumption() const;
 
  private:
-  void StartJob();
-
   ClientCommand& command_;
   const ImportOptions& options_;
   std::string name_;

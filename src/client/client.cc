@@ -107,7 +107,10 @@ Client::Client(boost::asio::io_context& io_context, ClientOptions options)
     : transport_(std::make_shared<Transport>(io_context, std::move(options))),
       write_session_(std::make_shared<WriteSession>(transport_)) {}
 
-Client::~Client() { transport_->Close(); }
+Client::~Client() {
+  transport_->Close();
+  write_session_->CloseLastSession();
+}
 
 void Client::Write(std::span<const Update> updates, Callback<VersionRange> callback) {
   WriteInBulk(updates, BulkRole::kNone, std::move(callback));

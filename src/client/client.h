@@ -25,6 +25,7 @@ namespace spantree {
 class Client {
  public:
   Client(boost::asio::io_context& io_context, ClientOptions options);
+  // If the client has a session, this blocks for one attempt to close it.
   ~Client();
 
   // Applies 1 to kMaxUpdatesPerRequest updates exactly once, in the order of the calls. Callbacks

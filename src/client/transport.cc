@@ -225,6 +225,10 @@ Duration Transport::GetAttemptTimeout(size_t body_bytes) const {
   return options_.attempt_timeout + static_cast<int64_t>(body_bytes) * kTimeoutPerBodyByte;
 }
 
+const Endpoint& Transport::GetHealthiestEndpoint() const {
+  return std::ranges::min_element(pools_, {}, &Pool::health)->endpoint;
+}
+
 void Transport::AdmitRead(Task start) {
   if (running_read_count_ == options_.max_concurrent_reads) {
     waiting_reads_.push_back(std::move(start));

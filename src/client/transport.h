@@ -40,6 +40,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   // The delay before the next attempt, or nullopt if the call has to fail.
   std::optional<Duration> ScheduleRetry(RetryState& state);
   Duration GetAttemptTimeout(size_t body_bytes) const;
+  const Endpoint& GetHealthiestEndpoint() const;
 
   // Runs the coroutine that `operation` returns, and passes its result to `callback` unless the
   // transport is closed. An exception from the coroutine or the callback leaves io_context::run.

@@ -1,5 +1,6 @@
 #include "client/write_session.h"
 
+#include "client/blocking_call.h"
 #include "format/json_responses.h"
 #include "graph/check.h"
 
@@ -44,9 +45,25 @@ void WriteSession::Write(std::string body, size_t update_count, BulkRole bulk_ro
 
 void WriteSession::UseOnlySession(SessionId session) {
   SPANTREE_CHECK(writes_.empty(), "pending_write_count={}", writes_.size());
-  session_ = session;
+  last_session_ = session_ = session;
   first_sequence_ = 1;
   renews_session_ = false;
+}
+
+void WriteSession::CloseLastSession() {
+  if (!last_session_) return;
+  const HttpRequest request{.method = "DELETE",
+                            .target = fmt::format("/v1/sessions/{}", *last_session_)};
+  Duration timeout = transport_->GetAttemptTimeout(0);
+  boost::asio::io_context io_context(1);
+  const auto transport = std::make_shared<Transport>(
+      io_context, ClientOptions{.endpoints = {transport_->GetHealthiestEndpoint()}});
+  std::ignore = RunUntilComplete<HttpResponse>(io_context, [&](Callback<HttpResponse> callback) {
+    transport->Spawn(
+        [&] { return transport->SendAttempt(request, Routing::kFirstEndpoint, timeout); },
+        std::move(callback));
+  });
+  transport->Close();
 }
 
 void WriteSession::Advance() {
@@ -73,7 +90,7 @@ void WriteSession::OpenSession() {
                                [this, self = shared_from_this()](Result<SessionId> session) {
                                  --running_call_count_;
                                  if (session) {
-                                   session_ = *session;
+                                   last_session_ = session_ = *session;
                                  } else {
                                    failure_ = Failure{first_sequence_, session.error()};
                                  }

@@ -21,6 +21,9 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   void Write(std::string body, size_t update_count, BulkRole bulk_role,
              Callback<VersionRange> callback);
   void UseOnlySession(SessionId session);
+  // Blocks for one attempt, without running the transport's io_context. If that fails, the session
+  // expires.
+  void CloseLastSession();
 
  private:
   enum class State : uint8_t { kWaiting, kInFlight, kAcknowledged };
@@ -50,6 +53,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   std::shared_ptr<Transport> transport_;
   std::deque<PendingWrite> writes_;
   std::optional<SessionId> session_;
+  std::optional<SessionId> last_session_;  // Outlasts a failure, which resets session_.
   bool renews_session_ = true;
   uint64_t first_sequence_ = 1;  // Of writes_.front().
   size_t running_call_count_ = 0;

@@ -66,6 +66,7 @@ HandlerResult HandleStartJob(Connection& connection, Request& request) {
   wire::Job& job = *call.mutable_start_job();
   job.set_key(request.target.GetUnsigned("key"));
   job.set_session(request.target.GetUnsigned("session"));
+  call.set_restarts_job(request.target.GetFlag("restart"));
   const auto reply = co_await CallCatalog(connection, std::move(call));
   if (!reply) co_return MakeErrorResponse(reply.error());
   co_return Response{fmt::format("{{\"update_count\":{},\"other_update_count\":{}}}\n",

@@ -11,6 +11,7 @@ inline constexpr size_t kMinBulkBodyBytes = 64 << 10;
 
 // update_handlers.cc
 HandlerResult HandleCreateSession(Connection& connection, Request& request);
+HandlerResult HandleCloseSession(Connection& connection, Request& request);
 HandlerResult HandleUpdates(Connection& connection, Request& request);
 
 // catalog_handlers.cc

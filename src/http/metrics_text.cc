@@ -27,7 +27,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"log", "term", "Raft term; it increases with each election."},
     {"log", "commit_index", "Index of the last entry that is known to be committed."},
     {"log", "disk_bytes", "Size of the log's segments."},
-    {"log", "sessions", "Client sessions that have not expired."},
+    {"log", "sessions", "Open client sessions."},
     {"forest", "version", "Version at which this replica answers."},
     {"forest", "sites", "Sites in the graph."},
     {"forest", "is_cell", "1 if this replica leads a cell."},

@@ -1,4 +1,5 @@
 #include "format/csv_reader.h"
+#include "format/fields.h"
 #include "format/json_requests.h"
 #include "format/json_responses.h"
 #include "http/handlers.h"
@@ -66,6 +67,13 @@ HandlerResult HandleCreateSession(Connection& connection, Request&) {
   const auto session = co_await connection.CallApi<SessionId>(&Api::CreateSession);
   if (!session) co_return MakeErrorResponse(session.error());
   co_return Response{FormatSession(*session)};
+}
+
+HandlerResult HandleCloseSession(Connection& connection, Request& request) {
+  wire::CatalogRequest call;
+  call.set_close_session(ParseUnsigned("session", request.path_argument));
+  const auto reply = co_await CallCatalog(connection, std::move(call));
+  co_return reply ? Response{"{}\n"} : MakeErrorResponse(reply.error());
 }
 
 HandlerResult HandleUpdates(Connection& connection, Request& request) {

@@ -3,56 +3,26 @@
 namespace spantree {
 
 Catalog::Catalog(const wire::CatalogSnapshot& snapshot)
-    : unindexed_site_names_(snapshot.site_names()) {
-  for (const wire::Job& job : snapshot.jobs()) jobs_.emplace(job.session(), job);
-}
+    : job_table_(snapshot), unindexed_site_names_(snapshot.site_names()) {}
 
 wire::CatalogSnapshot Catalog::MakeSnapshot() const {
   wire::CatalogSnapshot snapshot;
-  for (const auto& [session, job] : jobs_) *snapshot.add_jobs() = job;
+  job_table_.FillSnapshot(snapshot);
   snapshot.set_site_names(site_names_.lines() + unindexed_site_names_);
   return snapshot;
 }
 
 SessionId Catalog::Apply(const wire::CatalogRequest& request) {
+  if (request.has_close_session()) return SessionId(request.close_session());
   if (request.has_finish_job_of_session()) {
-    const SessionId session(request.finish_job_of_session());
-    return jobs_.erase(session) > 0 ? session : SessionId();
+    return job_table_.FinishJob(SessionId(request.finish_job_of_session()));
   }
-  if (!request.has_start_job()) {
-    unindexed_site_names_ += request.add_site_names();
-    return {};
+  if (request.has_start_job()) {
+    const wire::Job& job = request.start_job();
+    return job_table_.StartJob(job.key(), SessionId(job.session()), request.restarts_job());
   }
-  wire::Job job = request.start_job();
-  const SessionId session(job.session());
-  SessionId previous_session;
-  if (const wire::Job* previous = FindJob(job.key())) {
-    job = *previous;
-    job.set_session(session.value);
-    previous_session = SessionId(previous->session());
-    jobs_.erase(previous_session);
-  }
-  jobs_[session] = job;
-  return previous_session == session ? SessionId() : previous_session;
-}
-
-void Catalog::CountUpdates(SessionId session, Version base_version, uint64_t update_count) {
-  if (const auto job = jobs_.find(session); job != jobs_.end()) {
-    if (job->second.update_count() == 0) job->second.set_base_version(base_version.value);
-    job->second.set_update_count(job->second.update_count() + update_count);
-  }
-}
-
-void Catalog::HandleExpiry(SessionId session) {
-  const auto job = jobs_.find(session);
-  if (job != jobs_.end() && job->second.update_count() == 0) jobs_.erase(job);
-}
-
-const wire::Job* Catalog::FindJob(uint64_t key) const {
-  for (const auto& [session, job] : jobs_) {
-    if (job.key() == key) return &job;
-  }
-  return nullptr;
+  unindexed_site_names_ += request.add_site_names();
+  return {};
 }
 
 const SiteNameTable& Catalog::GetSiteNames() const {

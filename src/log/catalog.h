@@ -1,18 +1,10 @@
 // The part of the log's state that outlives sessions: site names and unfinished jobs.
-//
-// A job counts the updates that successive sessions have stored under one key, so that a client
-// can resume an input exactly. It has one session at a time: starting it again ends the previous
-// one, whose delayed requests are then refused. A job with a nonzero count is never evicted.
 #pragma once
 
-#include <map>
-
 #include "graph/site_names.h"
-#include "wire/catalog.pb.h"
+#include "log/job_table.h"
 
 namespace spantree {
-
-inline constexpr size_t kMaxJobCount = 16'384;
 
 class Catalog {
  public:
@@ -22,15 +14,13 @@ class Catalog {
 
   // Returns the session that `request` ends, or session 0.
   SessionId Apply(const wire::CatalogRequest& request);
-  void CountUpdates(SessionId session, Version base_version, uint64_t update_count);
-  void HandleExpiry(SessionId session);
 
-  const wire::Job* FindJob(uint64_t key) const;
-  const std::map<SessionId, wire::Job>& jobs() const { return jobs_; }
+  JobTable& job_table() { return job_table_; }
+  const JobTable& job_table() const { return job_table_; }
   const SiteNameTable& GetSiteNames() const;
 
  private:
-  std::map<SessionId, wire::Job> jobs_;
+  JobTable job_table_;
   // Only a leader looks names up, so followers and compaction do not spend the time to index them.
   mutable SiteNameTable site_names_;
   mutable std::string unindexed_site_names_;

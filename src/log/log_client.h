@@ -19,6 +19,7 @@ struct WriteRequest {
   std::string encoded_updates;
   // Lets a request of puts join a bulk run. Success then means stored, but not soon visible.
   BulkRole bulk_role = BulkRole::kNone;
+  std::string site_names;  // As in SiteNameTable::lines(). A refused request stores none of them.
 };
 
 // The updates (from_version, version] of one or more whole requests.

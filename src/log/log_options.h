@@ -6,8 +6,8 @@ namespace spantree {
 
 struct LogOptions {
   Duration session_timeout = std::chrono::minutes(10);  // In log time, since the last use.
-  // New sessions are refused while this many exist.
-  uint64_t max_sessions = 16'384;
+  // Beyond this size, sessions are evicted before their timeout (log/session_table.h).
+  uint64_t max_session_table_bytes = 16 << 20;
   // The size at which a segment is closed, and the size of the in-memory tail of the log.
   uint64_t segment_bytes = 64 << 20;
   // Writes are refused while too many updates await their epoch. The limit follows the rate of the

@@ -4,11 +4,6 @@
 
 namespace spantree {
 
-const AppliedWrite* Session::FindWrite(uint64_t sequence) const {
-  if (sequence > last_sequence || last_sequence - sequence >= recent_writes.size()) return nullptr;
-  return &recent_writes[recent_writes.size() - 1 - (last_sequence - sequence)];
-}
-
 LogState::LogState(const Snapshot& snapshot)
     : last_header_(snapshot.last_header),
       truncated_version_(last_header_.version),
@@ -17,8 +12,12 @@ LogState::LogState(const Snapshot& snapshot)
   SPANTREE_CHECK(state.ParseFromString(snapshot.encoded), "index={}", last_header_.index);
   catalog_ = Catalog(state.catalog());
   for (const wire::LogSnapshot::Session& session : state.sessions()) {
-    sessions_[SessionId(session.id())] = {session.last_sequence(), Duration(session.last_use_us()),
-                                          DecodeArray<AppliedWrite>(session.recent_writes())};
+    session_table_.AddSession(SessionId(session.id()),
+                              {session.last_sequence(), Duration(session.last_use_us()),
+                               DecodeArray<AppliedWrite>(session.recent_writes())});
+  }
+  for (const wire::Job& job : state.catalog().jobs()) {
+    if (const SessionId id(job.session()); !sessions().contains(id)) EndSession(id);
   }
   placement_ = state.placement();
   members_ = snapshot.members;
@@ -30,7 +29,7 @@ LogState::LogState(const Snapshot& snapshot)
 std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   wire::LogSnapshot state;
   *state.mutable_catalog() = catalog_.MakeSnapshot();
-  for (const auto& [id, session] : sessions_) {
+  for (const auto& [id, session] : sessions()) {
     wire::LogSnapshot::Session& encoded = *state.add_sessions();
     encoded.set_id(id.value);
     encoded.set_last_sequence(session.last_sequence);
@@ -76,16 +75,21 @@ void LogState::Apply(const Entry& entry) {
 }
 
 void LogState::RecordWrite(const EntryHeader& header) {
-  Session& session = sessions_[header.session];
-  SPANTREE_CHECK(header.sequence == session.last_sequence + 1,
-                 "session={} sequence={} last_sequence={}", header.session, header.sequence,
-                 session.last_sequence);
-  session.last_sequence = header.sequence;
-  session.last_use = header.log_time;
-  catalog_.CountUpdates(header.session, last_header_.version, header.update_count);
-  std::vector<AppliedWrite>& writes = session.recent_writes;
-  if (writes.size() == kSessionWindow) writes.erase(writes.begin());
-  writes.push_back({{last_header_.version + 1, header.version}, header.payload_hash});
+  session_table_.RecordWrite(header.session, header.sequence, header.log_time,
+                             {{last_header_.version + 1, header.version}, header.payload_hash});
+  catalog_.job_table().CountUpdates(header.session, last_header_.version, header.update_count);
+}
+
+void LogState::EndSession(SessionId id) {
+  session_table_.RemoveSession(id);
+  catalog_.job_table().HandleSessionEnd(id);
+}
+
+void LogState::ExpireSessions(Duration min_last_use) {
+  for (auto next = sessions().begin(); next != sessions().end();) {
+    const auto& [id, session] = *next++;
+    if (session.last_use < min_last_use) EndSession(id);
+  }
 }
 
 void LogState::ApplyRestore(const wire::Restore& restore) {
@@ -94,7 +98,7 @@ void LogState::ApplyRestore(const wire::Restore& restore) {
     // The truncation makes every replica recover, from the empty state at the base version.
     truncated_version_ = last_header_.version = Version(restore.base_version());
   } else if (restore.session() != restore_.session()) {
-    sessions_.erase(SessionId(restore_.session()));
+    EndSession(SessionId(restore_.session()));
     restore_.set_session(restore.session());
   }
 }
@@ -104,16 +108,14 @@ void LogState::ApplyCommand(const Entry& entry) {
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
   if (command.has_members()) members_ = command.members();
   if (command.has_create_session()) {
-    sessions_[SessionId(command.create_session())].last_use = entry.header.log_time;
+    session_table_.AddSession(SessionId(command.create_session()),
+                              {.last_use = entry.header.log_time});
   } else if (command.has_expire_sessions_before_us()) {
-    const Duration limit(command.expire_sessions_before_us());
-    std::erase_if(sessions_, [&](const auto& session) {
-      if (session.second.last_use >= limit) return false;
-      catalog_.HandleExpiry(session.first);
-      return true;
-    });
+    ExpireSessions(Duration(command.expire_sessions_before_us()));
+  } else if (command.has_evict_sessions()) {
+    for (const uint64_t id : command.evict_sessions().ids()) EndSession(SessionId(id));
   } else if (command.has_catalog()) {
-    sessions_.erase(catalog_.Apply(command.catalog()));
+    EndSession(catalog_.Apply(command.catalog()));
   } else if (command.has_forced_recovery()) {
     ++forced_recovery_count_;
   } else if (command.has_restore()) {

@@ -2,33 +2,14 @@
 // no clock, so members with different options still agree.
 #pragma once
 
-#include <map>
-#include <vector>
-
-#include "graph/update.h"
 #include "log/catalog.h"
 #include "log/entry.h"
+#include "log/session_table.h"
 
 namespace spantree {
 
-// The number of requests that a session may have in flight, and whose results it retains.
-inline constexpr uint64_t kSessionWindow = 32;
 // Leaves 2^50 versions that a JSON number holds exactly.
 inline constexpr uint64_t kMaxBaseVersion = (uint64_t{1} << 53) - (uint64_t{1} << 50);
-
-struct AppliedWrite {
-  VersionRange versions;
-  uint64_t payload_hash = 0;
-};
-
-struct Session {
-  // Returns null unless `sequence` is among the last kSessionWindow applied ones.
-  const AppliedWrite* FindWrite(uint64_t sequence) const;
-
-  uint64_t last_sequence = 0;
-  Duration last_use{0};                     // In log time.
-  std::vector<AppliedWrite> recent_writes;  // The last one has last_sequence.
-};
 
 class LogState {
  public:
@@ -40,7 +21,8 @@ class LogState {
 
   const EntryHeader& last_header() const { return last_header_; }
   const Catalog& catalog() const { return catalog_; }
-  const std::map<SessionId, Session>& sessions() const { return sessions_; }
+  const std::map<SessionId, Session>& sessions() const { return session_table_.sessions(); }
+  const SessionTable& session_table() const { return session_table_; }
   const wire::Placement& placement() const { return placement_; }
   uint64_t last_delta_hash() const { return last_delta_hash_; }
   Version truncated_version() const { return truncated_version_; }
@@ -53,12 +35,14 @@ class LogState {
 
  private:
   void RecordWrite(const EntryHeader& header);
+  void EndSession(SessionId id);
+  void ExpireSessions(Duration min_last_use);
   void ApplyCommand(const Entry& entry);
   void ApplyRestore(const wire::Restore& restore);
 
   EntryHeader last_header_;
   Catalog catalog_;
-  std::map<SessionId, Session> sessions_;
+  SessionTable session_table_;
   wire::Placement placement_;
   wire::LogMembers members_;
   wire::Restore restore_;

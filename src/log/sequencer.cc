@@ -87,6 +87,7 @@ void Sequencer::HandleTick() {
   replies_.DropExpiredWrites();
   const auto is_expired = [this](const auto& session) { return IsExpired(session.second); };
   if (std::ranges::any_of(tail.sessions(), is_expired)) ExpireSessions();
+  EvictSessions();
 }
 
 void Sequencer::RedirectAll(const wire::LeaderHint& hint) {
@@ -137,12 +138,7 @@ std::optional<Error> Sequencer::CheckStorage() const {
 
 void Sequencer::CreateSession(const Caller& caller) {
   if (const std::optional<Error> error = CheckStorage()) return rpc_.ReplyWithError(caller, *error);
-  if (UpdateTailState().sessions().size() >= options_.max_sessions) {
-    return rpc_.ReplyWithError(
-        caller, {wire::OVERLOADED, fmt::format("max_sessions={} sessions exist; retry after one "
-                                               "has expired",
-                                               options_.max_sessions)});
-  }
+  EvictSessions();
   // The index makes it unique in this log. The random bits set it apart from the ids of another
   // cluster, or of a history that a forced recovery has dropped. After a restore, when clients
   // are sure to bring such ids, all 64 bits do.
@@ -161,6 +157,15 @@ bool Sequencer::IsExpired(const Session& session) const {
 void Sequencer::ExpireSessions() {
   wire::LogCommand command;
   command.set_expire_sessions_before_us((GetLogTime() - options_.session_timeout).count());
+  AppendCommand(command);
+}
+
+void Sequencer::EvictSessions() {
+  const std::vector<SessionId> ids = UpdateTailState().session_table().ChooseEvictions(
+      options_.max_session_table_bytes, GetLogTime());
+  if (ids.empty()) return;
+  wire::LogCommand command;
+  for (const SessionId id : ids) command.mutable_evict_sessions()->add_ids(id.value);
   AppendCommand(command);
 }
 

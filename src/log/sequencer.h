@@ -51,6 +51,7 @@ class Sequencer {
   void CreateSession(const Caller& caller);
   bool IsExpired(const Session& session) const;
   void ExpireSessions();
+  void EvictSessions();
   void CommitDelta(const Caller& caller, wire::DeltaRecord delta);
 
   // sequencer_catalog.cc

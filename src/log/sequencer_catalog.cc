@@ -5,9 +5,11 @@
 namespace spantree {
 namespace {
 
-std::optional<Error> CheckJob(const LogState& state, const wire::Job& job) {
+std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest& request) {
+  const wire::Job& job = request.start_job();
   const SessionId session(job.session());
-  const auto& jobs = state.catalog().jobs();
+  const JobTable& table = state.catalog().job_table();
+  const auto& jobs = table.jobs();
   if (!state.sessions().contains(session)) {
     return Error{wire::SESSION_EXPIRED, fmt::format("session {} is expired or unknown", session)};
   }
@@ -15,10 +17,14 @@ std::optional<Error> CheckJob(const LogState& state, const wire::Job& job) {
     return Error{wire::INVALID_ARGUMENT, fmt::format("session {} already has the job with key {}",
                                                      session, jobs.at(session).key())};
   }
-  if (jobs.size() >= kMaxJobCount && state.catalog().FindJob(job.key()) == nullptr) {
+  if (!request.restarts_job() && table.FindJob(job.key()) == nullptr &&
+      table.MayBeEvicted(job.key())) {
     return Error{
-        wire::TOO_LARGE,
-        fmt::format("{} jobs are unfinished; finish one, or import with --job ''", jobs.size())};
+        wire::HISTORY_TRUNCATED,
+        fmt::format(
+            "the update count of the job with key {} is unknown, because only the last {} "
+            "interrupted jobs are retained; pass --restart, or restart=true, to count from 0",
+            job.key(), kMaxInterruptedJobCount)};
   }
   return std::nullopt;
 }
@@ -41,7 +47,7 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest 
 
   if (const std::optional<Error> error = CheckStorage()) return rpc_.ReplyWithError(caller, *error);
   if (request.has_start_job()) {
-    if (const auto error = CheckJob(tail_, request.start_job())) {
+    if (const auto error = CheckJob(tail_, request)) {
       return RefuseFinally(caller, *error);
     }
   } else if (request.has_add_site_names()) {
@@ -55,7 +61,7 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest 
   *command.mutable_catalog() = request;
   AppendCommand(command);
   if (request.has_start_job()) {
-    const wire::Job& job = *catalog.FindJob(request.start_job().key());
+    const wire::Job& job = *catalog.job_table().FindJob(request.start_job().key());
     reply.set_update_count(job.update_count());
     if (job.update_count() > 0) {
       reply.set_other_update_count(tail_.last_header().version.value - job.base_version() -

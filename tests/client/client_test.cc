@@ -86,6 +86,15 @@ TEST_F(ClientTest, PipelinedWritesApplyExactlyOnceInOrderThroughFaults) {
   EXPECT_TRUE(api.GetState().updates == updates);
 }
 
+TEST_F(ClientTest, DestructionClosesTheSessionAtALiveEndpoint) {
+  ASSERT_TRUE(Write(GenerateUpdates(1, 1)));
+  servers[0].reset();
+  ASSERT_TRUE(Write(GenerateUpdates(1, 2)));
+  ASSERT_EQ(api.GetState().sessions.size(), 1);
+  client.reset();
+  EXPECT_EQ(api.GetState().sessions.size(), 0);
+}
+
 TEST_F(ClientTest, AvoidsAnEndpointThatAcceptsButNeverResponds) {
   const tcp::acceptor silent(io_context, {asio::ip::address_v4::loopback(), 0});
   StartClient({.endpoints = {{"127.0.0.1", silent.local_endpoint().port()}},

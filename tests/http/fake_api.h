@@ -60,7 +60,9 @@ class FakeApi : public Api {
   }
 
   // The catalog is always empty.
-  void CallCatalog(wire::CatalogRequest, Callback<wire::CatalogReply> callback) override {
+  void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) override {
+    if (InjectError("CallCatalog", callback)) return;
+    state_.sessions.erase(SessionId(request.close_session()));
     callback(wire::CatalogReply());
   }
 

@@ -15,8 +15,10 @@ class CatalogTest : public testing::Test {
     return cluster.WaitForResult(
         cluster.StartCall<wire::CatalogReply>(&LogClient::CallCatalog, request));
   }
-  Result<wire::CatalogReply> StartJob(uint64_t key, SessionId job_session) {
+  Result<wire::CatalogReply> StartJob(uint64_t key, SessionId job_session,
+                                      bool restarts_job = false) {
     wire::CatalogRequest request;
+    request.set_restarts_job(restarts_job);
     request.mutable_start_job()->set_key(key);
     request.mutable_start_job()->set_session(job_session.value);
     return CallCatalog(request);
@@ -106,6 +108,42 @@ TEST_F(CatalogTest, JobsAndNamesSurviveExpiryTruncationAndEmptiedDisks) {
   cluster.WaitUntilSettled();
   EXPECT_EQ(ResumeJob(7), 5);
   EXPECT_EQ(FindAllNames().value().site_names(), "Aachen\nWesel\nTrier\n");
+}
+
+TEST_F(CatalogTest, RestartResetsTheCountOnce) {
+  ASSERT_EQ(ResumeJob(7), 0);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 5)));
+  session = cluster.CreateSession().value();
+  EXPECT_EQ(StartJob(7, session, /*restarts_job=*/true).value().update_count(), 0);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 2)));
+  EXPECT_EQ(StartJob(7, session, /*restarts_job=*/true).value().update_count(), 2);
+}
+
+TEST_F(CatalogTest, InterruptedJobsBlockNoNewJobAndAnEvictedOneIsNotTakenForNew) {
+  const auto interrupt_job = [&](uint64_t key) {
+    ASSERT_EQ(ResumeJob(key), 0);
+    ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1)));
+    wire::CatalogRequest request;
+    request.set_close_session(session.value);
+    ASSERT_TRUE(CallCatalog(request));
+  };
+  for (uint64_t key = 0; key <= kMaxInterruptedJobCount; ++key) interrupt_job(key);
+  cluster.TruncateAll();
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  interrupt_job(kMaxInterruptedJobCount + 1);
+
+  EXPECT_EQ(ResumeJob(2), 1);
+  session = cluster.CreateSession().value();
+  for (const uint64_t key : {0, 1}) {
+    EXPECT_EQ(GetErrorCode(StartJob(key, session)), wire::HISTORY_TRUNCATED);
+  }
+  EXPECT_EQ(StartJob(0, session, /*restarts_job=*/true).value().update_count(), 0);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1)));
+  wire::CatalogRequest finish;
+  finish.set_finish_job_of_session(session.value);
+  ASSERT_TRUE(CallCatalog(finish));
+  EXPECT_EQ(ResumeJob(0), 0);
 }
 
 TEST_F(CatalogTest, CollidingNameRefusesItsWholeRequest) {

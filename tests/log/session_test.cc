@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "log/log_cluster.h"
+#include "log/session_table.h"
 
 namespace spantree {
 namespace {
@@ -130,12 +131,75 @@ TEST_F(SessionTest, WriteWithoutASessionIsAppliedOnceDespiteDuplicationAndALostR
   EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(7));
 }
 
-TEST(SessionLimitTest, TableIsBoundedAndFreedByExpiry) {
-  LogCluster cluster(1, {.session_timeout = 5s, .max_sessions = 1});
-  ASSERT_TRUE(cluster.CreateSession());
-  EXPECT_EQ(GetErrorCode(cluster.CreateSession()), wire::OVERLOADED);
-  cluster.world().RunFor(7s);
-  EXPECT_TRUE(cluster.CreateSession());
+TEST_F(SessionTest, ClosingIsIdempotentAndRefusesRetriesAndDelayedWrites) {
+  ASSERT_TRUE(Write(1));
+  SetVerdict(&wire::LogMessage::has_proposal, sim::Verdict::kHold);
+  ASSERT_EQ(GetErrorCode(Write(2)), wire::OUTCOME_UNKNOWN);
+  cluster.network().SetFilter(nullptr);
+  wire::CatalogRequest request;
+  request.set_close_session(session.value);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_TRUE(cluster.WaitForResult(
+        cluster.StartCall<wire::CatalogReply>(&LogClient::CallCatalog, request)));
+  }
+  cluster.network().ReleaseHeldMessages();
+  EXPECT_EQ(GetErrorCode(Write(2)), wire::SESSION_EXPIRED);
+  cluster.RestartAll();
+  EXPECT_EQ(cluster.GetService(cluster.WaitUntilSettled()).GetStatus().session_count, 0);
+  EXPECT_EQ(GetErrorCode(Write(1)), wire::SESSION_EXPIRED);
+  EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
+}
+
+class SessionEvictionTest : public SessionTest {
+ protected:
+  static constexpr uint64_t kMaxSessionCount = 40;  // Of those without a write.
+
+  void SetUp() override {
+    cluster.options().max_session_table_bytes = kMaxSessionCount * Session().GetByteCount();
+    cluster.RestartAll();
+    cluster.WaitUntilSettled();
+  }
+  SessionId AbandonSession(uint64_t write_count) {
+    const SessionId id = cluster.CreateSession().value();
+    for (uint64_t sequence = 1; sequence <= write_count; ++sequence) {
+      EXPECT_TRUE(cluster.Write(MakeSessionWrite(id, sequence)));
+    }
+    return id;
+  }
+};
+
+TEST_F(SessionEvictionTest, AbandonedSessionsBlockNoNewWriterAndAreNeverAppliedAgain) {
+  for (const uint64_t write_count : {5, 2, 1, 0}) {
+    const SessionId first_id = AbandonSession(std::max<uint64_t>(write_count, 1));
+    for (uint64_t index = 0; index < 5 * kMaxSessionCount; ++index) {
+      // Two clients overlap, so the newest session is not the only one that has to be kept.
+      session = cluster.CreateSession().value();
+      AbandonSession(write_count);
+      ASSERT_TRUE(Write(1)) << write_count;
+      ASSERT_LE(cluster.GetService(cluster.WaitForLeader()).GetStatus().session_count,
+                kMaxSessionCount + 1);
+    }
+    cluster.TruncateAll();
+    cluster.RestartAll();
+    cluster.WaitUntilSettled();
+    EXPECT_EQ(GetErrorCode(cluster.Write(MakeSessionWrite(first_id, 1))), wire::SESSION_EXPIRED);
+  }
+}
+
+TEST_F(SessionEvictionTest, RegularWriterOutlastsNewerSessionsThatWroteOnce) {
+  for (uint64_t sequence = 1; sequence <= kSessionWindow; ++sequence) ASSERT_TRUE(Write(sequence));
+  for (uint64_t index = 0; index < 5 * kMaxSessionCount; ++index) AbandonSession(1);
+  EXPECT_EQ(Write(1).value(), MakeRange(1, 1));
+}
+
+TEST_F(SessionEvictionTest, TableThatGrowsByWritesAloneIsBounded) {
+  for (uint64_t index = 1; index < kMaxSessionCount; ++index) AbandonSession(0);
+  const LogService& leader = cluster.GetService(cluster.WaitForLeader());
+  ASSERT_EQ(leader.GetStatus().session_count, kMaxSessionCount);
+  for (uint64_t sequence = 1; sequence <= 40; ++sequence) ASSERT_TRUE(Write(sequence));
+  cluster.world().RunFor(2s);
+  // The 32 retained results are as large as 6 sessions, and one more frees 1/64 of the table.
+  EXPECT_EQ(leader.GetStatus().session_count, kMaxSessionCount - 7);
 }
 
 }  // namespace

@@ -83,7 +83,10 @@ void SessionWriter::HandleResponse(RequestId id, const Result<VersionRange>& res
 
 void SessionWriter::HandleExpiry() {
   const Duration idle_time = cluster_.world().GetTime() - last_use_time_;
-  SPANTREE_CHECK(idle_time * kMaxClockRate >= cluster_.config().options.log.session_timeout,
+  const LogOptions& options = cluster_.config().options.log;
+  const bool can_be_evicted =
+      options.max_session_table_bytes < LogOptions().max_session_table_bytes;
+  SPANTREE_CHECK(can_be_evicted || idle_time * kMaxClockRate >= options.session_timeout,
                  "session={} expired after idle_time_us={}", *session_, idle_time.count());
   session_.reset();
   last_sequence_ = 0;

@@ -30,7 +30,7 @@ std::vector<NodeRoles> DrawRoles(Random& random) {
 ClusterOptions DrawClusterOptions(Random& random) {
   ClusterOptions options;
   options.log.session_timeout = random.DrawElement({1500ms, 5000ms, 600'000ms});
-  options.log.max_sessions = random.DrawElement({3, 16'384});
+  options.log.max_session_table_bytes = random.DrawElement({2048, 16 << 20});
   options.log.segment_bytes = random.DrawElement({512, 4096, 65'536});
   options.log.max_backlog_updates = random.DrawElement({20, 300, 1'000'000});
   options.log.min_free_disk_bytes = random.DrawElement({32'768, 262'144});
