@@ -47,6 +47,7 @@ paths:
         - {name: session, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: sequence, in: query, schema: {type: integer, minimum: 1}}
         - {name: bulk, in: query, schema: {enum: ["true", last, "false"]}}
+        - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
         - {name: columns, in: query, schema: {type: string}}
         - {name: decimal_separator, in: query, schema: {enum: [point, comma]}}
       requestBody:
@@ -331,6 +332,8 @@ paths:
       operationId: addSites
       summary: Store site names
       security: [{token: [write]}, {}]
+      parameters:
+        - {name: dry_run, in: query, description: Only check them, schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:

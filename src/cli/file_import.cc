@@ -119,7 +119,7 @@ class FileImport {
   // Precedes the sending of the first `row_count` rows after the skipped ones.
   void PrepareRows(uint64_t row_count) {
     if (numbered_rows_) numbered_rows_->CheckIdsAreUnused(skipped_row_count_ + row_count);
-    site_name_client_.StoreNewNames(site_names_);
+    site_name_client_.CheckNewNames(site_names_);
   }
 
   // A bulk run rebuilds the forest, so it must be large relative to that. Of a pipe, `rows` is only
@@ -148,6 +148,9 @@ class FileImport {
     options.rows_per_request = options_.rows_per_request.value_or(
         options.bulk_start_row ? kRowsPerBulkRequest : kMaxUpdatesPerRequest);
     options.on_rows_parsed = [&](uint64_t row_count) { PrepareRows(row_count); };
+    options.take_site_names = [&](std::span<const Update> batch) {
+      return site_name_client_.TakeUnsentNames(site_names_, batch);
+    };
     ProgressReporter progress("storing");
     options.on_progress = [&](uint64_t row_count) {
       const double fraction =

@@ -6,15 +6,29 @@
 
 namespace spantree {
 
-void SiteNameClient::StoreNewNames(const SiteNameTable& names) {
+void SiteNameClient::CheckNewNames(const SiteNameTable& names) {
   boost::json::array sites;
   for (const std::string_view name :
-       SplitSiteNames(std::string_view(names.lines()).substr(stored_byte_count_))) {
+       SplitSiteNames(std::string_view(names.lines()).substr(checked_byte_count_))) {
     sites.emplace_back(boost::json::object{{"name", name}});
+    unsent_ids_.insert(HashSiteName(name));
   }
   if (sites.empty()) return;
-  command_.SendRequest("POST", "/v1/sites/add", R"({"sites":)" + serialize(sites) + "}");
-  stored_byte_count_ = names.lines().size();
+  command_.SendRequest("POST", "/v1/sites/add?dry_run=true",
+                       R"({"sites":)" + serialize(sites) + "}");
+  checked_byte_count_ = names.lines().size();
+}
+
+std::string SiteNameClient::TakeUnsentNames(const SiteNameTable& names,
+                                            std::span<const Update> rows) {
+  std::string lines;
+  if (unsent_ids_.empty()) return lines;
+  for (const Update& row : rows) {
+    for (const SiteId site : {row.link.site_a, row.link.site_b}) {
+      if (unsent_ids_.erase(site) > 0) lines.append(names.FindName(site)) += '\n';
+    }
+  }
+  return lines;
 }
 
 const SiteNameTable& SiteNameClient::FetchNames(std::vector<SiteId> ids) {

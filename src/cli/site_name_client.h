@@ -2,6 +2,8 @@
 // within a callback of the command's client, or on another thread.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "cli/client_command.h"
 #include "format/site_fields.h"
 
@@ -16,8 +18,10 @@ class SiteNameClient {
   explicit SiteNameClient(const ClientOptions& options, bool fetches_names = true)
       : command_(options), fetches_names_(fetches_names) {}
 
-  // Stores the names that `names` has gained since the last call.
-  void StoreNewNames(const SiteNameTable& names);
+  // Throws unless the cluster could store the names that `names` has gained since the last call.
+  void CheckNewNames(const SiteNameTable& names);
+  // Returns the lines of the checked names that `rows` use, and that no earlier call has returned.
+  std::string TakeUnsentNames(const SiteNameTable& names, std::span<const Update> rows);
   // The result has at least the stored names of `ids`.
   const SiteNameTable& FetchNames(std::vector<SiteId> ids);
   const SiteNameTable& FetchAllNames();
@@ -39,7 +43,8 @@ class SiteNameClient {
   bool fetches_names_;
   bool has_fetched_all_ = false;
   SiteNameTable fetched_names_;
-  size_t stored_byte_count_ = 0;
+  size_t checked_byte_count_ = 0;
+  boost::unordered_flat_set<SiteId> unsent_ids_;
 };
 
 }  // namespace spantree

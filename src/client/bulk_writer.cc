@@ -29,6 +29,7 @@ class BulkWriter {
  private:
   struct Batch {
     std::vector<Update> updates;
+    std::string site_names;
     bool is_last = false;
     std::optional<std::string> error;
   };
@@ -53,6 +54,7 @@ class BulkWriter {
       batch.is_last = prefetched_rows_.empty() && source_.is_at_end();
       parsed_row_count_ += batch.updates.size();
       if (options_.on_rows_parsed) options_.on_rows_parsed(parsed_row_count_);
+      if (options_.take_site_names) batch.site_names = options_.take_site_names(batch.updates);
       return batch;
     } catch (const std::runtime_error& error) {
       return {.error = error.what()};
@@ -73,7 +75,7 @@ class BulkWriter {
     ++pending_request_count_;
     sent_row_count_ += batch.updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
-    client_.WriteInBulk(batch.updates, GetBulkRole(batch),
+    client_.WriteInBulk(batch.updates, batch.site_names, GetBulkRole(batch),
                         [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
                           --pending_request_count_;
                           range ? RecordSuccess(last_row, *range)

@@ -38,6 +38,8 @@ struct BulkWriteOptions {
   std::optional<uint64_t> bulk_start_row;
   // Called on the parser's thread before the rows are sent. A std::runtime_error ends the input.
   std::function<void(uint64_t parsed_row_count)> on_rows_parsed;
+  // Called on the parser's thread after that. Returns the site names to store with these rows.
+  std::function<std::string(std::span<const Update>)> take_site_names;
   // Called after each acknowledgement.
   std::function<void(uint64_t stored_row_count)> on_progress;
   // Polled before each request. If it returns true, only the pending requests are completed.

@@ -34,7 +34,9 @@ class Client {
   void Write(std::span<const Update> updates, Callback<VersionRange> callback);
   // Like Write, but puts may join a bulk run (docs/import.md). They are durable on success, and
   // visible only after the run has ended. `role` is kEnd for the last request, else kContinuation.
-  void WriteInBulk(std::span<const Update> updates, BulkRole role, Callback<VersionRange> callback);
+  // `site_names`, as in SiteNameTable::lines(), are stored only if the updates are.
+  void WriteInBulk(std::span<const Update> updates, std::string_view site_names, BulkRole role,
+                   Callback<VersionRange> callback);
   // Writes in `session`, which is unused, until a write fails; its expiry is such a failure. No
   // write may be pending.
   void UseOnlySession(SessionId session);

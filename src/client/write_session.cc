@@ -36,10 +36,12 @@ WriteSession::WriteSession(std::shared_ptr<Transport> transport)
   SPANTREE_CHECK(window >= 1 && window <= kMaxPipelinedWrites, "max_pipelined_writes={}", window);
 }
 
-void WriteSession::Write(std::string body, size_t update_count, BulkRole bulk_role,
-                         Callback<VersionRange> callback) {
-  const Duration timeout = transport_->GetAttemptTimeout(update_count * kNominalBytesPerUpdate);
-  writes_.push_back({std::move(body), std::move(callback), timeout, bulk_role});
+void WriteSession::Write(std::string body, size_t update_count, std::string_view site_names,
+                         BulkRole bulk_role, Callback<VersionRange> callback) {
+  const Duration timeout =
+      transport_->GetAttemptTimeout(update_count * kNominalBytesPerUpdate + site_names.size());
+  body += site_names;
+  writes_.push_back({std::move(body), std::move(callback), timeout, bulk_role, site_names.size()});
   Advance();
 }
 
@@ -119,11 +121,12 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
 
 boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrite& write,
                                                                      uint64_t sequence) {
-  const HttpRequest request{.method = "POST",
-                            .target = fmt::format("/v1/updates?session={}&sequence={}{}", *session_,
-                                                  sequence, FormatBulkParameter(write.bulk_role)),
-                            .content_type = GetContentType(transport_->options().update_encoding),
-                            .body = write.body};
+  HttpRequest request{.method = "POST",
+                      .target = fmt::format("/v1/updates?session={}&sequence={}{}", *session_,
+                                            sequence, FormatBulkParameter(write.bulk_role)),
+                      .content_type = GetContentType(transport_->options().update_encoding),
+                      .body = write.body};
+  if (write.name_bytes > 0) request.target += fmt::format("&name_bytes={}", write.name_bytes);
   const Routing routing =
       transport_->options().distribute_writes ? Routing::kFewestPending : Routing::kFirstEndpoint;
   const auto response = co_await transport_->SendAttempt(request, routing, write.timeout);

@@ -55,7 +55,10 @@ HandlerResult HandleAddSites(Connection& connection, Request& request) {
   const auto names = co_await connection.RunWork<SiteNameTable>(
       is_bulk, [&] { return ParseSitesRequest(request.body); });
   if (!names) co_return MakeErrorResponse(names.error());
-  const auto reply = co_await StoreSiteNames(connection, *names);
+  wire::CatalogRequest call;
+  call.set_add_site_names(names->lines());
+  call.set_is_dry_run(request.target.GetFlag("dry_run"));
+  const auto reply = co_await CallCatalog(connection, std::move(call));
   if (!reply) co_return MakeErrorResponse(reply.error());
   co_return *co_await connection.RunWork<Response>(is_bulk,
                                                    [&] { return FormatSites(names->lines()); });

@@ -15,13 +15,6 @@ Awaitable<Result<SiteNameTable>> FetchSiteNames(Connection& connection, std::vec
   co_return names;
 }
 
-Awaitable<Result<wire::CatalogReply>> StoreSiteNames(Connection& connection,
-                                                     const SiteNameTable& names) {
-  wire::CatalogRequest call;
-  call.set_add_site_names(names.lines());
-  return CallCatalog(connection, std::move(call));
-}
-
 Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& connection,
                                                                const RequestTarget& target) {
   return ParseWithSiteNames<std::array<SiteId, 2>>(

@@ -8,8 +8,6 @@ namespace spantree {
 
 // The stored names of `ids`. Without ids it calls nothing.
 Awaitable<Result<SiteNameTable>> FetchSiteNames(Connection& connection, std::vector<SiteId> ids);
-Awaitable<Result<wire::CatalogReply>> StoreSiteNames(Connection& connection,
-                                                     const SiteNameTable& names);
 // The parameters site_a and site_b.
 Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& connection,
                                                                const RequestTarget& target);

@@ -40,7 +40,28 @@ BulkRole ParseBulkParameter(const RequestTarget& target) {
       fmt::format("bulk {} is invalid; expected true, last or false", QuoteValue(value)));
 }
 
-Result<WriteRequest> ParseWriteRequest(Request& request, SiteNameTable& names) {
+// Removes the last name_bytes of the body, which have one name per line.
+SiteNameTable TakeAppendedNames(Request& request) {
+  const size_t byte_count = request.target.FindUnsigned<size_t>("name_bytes").value_or(0);
+  std::string& body = request.body;
+  if (byte_count > body.size() || (byte_count > 0 && !body.ends_with('\n'))) {
+    throw InputError(
+        fmt::format("name_bytes is {}, but the body of {} bytes does not end with that many bytes "
+                    "of names, each followed by a line feed",
+                    byte_count, body.size()));
+  }
+  const size_t offset = body.size() - byte_count;
+  SiteNameTable names;
+  for (const std::string_view name : SplitSiteNames(std::string_view(body).substr(offset))) {
+    CheckSiteName("an appended name", name);
+    names.AddName(name);
+  }
+  body.resize(offset);
+  return names;
+}
+
+Result<WriteRequest> ParseWriteRequest(Request& request) {
+  SiteNameTable names = TakeAppendedNames(request);
   const bool is_binary = request.encoding == UpdateEncoding::kBinary;
   const UpdatesRequest body = is_binary ? UpdatesRequest() : ParseTextBody(request, names);
   const size_t update_count =
@@ -56,9 +77,12 @@ Result<WriteRequest> ParseWriteRequest(Request& request, SiteNameTable& names) {
   if (session && !sequence) throw InputError(fmt::format("session {} needs a sequence", *session));
   if (sequence && !session) throw InputError(fmt::format("sequence {} needs a session", *sequence));
   if (sequence == 0U) throw InputError("sequence 0 is invalid; the first sequence is 1");
-  return WriteRequest{session, sequence.value_or(0), static_cast<uint32_t>(update_count),
+  return WriteRequest{session,
+                      sequence.value_or(0),
+                      static_cast<uint32_t>(update_count),
                       is_binary ? std::move(request.body) : EncodeUpdates(body.updates),
-                      ParseBulkParameter(request.target)};
+                      ParseBulkParameter(request.target),
+                      names.lines()};
 }
 
 }  // namespace
@@ -80,16 +104,11 @@ HandlerResult HandleUpdates(Connection& connection, Request& request) {
   // Validating the largest valid binary body takes less than 1 ms.
   const size_t max_inline_bytes =
       request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
-  SiteNameTable names;
   auto write = co_await connection.RunWork<WriteRequest>(
-      request.body.size() >= max_inline_bytes, [&] { return ParseWriteRequest(request, names); });
+      request.body.size() >= max_inline_bytes, [&] { return ParseWriteRequest(request); });
   if (!write) co_return MakeErrorResponse(write.error());
   // An acknowledgement may take seconds.
   std::string().swap(request.body);
-  if (!names.lines().empty()) {
-    const auto reply = co_await StoreSiteNames(connection, names);
-    if (!reply) co_return MakeErrorResponse(reply.error());
-  }
 
   const auto range = co_await connection.CallApi<VersionRange>(&Api::Write, std::move(*write));
   if (!range) {

@@ -56,6 +56,8 @@ class Sequencer {
 
   // sequencer_catalog.cc
   void HandleCatalogRequest(const Caller& caller, wire::CatalogRequest request);
+  // Appends an entry with the new names among `lines`, if there are any and this is no dry run.
+  std::optional<Error> AddSiteNames(std::string_view lines, bool is_dry_run = false);
 
   // sequencer_restore.cc
   void StartRestore(const Caller& caller, const wire::Restore& restore);

@@ -1,4 +1,4 @@
-// Requests for site names and jobs. Each is idempotent.
+// Requests for site names and jobs, and to close sessions. Each is idempotent.
 #include "graph/check.h"
 #include "log/sequencer.h"
 
@@ -31,6 +31,19 @@ std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest&
 
 }  // namespace
 
+std::optional<Error> Sequencer::AddSiteNames(std::string_view lines, bool is_dry_run) {
+  if (lines.empty()) return std::nullopt;
+  wire::LogCommand command;
+  try {
+    command.mutable_catalog()->set_add_site_names(
+        UpdateTailState().catalog().GetSiteNames().FindNewLines(lines));
+  } catch (const InputError& error) {
+    return Error{wire::INVALID_ARGUMENT, error.what()};
+  }
+  if (!is_dry_run && !command.catalog().add_site_names().empty()) AppendCommand(command);
+  return std::nullopt;
+}
+
 void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest request) {
   const Catalog& catalog = UpdateTailState().catalog();
   wire::Message message;
@@ -51,11 +64,9 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest 
       return RefuseFinally(caller, *error);
     }
   } else if (request.has_add_site_names()) {
-    try {
-      request.set_add_site_names(catalog.GetSiteNames().FindNewLines(request.add_site_names()));
-    } catch (const InputError& error) {
-      return RefuseFinally(caller, {wire::INVALID_ARGUMENT, error.what()});
-    }
+    const auto error = AddSiteNames(request.add_site_names(), request.is_dry_run());
+    return error ? RefuseFinally(caller, *error)
+                 : replies_.ReplyAfterCommit(caller, std::move(message));
   }
   wire::LogCommand command;
   *command.mutable_catalog() = request;

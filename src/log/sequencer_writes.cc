@@ -27,6 +27,8 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write) {
       write.sequence() > tail_.sessions().at(SessionId(write.session())).last_sequence + 1) {
     return HoldEarlyWrite(caller, std::move(write));
   }
+  // Names are never removed, so no refusal may follow their entry.
+  if (const auto error = AddSiteNames(write.site_names())) return RefuseFinally(caller, *error);
   AppendWrite(caller, std::move(write));
 }
 

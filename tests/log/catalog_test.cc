@@ -153,6 +153,28 @@ TEST_F(CatalogTest, CollidingNameRefusesItsWholeRequest) {
   EXPECT_EQ(FindAllNames().value().site_names(), "site-12855586\n");
 }
 
+TEST_F(CatalogTest, OnlyAnAcceptedWriteStoresItsNames) {
+  session = cluster.CreateSession().value();
+  const auto write_names = [&](SessionId id, uint64_t sequence, std::string lines) {
+    WriteRequest request = MakeSessionWrite(id, sequence, 2);
+    request.site_names = std::move(lines);
+    return GetErrorCode(cluster.Write(request));
+  };
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1)));
+  EXPECT_EQ(write_names(session, 2, "site-12855586\n"), std::nullopt);
+  EXPECT_EQ(write_names(session + 1, 1, "expired\n"), wire::SESSION_EXPIRED);
+  EXPECT_EQ(write_names(session, 1, "conflict\n"), wire::SEQUENCE_CONFLICT);
+  EXPECT_EQ(write_names(session, 4, "gap\n"), wire::UNAVAILABLE);
+  EXPECT_EQ(write_names(session, 3, "collision\nsite-34307493\n"), wire::INVALID_ARGUMENT);
+  LogService& leader = cluster.GetService(cluster.WaitForLeader());
+  leader.SetPutRefusal(Error{wire::MEMORY_FULL, "memory is full"});
+  EXPECT_EQ(write_names(session, 3, "full\n"), wire::MEMORY_FULL);
+  leader.SetPutRefusal(std::nullopt);
+  EXPECT_EQ(write_names(session, 3, "Aachen\nsite-12855586\n"), std::nullopt);
+  EXPECT_EQ(FindAllNames().value().site_names(), "site-12855586\nAachen\n");
+  EXPECT_EQ(cluster.ReadBounds().value().last_version, Version(5));
+}
+
 TEST_F(CatalogTest, DeposedLeaderDoesNotOmitANewerName) {
   const NodeId old_leader = cluster.WaitForLeader();
   cluster.world().Isolate({old_leader});
