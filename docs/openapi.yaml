@@ -412,6 +412,39 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/endpoints:
+    get:
+      operationId: getEndpoints
+      summary: The URLs that the nodes advertise, according to this node's cluster map
+      responses:
+        "200":
+          description: The URL of this node, and those of all nodes that are not drained
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_id, own_endpoint, endpoints]
+                properties:
+                  cluster_id: {$ref: "#/components/schemas/Id"}
+                  own_endpoint: {type: string}
+                  endpoints: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster-id:
+    get:
+      operationId: getClusterId
+      summary: The id by which a client verifies a discovered node before it sends a token
+      security: []
+      responses:
+        "200":
+          description: The random id that the cluster got when it was created
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_id]
+                properties:
+                  cluster_id: {$ref: "#/components/schemas/Id"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/backup:
     post:
       operationId: callBackup

@@ -60,6 +60,7 @@ class NullApi : public Api {
   void GetStatus(StatusDetail /*detail*/, Callback<ClusterStatus> callback) override {
     callback(unsupported_);
   }
+  void GetEndpoints(Callback<ClusterEndpoints> callback) override { callback(unsupported_); }
   void GetNodeStatus(Callback<NodeStatus> callback) override { callback(unsupported_); }
   void CheckReadiness(Callback<Version> callback) override { callback(version_); }
 

@@ -49,6 +49,8 @@ HandlerResult HandleBackup(Connection& connection, Request& request);
 
 // status_handlers.cc
 HandlerResult HandleStatus(Connection& connection, Request& request);
+HandlerResult HandleEndpoints(Connection& connection, Request& request);
+HandlerResult HandleClusterId(Connection& connection, Request& request);
 HandlerResult HandleHealth(Connection& connection, Request& request);
 HandlerResult HandleLiveness(Connection& connection, Request& request);
 HandlerResult HandleMetrics(Connection& connection, Request& request);

@@ -60,6 +60,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/no-ops", Access::kRead, HandleNoOps, {"first_version", "version"}},
     {"POST", "/v1/admin/backup", Access::kAdmin, HandleBackup},
     {"GET", "/v1/status", Access::kRead, HandleStatus, {"detail"}},
+    {"GET", "/v1/endpoints", Access::kRead, HandleEndpoints},
+    {"GET", "/v1/cluster-id", Access::kPublic, HandleClusterId},
     {"GET", "/v1/admin/nodes", Access::kAdmin, HandleListNodes},
     {"POST", "/v1/admin/nodes/drain", Access::kAdmin, HandleDrainNodes, {"nodes"}},
     {"POST", "/v1/admin/nodes/remove", Access::kAdmin, HandleRemoveNodes, {"nodes"}},

@@ -48,6 +48,21 @@ HandlerResult HandleStatus(Connection& connection, Request& request) {
   co_return Response{FormatStatus(*status, connection.context().options.node)};
 }
 
+HandlerResult HandleEndpoints(Connection& connection, Request&) {
+  const auto endpoints = co_await connection.CallApi<ClusterEndpoints>(&Api::GetEndpoints);
+  if (!endpoints) co_return MakeErrorResponse(endpoints.error());
+  const json::object document = {{"cluster_id", std::to_string(endpoints->cluster_id)},
+                                 {"own_endpoint", endpoints->own_url},
+                                 {"endpoints", json::value_from(endpoints->active_urls)}};
+  co_return Response{json::serialize(document) + '\n'};
+}
+
+HandlerResult HandleClusterId(Connection& connection, Request&) {
+  const auto endpoints = co_await connection.CallApi<ClusterEndpoints>(&Api::GetEndpoints);
+  if (!endpoints) co_return MakeErrorResponse(endpoints.error());
+  co_return Response{fmt::format("{{\"cluster_id\":\"{}\"}}\n", endpoints->cluster_id)};
+}
+
 HandlerResult HandleHealth(Connection& connection, Request&) {
   const auto version = co_await connection.CallApi<Version>(&Api::CheckReadiness);
   if (!version) co_return MakeErrorResponse(version.error());

@@ -132,6 +132,8 @@ class FakeApi : public Api {
     callback(NodeStatus{{{0, "shard", "serving", {{"searches_total", 5}}}}});
   }
 
+  void GetEndpoints(Callback<ClusterEndpoints> callback) override { callback(ClusterEndpoints()); }
+
   void CheckReadiness(Callback<Version> callback) override {
     if (!InjectError("CheckReadiness", callback)) callback(GetVersion());
   }

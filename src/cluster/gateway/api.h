@@ -38,6 +38,13 @@ struct ClusterStatus {
   std::vector<ServiceStatus> services;
 };
 
+// Where clients reach the cluster, according to one node's cluster map.
+struct ClusterEndpoints {
+  uint64_t cluster_id = 0;
+  std::string own_url;
+  std::vector<std::string> active_urls;  // Without draining and removed nodes.
+};
+
 // How much a status says about the forest and shard services.
 enum class StatusDetail : uint8_t {
   kNode,      // Only those of the node that is asked.
@@ -75,6 +82,7 @@ class Api {
 
   virtual void GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) = 0;
   virtual void GetNodeStatus(Callback<NodeStatus> callback) = 0;
+  virtual void GetEndpoints(Callback<ClusterEndpoints> callback) = 0;
   // Succeeds with the committed version if the cluster is available and this node has caught up.
   virtual void CheckReadiness(Callback<Version> callback) = 0;
 };

@@ -283,6 +283,15 @@ void Gateway::FetchStatus(StatusDetail detail, Callback<ClusterStatus> callback)
   log().CallLeader(std::move(request), MapResult<wire::Message>(std::move(callback), DecodeStatus));
 }
 
+void Gateway::GetEndpoints(Callback<ClusterEndpoints> callback) {
+  ClusterEndpoints endpoints{.cluster_id = placement().cluster_id()};
+  for (const wire::NodeInfo& info : placement().nodes()) {
+    if (info.id() == node()) endpoints.own_url = info.http_url();
+    if (info.state() == wire::NodeInfo::ACTIVE) endpoints.active_urls.push_back(info.http_url());
+  }
+  callback(std::move(endpoints));
+}
+
 void Gateway::CheckReadiness(Callback<Version> callback) {
   if (!starting_services_.empty()) {
     const ServiceKind kind = starting_services_.front();

@@ -39,6 +39,7 @@ class Gateway : public Member, public Api {
                   Callback<wire::BackupReply> callback) override;
   void GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) override;
   void GetNodeStatus(Callback<NodeStatus> callback) override { callback(status_.GetStatus()); }
+  void GetEndpoints(Callback<ClusterEndpoints> callback) override;
   void CheckReadiness(Callback<Version> callback) override;
 
  private:
