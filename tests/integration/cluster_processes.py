@@ -9,8 +9,9 @@ import signal
 import socket
 import subprocess
 import time
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Callable, Optional, Sequence
+from typing import Any, Callable, Iterator, Optional, Sequence
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("SPANTREE_BINARY", REPOSITORY / "build/release/bin/spantree"))
@@ -97,6 +98,14 @@ class Cluster:
             pid = self.nodes[node_id]["pid"]
             os.kill(pid, signal.SIGKILL)
             wait_until(lambda: not is_process_running(pid), f"node {node_id} has ended")
+
+    @contextmanager
+    def pause_node(self, node_id: int) -> Iterator[None]:
+        os.kill(self.nodes[node_id]["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.nodes[node_id]["pid"], signal.SIGCONT)
 
     def restart_node(self, node_id: int, *flags: str) -> None:
         node = self.nodes[node_id]

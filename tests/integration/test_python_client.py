@@ -2,12 +2,14 @@
 
 import http.server
 import os
+import pickle
 import random
 import shutil
 import signal
 import subprocess
 import sys
 import threading
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
@@ -178,7 +180,9 @@ def test_threads_write_exactly_once_and_watch_is_gapless_while_nodes_fail(start_
 
     cluster.kill_node(0)
     cluster.kill_node(1)
-    assert client.get_total().version == version
+    assert client.get_total(min_version=0).version == version
+    floor_client = spantree.Client(cluster.endpoints, linearizable=False, min_version=version)
+    assert floor_client.get_total().version == version
     with pytest.raises(spantree.WriteError, match="unavailable.*unknown_count=0"):
         spantree.Client(cluster.endpoints, timeout_s=0.5).apply_updates([Delete(1)])
 
@@ -225,6 +229,16 @@ def test_token_and_certificate_authority(tmp_path):
         assert next(reader.watch_tree(0)).added == [Link(1, "A", "B", 2)]
         with pytest.raises(spantree.WriteError, match="forbidden"):
             reader.apply_updates([Delete(1)])
+        assert (tmp_path / "keys/read.token").read_bytes().strip() not in pickle.dumps(reader)
+        assert pickle.loads(pickle.dumps(reader)).get_total().version == 1
+
+        (token_file := tmp_path / "rotated.token").write_text("obsolete")
+        client = spantree.Client(cluster.endpoints[0], token_file=token_file, ca_file=ca_file)
+        with pytest.raises(spantree.SpantreeError, match="unauthenticated"):
+            client.get_total()
+        shutil.copy(tmp_path / "keys/write.token", token_file)
+        assert client.apply_updates([Delete(2)] * 100_000).version == 100_001
+
         with pytest.raises(spantree.SpantreeError, match="CERTIFICATE_VERIFY_FAILED"):
             spantree.Client(cluster.endpoints).get_total()
     finally:
@@ -234,11 +248,22 @@ def test_token_and_certificate_authority(tmp_path):
         spantree.Client("http://node.invalid:8000", token="secret")
 
 
-def test_installed_wheel_runs_the_main_job(start_cluster, tmp_path):
+def test_both_project_files_describe_one_package():
+    root, package = (
+        tomllib.loads((REPOSITORY / directory / "pyproject.toml").read_text())
+        for directory in (".", "clients/python")
+    )
+    assert root["project"] == package["project"]
+
+
+@pytest.mark.parametrize("project_directory", [".", "clients/python"])
+def test_installed_wheel_runs_the_main_job(start_cluster, tmp_path, project_directory):
     def run_program(*command, **options):
         return subprocess.check_output(command, cwd=tmp_path, text=True, **options)
 
-    source_directory = shutil.copytree(REPOSITORY / "clients/python", tmp_path / "source")
+    shutil.copytree(REPOSITORY / "clients/python", tmp_path / "source/clients/python")
+    shutil.copy(REPOSITORY / "pyproject.toml", tmp_path / "source")
+    source_directory = tmp_path / "source" / project_directory
     run_program(
         sys.executable, "-m", "build", "--wheel", "--no-isolation", "-o", ".", source_directory
     )

@@ -1,5 +1,6 @@
 """Client for spantree, a service for the exact minimum spanning forest of a changing graph."""
 
+from ._batching import BatchReader, BatchWriter, PendingResult
 from ._client import Client
 from ._errors import SpantreeError, WriteError
 from ._model import (
@@ -23,6 +24,8 @@ from ._model import (
 )
 
 __all__ = [
+    "BatchReader",
+    "BatchWriter",
     "Client",
     "Delete",
     "InTree",
@@ -32,6 +35,7 @@ __all__ = [
     "Path",
     "PathMax",
     "PathMaxQuery",
+    "PendingResult",
     "Put",
     "Reprice",
     "Site",

@@ -1,31 +1,37 @@
 import os
-import pathlib
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from . import _model as model
-from ._reader import Reader
-from ._tables import Columns, EncodedUpdates
+from ._batching import BatchReader, BatchWriter
+from ._credentials import Credentials
+from ._endpoint import parse_url
+from ._reader import Reader, convert_sites, encode_query
+from ._sources import Columns
 from ._transport import Transport
-from ._values import Answer, convert_id, convert_site, make_decoder
+from ._updates import EncodedUpdates
+from ._values import Answer, convert_id, encode_json, make_decoder
 from ._writer import Writer
-
-Query = model.TotalQuery | model.InTreeQuery | model.PathMaxQuery
 
 
 class Client:
-    """A cluster's client, with automatic sessions, retries and failover. Threads may share it.
+    """A cluster's client, with automatic sessions, retries and failover.
+
+    Threads may share it. A forked or unpickled copy has its own connections and sessions.
 
     A method raises ValueError for an invalid argument, before it has applied any update, and
-    SpantreeError if the cluster refuses the request or fails for `timeout_s`.
+    SpantreeError if the cluster refuses the request or fails for `timeout_s`. A read with
+    `min_version` is not linearizable: one replica answers it, at that version or a later one.
 
     Args:
         endpoints: URLs of nodes, as a sequence or comma-separated. Default: $SPANTREE_ENDPOINTS,
             else http://127.0.0.1:8000.
         token: The bearer token. Default: the content of `token_file`, else $SPANTREE_TOKEN.
         ca_file: The certificate authority of https endpoints. Default: $SPANTREE_CA_FILE.
-        linearizable: Every read includes all acknowledged writes of other clients. By default only
+        linearizable: Every read includes all acknowledged writes of other clients. Otherwise only
             the first does, and later ones are at the version floor or above.
+        min_version: The initial version floor, such as another process's `version_floor`.
+        discover_nodes: Also use the cluster's other nodes, unless the endpoints are proxies.
         site_names: Answers have the names of named sites instead of their ids.
     """
 
@@ -37,25 +43,26 @@ class Client:
         token_file: str | os.PathLike[str] | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         timeout_s: float = 60.0,
-        linearizable: bool = False,
+        linearizable: bool = True,
+        min_version: int | None = None,
+        discover_nodes: bool = True,
         site_names: bool = True,
     ) -> None:
         if endpoints is None:
             endpoints = os.environ.get("SPANTREE_ENDPOINTS", "http://127.0.0.1:8000")
-        if token is None:
-            token = (
-                pathlib.Path(token_file).read_text()
-                if token_file
-                else os.environ.get("SPANTREE_TOKEN")
-            )
-        self._transport = Transport(
-            endpoints.split(",") if isinstance(endpoints, str) else endpoints,
-            token and token.strip(),
-            os.fspath(ca_file) if ca_file else os.environ.get("SPANTREE_CA_FILE"),
-        )
-        self._reader = Reader(self._transport, timeout_s, linearizable)
-        self._writer = Writer(self._transport, timeout_s, self._reader)
-        self._names_flag = "true" if site_names else "false"
+        ca_file = os.fspath(ca_file) if ca_file else os.environ.get("SPANTREE_CA_FILE")
+        urls = [
+            parse_url(endpoint.strip(), "https" if ca_file else "http")
+            for endpoint in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)
+        ]
+        uses_tls = any(url.scheme == "https" for url in urls)
+        token_file = os.fspath(token_file) if token_file else None
+        credentials = Credentials(token, token_file, ca_file, uses_tls)
+        transport = Transport(urls, credentials, discover_nodes)
+        self._reader = Reader(transport, timeout_s, linearizable, site_names)
+        self._writer = Writer(transport, timeout_s, self._reader)
+        if min_version is not None:
+            self._reader.raise_floor(convert_id("min_version", min_version))
 
     def __enter__(self) -> "Client":
         return self
@@ -64,7 +71,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._transport.close_connections()
+        """Closes this process's idle sessions and connections. A later call opens new ones."""
+        self._writer.release_resources()
 
     @property
     def version_floor(self) -> int | None:
@@ -102,14 +110,15 @@ class Client:
 
         They apply in order and exactly once, and each 100,000 atomically. Raises WriteError.
         """
-        return self._writer.write_updates(EncodedUpdates(updates, columns or {}, None))
+        encoded = EncodedUpdates(updates, columns or {}, None)
+        return self._writer.write_rows(encoded.objects, encoded.site_texts)
 
     def find_no_ops(self, result: model.WriteResult) -> list[int]:
         """Returns the indices of a recent write's deletes and reprices of absent links."""
         indices, first_index = [], 0
         for versions in result.version_ranges:
             response = self._reader.fetch_json(
-                f"/v1/no-ops?first_version={versions[0]}&version={versions[-1]}"
+                f"/v1/no-ops?first_version={versions[0]}&version={versions[-1]}", may_be_stale=True
             )
             indices += [
                 first_index + versions.index(version) for version in response["no_op_versions"]
@@ -117,57 +126,61 @@ class Client:
             first_index += len(versions)
         return indices
 
-    def get_total(self) -> model.Total:
-        return self._read_answer(model.Total, "/v1/tree")
+    def create_batch_writer(self) -> BatchWriter:
+        """Returns a writer that combines single updates into requests."""
+        return BatchWriter(self._writer)
 
-    def is_in_tree(self, link_id: int) -> model.InTree:
-        return self._read_answer(model.InTree, f"/v1/tree/links/{convert_id('link_id', link_id)}")
+    def create_batch_reader(self) -> BatchReader:
+        """Returns a reader that combines single queries into requests."""
+        return BatchReader(self._reader.run_queries)
 
-    def get_path_max(self, site_a: model.Site, site_b: model.Site) -> model.PathMax:
+    def get_total(self, *, min_version: int | None = None) -> model.Total:
+        return make_decoder(model.Total)(self._reader.read_json("/v1/tree", min_version))
+
+    def is_in_tree(self, link_id: int, *, min_version: int | None = None) -> model.InTree:
+        path = f"/v1/tree/links/{convert_id('link_id', link_id)}"
+        return make_decoder(model.InTree)(self._reader.read_json(path, min_version))
+
+    def get_path_max(
+        self, site_a: model.Site, site_b: model.Site, *, min_version: int | None = None
+    ) -> model.PathMax:
         """Returns the most expensive link on the tree path."""
-        sites = _convert_sites(site_a, site_b)
-        return self._read_answer(
-            model.PathMax, "/v1/tree/path-max", names=self._names_flag, **sites
-        )
+        sites = convert_sites(site_a, site_b)
+        return self._read_links(model.PathMax, "/v1/tree/path-max", min_version, **sites)
 
-    def get_path(self, site_a: model.Site, site_b: model.Site) -> model.Path:
-        sites = _convert_sites(site_a, site_b)
-        return self._read_answer(model.Path, "/v1/tree/path", names=self._names_flag, **sites)
+    def get_path(
+        self, site_a: model.Site, site_b: model.Site, *, min_version: int | None = None
+    ) -> model.Path:
+        sites = convert_sites(site_a, site_b)
+        return self._read_links(model.Path, "/v1/tree/path", min_version, **sites)
 
-    def get_link(self, link_id: int) -> model.LinkDetails:
+    def get_link(self, link_id: int, *, min_version: int | None = None) -> model.LinkDetails:
         path = f"/v1/links/{convert_id('link_id', link_id)}"
-        return self._read_answer(model.LinkDetails, path, names=self._names_flag)
+        return self._read_links(model.LinkDetails, path, min_version)
 
-    def get_tolerance(self, link_id: int) -> model.Tolerance:
+    def get_tolerance(self, link_id: int, *, min_version: int | None = None) -> model.Tolerance:
         path = f"/v1/links/{convert_id('link_id', link_id)}/tolerance"
-        return self._read_answer(model.Tolerance, path, names=self._names_flag)
+        return self._read_links(model.Tolerance, path, min_version)
 
-    def get_tolerances(self, link_ids: Iterable[int]) -> list[model.Tolerance]:
+    def get_tolerances(
+        self, link_ids: Iterable[int], *, min_version: int | None = None
+    ) -> list[model.Tolerance]:
         """Answers for up to 1,000 links at one version."""
         links = [{"link_id": convert_id("link_id", link_id)} for link_id in link_ids]
+        body = encode_json({"links": links}).encode()
         response = self._reader.read_json(
-            "/v1/link-queries", {"links": links}, tolerance="true", names=self._names_flag
+            "/v1/link-queries", min_version, body, tolerance="true", names=self._reader.names_flag
         )
         return list(map(make_decoder(model.Tolerance), response["results"]))
 
     def run_queries(
-        self, queries: Iterable[Query]
-    ) -> list[model.Total | model.InTree | model.PathMax]:
+        self, queries: Iterable[model.Query], *, min_version: int | None = None
+    ) -> list[model.QueryAnswer]:
         """Answers up to 100,000 queries at one version."""
-        objects = list(map(_encode_query, queries))
-        response = self._reader.read_json(
-            "/v1/queries", {"queries": objects}, names=self._names_flag
-        )
-        answer_types = {"total": model.Total, "in_tree": model.InTree, "path_max": model.PathMax}
-        decoders: dict[object, Any] = {
-            name: make_decoder(value) for name, value in answer_types.items()
-        }
-        return [
-            decoders[query["type"]](result) for query, result in zip(objects, response["results"])
-        ]
+        return self._reader.run_queries(list(map(encode_query, queries)), min_version)
 
-    def export_tree(self) -> model.Tree:
-        return self._reader.export_tree(self._names_flag)
+    def export_tree(self, *, min_version: int | None = None) -> model.Tree:
+        return self._reader.export_tree(min_version)
 
     def watch_tree(self, from_version: int | None = None) -> Iterator[model.TreeChange]:
         """Yields every change after `from_version`, or after this call, across node failures.
@@ -175,24 +188,14 @@ class Client:
         Raises SpantreeError with the code history_truncated if the reader falls too far behind.
         """
         version = self.get_total().version if from_version is None else from_version
-        return self._reader.iterate_changes(convert_id("from_version", version), self._names_flag)
+        return self._reader.iterate_changes(convert_id("from_version", version))
 
     def get_status(self) -> dict[str, Any]:
         return dict(self._reader.fetch_json("/v1/status"))
 
-    def _read_answer(self, answer_type: type[Answer], path: str, **parameters: object) -> Answer:
-        return make_decoder(answer_type)(self._reader.read_json(path, **parameters))
-
-
-def _convert_sites(site_a: model.Site, site_b: model.Site) -> dict[str, object]:
-    return {"site_a": convert_site("site_a", site_a), "site_b": convert_site("site_b", site_b)}
-
-
-def _encode_query(query: Query) -> dict[str, object]:
-    if isinstance(query, model.InTreeQuery):
-        return {"type": "in_tree", "link_id": convert_id("link_id", query.link_id)}
-    if isinstance(query, model.PathMaxQuery):
-        return {"type": "path_max", **_convert_sites(*query)}
-    if isinstance(query, model.TotalQuery):
-        return {"type": "total"}
-    raise ValueError(f"{query!r} is not a TotalQuery, an InTreeQuery or a PathMaxQuery")
+    def _read_links(
+        self, answer_type: type[Answer], path: str, min_version: int | None, **parameters: Any
+    ) -> Answer:
+        """Reads an answer that contains links, whose sites may have names."""
+        parameters["names"] = self._reader.names_flag
+        return make_decoder(answer_type)(self._reader.read_json(path, min_version, **parameters))

@@ -10,6 +10,10 @@ class SpantreeError(Exception):
         return f"{self.code}: {self.message}"
 
 
+class RetryableError(SpantreeError):
+    """One attempt has failed."""
+
+
 class WriteError(SpantreeError):
     """The first `stored_count` updates are stored, the next `unknown_count` may be, no others."""
 

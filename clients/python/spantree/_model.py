@@ -1,5 +1,6 @@
 """Updates, queries and answers. Every answer is exact at its `version`."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, NamedTuple
@@ -33,6 +34,9 @@ class Reprice(NamedTuple):
     cost: CostLike
 
 
+Update = Put | Delete | Reprice
+
+
 @dataclass(frozen=True)
 class WriteResult:
     """The versions of the updates, in order, as one range per atomic request."""
@@ -56,6 +60,9 @@ class InTreeQuery(NamedTuple):
 class PathMaxQuery(NamedTuple):
     site_a: Site
     site_b: Site
+
+
+Query = TotalQuery | InTreeQuery | PathMaxQuery
 
 
 @dataclass(slots=True)
@@ -83,6 +90,9 @@ class PathMax:
     version: int
     connected: bool
     link: Link | None
+
+
+QueryAnswer = Total | InTree | PathMax
 
 
 @dataclass(slots=True)
@@ -130,17 +140,24 @@ class Tree:
     version: int
     links: list[Link]
 
-    def to_dataframe(self) -> Any:
-        """Returns a pandas DataFrame of Python objects, which no operation turns into floats."""
+    def to_dataframe(self, cost_type: Callable[[Decimal], object] = Decimal) -> Any:
+        """Returns a pandas DataFrame. Its ids are Python objects, which never become floats.
+
+        `cost_type=float` rounds the costs to float64, for arithmetic with other floats.
+        """
         import pandas
 
-        return pandas.DataFrame(self.links, columns=Link._fields, dtype=object)
+        frame = pandas.DataFrame(self.links, columns=Link._fields, dtype=object)
+        return frame if cost_type is Decimal else frame.assign(cost=frame["cost"].astype(cost_type))
 
-    def to_networkx(self) -> Any:
-        """Returns a networkx.Graph whose edges have the attributes link_id and weight."""
+    def to_networkx(self, cost_type: Callable[[Decimal], object] = Decimal) -> Any:
+        """Returns a networkx.Graph whose edges have the attributes link_id and weight.
+
+        File formats such as GraphML need `cost_type=float`, or `str` to keep all digits.
+        """
         import networkx
 
         graph = networkx.Graph()
-        for link in self.links:
-            graph.add_edge(link.site_a, link.site_b, link_id=link.link_id, weight=link.cost)
+        for link_id, site_a, site_b, cost in self.links:
+            graph.add_edge(site_a, site_b, link_id=link_id, weight=cost_type(cost))
         return graph

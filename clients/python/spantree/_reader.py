@@ -4,15 +4,56 @@ import csv
 import io
 import json
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from decimal import Decimal
 from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import _model as model
-from ._errors import SpantreeError
-from ._transport import RetryableError, RetryState, Transport
-from ._values import decode_csv_site, make_decoder
+from ._errors import RetryableError, SpantreeError
+from ._process import ProcessLocal, get_process_key
+from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
+from ._values import (
+    convert_id,
+    convert_site,
+    decode_csv_site,
+    encode_json,
+    make_decoder,
+    replace_site_names,
+)
+
+EncodedQuery = dict[str, Any]
+# Converts the headers and the body of a response to its version and its content.
+ParseResponse = Callable[[Any, bytes], tuple[int, Any]]
+
+_ANSWER_DECODERS: dict[str, Callable[[Any], model.QueryAnswer]] = {
+    "total": make_decoder(model.Total),
+    "in_tree": make_decoder(model.InTree),
+    "path_max": make_decoder(model.PathMax),
+}
+
+
+def convert_sites(site_a: model.Site, site_b: model.Site) -> dict[str, Any]:
+    return {"site_a": convert_site("site_a", site_a), "site_b": convert_site("site_b", site_b)}
+
+
+def encode_query(query: model.Query) -> EncodedQuery:
+    if isinstance(query, model.InTreeQuery):
+        return {"type": "in_tree", "link_id": convert_id("link_id", query.link_id)}
+    if isinstance(query, model.PathMaxQuery):
+        return {"type": "path_max", **convert_sites(*query)}
+    if isinstance(query, model.TotalQuery):
+        return {"type": "total"}
+    raise ValueError(f"{query!r} is not a TotalQuery, an InTreeQuery or a PathMaxQuery")
+
+
+def _parse_json_response(headers: Any, body: bytes) -> tuple[int, Any]:
+    response = json.loads(body)
+    return response["version"], response
+
+
+def _parse_export_response(headers: Any, body: bytes) -> tuple[int, bytes]:
+    return int(headers["Spantree-Version"]), body
 
 
 def _parse_watch_line(line: bytes) -> Any:
@@ -25,32 +66,52 @@ def _parse_watch_line(line: bytes) -> Any:
 
 
 class Reader:
-    def __init__(self, transport: Transport, timeout_s: float, is_linearizable: bool) -> None:
+    def __init__(
+        self, transport: Transport, timeout_s: float, is_linearizable: bool, has_site_names: bool
+    ) -> None:
         self.version_floor: int | None = None
-        self._floor_lock = threading.Lock()
+        self.names_flag = "true" if has_site_names else "false"
+        self._floor_lock = ProcessLocal(threading.RLock)
         self._transport = transport
         self._timeout_s = timeout_s
         self._is_linearizable = is_linearizable
 
     def raise_floor(self, version: int) -> None:
-        with self._floor_lock:
+        with self._floor_lock.get_value():
             self.version_floor = max(version, self.version_floor or 0)
 
-    def fetch_json(self, target: str, request: object = None) -> Any:
+    def fetch_json(self, target: str, content: object = None, may_be_stale: bool = False) -> Any:
         """Sends a request that neither uses nor raises the version floor."""
-        body = None if request is None else json.dumps(request, ensure_ascii=False).encode()
-        return json.loads(
-            self._transport.send_request(target, body, RetryState(self._timeout_s))[1]
+        body = None if content is None else encode_json(content).encode()
+        request = Request("POST" if body else "GET", target, body, may_be_stale)
+        return json.loads(self._transport.send_request(request, RetryState(self._timeout_s))[1])
+
+    def read_json(
+        self,
+        path: str,
+        min_version: int | None = None,
+        body: bytes | None = None,
+        **parameters: object,
+    ) -> Any:
+        return self._send_read(path, parameters, body, min_version, _parse_json_response)[1]
+
+    def run_queries(
+        self, queries: list[EncodedQuery], min_version: int | None = None
+    ) -> list[model.QueryAnswer]:
+        body = encode_json({"queries": queries}).encode()
+        if len(body) > MAX_BODY_BYTES:
+            queries = replace_site_names(queries, self.fetch_json("/v1/sites"))
+            body = encode_json({"queries": queries}).encode()
+        response = self.read_json("/v1/queries", min_version, body, names=self.names_flag)
+        return [
+            _ANSWER_DECODERS[query["type"]](result)
+            for query, result in zip(queries, response["results"], strict=True)
+        ]
+
+    def export_tree(self, min_version: int | None) -> model.Tree:
+        version, body = self._send_read(
+            "/v1/tree/links", {"names": self.names_flag}, None, min_version, _parse_export_response
         )
-
-    def read_json(self, path: str, request: object = None, **parameters: object) -> Any:
-        response = self.fetch_json(self._format_read_target(path, **parameters), request)
-        self.raise_floor(response["version"])
-        return response
-
-    def export_tree(self, names_flag: str) -> model.Tree:
-        target = self._format_read_target("/v1/tree/links", names=names_flag)
-        headers, body = self._transport.send_request(target, None, RetryState(self._timeout_s))
         rows = csv.reader(io.TextIOWrapper(io.BytesIO(body), "utf-8", newline=""))
         next(rows)
         links = [
@@ -59,28 +120,53 @@ class Reader:
             )
             for link_id, site_a, site_b, cost in rows
         ]
-        tree = model.Tree(int(headers["Spantree-Version"]), links)
-        self.raise_floor(tree.version)
-        return tree
+        return model.Tree(version, links)
 
-    def iterate_changes(self, version: int, names_flag: str) -> Iterator[model.TreeChange]:
+    def iterate_changes(self, version: int) -> Iterator[model.TreeChange]:
         decode_change = make_decoder(model.TreeChange)
-        state = RetryState(self._timeout_s)
+        # An idle feed sends its header and its heartbeats only every 0.5 s.
+        state = RetryState(max(self._timeout_s, MIN_ATTEMPT_TIMEOUT_S))
         while True:
-            target = f"/v1/watch?from_version={version}&heartbeat=true&names={names_flag}"
+            target = f"/v1/watch?from_version={version}&heartbeat=true&names={self.names_flag}"
+            request = Request("GET", target, may_be_stale=True)
+            process_key = get_process_key()
             try:
-                with self._transport.open_response(target, None, state) as response:
-                    while (line := response.readline()).endswith(b"\n"):
-                        message = _parse_watch_line(line)
-                        state.reset_failures()
-                        if message:
+                with self._transport.open_response(request, state) as response:
+                    # A forked child resumes on a connection of its own.
+                    while process_key == get_process_key():
+                        if not (line := response.readline()).endswith(b"\n"):
+                            raise RetryableError("unavailable", "the node has ended the watch")
+                        if message := _parse_watch_line(line):
                             self.raise_floor(version := message["version"])
                             yield decode_change(message)
-                    raise RetryableError("unavailable", "the node has ended the watch")
+                        state.restart_timeout()
             except RetryableError as failure:
                 self._transport.wait_before_retry(state, failure)
 
-    def _format_read_target(self, path: str, **parameters: object) -> str:
-        if self.version_floor is not None and not self._is_linearizable:
-            parameters["min_version"] = self.version_floor
-        return f"{path}?{urlencode(parameters, quote_via=quote)}"
+    def _send_read(
+        self,
+        path: str,
+        parameters: dict[str, object],
+        body: bytes | None,
+        min_version: int | None,
+        parse_response: ParseResponse,
+    ) -> tuple[int, Any]:
+        floor = self.version_floor
+        if min_version is not None:
+            floor = max(convert_id("min_version", min_version), floor or 0)
+        if floor is not None and (min_version is not None or not self._is_linearizable):
+            parameters["min_version"] = floor
+        state = RetryState(self._timeout_s)
+        while True:
+            may_be_stale = "min_version" in parameters
+            target = f"{path}?{urlencode(parameters, quote_via=quote)}"
+            request = Request("POST" if body else "GET", target, body, may_be_stale)
+            version, content = parse_response(*self._transport.send_request(request, state))
+            if version >= (floor or 0):
+                self.raise_floor(version)
+                return version, content
+            if may_be_stale:
+                message = f"the answer has version {version}, below min_version {floor}"
+                raise SpantreeError("internal", message)
+            # A linearizable read omits the stored rows of an open bulk run.
+            parameters["min_version"] = floor

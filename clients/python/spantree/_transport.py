@@ -1,189 +1,158 @@
-"""HTTP with pooled connections, retries and failover. Thread-safe."""
+"""Requests with retries and failover. Thread-safe."""
 
+import functools
 import http.client
-import ipaddress
-import json
 import random
 import ssl
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from typing import Generic, TypeVar
-from urllib.parse import SplitResult, urlsplit
+from typing import NamedTuple
 
-from ._errors import SpantreeError
+from ._credentials import Credentials
+from ._discovery import Discovery
+from ._endpoint import ConnectError, Url, is_confidential
+from ._errors import RetryableError, SpantreeError
+from ._process import ProcessLocal
+from ._selector import NodeSelector
 
-Item = TypeVar("Item")
-
-# A node closes an idle connection after 60 s.
-_MAX_CONNECTION_IDLE_S = 20.0
+MAX_BODY_BYTES = 32 << 20
+MIN_ATTEMPT_TIMEOUT_S = 2.0
+_MAX_ATTEMPT_TIMEOUT_S = 30.0
+_ATTEMPT_TIMEOUT_S_PER_BODY_BYTE = 1e-6
 # Replaces the timeout until any endpoint has accepted a connection.
 _FIRST_CONNECTION_TIMEOUT_S = 3.0
-_MAX_ATTEMPT_TIMEOUT_S = 30.0
-_MAX_BODY_BYTES = 32 << 20
-_TIMEOUT_S_PER_BODY_BYTE = 1e-6
 
 
-class RetryableError(SpantreeError):
-    """One attempt has failed."""
-
-
-class IdlePool(Generic[Item]):
-    """A stack of unused items, each with the time of its release."""
-
-    def __init__(self) -> None:
-        self._entries: list[tuple[Item, float]] = []
-
-    def add_item(self, item: Item) -> None:
-        self._entries.append((item, time.time()))
-
-    def take_items(self) -> Iterator[tuple[Item, float]]:
-        """Removes items one by one, and yields each with its idle time in seconds."""
-        while True:
-            try:
-                item, release_time = self._entries.pop()
-            except IndexError:
-                return
-            yield item, time.time() - release_time
+class Request(NamedTuple):
+    method: str
+    target: str
+    body: bytes | None = None
+    # A node that is partitioned from the log would answer it.
+    may_be_stale: bool = False
 
 
 class RetryState:
-    """Of consecutive attempts of one request."""
+    """Of consecutive attempts of one request. A `timeout_s` of 0 permits one whole attempt."""
 
-    def __init__(self, timeout_s: float) -> None:
+    def __init__(self, timeout_s: float, max_attempt_count: int | None = None) -> None:
         self.timeout_s = timeout_s
-        self.reset_failures()
+        self.max_attempt_count = max_attempt_count
+        self.restart_timeout()
 
-    def reset_failures(self) -> None:
-        self.first_failure_time: float | None = None
-        self.attempt_timeout_s = 2.0
-        self.delay_s = 0.01
+    def restart_timeout(self) -> None:
+        self.start_time = time.monotonic()
+        # Both limit the time without progress, and double when they end an attempt. The second
+        # applies only if the selector has a better node.
+        self.attempt_timeout_s = MIN_ATTEMPT_TIMEOUT_S
+        self.failover_timeout_s = 0.05
+        self.delay_s = 0.005
         self.failure_count = 0
         self.may_be_applied = False
+        # The last error response. It explains more than a later connection failure.
+        self.refusal: SpantreeError | None = None
 
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
-
-
-def _parse_endpoint(text: str, token: str | None, ca_file: str | None) -> SplitResult:
-    url = urlsplit(text if "://" in text else f"{'https' if ca_file else 'http'}://{text}")
-    if url.scheme not in ("http", "https") or not url.hostname or url.path[1:] or url.port == 0:
-        raise ValueError(f"endpoint {text!r} is not http[s]://HOST:PORT")
-    if token and url.scheme == "http" and not _is_loopback(url.hostname):
-        raise ValueError(f"endpoint {text!r} would receive the token in clear text; use https")
-    return url
-
-
-def _read_error(response: http.client.HTTPResponse) -> SpantreeError:
-    body = response.read()
-    error_type = (
-        RetryableError if response.status == 429 or response.status >= 500 else SpantreeError
-    )
-    try:
-        error = json.loads(body)["error"]
-        return error_type(error["code"], error["message"])
-    except (ValueError, LookupError, TypeError):
-        return error_type("internal", f"status {response.status} with the body {body[:200]!r}")
+    def get_remaining_s(self) -> float:
+        return self.start_time + self.timeout_s - time.monotonic()
 
 
 class Transport:
-    def __init__(self, endpoints: Sequence[str], token: str | None, ca_file: str | None) -> None:
-        if not endpoints:
+    def __init__(self, urls: Sequence[Url], credentials: Credentials, discover_nodes: bool) -> None:
+        if not urls:
             raise ValueError("endpoints is empty")
-        self._urls = [_parse_endpoint(endpoint.strip(), token, ca_file) for endpoint in endpoints]
-        self._pools = [IdlePool[http.client.HTTPConnection]() for _ in endpoints]
-        self._headers = {"Content-Type": "application/json"}
-        if token:
-            if not token.isascii() or not token.isprintable():
-                raise ValueError("token is not one line of ASCII text")
-            self._headers["Authorization"] = f"Bearer {token}"
-        uses_tls = any(url.scheme == "https" for url in self._urls)
-        self._tls_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
-        self._current_index = 0
+        for url in urls:
+            if credentials.headers and not is_confidential(url):
+                raise ValueError(f"endpoint {url} would receive the token in clear text; use https")
+        self._configured_count = len(urls)
+        self._discovery = Discovery(discover_nodes)
+        self._selector = ProcessLocal(
+            functools.partial(NodeSelector, urls, credentials, self._discovery)
+        )
         self._has_connected = False
 
     def close_connections(self) -> None:
-        for pool in self._pools:
-            for connection, _ in pool.take_items():
-                connection.close()
+        self._selector.get_value().close_connections()
 
     def send_request(
-        self, target: str, body: bytes | None, state: RetryState
+        self, request: Request, state: RetryState
     ) -> tuple[http.client.HTTPMessage, bytes]:
-        """Repeats a GET, or a POST of `body`, until it has the whole response."""
-        if body and len(body) > _MAX_BODY_BYTES:
-            raise SpantreeError("too_large", f"the request has {len(body)} bytes, above 32 MiB")
+        """Repeats the request until it has the whole response."""
+        if (byte_count := len(request.body or b"")) > MAX_BODY_BYTES:
+            raise SpantreeError("too_large", f"the request has {byte_count} bytes, above 32 MiB")
         while True:
             try:
-                with self.open_response(target, body, state) as response:
+                with self.open_response(request, state) as response:
                     return response.headers, response.read()
             except RetryableError as error:
                 self.wait_before_retry(state, error)
 
     @contextmanager
     def open_response(
-        self, target: str, body: bytes | None, state: RetryState
+        self, request: Request, state: RetryState
     ) -> Iterator[http.client.HTTPResponse]:
-        """Makes one attempt. A RetryableError, also from the block, selects the next endpoint."""
-        index = self._current_index
-        connection = None
-        try:
-            timeout_s = state.attempt_timeout_s + len(body or b"") * _TIMEOUT_S_PER_BODY_BYTE
-            connection = self._take_connection(index, timeout_s)
-            connection.request("GET" if body is None else "POST", target, body, self._headers)
-            with connection.getresponse() as response:
-                if response.status != 200:
-                    raise _read_error(response)
-                yield response
-                if response.isclosed() and connection.sock:
-                    self._pools[index].add_item(connection)
-                    connection = None
-        except ssl.SSLCertVerificationError as error:
-            message = f"{self._urls[index].geturl()}: {error}; check ca_file"
-            raise SpantreeError("unauthenticated", message) from None
-        except (OSError, http.client.HTTPException, RetryableError) as error:
-            self._current_index = (index + 1) % len(self._urls)
-            if isinstance(error, RetryableError):
-                state.may_be_applied |= error.code in ("outcome_unknown", "internal")
-                raise
-            state.may_be_applied |= connection is not None
-            if isinstance(error, TimeoutError):
+        """Makes one attempt. A RetryableError, also from the block, selects another node."""
+        method, target, body, may_be_stale = request
+        selector = self._selector.get_value()
+        node = selector.select_node(may_be_stale)
+        timeout_s = state.attempt_timeout_s + len(body or b"") * _ATTEMPT_TIMEOUT_S_PER_BODY_BYTE
+        is_sent = False
+        response_time: float | None = None
+        expired_wait_s = 0.0
+
+        def handle_wait(wait_s: float) -> None:
+            nonlocal expired_wait_s
+            # A response body that makes progress may take longer than the timeout.
+            remaining_s = state.timeout_s - wait_s if response_time else state.get_remaining_s()
+            if wait_s >= timeout_s or (state.timeout_s > 0 and remaining_s <= 0):
                 state.attempt_timeout_s = min(2 * state.attempt_timeout_s, _MAX_ATTEMPT_TIMEOUT_S)
-            raise RetryableError("unavailable", f"{self._urls[index].geturl()}: {error!r}")
-        finally:
-            if connection:
-                connection.close()
+            elif selector.should_fail_over(node, wait_s) and wait_s >= state.failover_timeout_s:
+                state.failover_timeout_s *= 2
+            else:
+                return
+            expired_wait_s = wait_s
+            raise TimeoutError(f"no response for {wait_s:.2f} s")
 
-    def wait_before_retry(self, state: RetryState, error: RetryableError) -> None:
-        """Raises a SpantreeError once the attempts have failed for the whole timeout."""
-        state.first_failure_time = state.first_failure_time or time.monotonic()
-        elapsed_s = time.monotonic() - state.first_failure_time
-        is_unreachable = not self._has_connected and elapsed_s >= _FIRST_CONNECTION_TIMEOUT_S
+        try:
+            self._discovery.refresh_if_due(node, handle_wait)
+            is_sent, start_time = True, time.monotonic()
+            with node.open_response(method, target, body, handle_wait) as response:
+                self._has_connected, response_time = True, time.monotonic()
+                selector.record_response(node, start_time, is_confirmation=not may_be_stale)
+                yield response
+            return
+        except RetryableError as error:
+            self._has_connected = True
+            state.may_be_applied |= error.code in ("outcome_unknown", "internal")
+            state.refusal = failure = error
+        except (OSError, http.client.HTTPException) as error:
+            is_configured = node.cluster_id is None
+            if is_configured and isinstance(error.__cause__, ssl.SSLCertVerificationError):
+                message = f"{node.url}: {error}; check ca_file"
+                raise SpantreeError("unauthenticated", message) from None
+            if not isinstance(error, ConnectError):
+                self._has_connected = True
+                state.may_be_applied |= is_sent
+            # They are probably broken too, and each would cost an attempt.
+            node.close_connections()
+            failure = RetryableError("unavailable", f"{node.url}: {error!r}")
+        selector.record_failure(node)
+        if response_time and state.failure_count == 0:
+            # Otherwise a download that is longer than the timeout would have no retry.
+            state.start_time += time.monotonic() - response_time - expired_wait_s
+        raise failure
+
+    def wait_before_retry(self, state: RetryState, failure: RetryableError) -> None:
+        """Raises a SpantreeError once the timeout has expired."""
         state.failure_count += 1
-        if elapsed_s >= state.timeout_s or (
-            is_unreachable and state.failure_count >= len(self._urls)
-        ):
+        delay_s = state.delay_s * random.SystemRandom().uniform(0.5, 1)
+        time.sleep(max(0, min(delay_s, state.get_remaining_s())))
+        state.delay_s = min(1.3 * state.delay_s, 0.5)
+        is_unreachable = (
+            not self._has_connected
+            and time.monotonic() - state.start_time >= _FIRST_CONNECTION_TIMEOUT_S
+            and state.failure_count >= self._configured_count
+        )
+        was_last_attempt = state.failure_count == state.max_attempt_count
+        if state.get_remaining_s() <= 0 or is_unreachable or was_last_attempt:
+            error = state.refusal or failure
             raise SpantreeError(error.code, error.message) from None
-        time.sleep(state.delay_s * random.SystemRandom().uniform(0.5, 1))
-        state.delay_s = min(2 * state.delay_s, 0.5)
-
-    def _take_connection(self, index: int, timeout_s: float) -> http.client.HTTPConnection:
-        for connection, idle_s in self._pools[index].take_items():
-            if idle_s < _MAX_CONNECTION_IDLE_S:
-                connection.sock.settimeout(timeout_s)
-                return connection
-            connection.close()
-        url = self._urls[index]
-        if url.scheme == "https":
-            connection = http.client.HTTPSConnection(
-                url.netloc, timeout=timeout_s, context=self._tls_context
-            )
-        else:
-            connection = http.client.HTTPConnection(url.netloc, timeout=timeout_s)
-        connection.connect()
-        self._has_connected = True
-        return connection

@@ -2,8 +2,9 @@
 
 import dataclasses
 import json
+import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from decimal import Decimal
 from numbers import Integral, Real
 from typing import Any, TypeVar
@@ -17,6 +18,9 @@ _ID_LIMIT = 1 << 64
 _EXACT_FLOAT_LIMITS = {2: 1 << 11, 4: 1 << 24, 8: 1 << 53}
 _PLAIN_COST = re.compile(r"-?[0-9]+\.?[0-9]*")
 _DECIMAL_COST = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,4})?")
+_SURROGATE = re.compile(r"[\ud800-\udfff]")
+
+encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
 
 def convert_id(field: str, value: Any) -> int:
@@ -26,7 +30,7 @@ def convert_id(field: str, value: Any) -> int:
         is_integer = value.isascii() and value.isdigit()
     else:
         is_integer = isinstance(value, (Real, Decimal)) and not isinstance(value, bool)
-        is_integer = is_integer and value == value and 0 <= value < _ID_LIMIT * 2 and value % 1 == 0
+        is_integer = is_integer and value == value and 0 <= value < math.inf and int(value) == value
     if not is_integer or int(value) >= _ID_LIMIT:
         raise ValueError(f"{field} {value!r} is not an unsigned 64-bit integer")
     is_float = not isinstance(value, (str, Integral, Decimal))
@@ -38,7 +42,11 @@ def convert_id(field: str, value: Any) -> int:
 
 
 def convert_site(field: str, value: Any) -> Site:
-    return value if isinstance(value, str) and value else convert_id(field, value)
+    if not isinstance(value, str) or not value:
+        return convert_id(field, value)
+    if not value.isascii() and _SURROGATE.search(value):
+        raise ValueError(f"{field} {value!r} has a surrogate, which UTF-8 cannot encode")
+    return value
 
 
 def encode_site(field: str, value: Any, encoded_texts: dict[str, str]) -> str:
@@ -46,11 +54,23 @@ def encode_site(field: str, value: Any, encoded_texts: dict[str, str]) -> str:
     if not isinstance(value, str) or not value:
         return str(convert_id(field, value))
     if value not in encoded_texts:
-        encoded_texts[value] = json.dumps(value, ensure_ascii=False)
+        encoded_texts[value] = encode_json(convert_site(field, value))
     return encoded_texts[value]
 
 
+def replace_site_names(rows: Iterable[dict[str, Any]], sites: Any) -> list[dict[str, Any]]:
+    """Returns the rows with the ids of the names in `sites`, a response of /v1/sites."""
+    site_ids = {site["name"]: site["site_id"] for site in sites["sites"]}
+    return [
+        row | {key: site_ids[row[key]] for key in ("site_a", "site_b") if row.get(key) in site_ids}
+        for row in rows
+    ]
+
+
 def format_cost(value: Any) -> str:
+    # The text of another type need not be exact: an Arrow float32 scalar prints as a float64.
+    if not isinstance(value, (float, int, str, Decimal, Real)):
+        raise ValueError(f"cost {value!r} is not a Decimal, an int, a float or a str")
     text = str(value)
     if len(text) <= 17 and _PLAIN_COST.fullmatch(text):
         return text

@@ -1,14 +1,20 @@
 """Divides validated updates into requests, and sends them in order. Thread-safe."""
 
+import functools
+import json
+from collections.abc import Iterable
+from typing import Any
+
 from . import _model as model
 from ._errors import SpantreeError, WriteError
+from ._process import ProcessLocal
 from ._reader import Reader
 from ._sessions import SessionPool
-from ._tables import EncodedUpdates
-from ._transport import RetryState, Transport
-from ._values import decode_site
+from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
+from ._updates import EncodedUpdates
+from ._values import decode_site, encode_json, replace_site_names
 
-_MAX_ROWS_PER_REQUEST = 100_000
+MAX_ROWS_PER_REQUEST = 100_000
 _MAX_LINKS_PER_QUERY = 10_000
 _MIN_BULK_ROW_COUNT = 1_000_000
 # Requests fail while the forest is rebuilt after a bulk run.
@@ -20,19 +26,25 @@ class Writer:
         self._transport = transport
         self._timeout_s = timeout_s
         self._reader = reader
-        self._sessions = SessionPool(transport)
+        self._sessions = ProcessLocal(functools.partial(SessionPool, transport))
+
+    def release_resources(self) -> None:
+        self._sessions.get_value().release_resources()
 
     def write_graph(self, updates: EncodedUpdates) -> model.WriteResult:
         """A graph that is large relative to the tree is sent as a bulk run."""
         row_count = len(updates.objects)
-        if (
-            row_count < _MIN_BULK_ROW_COUNT
-            or row_count < self._reader.read_json("/v1/tree")["site_count"]
-        ):
-            return self.write_updates(updates)
-        result = self.write_updates(updates, is_bulk=True)
-        target = f"/v1/tree?min_version={result.version}"
-        self._transport.send_request(target, None, RetryState(_BULK_TIMEOUT_S))
+        is_bulk = (
+            row_count >= _MIN_BULK_ROW_COUNT
+            and row_count >= self._reader.read_json("/v1/tree")["site_count"]
+        )
+        result = self.write_rows(updates.objects, updates.site_texts, is_bulk)
+        if is_bulk:
+            request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
+            try:
+                self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
+            finally:
+                self._reader.raise_floor(result.version)
         return result
 
     def check_unused_ids(self, link_ids: range) -> None:
@@ -43,7 +55,7 @@ class Writer:
         for start in range(0, len(link_ids) if version > 0 else 0, _MAX_LINKS_PER_QUERY):
             queries = [{"link_id": link_id} for link_id in link_ids[start:][:_MAX_LINKS_PER_QUERY]]
             response = self._reader.fetch_json(
-                f"/v1/link-queries?min_version={version}", {"links": queries}
+                f"/v1/link-queries?min_version={version}", {"links": queries}, may_be_stale=True
             )
             if links := [result["link"] for result in response["results"] if result["link"]]:
                 raise ValueError(
@@ -51,28 +63,47 @@ class Writer:
                     f"{links[0]['link_id']}; pass another first_link_id, or replace=True"
                 )
 
-    def write_updates(self, updates: EncodedUpdates, is_bulk: bool = False) -> model.WriteResult:
-        names = [text for text in updates.site_texts if isinstance(decode_site(text), str)]
+    def write_rows(
+        self, all_rows: list[str], site_texts: Iterable[str] = (), is_bulk: bool = False
+    ) -> model.WriteResult:
+        """After a successful bulk run, the caller raises the version floor."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
-        ranges: list[range] = []
+        result = model.WriteResult([])
         stored_count = 0
         rows: list[str] = []
         try:
             # Otherwise an invalid name would be refused only with its request.
-            if names and len(updates.objects) > _MAX_ROWS_PER_REQUEST:
-                self._reader.fetch_json(
-                    "/v1/sites/add", {"sites": [{"name": name} for name in names]}
-                )
-            while rows := updates.objects[stored_count : stored_count + _MAX_ROWS_PER_REQUEST]:
-                is_last = stored_count + len(rows) == len(updates.objects)
+            if len(all_rows) > MAX_ROWS_PER_REQUEST:
+                self._store_site_names(site_texts)
+            while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
+                is_last = stored_count + len(rows) == len(all_rows)
                 bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
-                body = f'{{"updates":[{",".join(rows)}]}}'.encode()
-                ranges.append(
-                    self._sessions.send_write(f"names=true&bulk={bulk_flag}", body, timeout_s)
+                versions = self._sessions.get_value().send_write(
+                    f"names=true&bulk={bulk_flag}", self._encode_body(rows), RetryState(timeout_s)
                 )
-                self._reader.raise_floor(ranges[-1][-1])
+                result.version_ranges.append(versions)
+                # A floor inside a bulk run would block other threads' reads until the run ends.
+                if not is_bulk:
+                    self._reader.raise_floor(result.version)
                 stored_count += len(rows)
         except SpantreeError as error:
+            if stored_count:
+                self._reader.raise_floor(result.version)
             unknown_count = len(rows) if error.code == "outcome_unknown" else 0
             raise WriteError(error.code, error.message, stored_count, unknown_count) from None
-        return model.WriteResult(ranges)
+        return result
+
+    def _encode_body(self, rows: list[str]) -> bytes:
+        body = f'{{"updates":[{",".join(rows)}]}}'.encode()
+        if len(body) <= MAX_BODY_BYTES:
+            return body
+        # Only long names exceed the limit. Splitting the request would break its atomicity.
+        updates = json.loads(body)["updates"]
+        texts = {str(row[key]) for row in updates for key in ("site_a", "site_b") if key in row}
+        updates = replace_site_names(updates, self._store_site_names(texts))
+        return encode_json({"updates": updates}).encode()
+
+    def _store_site_names(self, site_texts: Iterable[str]) -> Any:
+        sites = [{"name": text} for text in site_texts if isinstance(decode_site(text), str)]
+        content = {"sites": sites}
+        return self._reader.fetch_json("/v1/sites/add", content) if sites else content

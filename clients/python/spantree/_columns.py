@@ -1,0 +1,59 @@
+"""Reads a pandas column without widening its floats.
+
+A float32 that is converted to a Python float gains digits as a cost, and appears exact as an id.
+"""
+
+import sys
+from typing import Any
+
+# The attributes by which categorical, sparse, masked and Arrow dtypes name the type of their
+# values. The last two are those of Arrow's dictionary, run-end-encoded and extension types.
+_INNER_TYPE_ATTRIBUTES = ("subtype", "pyarrow_dtype", "numpy_dtype", "value_type", "storage_type")
+# From the names in NumPy and Arrow to those in NumPy.
+_NARROW_FLOAT_TYPES = {
+    "float16": "float16",
+    "float32": "float32",
+    "halffloat": "float16",
+    "float": "float32",
+}
+
+
+def _get_value_type_name(dtype: Any) -> str:
+    if hasattr(dtype, "categories"):
+        return _get_value_type_name(dtype.categories.dtype)
+    for attribute in _INNER_TYPE_ATTRIBUTES:
+        if hasattr(dtype, attribute):
+            return _get_value_type_name(getattr(dtype, attribute))
+    return str(getattr(dtype, "name", dtype))
+
+
+def _check_not_widened(title: Any, values: list[Any], is_cost: bool) -> None:
+    """Refuses float64 values that may all have been float32, if that changes one's meaning."""
+    numpy = sys.modules["numpy"]
+    wide_values = numpy.unique([value for value in values if isinstance(value, float)])
+    wide_values = wide_values[numpy.isfinite(wide_values)]
+    with numpy.errstate(over="ignore"):
+        narrow_values = wide_values.astype("float32")
+    if (narrow_values != wide_values).any():
+        return
+    for narrow, wide in zip(narrow_values, wide_values.tolist()):
+        if float(str(narrow)) != wide if is_cost else wide >= 1 << 24:
+            raise ValueError(
+                f"column {title!r} has the value {wide!r}, which may be a rounded float32: pandas "
+                "1.x converts categories and indexes to float64; use a plain column, or the dtype "
+                + ("str" if is_cost else "UInt64")
+            )
+
+
+def read_column(column: Any, is_cost: bool) -> list[Any]:
+    """`column` is a Series or an Index."""
+    values: list[Any] = column.tolist()
+    type_name = _get_value_type_name(column.dtype)
+    if type_name in _NARROW_FLOAT_TYPES:
+        float_type = getattr(sys.modules["numpy"], _NARROW_FLOAT_TYPES[type_name])
+        return [float_type(value) if isinstance(value, float) else value for value in values]
+    pandas = sys.modules["pandas"]
+    is_stored_as_index = isinstance(column, pandas.Index) or hasattr(column.dtype, "categories")
+    if type_name == "float64" and is_stored_as_index and pandas.__version__.startswith("1."):
+        _check_not_widened(column.name, values, is_cost)
+    return values

@@ -1,0 +1,63 @@
+"""Learns the URLs of the cluster's nodes. Thread-safe; forks and pickles keep the result."""
+
+import json
+import socket
+import time
+from typing import NamedTuple
+
+from ._endpoint import ConnectError, Endpoint, Url, parse_url
+from ._errors import SpantreeError
+from ._polling_socket import WaitHandler
+
+_REFRESH_INTERVAL_S = 5.0
+
+
+class NodeList(NamedTuple):
+    cluster_id: str
+    urls: frozenset[Url]
+
+
+def _resolve_host(url: Url) -> set[object]:
+    try:
+        return {entry[4][0] for entry in socket.getaddrinfo(url.host, url.port)}
+    except OSError:
+        return set()
+
+
+def _is_same_server(left: Url, right: Url) -> bool:
+    if (left.scheme, left.port) != (right.scheme, right.port):
+        return False
+    return left.host == right.host or bool(_resolve_host(left) & _resolve_host(right))
+
+
+class Discovery:
+    def __init__(self, is_enabled: bool) -> None:
+        self.node_list = NodeList("", frozenset())
+        self._is_enabled = is_enabled
+        self._refresh_time: float | None = None
+
+    def refresh_if_due(self, endpoint: Endpoint, handle_wait: WaitHandler) -> None:
+        """Raises the errors of the connection, which the caller's request would meet too."""
+        now = time.monotonic()
+        # The time of an unpickled copy may be from another machine's clock.
+        is_due = self._refresh_time is None or abs(now - self._refresh_time) > _REFRESH_INTERVAL_S
+        if not self._is_enabled or not is_due:
+            return
+        self._refresh_time = now
+        try:
+            with endpoint.open_response("GET", "/v1/endpoints", None, handle_wait) as response:
+                answer = json.loads(response.read())
+            own_url = parse_url(answer["own_endpoint"])
+            # Otherwise the endpoint is a proxy or a tunnel. The advertised addresses may then
+            # belong to other hosts in this network, and the user may rely on the proxy.
+            if _is_same_server(endpoint.url, own_url):
+                urls = map(parse_url, answer["endpoints"])
+                self.node_list = NodeList(
+                    str(answer["cluster_id"]),
+                    frozenset(url for url in urls if url.scheme == own_url.scheme),
+                )
+        except (SpantreeError, ValueError, LookupError, TypeError):
+            pass  # A proxy need not forward this route.
+        except ConnectError:
+            self._refresh_time = None
+            raise

@@ -1,0 +1,185 @@
+"""Reads updates from rows, a pandas DataFrame or a NetworkX graph, without importing either."""
+
+import os
+import re
+import sys
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+from ._columns import read_column
+from ._model import Delete, Link, Put, Reprice
+from ._values import decode_site
+
+# A row is a sequence of these five fields. The aliases are those of CSV files.
+_FIELD_ALIASES = {
+    "op": ("operation", "action"),
+    "link_id": ("id", "edgeid"),
+    "site_a": ("source", "from"),
+    "site_b": ("target", "to"),
+    "cost": ("weight",),
+}
+NO_LINK_ID = object()
+_ABSENT_FIELD_VALUES = ("put", NO_LINK_ID, None, None, None)
+
+Columns = Mapping[str, Any]
+
+
+def _normalize_title(title: object) -> str:
+    return re.sub(r"[\W_]", "", str(title).lower())
+
+
+def _find_titles(titles: Sequence[Any], columns: Columns) -> list[Any]:
+    """Returns the title of each field, or None."""
+    free_titles = {
+        title: _normalize_title(title) for title in titles if title not in columns.values()
+    }
+    found_titles = []
+    for name, aliases in _FIELD_ALIASES.items():
+        if name in columns:
+            matches = [title for title in titles if title == columns[name]]
+            if not matches and columns[name] is not None:
+                raise ValueError(f"columns[{name!r}] is {columns[name]!r}, not one of {titles}")
+        else:
+            matches = [
+                title for title in titles if free_titles.get(title) == _normalize_title(name)
+            ]
+            matches = matches or [title for title in titles if free_titles.get(title) in aliases]
+        if len(matches) > 1:
+            raise ValueError(f"{matches} all name {name}; select one by the parameter columns")
+        found_titles.append(matches[0] if matches else None)
+    return found_titles
+
+
+def _check_titles(
+    titles: Sequence[Any], found_titles: Sequence[Any], columns: Columns, is_graph: bool
+) -> None:
+    """Rows without an op are puts, which need two sites and a cost."""
+    if found_titles[0] is not None:
+        return
+    missing_fields = [
+        name for name, title in list(zip(_FIELD_ALIASES, found_titles))[2:] if title is None
+    ]
+    # An ignored column could hold the operation, and a delete would be applied as a put.
+    if not is_graph and (missing_fields or set(titles) - {*found_titles, "Index"}):
+        missing_fields.insert(0, "op")
+    for name in missing_fields:
+        if name not in columns:
+            raise ValueError(
+                f"no column, key or edge attribute among {list(titles)} names {name}; pass "
+                f"columns={{{name!r}: TITLE}}"
+                + (", or columns={'op': None} if all rows are puts" if name == "op" else "")
+            )
+
+
+def _check_routing_cost(cost: Any) -> Any:
+    if str(cost).startswith("-"):
+        raise ValueError(
+            f"cost {cost!r} is negative, which in a pgRouting table with reverse_cost marks an "
+            "absent direction; correct it, or pass columns={'cost': TITLE} to store it"
+        )
+    return cost
+
+
+class _Layout:
+    """Maps the titles of a table, or the keys of a row, to the five fields."""
+
+    def __init__(self, titles: Sequence[Any], columns: Columns, is_graph: bool) -> None:
+        found_titles = _find_titles(titles, columns)
+        _check_titles(titles, found_titles, columns, is_graph)
+        # The title of each field or None, and its value in the second case.
+        self.fields = list(zip(found_titles, _ABSENT_FIELD_VALUES))
+        has_reverse_cost = "reversecost" in map(_normalize_title, titles)
+        self.is_routing_table = has_reverse_cost and "cost" not in columns
+
+
+def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
+    if len(frame) == 0:
+        return iter(())
+    index_titles = [title for title in frame.index.names if title and title not in frame]
+    layout = _Layout([*index_titles, *frame.columns], columns, is_graph)
+    # Column by column, because pandas converts the ids of a row to the cost's float type.
+    series: list[Iterable[Any]] = []
+    for name, (title, default) in zip(_FIELD_ALIASES, layout.fields):
+        if title is None:
+            series.append([default] * len(frame))
+        else:
+            column = frame.index.get_level_values(title) if title in index_titles else frame[title]
+            series.append(read_column(column, is_cost=name == "cost"))
+    if layout.is_routing_table:
+        series[4] = map(_check_routing_cost, series[4])
+    return zip(*series)
+
+
+def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
+    layouts: dict[tuple[Any, ...], _Layout] = {}
+    edge_layouts: dict[tuple[Any, ...], _Layout] = {}
+    edge_columns = {**columns, "op": None, "site_a": None, "site_b": None}
+
+    def read_mapping(values: Any, titled_columns: Columns, cache: dict[Any, _Layout]) -> list[Any]:
+        if (layout := cache.get(titles := tuple(values))) is None:
+            layout = cache[titles] = _Layout(titles, titled_columns, is_graph)
+        fields = [default if title is None else values[title] for title, default in layout.fields]
+        if layout.is_routing_table:
+            _check_routing_cost(fields[4])
+        return fields
+
+    for row in rows:
+        if type(row) is Delete:
+            yield "delete", row.link_id, None, None, None
+        elif type(row) is Reprice:
+            yield "reprice", row.link_id, None, None, row.cost
+        elif type(row) in (tuple, list, Put, Link) and 3 <= len(row) <= 5:
+            if isinstance(row[-1], dict) and len(row) < 5:  # (u, v, [key,] attributes)
+                fields = read_mapping(row[-1], edge_columns, edge_layouts)
+                yield "put", fields[1], row[0], row[1], fields[4]
+            else:
+                yield *_ABSENT_FIELD_VALUES[: 5 - len(row)], *row
+        elif isinstance(row, (dict, Mapping)):
+            yield read_mapping(row, columns, layouts)
+        elif hasattr(row, "_asdict"):
+            yield read_mapping(row._asdict(), columns, layouts)
+        else:
+            raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
+
+
+def _check_distinct_sites(nodes: Collection[Any]) -> None:
+    for node in nodes:
+        if isinstance(node, str) and isinstance(site := decode_site(node), int) and site in nodes:
+            raise ValueError(f"the nodes {node!r} and {site!r} would be one site")
+
+
+def _is_edge_view(source: Any) -> bool:
+    views = sys.modules.get("networkx.classes.reportviews")
+    return views is not None and isinstance(source, (views.OutEdgeView, views.OutEdgeDataView))
+
+
+def _read_edge_view(view: Any) -> Iterator[tuple[Any, Any, Any]]:
+    """Yields (u, v, cost or attributes), without the key that a multigraph's view may have."""
+    # The pickle state is the only public record of a view's arguments.
+    state = (view(data=True) if callable(view) else view).__getstate__()
+    data = True if state["data"] is False else state["data"]
+    edges = state["viewer"](state["nbunch"], data=data, default=state["default"])
+    _check_distinct_sites(state["viewer"].__getstate__()["_adjdict"])
+    if data is not True:
+        return iter(edges)
+    return (edge if type(edge[2]) is dict else (*edge[:2], dict(edge[2])) for edge in edges)
+
+
+def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
+    """Yields (op, link_id, site_a, site_b, cost). With `is_graph` the rows need no op."""
+    if unknown_fields := columns.keys() - _FIELD_ALIASES.keys():
+        raise ValueError(f"columns has the keys {unknown_fields}; expected {list(_FIELD_ALIASES)}")
+    if isinstance(source, (str, os.PathLike)):
+        raise ValueError(f"{source!r} is not rows; for a file, run `spantree import`")
+    # A pandas object also has its labels as attributes, so its type decides.
+    if hasattr(type(source), "iloc"):
+        if source.ndim == 2:
+            return _read_data_frame(source, columns, is_graph)
+    elif _is_edge_view(edges := getattr(source, "edges", source)):
+        source = _read_edge_view(edges)
+    elif isinstance(source, Mapping):
+        raise ValueError(
+            f"the rows are one {type(source).__name__}, whose values would be ignored; pass an "
+            "iterable of rows, a DataFrame or a graph"
+        )
+    return _read_rows(source, columns, is_graph)

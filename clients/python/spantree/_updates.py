@@ -1,0 +1,82 @@
+"""Validates updates, and encodes each as a JSON object."""
+
+from typing import Any
+
+from ._model import Delete, Put, Reprice, Update
+from ._sources import NO_LINK_ID, Columns, read_source
+from ._values import convert_id, encode_site, format_cost
+
+
+def _encode_put(link_id: int, site_a: Any, site_b: Any, cost: Any, texts: dict[str, str]) -> str:
+    return (
+        f'{{"op":"put","link_id":{link_id},"cost":"{format_cost(cost)}",'
+        f'"site_a":{encode_site("site_a", site_a, texts)},'
+        f'"site_b":{encode_site("site_b", site_b, texts)}}}'
+    )
+
+
+def _encode_delete(link_id: int) -> str:
+    return f'{{"op":"delete","link_id":{link_id}}}'
+
+
+def _encode_reprice(link_id: int, cost: Any) -> str:
+    return f'{{"op":"reprice","link_id":{link_id},"cost":"{format_cost(cost)}"}}'
+
+
+def encode_single_update(update: Update) -> str:
+    if isinstance(update, Reprice):
+        return _encode_reprice(convert_id("link_id", update.link_id), update.cost)
+    if isinstance(update, Put):
+        return _encode_put(convert_id("link_id", update.link_id), *update[1:], {})
+    if isinstance(update, Delete):
+        return _encode_delete(convert_id("link_id", update.link_id))
+    raise ValueError(f"{update!r} is not a Put, a Delete or a Reprice")
+
+
+def _check_unused(operation: str, **values: Any) -> None:
+    for name, value in values.items():
+        if value is not None and str(value) not in ("", "nan", "<NA>"):
+            raise ValueError(f"{name} {value!r} must be empty for op {operation}")
+
+
+class EncodedUpdates:
+    def __init__(self, source: Any, columns: Columns, first_link_id: int | None) -> None:
+        """With `first_link_id` the source is a graph: only puts, with distinct ids or none."""
+        self.objects: list[str] = []
+        self.site_texts: dict[str, str] = {}
+        self.numbered_count = 0
+        self._first_link_id = first_link_id
+        self._link_ids: set[int] = set()
+        rows = read_source(source, columns, is_graph=first_link_id is not None)
+        try:
+            for row in rows:
+                self.objects.append(self._encode_row(*row))
+        except ValueError as error:
+            raise ValueError(f"row at index {len(self.objects)}: {error}") from None
+
+    def _encode_row(self, operation: Any, link_id: Any, site_a: Any, site_b: Any, cost: Any) -> str:
+        link_id = self._convert_link_id(link_id)
+        if (operation := str(operation).lower()) == "put":
+            return _encode_put(link_id, site_a, site_b, cost, self.site_texts)
+        if self._first_link_id is not None:
+            raise ValueError(f"op {operation!r} is not put; use apply_updates")
+        if operation == "delete":
+            _check_unused(operation, site_a=site_a, site_b=site_b, cost=cost)
+            return _encode_delete(link_id)
+        if operation == "reprice":
+            _check_unused(operation, site_a=site_a, site_b=site_b)
+            return _encode_reprice(link_id, cost)
+        raise ValueError(f"op {operation!r} is not put, delete or reprice")
+
+    def _convert_link_id(self, value: Any) -> int:
+        if self._first_link_id is None:
+            return convert_id("link_id", None if value is NO_LINK_ID else value)
+        if self._link_ids if value is NO_LINK_ID else self.numbered_count:
+            raise ValueError("only some rows have a link_id")
+        if value is NO_LINK_ID:
+            self.numbered_count += 1
+            return convert_id("link_id", self._first_link_id + self.numbered_count - 1)
+        if (link_id := convert_id("link_id", value)) in self._link_ids:
+            raise ValueError(f"link_id {link_id} appears twice")
+        self._link_ids.add(link_id)
+        return link_id

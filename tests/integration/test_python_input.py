@@ -1,0 +1,162 @@
+"""Each input of the Python package gives the clean input's links, or an error before any write."""
+
+import io
+import itertools
+from decimal import Decimal
+
+import networkx
+import pandas
+import pytest
+import spantree
+from cluster_processes import Cluster
+from spantree import Delete, Link
+
+EDGES = [(1, 2, 1), (2, 3, 4), (2, 3, 7), (3, 4, 9)]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("python") / "cluster", 1)
+    cluster.start()
+    yield cluster
+    cluster.stop()
+
+
+@pytest.fixture
+def client(cluster):
+    with spantree.Client(cluster.endpoints) as client:
+        client.apply_updates(map(Delete, range(10)))
+        yield client
+
+
+def get_links(client):
+    return [link for link_id in range(10) if (link := client.get_link(link_id).link)]
+
+
+def assert_refused(client, write, source, expected):
+    version = client.version_floor
+    with pytest.raises(ValueError, match=expected):
+        write(source)
+    assert client.get_total().version == version
+
+
+@pytest.mark.parametrize("graph_name", ["Graph", "DiGraph", "MultiGraph", "MultiDiGraph"])
+def test_every_edge_view_gives_its_edges(client, graph_name):
+    graph = getattr(networkx, graph_name)()
+    graph.add_weighted_edges_from(EDGES)
+    key_options = [{"keys": False}, {"keys": True}] if graph.is_multigraph() else [{}]
+    for view in [graph.edges, graph.in_edges] if graph.is_directed() else [graph.edges]:
+        cases = [(view, None), (list(view(data=True, **key_options[-1])), None)]
+        for nodes, data, keys in itertools.product(
+            [None, [2]], [False, True, "weight"], key_options
+        ):
+            cases.append((view(nodes, data=data, **keys), nodes))
+        for source, nodes in cases:
+            client.put_links(source)
+            expected = list(view(nodes, data="weight"))
+            assert [link[1:] for link in get_links(client)] == expected, source
+            client.apply_updates(map(Delete, range(10)))
+
+
+def test_edge_view_keeps_its_default_cost_and_link_ids(client):
+    graph = networkx.MultiGraph([(1, 2, {"id": 7, "km": 3})])
+    client.put_links(graph.edges.data("weight", default=5, keys=True))
+    client.put_links(graph.edges, columns={"cost": "km"})
+    assert get_links(client) == [Link(1, 1, 2, 5), Link(7, 1, 2, 3)]
+
+
+def test_missing_or_ambiguous_field_is_named(client):
+    graph = networkx.MultiGraph()
+    graph.add_weighted_edges_from(EDGES, weight="length")
+    frame = networkx.to_pandas_edgelist(graph)
+    for source in graph, graph.edges, frame, frame.to_dict("records"):
+        assert_refused(client, client.put_links, source, "length.* names cost; pass columns=")
+    costs = networkx.get_edge_attributes(graph, "length")
+    assert_refused(client, client.put_links, costs, "one dict, whose values would be ignored")
+
+    frame = pandas.DataFrame({"id": [1], "source": [1], "target": [2], "cost": [-1]})
+    for write, extra_column, expected in [
+        (client.put_links, {"reverse_cost": 5}, "cost -1 is negative.* reverse_cost"),
+        (client.apply_updates, {"change": "delete"}, "change.* names op"),
+    ]:
+        table = frame.assign(**extra_column)
+        for source in table, table.to_dict("records"), table.itertuples():
+            assert_refused(client, write, source, expected)
+    client.put_links(frame.assign(reverse_cost=5), columns={"cost": "cost"})
+    client.apply_updates(frame.assign(id=2, note="new"), columns={"op": None})
+    client.apply_updates(frame.assign(id=3).itertuples())
+    client.put_links(frame.assign(id=4, edges=1, iloc=1))
+    assert get_links(client) == [Link(link_id, 1, 2, -1) for link_id in (1, 2, 3, 4)]
+
+
+def convert_column(values, conversions):
+    column = pandas.Series(values)
+    for conversion in conversions.split():
+        if conversion.startswith("arrow"):
+            array = pytest.importorskip("pyarrow").array(column)
+            if encoding := conversion.partition(":")[2]:
+                array = getattr(pytest.importorskip("pyarrow.compute"), encoding)(array)
+            column = pandas.Series(pandas.arrays.ArrowExtensionArray(array))
+        else:
+            column = column.astype(conversion)
+    return column
+
+
+@pytest.mark.parametrize(
+    "conversions",
+    [
+        "float32",
+        "float16",
+        "Float32",
+        "Sparse[float32]",
+        "float32 category",
+        "Float32 category",
+        "float32 arrow",
+        "float16 arrow",
+        "float32 arrow category",
+        "float32 arrow:dictionary_encode",
+        "float32 arrow:run_end_encode",
+    ],
+)
+def test_narrow_float_column_is_not_widened(client, conversions):
+    frame = pandas.DataFrame({"id": [1], "from": [1], "to": [2], "cost": [3]})
+    rounded_ids = convert_column([2049 if "16" in conversions else 2**24 + 1], conversions)
+    for title in "id", "from", "to":
+        source = frame.assign(**{title: rounded_ids})
+        assert_refused(client, client.put_links, source, "lost digits|rounded float32")
+
+    frame = frame.assign(
+        id=convert_column([5], conversions), cost=convert_column([0.1], conversions)
+    )
+    if conversions == "float32 category" and frame["cost"].cat.categories.dtype == "float64":
+        assert_refused(client, client.put_links, frame, "'cost' .* rounded float32")
+    else:
+        client.put_links(frame)
+        assert get_links(client) == [Link(5, 1, 2, Decimal("0.1"))]
+
+
+def test_float32_index_is_refused_and_float64_categories_are_exact(client):
+    frame = pandas.DataFrame({"id": [1], "from": [2.0**24 + 1], "to": [2], "cost": [0.1]})
+    for titles in ["from"], ["from", "to"]:
+        source = frame.astype({"from": "float32"}).set_index(titles)
+        assert_refused(client, client.put_links, source, "lost digits|rounded float32")
+    client.put_links(frame.astype("category").set_index(["from", "to"]))
+    assert get_links(client) == [Link(1, 2**24 + 1, 2, Decimal("0.1"))]
+
+
+def test_tree_converts_costs_on_request():
+    tree = spantree.Tree(1, [Link(2**64 - 1, "A", 2, Decimal("0.5"))])
+    frame = tree.to_dataframe(cost_type=float)
+    assert (frame["cost"] * 1.5).tolist() == [0.75] and frame.iloc[0]["link_id"] == 2**64 - 1
+    networkx.write_graphml(tree.to_networkx(cost_type=float), output := io.BytesIO())
+    assert list(networkx.parse_graphml(output.getvalue()).edges(data="weight")) == [("A", "2", 0.5)]
+    assert type(tree.to_dataframe()["cost"][0]) is Decimal
+
+
+def test_request_with_long_names_remains_atomic(start_cluster):
+    names = [f"{index}ö".ljust(200, "x") for index in range(3)]
+    rows = [(index, names[0], names[1 + index % 2], index) for index in range(100_000)]
+    with spantree.Client(start_cluster(1).endpoints) as client:
+        assert client.put_links(rows).version_ranges == [range(1, 100_001)]
+        answers = client.run_queries([spantree.PathMaxQuery(*names[1:])] * 100_000)
+    assert [answer.link for answer in answers] == [rows[1]] * 100_000
