@@ -463,6 +463,32 @@ paths:
             application/octet-stream:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/init:
+    post:
+      operationId: foundCluster
+      summary: Make one attempt to found a new cluster of the waiting nodes
+      description: >-
+        Repeat it with the same request_id while it gets 503, whose message says what the founding
+        waits for. It gets 409 if a cluster exists that another request has founded.
+      security: [{token: [admin]}, {}]
+      parameters:
+        - name: request_id
+          in: query
+          required: true
+          description: Drawn at random for each founding.
+          schema: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+          example: 2718281828
+      responses:
+        "200":
+          description: This node is a member of the cluster that request_id has founded
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_id]
+                properties:
+                  cluster_id: {type: string, pattern: "^[0-9]+$"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/nodes:
     get:
       operationId: listNodes
@@ -837,5 +863,5 @@ components:
             code:
               enum: [invalid_argument, not_found, too_large, session_expired, sequence_conflict,
                      history_truncated, overloaded, unavailable, disk_full, memory_full,
-                     outcome_unknown, unauthenticated, forbidden, internal]
+                     outcome_unknown, unauthenticated, forbidden, cluster_exists, internal]
             message: {type: string}

@@ -24,6 +24,7 @@ QueryResults MakeConstantResults(std::span<const Query> queries, Version version
 
 class NullApi : public Api {
  public:
+  void FoundCluster(uint32_t /*request_id*/, Callback<uint64_t> callback) override { callback(1); }
   void AdministerNodes(const wire::AdminRequest& /*request*/,
                        Callback<wire::NodeList> callback) override {
     callback(wire::NodeList());

@@ -1,26 +1,57 @@
+#include <boost/json/serialize.hpp>
+#include <set>
+#include <thread>
+
+#include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/config_file.h"
 #include "cli/node_flags.h"
+#include "format/json_responses.h"
+#include "server/founding_client.h"
 #include "server/local_cluster.h"
 #include "server/role_list.h"
 
 namespace spantree {
 namespace {
 
+constexpr std::chrono::seconds kInitTimeout(300);
+constexpr Duration kInitPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kInitReportInterval = std::chrono::seconds(1);
+
 struct ClusterArguments {
   LocalClusterOptions options;
   NodeServerOptions node_options;  // Only validated here; each node parses the flags again.
 };
 
-}  // namespace
+// A message that has not been printed before counts as progress, and restarts --timeout.
+void RunInitCommand(const ClientCommand& command) {
+  const ClientOptions& options = command.options();
+  const FoundingClient client;
+  std::set<std::string> printed_messages;
+  auto progress_time = std::chrono::steady_clock::now();
+  for (size_t attempt_index = 0;; ++attempt_index) {
+    const auto result =
+        client.RequestFounding(options.endpoints[attempt_index % options.endpoints.size()]);
+    if (result) return PrintObject(command, serialize(*result) + '\n');
+    const Error& error = result.error();
+    const auto now = std::chrono::steady_clock::now();
+    if (error.code != wire::UNAVAILABLE || now - progress_time >= options.retry_timeout) {
+      throw std::runtime_error(fmt::format("{}: {}", GetErrorCodeName(error.code), error.message));
+    }
+    if (now - progress_time >= kInitReportInterval &&
+        printed_messages.insert(error.message).second) {
+      fmt::print(stderr, "not finished: {}\n", error.message);
+      progress_time = now;
+    }
+    std::this_thread::sleep_for(kInitPollInterval);
+  }
+}
 
-void AddClusterCommand(CLI::App& app) {
+void AddUpCommand(CLI::App& cluster_command) {
   const auto arguments = std::make_shared<ClusterArguments>();
   LocalClusterOptions& options = arguments->options;
-  CLI::App& command =
-      *app.add_subcommand("cluster", "Run a cluster on this machine")
-           ->require_subcommand(1)
-           ->add_subcommand("up", "Run one process per node until SIGINT or SIGTERM");
+  CLI::App& command = *cluster_command.add_subcommand(
+      "up", "Run one process per node on this machine until SIGINT or SIGTERM");
   AddConfigFlag(command);
   command.add_option("--data-dir", options.directory, "An existing cluster in it is reopened")
       ->required();
@@ -45,6 +76,16 @@ void AddClusterCommand(CLI::App& app) {
     arguments->options.security_directory = arguments->node_options.security.directory;
     RunLocalCluster(arguments->options);
   });
+}
+
+}  // namespace
+
+void AddClusterCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("cluster", "Found a cluster, or run one on this machine")
+                           ->require_subcommand(1);
+  AddClientCommand(command, "init", "Found a new, empty cluster of the waiting nodes, once",
+                   kInitTimeout, RunInitCommand);
+  AddUpCommand(command);
 }
 
 }  // namespace spantree

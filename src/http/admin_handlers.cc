@@ -66,6 +66,20 @@ HandlerResult SendAdminRequest(Connection& connection, wire::AdminRequest reques
 
 }  // namespace
 
+HandlerResult HandleInit(Connection& connection, Request& request) {
+  const uint64_t request_id = request.target.GetUnsigned("request_id");
+  if (request_id > UINT32_MAX) {
+    throw InputError(fmt::format("request_id={} is above {}", request_id, UINT32_MAX));
+  }
+  // A paused process may read a request long after the command that sent it has ended.
+  if (!connection.IsPeerConnected()) {
+    co_return MakeErrorResponse({wire::UNAVAILABLE, "the client has closed its connection"});
+  }
+  const auto cluster_id = co_await connection.CallApi<uint64_t>(&Api::FoundCluster, request_id);
+  if (!cluster_id) co_return MakeErrorResponse(cluster_id.error());
+  co_return Response{fmt::format("{{\"cluster_id\":\"{}\"}}\n", *cluster_id)};
+}
+
 HandlerResult HandleListNodes(Connection& connection, Request&) {
   return SendAdminRequest(connection, {});
 }

@@ -41,6 +41,7 @@ HandlerResult HandleExport(Connection& connection, Request& request);
 HandlerResult HandleWatch(Connection& connection, Request& request);
 
 // admin_handlers.cc
+HandlerResult HandleInit(Connection& connection, Request& request);
 HandlerResult HandleListNodes(Connection& connection, Request& request);
 HandlerResult HandleDrainNodes(Connection& connection, Request& request);
 HandlerResult HandleRemoveNodes(Connection& connection, Request& request);

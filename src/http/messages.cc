@@ -24,6 +24,7 @@ unsigned GetHttpStatus(wire::ErrorCode code) {
     case wire::NOT_FOUND:
       return 404;
     case wire::SEQUENCE_CONFLICT:
+    case wire::CLUSTER_EXISTS:
       return 409;
     case wire::SESSION_EXPIRED:
     case wire::HISTORY_TRUNCATED:

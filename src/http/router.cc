@@ -62,6 +62,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/status", Access::kRead, HandleStatus, {"detail"}},
     {"GET", "/v1/endpoints", Access::kRead, HandleEndpoints},
     {"GET", "/v1/cluster-id", Access::kPublic, HandleClusterId},
+    {"POST", "/v1/admin/init", Access::kAdmin, HandleInit, {"request_id"}},
     {"GET", "/v1/admin/nodes", Access::kAdmin, HandleListNodes},
     {"POST", "/v1/admin/nodes/drain", Access::kAdmin, HandleDrainNodes, {"nodes"}},
     {"POST", "/v1/admin/nodes/remove", Access::kAdmin, HandleRemoveNodes, {"nodes"}},

@@ -26,10 +26,13 @@ std::optional<ClusterIdentity> ReadClusterFile(const std::filesystem::path& dire
       throw InputError(fmt::format("format_version is {}, expected {}", json::serialize(version),
                                    kFormatVersion));
     }
-    return ClusterIdentity{json::value_to<std::string>(cluster.at("cluster_name")),
-                           ParseRoleList(json::value_to<std::string>(cluster.at("roles"))),
-                           cluster.at("fixed_roles").as_bool(),
-                           cluster.at("first_base_port").to_number<uint16_t>()};
+    // Release 0.1.0 does not write this field, and its nodes found a cluster as soon as they run.
+    const json::value* founded = cluster.as_object().if_contains("founded");
+    return ClusterIdentity{
+        json::value_to<std::string>(cluster.at("cluster_name")),
+        ParseRoleList(json::value_to<std::string>(cluster.at("roles"))),
+        cluster.at("fixed_roles").as_bool(), cluster.at("first_base_port").to_number<uint16_t>(),
+        founded != nullptr ? founded->as_bool() : !cluster.at("nodes").as_array().empty()};
   } catch (const std::exception& error) {
     throw InputError(
         fmt::format("cannot read {}: {}", (directory / kFileName).native(), error.what()));
@@ -54,6 +57,7 @@ void WriteClusterFile(const std::filesystem::path& directory, const ClusterIdent
                              {"roles", FormatRoleList(identity.nodes)},
                              {"fixed_roles", identity.has_fixed_roles},
                              {"first_base_port", identity.first_base_port},
+                             {"founded", identity.is_founded},
                              {"nodes", std::move(entries)}};
   ReplaceFile(*OpenPosixFileSystem(directory), kFileName, json::serialize(cluster) + '\n');
 }

@@ -14,6 +14,7 @@ struct ClusterIdentity {
   std::vector<NodeRoles> nodes;  // At the creation.
   bool has_fixed_roles = false;
   uint16_t first_base_port = 0;  // It determines the addresses that identify the nodes.
+  bool is_founded = false;  // Once true, `cluster up` never founds a cluster in this directory.
 };
 
 struct LocalNode {

@@ -14,6 +14,7 @@
 #include "server/child_process.h"
 #include "server/cluster_file.h"
 #include "server/data_directory.h"
+#include "server/founding_client.h"
 #include "server/membership_loader.h"
 #include "server/port_probes.h"
 #include "server/role_list.h"
@@ -118,16 +119,29 @@ std::string FindLastLine(const std::filesystem::path& path, std::string_view tex
 class Supervisor {
  public:
   Supervisor(const LocalClusterOptions& options, const ClusterIdentity& identity)
-      : base_port_(options.base_port), nodes_(DescribeNodes(options, identity)) {
+      : directory_(options.directory),
+        identity_(identity),
+        base_port_(options.base_port),
+        nodes_(DescribeNodes(options, identity)) {
+    const bool has_data = std::ranges::any_of(nodes_, HasClusterData, &LocalNode::data_directory);
+    if (identity.is_founded && !has_data) {
+      throw InputError(fmt::format(
+          "the cluster in {} was founded, but no node directory holds its data; put the node "
+          "directories back, or choose an empty --data-dir for a new cluster",
+          directory_.native()));
+    }
+    identity_.is_founded = has_data;
     if (!options.security_directory.empty()) {
       tls_ = LoadClientTlsContext(options.security_directory / kCaCertificateFileName);
+      init_token_ = GenerateToken();
+      setenv(kInitTokenVariable, init_token_.c_str(), /*replace=*/1);
     }
     // The name must be durable before any node records it.
-    if (!ReadClusterFile(options.directory)) WriteClusterFile(options.directory, identity, {});
+    if (!ReadClusterFile(directory_)) WriteClusterFile(directory_, identity_, {});
     for (LocalNode& node : nodes_) {
       node.pid = processes_.emplace_back(node.command, node.log_path).pid();
     }
-    WriteClusterFile(options.directory, identity, nodes_);
+    WriteClusterFile(directory_, identity_, nodes_);
   }
 
   // Signals all nodes before it waits for the first.
@@ -139,7 +153,9 @@ class Supervisor {
   bool WaitUntilReady(const SignalWaiter& signals) {
     auto report_time = std::chrono::steady_clock::now() + kWaitReportInterval;
     for (size_t id = 0; id < nodes_.size();) {
-      const bool is_ready = removed_nodes_.contains(id) || IsNodeReady(base_port_ + id, tls_);
+      if (!identity_.is_founded) TryFoundCluster();
+      const bool is_ready = identity_.is_founded &&
+                            (removed_nodes_.contains(id) || IsNodeReady(base_port_ + id, tls_));
       if (signals.WaitForSignal(is_ready ? Duration::zero() : kPollInterval).value_or(SIGCHLD) !=
           SIGCHLD) {
         return false;
@@ -170,6 +186,16 @@ class Supervisor {
   }
 
  private:
+  void TryFoundCluster() {
+    const auto result =
+        founding_client_.RequestFounding({kLoopbackAddress, base_port_, tls_, init_token_});
+    // A member refuses `init_token_`, so its directory decides, and not `result`.
+    identity_.is_founded = HasClusterData(nodes_[0].data_directory);
+    if (identity_.is_founded) return WriteClusterFile(directory_, identity_, nodes_);
+    if (!result && result.error().code != wire::UNAVAILABLE)
+      throw InputError(result.error().message);
+  }
+
   // Reaps at most one node, and describes its end.
   std::optional<std::string> PollExits() {
     for (size_t id = 0; id < nodes_.size(); ++id) {
@@ -190,8 +216,12 @@ class Supervisor {
     return std::nullopt;
   }
 
+  const std::filesystem::path directory_;
+  ClusterIdentity identity_;
   const uint16_t base_port_;
-  TlsContext tls_;  // Null unless the nodes serve HTTPS.
+  TlsContext tls_;          // Null unless the nodes serve HTTPS.
+  std::string init_token_;  // Empty unless the nodes check tokens.
+  const FoundingClient founding_client_;
   std::vector<LocalNode> nodes_;
   std::set<size_t> removed_nodes_;
   std::deque<ChildProcess> processes_;  // Indexed by NodeId.

@@ -22,8 +22,9 @@ struct LocalClusterOptions {
   std::filesystem::path security_directory;  // The one in `node_flags`, or empty.
 };
 
-// Starts the nodes, prints "ready" when all of them accept writes, and stops them on SIGINT or
-// SIGTERM. Throws if a node fails before then. The process must have no other thread.
+// Starts the nodes, founds the cluster if it is new, prints "ready" when all nodes accept writes,
+// and stops them on SIGINT or SIGTERM. Throws if a node fails before then. The process must have no
+// other thread.
 void RunLocalCluster(const LocalClusterOptions& options);
 
 }  // namespace spantree

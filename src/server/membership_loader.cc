@@ -2,10 +2,11 @@
 
 #include <future>
 
-#include "cluster/control/joiner.h"
 #include "graph/check.h"
+#include "http/http_server.h"
 #include "io/logging.h"
 #include "io/posix_file_system.h"
+#include "server/joining_api.h"
 
 namespace spantree {
 namespace {
@@ -14,32 +15,51 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Membership LoadMembership(NodeRuntimeOptions options, const wire::JoinRequest& identity,
-                          Duration founding_delay, const Task& on_wait) {
+bool HasClusterData(const std::filesystem::path& data_directory) {
+  return std::ranges::any_of(kServiceKinds, [&](ServiceKind kind) {
+    const std::filesystem::path directory = data_directory / GetServiceName(kind);
+    // A node that has not joined has only the gateway's directory.
+    return std::filesystem::exists(directory) &&
+           (kind != ServiceKind::kGateway || ReadMembership(*OpenPosixFileSystem(directory)));
+  });
+}
+
+Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& http_options,
+                          wire::JoinRequest identity, Duration founding_delay,
+                          const Task& on_wait) {
   const std::unique_ptr<FileSystem> file_system =
       OpenPosixFileSystem(options.data_directory / GetServiceName(ServiceKind::kGateway));
   if (std::optional<Membership> stored = ReadMembership(*file_system)) return std::move(*stored);
   // A new cluster would take this node's log and checkpoints for its own, under another node id.
-  if (std::filesystem::exists(options.data_directory / GetServiceName(ServiceKind::kLog))) {
-    WriteLogLine(
-        Severity::kWarning, {options.temporary_id, ServiceKind::kGateway},
-        fmt::format("data directory {} belongs to a cluster but has no valid membership file; "
-                    "--seeds must name another member, or the directory must be emptied",
-                    options.data_directory.native()));
-    founding_delay = Duration::max();
+  if (HasClusterData(options.data_directory)) {
+    identity.set_cluster_evidence(fmt::format(
+        "data directory {} of the node at {} belongs to a cluster but has no valid membership "
+        "file; --seeds must name another member, or the directory must be emptied",
+        options.data_directory.native(), FormatAddress(identity.node().address())));
   }
 
   std::promise<Result<Membership>> promise;
   std::future<Result<Membership>> future = promise.get_future();
+  std::promise<Api&> api_promise;
+  std::future<Api&> api_future = api_promise.get_future();
   options.node = options.temporary_id;
-  const NodeRuntime runtime(std::move(options), {ServiceKind::kGateway}, [&](Runtime& runtime) {
-    return std::make_unique<Joiner>(runtime, identity, founding_delay,
-                                    [&](auto result) { promise.set_value(std::move(result)); });
+  NodeRuntime runtime(std::move(options), {ServiceKind::kGateway}, [&](Runtime& runtime) {
+    auto api = std::make_unique<JoiningApi>(runtime, identity, founding_delay, [&](auto result) {
+      promise.set_value(std::move(result));
+    });
+    LogInfo(runtime, "{}", api->DescribeWait());
+    api_promise.set_value(*api);
+    return api;
   });
+  HttpServer http_server(
+      http_options, api_future.get(),
+      [&](Task task) { runtime.Post(ServiceKind::kGateway, std::move(task)); },
+      [](std::span<const Query>, Version) { return std::nullopt; });
   while (future.wait_for(kPollInterval) != std::future_status::ready) on_wait();
   Result<Membership> membership = future.get();
   if (!membership) throw InputError(membership.error().message);
   WriteMembership(*file_system, membership->node, membership->placement);
+  http_server.Drain(kPollInterval);
   return std::move(*membership);
 }
 

@@ -3,6 +3,7 @@
 
 #include "cluster/control/join_protocol.h"
 #include "cluster/control/membership_file.h"
+#include "http/http_options.h"
 #include "net/node_runtime.h"
 
 namespace spantree {
@@ -10,14 +11,22 @@ namespace spantree {
 // Distinct from other failures, so that a supervisor can be told not to restart the node.
 inline constexpr int kRemovedExitStatus = 3;
 
+// `spantree cluster up` has only the digests of the cluster's tokens. It passes its nodes a random
+// token in this environment variable, which they accept as an admin token until they have joined.
+inline constexpr const char* kInitTokenVariable = "SPANTREE_INIT_TOKEN";
+
 class RemovedError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
 
-// Blocks until the node is a member, and calls `on_wait` many times a second meanwhile. The result
-// is durable. Throws InputError if the cluster refuses the node.
-Membership LoadMembership(NodeRuntimeOptions options, const wire::JoinRequest& identity,
-                          Duration founding_delay, const Task& on_wait);
+// Blocks until the node is a member. Meanwhile it serves HTTP with `http_options`, and calls
+// `on_wait` many times a second. The result is durable. Throws InputError if the cluster refuses
+// the node.
+Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& http_options,
+                          wire::JoinRequest identity, Duration founding_delay, const Task& on_wait);
+
+// True if a member of a cluster has stored its map or run its services in `data_directory`.
+bool HasClusterData(const std::filesystem::path& data_directory);
 
 }  // namespace spantree

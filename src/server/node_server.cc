@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "format/file_streams.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
 #include "net/memory_usage.h"
@@ -92,13 +93,26 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .allowed_hosts = std::move(allowed_hosts)};
 }
 
+HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,
+                                        const NodeCredentials& credentials) {
+  HttpServerOptions http_options = GetHttpOptions(options, credentials, kFirstTemporaryId);
+  http_options.thread_count = 1;
+  if (const char* token = std::getenv(kInitTokenVariable); token != nullptr && credentials.tokens) {
+    http_options.tokens =
+        TokenTable(ReadTextFile(options.security.directory / kTokenDigestsFileName) + '\n' +
+                   FormatTokenDigestLine(Access::kAdmin, token));
+  }
+  return http_options;
+}
+
 }  // namespace
 
 NodeServer::NodeServer(const NodeServerOptions& options, const Task& on_wait)
     : credentials_(LoadNodeCredentials(options.security, options.runtime.listen_address)),
       directory_lock_(OpenDataDirectory(options)),
       identity_(CompleteIdentity(options, credentials_)),
-      membership_(LoadMembership(GetRuntimeOptions(options, credentials_), identity_,
+      membership_(LoadMembership(GetRuntimeOptions(options, credentials_),
+                                 GetJoiningHttpOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
       node_(options.cluster, identity_, GetFirstPlacement(membership_)),
       runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,

@@ -66,6 +66,7 @@ class FakeApi : public Api {
     callback(wire::CatalogReply());
   }
 
+  void FoundCluster(uint32_t /*request_id*/, Callback<uint64_t> callback) override { callback(1); }
   void AdministerNodes(const wire::AdminRequest& /*request*/,
                        Callback<wire::NodeList> callback) override {
     callback(wire::NodeList());

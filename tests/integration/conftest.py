@@ -2,8 +2,11 @@ import re
 
 import pytest
 
-pytest.register_assert_rewrite("api_client", "cluster_processes", "verified_cluster")
+pytest.register_assert_rewrite(
+    "api_client", "cluster_processes", "node_processes", "verified_cluster"
+)
 
+from node_processes import Nodes  # noqa: E402
 from verified_cluster import VerifiedCluster  # noqa: E402
 
 
@@ -23,3 +26,13 @@ def start_cluster(tmp_path):
     logs = "".join(cluster.read_logs() for cluster in clusters)
     print(logs)
     assert not re.findall(r"^error: .*|.*runtime error: .*|.*Sanitizer: .*", logs, re.MULTILINE)
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    nodes = Nodes(tmp_path)
+    yield nodes
+    for index, process in nodes.processes.items():
+        process.kill()
+        process.wait()
+        print((tmp_path / f"{index}.log").read_text())

@@ -29,7 +29,7 @@ stop_servers() {
 spantree() {
   case "$1 ${2:-}" in
     "cluster up") start_server '^ready' env spantree "$@" ;;
-    "node "*) start_server 'running as' env spantree "$@" ;;
+    "node "*) start_server 'running as\|waiting to join' env spantree "$@" ;;
     *) command spantree "$@" ;;
   esac
 }

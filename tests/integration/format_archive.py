@@ -68,6 +68,7 @@ def write_log_entries(cluster: ArchivedCluster) -> None:
 
 def write_files(cluster: ArchivedCluster) -> None:
     cluster.restart_node(0, "--checkpoint-interval", "0.1")
+    cluster.run_json_command("cluster", "init")
     request = write_checkpoints(cluster)
     cluster.stop()
     # A directory with its temporary file's name fails a checkpoint, so the log is not truncated.

@@ -49,6 +49,7 @@ def test_service_command_runs_the_main_job(root, tmp_path):
         mount --bind {root}/var/lib /var/lib
         mount --bind {root}/etc /etc
         {re.search("ExecStart=(.*)", unit)[1]}
+        spantree cluster init
         spantree generate metro --sites 2000
         spantree import graph.csv
         spantree bench metro --sites 2000 --duration 1 --update-rate 2000 --query-rate 500 -o run

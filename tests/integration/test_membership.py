@@ -1,68 +1,16 @@
-"""Founding, joining and resizing, with one `spantree node` process per node."""
+"""Joining and resizing, with one `spantree node` process per node."""
 
-import json
 import shutil
-import subprocess
 
-import pytest
 from api_client import ApiClient
-from cluster_processes import BINARY, TIMEOUT_S, find_free_ports, run_command, wait_until
+from cluster_processes import TIMEOUT_S, find_free_ports, wait_until
 
-MAX_NODE_COUNT = 8
 PUT = {"op": "put", "link_id": 1, "site_a": 1, "site_b": 2, "cost": "2.5"}
-
-
-class Nodes:
-    def __init__(self, directory):
-        self.directory = directory
-        self.base_port = find_free_ports(2 * MAX_NODE_COUNT)
-        self.processes = {}
-
-    def get_address(self, index):
-        return f"127.0.0.1:{self.base_port + MAX_NODE_COUNT + index}"
-
-    def get_url(self, index):
-        return f"http://127.0.0.1:{self.base_port + index}"
-
-    def start_node(self, index, seeds, *flags):
-        command = [BINARY, "node", "--data-dir", self.directory / str(index), *flags]
-        command += ["--seeds", ",".join(map(self.get_address, seeds)), "--http-threads", "1"]
-        command += ["--http-port", str(self.base_port + index)]
-        command += ["--peer-port", str(self.base_port + MAX_NODE_COUNT + index)]
-        with (self.directory / f"{index}.log").open("w") as log_file:
-            self.processes[index] = subprocess.Popen(command, stderr=log_file)
-
-    def erase_node(self, index):
-        self.processes[index].kill()
-        self.processes[index].wait()
-        shutil.rmtree(self.directory / str(index))
-
-    def wait_for_log(self, index, text):
-        path = self.directory / f"{index}.log"
-        wait_until(lambda: text in path.read_text(), f"{path} contains {text}")
-
-    def administer_nodes(self, index, *arguments):
-        ApiClient([self.get_url(index)]).fetch_json("/v1/tree")
-        result = run_command("nodes", *arguments, "--json", "--endpoints", self.get_url(index))
-        assert result.returncode == 0, result.stderr
-        return json.loads(result.stdout)["nodes"]
-
-    def read_total_cost(self, index):
-        return ApiClient([self.get_url(index)]).fetch_json("/v1/tree")["total_cost"]
-
-
-@pytest.fixture
-def nodes(tmp_path):
-    nodes = Nodes(tmp_path)
-    yield nodes
-    for index, process in nodes.processes.items():
-        process.kill()
-        process.wait()
-        print((tmp_path / f"{index}.log").read_text())
 
 
 def test_cluster_grows_across_zones_and_outlives_its_only_seed(nodes):
     nodes.start_node(0, [0], "--founding-delay", "0.001")
+    nodes.found_cluster(0)
     ApiClient([nodes.get_url(0)]).write_updates([PUT])
     for index, zone in enumerate("aabc", start=1):
         nodes.start_node(index, [index - 1], "--zone", zone)
@@ -101,6 +49,7 @@ def test_cluster_grows_across_zones_and_outlives_its_only_seed(nodes):
 def test_seed_with_a_damaged_membership_file_keeps_its_id_and_cluster(nodes):
     flags = ("--founding-delay", "0.001")
     nodes.start_node(0, [0], *flags)
+    nodes.found_cluster(0)
     ApiClient([nodes.get_url(0)]).write_updates([PUT])
     nodes.start_node(1, [0])
     nodes.administer_nodes(0, "list", "--wait", "--expect-nodes", 2)
@@ -121,12 +70,6 @@ def test_seed_with_a_damaged_membership_file_keeps_its_id_and_cluster(nodes):
     nodes.start_node(1, [1], *flags)
     nodes.wait_for_log(1, "has no valid membership file")
     nodes.wait_for_log(1, "waiting to")
-
-
-def test_fixed_roles_without_a_forest_found_no_cluster(nodes):
-    nodes.start_node(0, [0], "--founding-delay", "0.001", "--role", "log+shard")
-    assert nodes.processes[0].wait(TIMEOUT_S) == 1
-    nodes.wait_for_log(0, "has the role forest")
 
 
 def test_mistakes_in_the_command_found_no_cluster_and_name_their_cause(nodes):

@@ -109,6 +109,8 @@ def test_nodes_form_a_cluster_from_flags_alone(tmp_path):
         for node_id in range(3)
     ]
     try:
+        result = run_command("cluster", "init", "--endpoints", f"127.0.0.1:{base_port + 2}")
+        assert result.returncode == 0, result.stderr
         client = ApiClient([f"http://127.0.0.1:{base_port + node_id}" for node_id in range(3)])
         client.write_updates([{"op": "put", "link_id": 1, "site_a": 1, "site_b": 2, "cost": "2.5"}])
         assert client.fetch_json("/v1/tree")["total_cost"] == "2.5"

@@ -158,6 +158,9 @@ def test_examples_succeed_with_responses_that_match_the_schemas(cluster):
                 arguments[name] = 0  # Otherwise a watch waits for the next update.
             elif not parameter.get("required"):
                 variants += [{name: value} for value in list_values(parameter)]
+            elif name == "request_id":
+                # A retry of the request that founded the cluster, which begins the cluster id.
+                arguments[name] = int(re.search(r"\(id (\w{8})", cluster.read_logs())[1], 16)
             elif name == "session":
                 arguments |= call_route(cluster, ("POST", "/v1/sessions"), {})[1]
             else:

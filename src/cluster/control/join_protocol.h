@@ -7,6 +7,8 @@
 namespace spantree {
 
 inline constexpr Duration kJoinCallTimeout = std::chrono::milliseconds(1500);
+// The first seed forgets a waiting node after this long without a request.
+inline constexpr Duration kFounderTimeout = std::chrono::seconds(10);
 
 inline wire::MembershipMessage& AddMembership(wire::Message& message) {
   return *message.mutable_cluster()->mutable_membership();

@@ -1,13 +1,14 @@
 // The only service of a node that has no id yet. It asks the seeds until one of them returns a map
-// that lists this node's address. The first seed also creates that map, if there is no cluster.
+// that lists this node's address.
 //
-// It founds a cluster only if every seed answers, has the same founding plan, and has neither
-// joined a cluster nor received a notice from one during the founding delay.
+// The first seed creates that map, but only while it handles a request of `spantree cluster init`,
+// which any waiting node forwards. No node stores such a request. Every seed must answer and have
+// the same founding plan, and no waiting node may have evidence of a cluster.
 #pragma once
 
 #include <map>
 
-#include "cluster/control/join_protocol.h"
+#include "cluster/control/founder_table.h"
 #include "cluster/control/membership_file.h"
 
 namespace spantree {
@@ -20,41 +21,49 @@ class Joiner : public Service {
 
   void HandleMessage(Address sender, wire::Message message) override;
 
+  // Makes one attempt to found the cluster. It never reports success, which only a member can do.
+  // UNAVAILABLE says what the founding waits for, and the caller repeats the call.
+  void RequestFounding(uint32_t request_id, const std::function<void(Error)>& callback);
+  // What this node waits for, and the remedy.
+  std::string DescribeWait() const;
+
  private:
   struct Contact {
     wire::PeerAddress address;
     std::optional<uint64_t> boot_nonce;  // Present while it is ready to found with this node.
     std::string state = "it has not answered";
-  };
-  struct Founder {
-    wire::JoinRequest request;
-    TimePoint request_time;
+
+    Error MakeWaitError() const;
   };
 
   TimePoint GetTime() const { return rpc_.runtime().GetTime(); }
+  Duration GetUptime() const { return GetTime() - start_time_; }
   void AddContact(const wire::PeerAddress& address);
-  void SendRequest(Contact& contact);
+  void PollContact(Contact& contact);
+  // `on_reply` runs after HandleReply. Its argument is empty if the call failed.
+  void SendRequest(Contact& contact, const std::optional<wire::FoundingRequest>& founding,
+                   std::function<void(const wire::JoinReply&)> on_reply);
   void HandleReply(Contact& contact, const Result<wire::Message>& result);
   void HandleRequest(const Caller& caller, const wire::JoinRequest& request);
   void HandleNotice(const wire::ClusterNotice& notice);
-  void ReplyWithState(const Caller& caller);
+  void RecordCluster(uint64_t cluster_id, const wire::PeerAddress& member_address);
+  void ReplyWithState(const Caller& caller, const wire::JoinRequest& request);
   bool HasOwnPlan(const wire::FoundingPlan& plan) const;
   bool IsFirstSeed() const;
-  void TryFoundCluster();
+  std::optional<Error> CheckOwnEvidence(uint32_t request_id) const;
+  Error TryFoundCluster(const wire::JoinRequest& request);
   void ReportProgress();
   void Finish(Result<Membership> result);
 
   Rpc rpc_;
   wire::JoinRequest request_;
-  const Duration founding_delay_;
   Callback<Membership> callback_;  // Null once it has run.
   const TimePoint start_time_ = GetTime();
-  std::map<AddressKey, Contact> contacts_;  // The seeds, and the senders of notices.
-  bool knows_cluster_ = false;
+  std::map<AddressKey, Contact> contacts_;    // The seeds, and the senders of notices.
+  std::optional<uint64_t> known_cluster_id_;  // Of the last member that sent a message.
   std::optional<wire::PeerAddress> notice_sender_;
-  std::optional<Membership> membership_;    // With the newest map received.
-  std::map<AddressKey, Founder> founders_;  // On the first seed: the nodes that wait for a cluster.
-  TimePoint last_arrival_time_;
+  std::optional<Membership> membership_;  // With the newest map received.
+  FounderTable founders_;
 };
 
 }  // namespace spantree

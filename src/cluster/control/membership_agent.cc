@@ -21,9 +21,9 @@ constexpr int kNeighborCount = 4;
 constexpr Duration kMapIntervalPerNode = std::chrono::microseconds(20);
 constexpr Duration kMaxMapBurst = std::chrono::milliseconds(500);
 
-wire::Message CreateReply() {
+wire::Message CreateReply(const ClusterMap& map) {
   wire::Message message;
-  AddMembership(message).mutable_join_reply()->set_knows_cluster(true);
+  AddMembership(message).mutable_join_reply()->set_cluster_id(map.GetPlacement()->cluster_id());
   return message;
 }
 
@@ -141,7 +141,7 @@ void MembershipAgent::HandleMessage(const Caller& caller, const wire::Membership
   if (!message.has_join_request()) return;
   const wire::JoinRequest& request = message.join_request();
   if (!CheckClusterName(member_.rpc(), caller, request, context_.identity)) return;
-  if (!ReserveMapBandwidth(request)) return member_.rpc().Reply(caller, CreateReply());
+  if (!ReserveMapBandwidth(request)) return member_.rpc().Reply(caller, CreateReply(context_.map));
   if (request.has_cluster_id()) return HandleJoinRequest(caller, request);
   VerifyAddress(member_.rpc(), caller, request,
                 [this, caller, request] { HandleJoinRequest(caller, request); });
@@ -165,7 +165,7 @@ bool MembershipAgent::ReserveMapBandwidth(const wire::JoinRequest& request) {
 // A listed node is answered without the log, which may be waiting for that very node.
 void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {
   const auto placement = context_.map.GetPlacement();
-  wire::Message message = CreateReply();
+  wire::Message message = CreateReply(context_.map);
   wire::JoinReply& reply = *AddMembership(message).mutable_join_reply();
   if (request.has_cluster_id()) {
     if (request.cluster_id() != placement->cluster_id()) {

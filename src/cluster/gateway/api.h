@@ -58,6 +58,9 @@ class Api {
  public:
   virtual ~Api() = default;
 
+  // Returns the cluster id if this node is a member of the cluster that `request_id` has founded. A
+  // node that has not joined makes one attempt to found it, and fails.
+  virtual void FoundCluster(uint32_t request_id, Callback<uint64_t> callback) = 0;
   // Succeeds once the request is committed; the replicas move afterwards.
   virtual void AdministerNodes(const wire::AdminRequest& request,
                                Callback<wire::NodeList> callback) = 0;

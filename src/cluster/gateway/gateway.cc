@@ -2,6 +2,7 @@
 
 #include "cluster/codec/analysis_codec.h"
 #include "cluster/codec/query_codec.h"
+#include "cluster/control/founder_table.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
 #include "log/catalog.h"
@@ -147,6 +148,10 @@ void Gateway::FillReport(wire::ServiceReport& report) {
 void Gateway::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
   if (!message.has_report_batch()) return membership_.HandleMessage(caller, message.membership());
   report_relay_.HandleBatch(caller, std::move(*message.mutable_report_batch()));
+}
+
+void Gateway::FoundCluster(uint32_t request_id, Callback<uint64_t> callback) {
+  callback(CheckFoundingRequestId(placement().cluster_id(), request_id));
 }
 
 void Gateway::AdministerNodes(const wire::AdminRequest& request,

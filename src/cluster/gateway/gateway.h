@@ -21,6 +21,7 @@ class Gateway : public Member, public Api {
  public:
   Gateway(Runtime& runtime, NodeContext& context, const PublishedView& published_view);
 
+  void FoundCluster(uint32_t request_id, Callback<uint64_t> callback) override;
   void AdministerNodes(const wire::AdminRequest& request,
                        Callback<wire::NodeList> callback) override;
   void HandleMessage(Address sender, wire::Message message) override;
