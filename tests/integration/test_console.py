@@ -61,7 +61,6 @@ def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
     browser.click_element("#pause")
     browser.wait_for_text("#change-rows tr:first-child", "4\trepriced\t1\t10\t20\t0.5")
     browser.click_element("#change-rows tr")
-    browser.click_element("button[value=in-tree]")
     browser.wait_for_text("#answer", "Link 1 is in the tree")
 
     cluster.kill_node(2)
@@ -71,10 +70,133 @@ def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
     browser.wait_for_text("#health", "healthy")
     cluster.kill_node(0)
     browser.wait_for_text("#status-error", "the node does not respond")
-    browser.wait_for_text("#change-summary", "Reconnecting")
+    browser.wait_for_text("#change-error", "Retrying")
+    assert browser.read_texts("#node-summary") == ["3 unknown"]
+    assert browser.read_texts("#node-rows .good, #node-rows .accent") == []
+    put_links(cluster, (4, 30, 40, 7))
     cluster.restart_node(0)
-    browser.wait_for_text("#change-summary", "4 changes")
+    browser.wait_for_text("#change-rows tr:first-child", "5\tadded\t4\t30\t40\t7")
     browser.wait_for_text("#health", "healthy")
+
+
+def test_absent_link_or_site_is_reported_as_absent(start_cluster, browser):
+    cluster = start_cluster(1)
+    put_links(cluster, (1, 10, 20, 1), (2, 10, 20, 2), (3, 30, 40, 1), (4, 50, 60, 1))
+    cluster.client.write_updates([{"op": "delete", "link_id": 4}])
+    open_console(browser, cluster)
+    for button in ("in-tree", "tolerance"):
+        for link_id, expected in [
+            ("999", "Link 999 does not exist."),
+            ("4", "Link 4 does not exist."),
+            ("2", "Link 2 is not in the tree."),
+            ("abc", 'Link id "abc" is invalid: expected an unsigned integer'),
+            ("", 'Link id "" is invalid'),
+        ]:
+            browser.enter_text("#link-id", link_id)
+            browser.click_element(f"button[value={button}]")
+            browser.wait_for_text("#answer", expected)
+    for button in ("path-max", "path"):
+        for site_a, site_b, expected in [
+            ("10", "99", "Site 99 does not exist"),
+            ("50", "10", "Site 50 does not exist"),
+            ("97", "98", "another site. Site 98 does not exist"),
+            ("99", "99", "Site 99 does not exist"),
+            ("10", "30", "The sites are not connected."),
+            ("10", "10", "Both are the same site."),
+            ("10", "", "Enter two sites"),
+        ]:
+            browser.enter_text("#site-a", site_a)
+            browser.enter_text("#site-b", site_b)
+            browser.click_element(f"button[value={button}]")
+            browser.wait_for_text("#answer", expected)
+            assert "Site 10" not in browser.read_texts("#answer")[0]
+
+
+def test_link_of_an_unavailable_slot_has_unknown_existence(start_cluster, browser):
+    cluster = start_cluster(2, "--roles", "log+forest,shard")
+    open_console(browser, cluster)
+    cluster.kill_node(1)
+    browser.enter_text("#link-id", "7\n")
+    browser.wait_for_text("#answer", "The tree has no link 7. Whether that link exists is unknown")
+
+
+def test_changes_are_listed_or_marked_as_omitted(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    path = cluster.directory / "graph.csv"
+    path.write_text("link_id,site_a,site_b,cost\n100,100,101,1\n101,101,102,1\n")
+    cluster.run_json_command("import", path, "--bulk", "--batch-rows", 1)
+    browser.wait_for_text("#change-rows tr", "from version 0 to 2 are omitted")
+
+    for cost in (2, 1):
+        put_links(cluster, *((index, index, index + 1, cost) for index in range(18)))
+    browser.wait_for_text("#change-summary", "54 changes")
+    expected = [f"38\trepriced\t{index}\t{index}\t{index + 1}\t1" for index in range(18)]
+    assert browser.read_texts("#change-rows tr") == expected
+
+
+def test_eight_windows_share_the_connections_to_one_node(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    first_window = browser.driver.current_window_handle
+    for _ in range(7):
+        browser.driver.switch_to.new_window("window")
+        open_console(browser, cluster)
+    put_links(cluster, (1, 10, 20, 5))
+    for window in set(browser.driver.window_handles) - {first_window}:
+        browser.driver.switch_to.window(window)
+        browser.wait_for_text("#change-rows", "added\t1\t10\t20\t5")
+        browser.driver.close()
+    browser.driver.switch_to.window(first_window)
+
+
+def test_hidden_tab_misses_no_change(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    browser.driver.execute_script("Object.defineProperty(document, 'hidden', { value: true })")
+    for link_id in (1, 2, 3):
+        put_links(cluster, (link_id, 0, link_id, 1))
+        browser.wait_for_text("#cluster-summary", f"Version {link_id}")
+    browser.wait_for_text("#change-summary", "3 changes")
+
+
+@pytest.mark.parametrize("window_width", [800, 1280])
+def test_long_ids_and_names_are_not_truncated(start_cluster, browser, window_width):
+    cluster = start_cluster(1)
+    browser.driver.set_window_size(window_width, 1000)
+    open_console(browser, cluster)
+    row = (
+        str(2**64 - 1),
+        "Frankfurt am Main Rechenzentrum Ost 2",
+        "x" * 100,
+        "1234567890.1234567",
+    )
+    update = {"op": "put", **dict(zip(LINK_FIELDS, row))}
+    cluster.client.fetch_json("/v1/updates?names=true", {"updates": [update]})
+    browser.wait_for_text("#change-rows", row[1])
+    browser.click_element("#change-rows tr")
+    browser.wait_for_text("#answer", row[1])
+    script = """return Array.from(document.querySelectorAll("td, section, #answer, #link-id"))
+        .filter((element) => element.scrollWidth > element.clientWidth)
+        .map((element) => element.outerHTML)"""
+    assert browser.driver.execute_script(script) == []
+
+
+def test_peak_does_not_flatten_a_rate_chart(start_cluster, browser):
+    open_console(browser, start_cluster(1))
+    script = """const [values] = arguments;
+        return import("/console/chart.js").then(({ Chart }) => {
+          const card = document.body.appendChild(document.createElement("section"));
+          card.id = "test-chart";
+          const chart = new Chart(card.id);
+          for (const value of values) chart.addSample(value, "");
+          card.remove();
+          return [100 - chart.samples.at(-1).y, card.textContent];
+        })"""
+    height_percent, text = browser.driver.execute_script(script, [0, 3_000_000, 0, 2000, 2000])
+    assert height_percent > 40 and "logarithmic" in text
+    height_percent, text = browser.driver.execute_script(script, [0, 3000, 2000])
+    assert height_percent == 50 and "logarithmic" not in text
 
 
 def test_site_names_are_accepted_and_stay_text(start_cluster, browser):
@@ -100,6 +222,7 @@ def test_large_epoch_is_counted_but_not_transferred(start_cluster, browser):
         put_links(cluster, *((index, index, index + 1, cost) for index in range(40_000)))
     browser.wait_for_text("#change-summary", "120,000 changes")
     assert len(browser.read_texts("#change-rows tr")) == 18
+    assert "80,000 changes; only the lowest" in browser.read_texts("#change-rows tr")[0]
 
     connection = open_connection(cluster.endpoints[0])
     connection.request("GET", "/v1/watch?from_version=40000&max_links=5")
@@ -140,6 +263,7 @@ def test_page_asks_for_a_token(start_cluster, browser, tmp_path):
     browser.wait_for_text("dialog[open]", "needs a token")
     browser.enter_text("#token", "wrong\n")
     browser.wait_for_text("dialog[open]", "refused this token")
+    assert browser.driver.find_element("id", "token").get_property("value") == ""
     browser.enter_text("#token", (authority / "read.token").read_text().strip() + "\n")
     browser.wait_for_text("#health", "healthy")
     open_console(browser, cluster)

@@ -15,32 +15,36 @@ async function askForToken(wasRefused) {
   await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
   const input = getElement("token");
   if (input.validity.valid) sessionStorage.setItem(TOKEN_KEY, input.value.trim());
+  input.value = "";
 }
 
 // `createSignal` is called for each attempt, so that a timeout excludes the token dialog.
-async function sendRequest(path, parameters, createSignal) {
+async function sendRequest(path, parameters, createSignal, body) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
     const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
+      method: body ? "POST" : "GET",
+      body: JSON.stringify(body),
       headers: token ? { Authorization: `Bearer ${token}` } : {},
       cache: "no-store",
       signal: createSignal(),
     }).catch(() => Promise.reject(new Error("the node does not respond")));
     if (response.ok) return response;
-    const { error } = await response.json();
+    const { error } = await response.json().catch(() => ({}));
+    if (!error) throw new Error(`a proxy returned HTTP status ${response.status}`);
     if (response.status !== 401) throw Object.assign(new Error(), error);
     if (token === sessionStorage.getItem(TOKEN_KEY)) await askForToken(token !== null);
   }
 }
 
-export async function fetchJson(path, parameters = {}) {
-  const response = await sendRequest(path, parameters, () => AbortSignal.timeout(TIMEOUT_MS));
+// Sends a POST if there is a `body`.
+export async function fetchJson(path, parameters = {}, body = undefined) {
+  const response = await sendRequest(path, parameters, () => AbortSignal.timeout(TIMEOUT_MS), body);
   return response.json();
 }
 
-// Yields the objects of a JSON Lines response, and null for a heartbeat. Throws for an error line,
-// and after TIMEOUT_MS without data. Ends when the page is hidden, because all tabs share six
-// connections per node.
+// Yields the objects of a JSON Lines response. Throws for an error line, and after TIMEOUT_MS
+// without data.
 export async function* streamJsonLines(path, parameters) {
   let controller;
   let timer;
@@ -55,15 +59,15 @@ export async function* streamJsonLines(path, parameters) {
       return controller.signal;
     });
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-    for (let partialLine = ""; !document.hidden;) {
+    for (let partialLine = "";;) {
       const { done, value } = await reader.read();
       if (done) return;
       restartTimer();
       const lines = (partialLine + value).split("\n");
       partialLine = lines.pop();
       for (const line of lines) {
-        const object = JSON.parse(line || "null");
-        if (object && object.error) throw Object.assign(new Error(), object.error);
+        const object = JSON.parse(line);
+        if (object.error) throw Object.assign(new Error(), object.error);
         yield object;
       }
     }

@@ -1,17 +1,17 @@
-// The live tree changes. The node counts every change but sends only a few links per epoch, and
-// the table is redrawn on a timer, so the page's work does not grow with the rate of changes.
-import { sleep, streamJsonLines } from "./api.js";
+// The latest tree changes. The node counts every change but sends only a few links per epoch, and
+// the table is redrawn once per poll, so the page's work does not grow with the rate of changes.
+import { fetchJson, streamJsonLines } from "./api.js";
 import {
-  createBadge, createRow, formatCount, formatDecimal, getElement, getLinkCells,
+  createBadge, createElement, createRow, formatCount, formatDecimal, getElement, getLinkCells,
 } from "./dom.js";
-import { fillForms } from "./queries.js";
+import { queryLink } from "./queries.js";
 
 const MAX_ROW_COUNT = 18;
-const RENDER_INTERVAL_MS = 500;
-const RETRY_DELAY_MS = 1000;
 const TONES = { added: "good", removed: "bad", repriced: "accent", moved: "warning" };
 
-export const feed = { changeCount: 0, error: null };
+let feedVersion = null;
+let changeCount = 0;
+// Newest first. Each is { version, kind, link }, or { note } in place of omitted changes.
 let rows = [];
 let renderedRows = rows;
 let isPaused = false;
@@ -25,49 +25,78 @@ function convertToRows({ version, removed, added }) {
     const replacementKind = isMoved ? "moved" : "repriced";
     rowsById.set(link.link_id, { kind: old ? replacementKind : "added", link });
   }
-  return [...rowsById.keys()].sort().map((id) => ({ ...rowsById.get(id), version }));
+  const ids = [...rowsById.keys()].sort((left, right) => Number(BigInt(left) - BigInt(right)));
+  return ids.map((id) => ({ ...rowsById.get(id), version }));
 }
 
-function createChangeRow({ version, kind, link }) {
+function createChangeRow({ version, kind, link, note }) {
+  if (note) {
+    return createElement("tr", { className: "note" }, createElement("td", { colSpan: 6 }, note));
+  }
   const badge = createBadge(kind, TONES[kind]);
   const row = createRow([formatDecimal(version), badge, ...getLinkCells(link)]);
   // A click would be lost if the table were redrawn before the button is released.
-  row.addEventListener("pointerdown", () => fillForms(link));
+  row.addEventListener("pointerdown", () => queryLink(link));
   return row;
 }
 
-function renderChanges() {
-  const summary = getElement("change-summary");
-  summary.classList.toggle("error", feed.error !== null);
-  summary.textContent = feed.error
-    ? `Reconnecting: ${feed.error.message}`
-    : `${formatCount(feed.changeCount, "change")} so far. Click a row to query it.`;
+function renderRows() {
   if (isPaused || rows === renderedRows) return;
   renderedRows = rows;
   getElement("change-rows").replaceChildren(...rows.map(createChangeRow));
 }
 
-// Each connection starts at the current version: replayed changes would distort the rate.
-async function readChanges() {
-  const parameters = { heartbeat: true, names: true, max_links: MAX_ROW_COUNT };
-  for await (const change of streamJsonLines("v1/watch", parameters)) {
-    feed.error = null;
-    if (change === null) continue;
-    feed.changeCount += change.removed_count + change.added_count;
-    rows = [...convertToRows(change), ...rows].slice(0, MAX_ROW_COUNT);
-  }
-  throw new Error("the feed has ended");
+function prependRows(newRows) {
+  rows = [...newRows, ...rows].slice(0, MAX_ROW_COUNT);
 }
 
-export async function watchChanges() {
-  setInterval(renderChanges, RENDER_INTERVAL_MS);
-  for (;;) {
-    if (!document.hidden) feed.error = await readChanges().catch((error) => error);
-    await sleep(RETRY_DELAY_MS);
+function recordChange(change) {
+  const count = change.removed_count + change.added_count;
+  const newRows = convertToRows(change);
+  if (newRows.length > MAX_ROW_COUNT || count > change.removed.length + change.added.length) {
+    const subject = `Version ${formatDecimal(change.version)} has ${formatCount(count, "change")}`;
+    newRows.unshift({ note: `${subject}; only the lowest link ids are listed.` });
   }
+  if (count > 0) prependRows(newRows);
+  changeCount += count;
+  feedVersion = change.version;
+}
+
+function skipToVersion(version) {
+  const range = `${formatDecimal(feedVersion)} to ${formatDecimal(version)}`;
+  prependRows([{ note: `Changes from version ${range} are omitted: they are not retained.` }]);
+  feedVersion = version;
+}
+
+// The watch is closed once it has caught up, because all tabs share six connections per node.
+async function readNewChanges() {
+  const { version } = await fetchJson("v1/tree");
+  if (feedVersion === null) feedVersion = version;
+  if (feedVersion > version) skipToVersion(version); // Another cluster has this address now.
+  if (feedVersion === version) return;
+  // A repriced or moved link counts twice in max_links.
+  const parameters = { from_version: feedVersion, names: true, max_links: 2 * MAX_ROW_COUNT };
+  try {
+    for await (const change of streamJsonLines("v1/watch", parameters)) {
+      recordChange(change);
+      if (feedVersion >= version) return;
+    }
+  } catch (error) {
+    if (error.code !== "history_truncated") throw error;
+    skipToVersion(version);
+  }
+}
+
+// Returns the number of changes since the page was opened.
+export async function refreshChanges() {
+  await readNewChanges().finally(renderRows);
+  getElement("change-summary").textContent =
+    `${formatCount(changeCount, "change")} so far. Click a row to query it.`;
+  return changeCount;
 }
 
 getElement("pause").addEventListener("click", ({ target }) => {
   isPaused = !isPaused;
   target.textContent = isPaused ? "Resume" : "Pause";
+  renderRows();
 });

@@ -5,6 +5,14 @@ const MIN_WINDOW_MS = 30000;
 const MAX_WINDOW_MS = 600000;
 // The line has a gap between samples that are further apart.
 const MAX_SAMPLE_INTERVAL_MS = 3500;
+// A linear scale would flatten values that are this many times below the peak, as after an import.
+const MAX_LINEAR_RATIO = 30;
+
+function needsLogarithmicScale(values) {
+  const positiveValues = values.filter((value) => value > 0).sort((left, right) => left - right);
+  const lowerDecile = positiveValues[Math.floor(positiveValues.length / 10)];
+  return positiveValues.at(-1) > MAX_LINEAR_RATIO * lowerDecile;
+}
 
 // Returns round bounds around `values`, and a function that formats a value between them.
 function chooseScale(values, startsAtZero) {
@@ -61,11 +69,16 @@ export class Chart {
     const windowMs = Math.max(MIN_WINDOW_MS, now - this.samples[0].time);
     const values = this.samples.map(({ value }) => value);
     const { minimum, maximum, formatValue } = chooseScale(values, this.startsAtZero);
+    const isLogarithmic = this.startsAtZero && needsLogarithmicScale(values);
+    const getHeight = (value) =>
+      isLogarithmic
+        ? Math.log1p(value) / Math.log1p(maximum)
+        : (value - minimum) / (maximum - minimum || 1);
     const segments = [];
     let previousTime = -Infinity;
     for (const sample of this.samples) {
       sample.x = 100 - 100 * (now - sample.time) / windowMs;
-      sample.y = 100 * (maximum - sample.value) / (maximum - minimum || 1);
+      sample.y = 100 - 100 * getHeight(sample.value);
       if (sample.time - previousTime > MAX_SAMPLE_INTERVAL_MS) segments.push([]);
       segments.at(-1).push(sample);
       previousTime = sample.time;
@@ -78,6 +91,6 @@ export class Chart {
     this.setText(".maximum", formatValue(maximum));
     const seconds = Math.round(windowMs / 1000);
     const duration = seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`;
-    this.setText(".window", `last ${duration}`);
+    this.setText(".window", `${isLogarithmic ? "logarithmic scale, " : ""}last ${duration}`);
   }
 }

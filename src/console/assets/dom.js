@@ -10,16 +10,13 @@ export function createElement(tagName, properties, ...children) {
   return element;
 }
 
-// `tone` is "good", "accent", "warning" or "bad".
+// `tone` is "good", "accent", "warning", "bad" or empty.
 export function createBadge(text, tone) {
   return createElement("span", { className: `badge ${tone}` }, text);
 }
 
-// A cell's tooltip has its whole text, which the column may truncate.
 export function createRow(cells, tagName = "td") {
-  const createCell = (cell) =>
-    createElement(tagName, typeof cell === "string" ? { title: cell } : {}, cell);
-  return createElement("tr", {}, ...cells.map(createCell));
+  return createElement("tr", {}, ...cells.map((cell) => createElement(tagName, {}, cell)));
 }
 
 // Groups the digits of a decimal string or an integer, without rounding.

@@ -1,9 +1,9 @@
 // Polls the node, and updates the header, the charts and the nodes.
 import { fetchJson, sleep } from "./api.js";
-import { feed, watchChanges } from "./changes.js";
+import { refreshChanges } from "./changes.js";
 import { Chart } from "./chart.js";
 import { formatCount, formatDecimal, getElement } from "./dom.js";
-import { renderNodes } from "./nodes.js";
+import { markNodesUnknown, renderNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 1000;
 // Bounds the log leader's work: the services of 1,000 nodes are read every 5 s.
@@ -49,7 +49,9 @@ function refreshNodes(status) {
 async function refreshStatus() {
   const detail = performance.now() >= nextNodePollTime ? "standard" : "node";
   const status = await fetchJson("v1/status", { detail }).catch((error) => {
-    setHealth("unreachable", "bad");
+    setHealth(error.code ? "unavailable" : "unreachable", "bad");
+    markNodesUnknown();
+    nextNodePollTime = 0;
     throw error;
   });
   if (status.healthy) setHealth("healthy", "good");
@@ -67,10 +69,9 @@ async function refreshStatus() {
   if (detail === "standard") refreshNodes(status);
 }
 
-function refreshChangeRate() {
-  const rate = measureChangeRate(feed.changeCount);
-  if (feed.error) changeChart.markStale();
-  else if (rate >= 0) changeChart.addSample(rate, "links added or removed; a reprice is both");
+async function refreshChangeRate() {
+  const rate = measureChangeRate(await refreshChanges());
+  if (rate >= 0) changeChart.addSample(rate, "links added or removed; a reprice is both");
 }
 
 async function pollForever(refresh, bannerId, subject, charts) {
@@ -88,5 +89,4 @@ async function pollForever(refresh, bannerId, subject, charts) {
 
 pollForever(refreshTree, "tree-error", "the tree", [costChart]);
 pollForever(refreshStatus, "status-error", "the cluster's status", [updateChart, lagChart]);
-setInterval(refreshChangeRate, POLL_INTERVAL_MS);
-watchChanges();
+pollForever(refreshChangeRate, "change-error", "the changes", [changeChart]);

@@ -9,12 +9,14 @@ const CONDITIONS = [
   { name: "unreachable", tone: "bad" },
   { name: "recovering", tone: "warning" },
   { name: "healthy", tone: "good" },
+  { name: "unknown", tone: "" },
 ];
 
 let nodes = [];
 
 function getConditionIndex(state) {
   if (state === "unreachable") return 0;
+  if (state === "unknown") return 3;
   return HEALTHY_STATES.includes(state) ? 2 : 1;
 }
 
@@ -71,6 +73,13 @@ export function renderNodes(status) {
   const squares = nodes.length > MAX_ROW_COUNT ? nodes.map(createSquare) : [];
   getElement("node-grid").replaceChildren(...squares);
   renderTable();
+}
+
+// The last known states say nothing about a cluster whose status cannot be read.
+export function markNodesUnknown() {
+  const services = nodes.flatMap(({ id, states }) =>
+    Object.keys(states).map((role) => ({ node: id, role, state: "unknown" })));
+  renderNodes({ services });
 }
 
 getElement("node-filter").addEventListener("input", renderTable);

@@ -6,22 +6,67 @@ import {
 
 const MAX_ROW_COUNT = 1000;
 
-export function fillForms(link) {
+export function queryLink(link) {
   getElement("link-id").value = link.link_id;
   getElement("site-a").value = link.site_a;
   getElement("site-b").value = link.site_b;
+  runQuery("in-tree");
 }
 
-function getInput(id) {
-  return getElement(id).value.trim();
+function getLinkId() {
+  const text = getElement("link-id").value.trim();
+  if (/^\d+$/.test(text)) return text;
+  throw new Error(`Link id "${text}" is invalid: expected an unsigned integer, such as 42.`);
 }
 
-function fetchPathQuery(path) {
-  return fetchJson(path, { site_a: getInput("site-a"), site_b: getInput("site-b"), names: true });
+function getSites() {
+  const [site_a, site_b] = ["site-a", "site-b"].map((id) => getElement(id).value.trim());
+  if (site_a && site_b) return { site_a, site_b };
+  throw new Error("Enter two sites, each as a name or an unsigned integer id.");
 }
 
-function describeEmptyPath(connected) {
-  return connected ? "Both are the same site." : "The sites are not connected.";
+// Returns null if the sites have become connected since the answer without links.
+async function explainEmptyPath(sites) {
+  const distinctSites = [...new Set(Object.values(sites))];
+  // A site is connected to itself exactly if it exists.
+  const pairs = [sites, ...distinctSites.map((site) => ({ site_a: site, site_b: site }))];
+  const queries = pairs.map((pair) => ({ type: "path_max", ...pair }));
+  const { version, results: [path, ...selfPaths] } = await fetchJson("v1/queries", {}, { queries });
+  if (path.link) return null;
+  const absenceText = distinctSites
+    .filter((_, index) => !selfPaths[index].connected)
+    .map((site) => `Site ${site} does not exist: no link joins it to another site.`)
+    .join(" ");
+  const text = path.connected ? "Both are the same site." : "The sites are not connected.";
+  return { version, text: absenceText || text, links: [] };
+}
+
+// `describePath` converts a response that has at least one link.
+async function queryPath(route, describePath) {
+  const sites = getSites();
+  for (;;) {
+    const path = await fetchJson(route, { ...sites, names: true });
+    if (path.link || (path.links && path.links.length > 0)) return describePath(path);
+    const explanation = await explainEmptyPath(sites);
+    if (explanation) return explanation;
+  }
+}
+
+// Only the link's slot can tell an absent link from a non-tree link.
+async function queryMembership() {
+  const id = getLinkId();
+  try {
+    const { version, link, in_tree } = await fetchJson(`v1/links/${id}`, { names: true });
+    if (!link) return { version, text: `Link ${id} does not exist.`, links: [] };
+    return { version, text: `Link ${id} is ${in_tree ? "in" : "not in"} the tree.`, links: [link] };
+  } catch (error) {
+    if (!error.code) throw error;
+    const { version, in_tree } = await fetchJson(`v1/tree/links/${id}`);
+    const text = in_tree
+      ? `Link ${id} is in the tree.`
+      : `The tree has no link ${id}. Whether that link exists is unknown: ${error.message}.`;
+    return { version, text, links: [] };
+  }
 }
 
 function describeTolerance({ kind, swap_link, swap_cost, swaps_at_equal_cost }) {
@@ -37,31 +82,23 @@ function describeTolerance({ kind, swap_link, swap_cost, swaps_at_equal_cost }) 
 }
 
 const QUERIES = {
-  "in-tree": async () => {
-    const id = getInput("link-id");
-    const { version, in_tree } = await fetchJson(`v1/tree/links/${id}`);
-    return { version, text: `Link ${id} is ${in_tree ? "in" : "not in"} the tree.`, links: [] };
-  },
+  "in-tree": queryMembership,
   "tolerance": async () => {
-    const id = getInput("link-id");
+    const id = getLinkId();
     const answer = await fetchJson(`v1/links/${id}/tolerance`, { names: true });
     const links = [answer.link, answer.swap_link].filter(Boolean);
     return { version: answer.version, text: `Link ${id} ${describeTolerance(answer)}`, links };
   },
-  "path-max": async () => {
-    const { version, connected, link } = await fetchPathQuery("v1/tree/path-max");
-    if (!link) return { version, text: describeEmptyPath(connected), links: [] };
+  "path-max": () => queryPath("v1/tree/path-max", ({ version, link }) => {
     const text = `The most expensive link on the path costs ${formatDecimal(link.cost)}.`;
     return { version, text, links: [link] };
-  },
-  "path": async () => {
-    const { version, connected, total_cost, links } = await fetchPathQuery("v1/tree/path");
-    if (links.length === 0) return { version, text: describeEmptyPath(connected), links };
+  }),
+  "path": () => queryPath("v1/tree/path", ({ version, total_cost, links }) => {
     const size = formatCount(links.length, "link");
     let text = `The path has ${size} and costs ${formatDecimal(total_cost)}.`;
     if (links.length > MAX_ROW_COUNT) text += ` The first ${formatDecimal(MAX_ROW_COUNT)} follow.`;
     return { version, text, links: links.slice(0, MAX_ROW_COUNT) };
-  },
+  }),
 };
 
 function createAnswer({ version, text, links }) {
@@ -73,16 +110,20 @@ function createAnswer({ version, text, links }) {
   return [sentence, createElement("table", { className: "links" }, header, ...rows)];
 }
 
-let lastEvent = null;
+let queryCount = 0;
 
-async function submitQuery(event) {
-  event.preventDefault();
-  lastEvent = event;
+async function runQuery(name) {
+  const queryNumber = ++queryCount;
   getElement("answer").replaceChildren(createElement("p", { className: "note" }, "Loading…"));
-  const elements = await QUERIES[event.submitter.value]().then(createAnswer, (error) => [
+  const elements = await QUERIES[name]().then(createAnswer, (error) => [
     createElement("p", { className: "error" }, error.message),
   ]);
-  if (event === lastEvent) getElement("answer").replaceChildren(...elements);
+  if (queryNumber === queryCount) getElement("answer").replaceChildren(...elements);
+}
+
+function submitQuery(event) {
+  event.preventDefault();
+  runQuery(event.submitter.value);
 }
 
 getElement("link-form").addEventListener("submit", submitQuery);
