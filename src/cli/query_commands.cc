@@ -13,6 +13,44 @@ namespace {
 using Ids = std::span<const uint64_t>;
 
 constexpr std::chrono::seconds kQueryTimeout(10);
+constexpr Duration kLinkLookupTimeout = std::chrono::milliseconds(500);
+
+// The API's "in_tree": false also covers an absent link. Only the link's slot can tell the two
+// apart, so the lookup is brief and its failure does not fail the command.
+void ReportAbsentLink(ClientCommand& command, LinkId id, boost::json::value answer) {
+  if (!answer.as_object().contains("link")) {
+    ClientOptions options = command.options();
+    options.min_version = command.client().GetVersionFloor();
+    options.retry_timeout = std::min(options.retry_timeout, kLinkLookupTimeout);
+    answer = ClientCommand(options).AnswerAnalysis(LinksQuery{{id}}).at("results").at(0);
+  }
+  if (!answer.at("link").is_null()) return;
+  fmt::print(stderr, "note: link {} does not exist at version {}\n", id,
+             serialize(answer.at("version")));
+}
+
+// The API's "connected": false also covers an absent site, which is not connected to itself.
+void ReportAbsentSite(ClientCommand& command, SiteId id, std::string_view argument) {
+  const QueryResults answer = command.AnswerQuery(PathMaxQuery{id, id});
+  if (std::get<PathMaxResult>(answer.results.at(0)).connected) return;
+  fmt::print(stderr,
+             "note: site {} does not exist at version {}: no link joins it to another site\n",
+             argument, answer.version);
+}
+
+// Explains a negative `answer` on standard error if the link or site `id` does not exist.
+void ReportAbsentArgument(ClientCommand& command, const boost::json::object& answer, uint64_t id,
+                          std::string_view argument) try {
+  const auto is_false = [&](std::string_view field) {
+    return answer.contains(field) && !answer.at(field).as_bool();
+  };
+  // A tolerance has the kind "absent".
+  if (is_false("in_tree") && !answer.contains("kind"))
+    ReportAbsentLink(command, LinkId(id), answer);
+  if (is_false("connected")) ReportAbsentSite(command, SiteId(id), argument);
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "note: cannot determine whether {} exists: {}\n", argument, error.what());
+}
 
 // `fetch_answer` receives the values of the positional arguments `id_names`.
 void AddReadCommand(CLI::App& app, const std::string& name, const std::string& description,
@@ -28,9 +66,16 @@ void AddReadCommand(CLI::App& app, const std::string& name, const std::string& d
       ids.push_back(id_name.starts_with("site_") ? names.ResolveSite(id_name, text).value
                                                  : ParseUnsigned(id_name, text));
     }
-    const std::string json = names.InsertNames(serialize(fetch_answer(command, ids))) + '\n';
-    if (format_text == nullptr || command.is_json()) return PrintObject(command, json);
-    WriteOutput(format_text(boost::json::parse(json)));
+    const boost::json::value answer = fetch_answer(command, ids);
+    const std::string json = names.InsertNames(serialize(answer)) + '\n';
+    if (command.is_json()) return WriteOutput(json);
+    format_text == nullptr ? PrintObject(command, json)
+                           : WriteOutput(format_text(boost::json::parse(json)));
+    for (size_t index = 0; index < ids.size(); ++index) {
+      if (index > 0 && ids[index] == ids[0]) continue;
+      ReportAbsentArgument(command, answer.as_object(), ids[index],
+                           flags.get_option(id_names[index])->as<std::string>());
+    }
   };
   CLI::App* command = AddClientCommand(app, name, description, kQueryTimeout, run_query);
   for (const std::string& id_name : id_names) {

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import subprocess
 
 import pytest
@@ -114,6 +115,29 @@ def test_cluster_on_a_full_disk_reports_why_it_is_not_ready(tmp_path):
 def test_usage_error_names_the_argument(arguments, expected):
     result = run_command(*arguments.split())
     assert result.returncode != 0 and expected in result.stderr
+
+
+def test_query_names_an_absent_link_or_site(start_cluster, tmp_path):
+    cluster = start_cluster(2, "--roles", "log+forest,shard")
+    (tmp_path / "graph.csv").write_text(HEADER + "1,10,20,1\n2,10,20,2\n3,30,40,1\n")
+    cluster.run_json_command("import", tmp_path / "graph.csv")
+    for arguments, expected in [
+        ("in-tree 999", ["link 999"]),
+        ("link 999", ["link 999"]),
+        ("in-tree 2", []),
+        ("link 2", []),
+        ("path-max 10 99", ["site 99"]),
+        ("path-max 99 99", ["site 99"]),
+        ("path 98 99", ["site 98", "site 99"]),
+        ("path 10 30", []),
+    ]:
+        result = cluster.run_client_command(*arguments.split())
+        assert result.returncode == 0 and ": false" in result.stdout
+        assert re.findall("note: (.*) does not exist at version 3", result.stderr) == expected
+    cluster.kill_node(1)
+    result = cluster.run_client_command("in-tree", 999)
+    assert result.returncode == 0 and "in_tree: false" in result.stdout
+    assert "cannot determine whether 999 exists" in result.stderr
 
 
 def test_integer_with_a_leading_zero_is_decimal():
