@@ -62,4 +62,4 @@ groups:
       - alert: SpantreeCertificateExpiring
         expr: spantree_node_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}
-        annotations: {summary: "A node's certificate expires within 30 days; peers then refuse it."}
+        annotations: {summary: "A node's certificate or its issuer expires within 30 days; peers then refuse it."}

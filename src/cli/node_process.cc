@@ -27,6 +27,7 @@ constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(250);
 
 void ConfigureProcess() {
   std::set_terminate(ExitAfterUncaughtException);
+  LogFatalSignals();
   // A closed log pipe or a file size limit must appear as an error of that write.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -48,7 +49,54 @@ void ConfigureProcess() {
   std::_Exit(kRemovedExitStatus);
 }
 
-[[noreturn]] void ServeUntilStopped(NodeServer& server, const SignalWaiter& signals) try {
+// Handles a node's signals on the main thread, while the node joins and while it serves.
+class NodeSignals {
+ public:
+  NodeSignals(std::filesystem::path security_directory, NodeCredentials& credentials)
+      : security_directory_(std::move(security_directory)), credentials_(credentials) {}
+
+  // Handles at most one signal, and returns it if it stops the node. Logs as `source`.
+  std::optional<int> WaitForStopSignal(Duration timeout, Address source) {
+    const std::optional<int> signal_number = waiter_.WaitForSignal(timeout);
+    if (signal_number == SIGINT || signal_number == SIGTERM) {
+      WriteLogLine(Severity::kInfo, source, fmt::format("stopping on signal {}", *signal_number));
+      return signal_number;
+    }
+    if (signal_number == SIGHUP) {
+      ReloadCredentials(source);
+    } else if (signal_number) {
+      WriteLogLine(Severity::kInfo, source, fmt::format("ignored signal {}", *signal_number));
+    }
+    return std::nullopt;
+  }
+
+ private:
+  void ReloadCredentials(Address source) try {
+    if (security_directory_.empty()) {
+      return WriteLogLine(Severity::kInfo, source,
+                          "SIGHUP: nothing to reload without --security-dir");
+    }
+    ReloadNodeCredentials(security_directory_, credentials_);
+    const auto validity =
+        std::chrono::round<std::chrono::days>(GetRemainingValidity(credentials_.https_tls));
+    WriteLogLine(Severity::kInfo, source,
+                 fmt::format("SIGHUP: reloaded the certificates and tokens from {}; the "
+                             "certificate expires in {} days",
+                             security_directory_.native(), validity.count()));
+  } catch (const std::exception& error) {
+    WriteLogLine(
+        Severity::kError, source,
+        fmt::format(
+            "SIGHUP: the reload failed, so the previous certificates and tokens stay in use: {}",
+            error.what()));
+  }
+
+  const SignalWaiter waiter_{SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2};
+  const std::filesystem::path security_directory_;
+  NodeCredentials& credentials_;
+};
+
+[[noreturn]] void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
   const Address address{server.GetNodeId(), ServiceKind::kGateway};
   std::optional<NodeRoles> last_roles;
   std::optional<int> signal_number;
@@ -59,9 +107,8 @@ void ConfigureProcess() {
           Severity::kInfo, address,
           fmt::format("running as {} with HTTP port {}", FormatRoles(roles), server.GetHttpPort()));
     }
-    signal_number = signals.WaitForSignal(kRemovalPollInterval);
+    signal_number = signals.WaitForStopSignal(kRemovalPollInterval, address);
   } while (!signal_number);
-  WriteLogLine(Severity::kInfo, address, fmt::format("stopping on signal {}", *signal_number));
   server.PrepareForExit();
   if (signal_number == SIGTERM && server.HandOverLog()) {
     WriteLogLine(Severity::kInfo, address, "handed over the log");
@@ -77,9 +124,11 @@ void ConfigureProcess() {
 
 void RunNode(const NodeServerOptions& options) try {
   ConfigureProcess();
-  const SignalWaiter signals{SIGINT, SIGTERM};
-  NodeServer server(options, [&] {
-    if (signals.WaitForSignal(Duration::zero())) std::_Exit(EXIT_SUCCESS);
+  NodeCredentials credentials;
+  NodeSignals signals(options.security.directory, credentials);
+  credentials = LoadNodeCredentials(options.security, options.runtime.listen_address);
+  NodeServer server(options, credentials, [&] {
+    if (signals.WaitForStopSignal(Duration::zero(), {kFirstTemporaryId})) std::_Exit(EXIT_SUCCESS);
   });
   ServeUntilStopped(server, signals);
 } catch (const RemovedError& error) {

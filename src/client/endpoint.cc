@@ -31,7 +31,7 @@ Endpoint ParseEndpoint(const std::string& text, const ClientCredentials& credent
     throw InputError(fmt::format("endpoint {} has a port outside 1 to 65535", QuoteValue(text)));
   }
   if (is_https && !tls) tls = LoadClientTlsContext(credentials.ca_file);
-  return {url->host_address(), static_cast<uint16_t>(port), is_https ? tls : nullptr,
+  return {url->host_address(), static_cast<uint16_t>(port), is_https ? tls : TlsContext(),
           credentials.token};
 }
 

@@ -63,7 +63,7 @@ std::optional<Error> CheckAccess(const HttpServerOptions& options, Access requir
     return Error{wire::FORBIDDEN, "cross-origin requests from web pages are refused"};
   }
   if (!options.tokens || required == Access::kPublic) return std::nullopt;
-  return CheckToken(*options.tokens, required, headers.authorization);
+  return CheckToken(*options.tokens.GetValue(), required, headers.authorization);
 }
 
 }  // namespace spantree

@@ -89,6 +89,10 @@ std::optional<Error> Connection::CheckRunning() const {
   return Error{wire::UNAVAILABLE, "the node is shutting down"};
 }
 
+std::optional<Error> Connection::RecheckToken() const {
+  return CheckAccess(context_.options, Access::kRead, {.authorization = authorization_});
+}
+
 void Connection::SetResetOnClose(bool sends_reset) {
   error_code ignored;
   std::ignore = stream_.socket().set_option(tcp::socket::linger(sends_reset, 0), ignored);
@@ -220,6 +224,7 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
                                      header["Sec-Fetch-Site"], header[http::field::authorization]};
   const Access access = GetRequiredAccess(GetRouteMethod(header), target);
   if (const auto error = CheckAccess(options, access, access_headers)) return *error;
+  authorization_ = access_headers.authorization;
   // Beast ignores other encodings, and would parse the body as the next request.
   if (!parser.chunked() && header.count(http::field::transfer_encoding) > 0) {
     throw InputError(fmt::format("Transfer-Encoding {} is not supported; expected chunked",

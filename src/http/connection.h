@@ -30,6 +30,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<Error> ReserveStream();
   // Returns UNAVAILABLE once the node is shutting down.
   std::optional<Error> CheckRunning() const;
+  // Returns an error once a reload has removed the token of the current request.
+  std::optional<Error> RecheckToken() const;
 
   // A streamed response. A write returns false once the peer is gone or has exceeded chunk_timeout.
   // Unless the handler calls FinishStream, the peer sees a truncated response.
@@ -118,6 +120,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;
+  std::string authorization_;
   bool keep_alive_ = false;
   bool is_head_request_ = false;
   bool supports_chunks_ = true;

@@ -16,8 +16,8 @@ struct HttpServerOptions {
   size_t thread_count = 1;
   NodeId node = 0;  // Selects the services that /metrics reports.
 
-  TlsContext tls;                    // From LoadHttpsTlsContext, or null for plain HTTP.
-  std::optional<TokenTable> tokens;  // Without it, every request has admin access.
+  TlsContext tls;                 // From LoadHttpsTlsContext, or null for plain HTTP.
+  Reloadable<TokenTable> tokens;  // Without it, every request has admin access.
   // Without TLS, a Host header with any other domain name is refused.
   std::vector<std::string> allowed_hosts;
 

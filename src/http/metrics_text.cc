@@ -172,7 +172,7 @@ std::string FormatMetrics(const HttpCounters& counters, const TlsContext& tls,
   AddHttpMetrics(counters, writer);
   writer.AddSample(
       "node_certificate_remaining_seconds",
-      "Time until this node's certificate expires; infinite without TLS.",
+      "Time until this node's certificate or an issuer of it expires; infinite without TLS.",
       tls ? GetRemainingValidity(tls).count() : std::numeric_limits<double>::infinity());
   for (const ServiceStatus& service : node.services) {
     AddServiceMetrics(service, writer);

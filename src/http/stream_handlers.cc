@@ -35,6 +35,7 @@ Awaitable<Result<Changes>> ReadChangesWithRetries(Connection& connection, Versio
       std::chrono::steady_clock::now() + connection.context().options.watch_retry_timeout;
   for (;;) {
     if (const auto error = connection.CheckRunning()) co_return *error;
+    if (const auto error = connection.RecheckToken()) co_return *error;
     Result<Changes> changes = co_await ReadChanges(connection, from_version);
     if (changes) co_return changes;
     const wire::ErrorCode code = ConvertToPublicError(changes.error()).code;

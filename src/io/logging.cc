@@ -2,11 +2,13 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
 #include <boost/json/serialize.hpp>
 #include <boost/nowide/utf/convert.hpp>
+#include <cstring>
 
 namespace spantree {
 namespace {
@@ -58,6 +60,27 @@ void WriteLogLine(Severity severity, Address source, std::string_view text) {
 void WriteExitMessage(std::string_view label, std::string_view text) {
   if (writes_json) return WriteLogLine(Severity::kError, {kFirstTemporaryId}, text);
   std::fputs(fmt::format("{}: {}\n", label, text).c_str(), stderr);
+}
+
+void WriteFatalSignalMessage(int signal_number) {
+  fmt::memory_buffer line;  // Its inline storage of 500 bytes suffices.
+  if (writes_json) {
+    // gmtime_r takes a lock.
+    const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+    const auto midnight = std::chrono::floor<std::chrono::days>(now);
+    const std::chrono::year_month_day date(midnight);
+    const std::chrono::hh_mm_ss time(now - midnight);
+    fmt::format_to(
+        std::back_inserter(line),
+        R"({{"time":"{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:06}Z","level":"error","message":)",
+        int{date.year()}, unsigned{date.month()}, unsigned{date.day()}, time.hours().count(),
+        time.minutes().count(), time.seconds().count(), time.subseconds().count());
+  }
+  const char* const name = sigabbrev_np(signal_number);
+  fmt::format_to(std::back_inserter(line), "{}terminated by signal {} (SIG{}){}\n",
+                 writes_json ? "\"" : "error: ", signal_number, name != nullptr ? name : "RT",
+                 writes_json ? "\"}" : "");
+  std::ignore = write(STDERR_FILENO, line.data(), line.size());
 }
 
 }  // namespace spantree

@@ -20,6 +20,8 @@ void UseJsonLogFormat();
 void WriteLogLine(Severity severity, Address source, std::string_view text);
 // Says why the process is about to exit: "label: text", or an error in the JSON format.
 void WriteExitMessage(std::string_view label, std::string_view text);
+// Async-signal-safe: it neither locks nor allocates.
+void WriteFatalSignalMessage(int signal_number);
 
 template <class... Arguments>
 void LogInfo(const Runtime& runtime, fmt::format_string<Arguments...> format,

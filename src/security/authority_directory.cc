@@ -23,7 +23,8 @@ using std::filesystem::path;
 constexpr const char* kCaKeyFileName = "ca.key";
 constexpr const char* kPendingCaCertificateFileName = "ca.crt.pending";
 constexpr std::chrono::days kCaValidity(20 * 365);
-constexpr std::chrono::days kNodeValidity(5 * 365);
+// Apple's TLS clients refuse a server certificate that is valid for more than 825 days.
+constexpr std::chrono::days kNodeValidity(2 * 365);
 
 // While it exists, new files and directories are accessible to their owner only.
 class PrivateUmask {
@@ -84,7 +85,12 @@ std::string LoadOrCreateTokens(const path& directory) {
   for (const Access access : kTokenLevels) {
     const path file = directory / fmt::format("{}.token", GetAccessName(access));
     if (!exists(file)) WriteFile(file, GenerateToken() + '\n');
-    digests += FormatTokenDigestLine(access, ParseToken(ReadTextFile(file), file.native()));
+    const auto append_digest = [&](const path& source) {
+      digests += FormatTokenDigestLine(access, ParseToken(ReadTextFile(source), source.native()));
+    };
+    append_digest(file);
+    // The previous token stays valid during a rotation.
+    if (const path old_file = file.native() + ".old"; exists(old_file)) append_digest(old_file);
   }
   return digests;
 }

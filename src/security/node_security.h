@@ -1,8 +1,6 @@
 // The credentials of a node, and the rule that it needs them on any address but loopback.
 #pragma once
 
-#include <optional>
-
 #include "security/tls_context.h"
 #include "security/tokens.h"
 
@@ -18,11 +16,15 @@ struct SecurityOptions {
 struct NodeCredentials {
   TlsContext peer_tls;
   TlsContext https_tls;
-  std::optional<TokenTable> tokens;
+  Reloadable<TokenTable> tokens;
 };
 
 // Throws InputError if a file is invalid, or `listen_address` needs credentials.
 NodeCredentials LoadNodeCredentials(const SecurityOptions& options,
                                     const std::string& listen_address);
+// Replaces the values of all copies of `credentials`, whose members must be set. Throws, and
+// replaces none, if a file of `security_directory` is invalid.
+void ReloadNodeCredentials(const std::filesystem::path& security_directory,
+                           NodeCredentials& credentials);
 
 }  // namespace spantree

@@ -46,7 +46,7 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, Side side, const std::string& expected_host)
-    : session_(SSL_new(context.get())) {
+    : context_(context), session_(SSL_new(context.GetValue().get())) {
   SSL* const session = session_.get();
   BIO* const bio = BIO_new(GetBioMethod());
   CheckOpenSsl(session != nullptr && bio != nullptr, "create a TLS session");
@@ -82,7 +82,17 @@ bool TlsSession::AdvanceHandshake() {
   return result == 1;
 }
 
+void TlsSession::VerifyPeerAfterReload() {
+  const uint64_t generation = context_.GetGeneration();
+  if (std::exchange(verified_generation_, generation) == generation) return;
+  X509* const certificate = SSL_get0_peer_certificate(session_.get());
+  if (certificate == nullptr || IsIssuerTrusted(context_, certificate)) return;
+  error_ = make_error_code(boost::system::errc::protocol_error);
+  failure_reason_ = "TLS: the certificate's issuer is no longer in ca.crt";
+}
+
 size_t TlsSession::Decrypt(asio::mutable_buffer plaintext) {
+  VerifyPeerAfterReload();
   const size_t capacity = plaintext.size();
   while (!error_ && plaintext.size() > 0 &&
          (input_.size() > 0 || SSL_pending(session_.get()) > 0)) {
@@ -126,7 +136,7 @@ void TlsSession::RecordFailure(int result) {
   has_received_plain_http_ = ERR_GET_REASON(ERR_peek_error()) == SSL_R_HTTP_REQUEST;
   failure_reason_ = "TLS: " + TakeOpenSslError();
   if (const auto code = SSL_get_verify_result(session_.get()); code != X509_V_OK) {
-    failure_reason_.append(": ").append(X509_verify_cert_error_string(code));
+    failure_reason_.append(": ").append(DescribeVerificationError(code));
   }
 }
 

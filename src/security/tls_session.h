@@ -49,7 +49,11 @@ class TlsSession {
  private:
   static const BIO_METHOD* GetBioMethod();
   void RecordFailure(int result);
+  // Fails the session if a reloaded context no longer trusts the issuer of the peer's certificate.
+  void VerifyPeerAfterReload();
 
+  TlsContext context_;
+  uint64_t verified_generation_ = context_.GetGeneration();
   boost::beast::flat_buffer input_;
   boost::beast::flat_buffer output_;
   OpenSslPointer<SSL> session_;

@@ -15,9 +15,6 @@ namespace {
 [[noreturn]] void ExecuteInChild(char* const* arguments, int output_descriptor, pid_t parent_pid) {
   // posix_spawn cannot set the parent-death signal.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   dup2(output_descriptor, STDOUT_FILENO);
   dup2(output_descriptor, STDERR_FILENO);
   if (getppid() == parent_pid) execv(arguments[0], arguments);
@@ -48,10 +45,13 @@ ChildProcess::~ChildProcess() {
   if (is_running_) TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
 }
 
+void ChildProcess::SendSignal(int signal_number) const {
+  if (is_running_) kill(pid_, signal_number);
+}
+
 void ChildProcess::Terminate() const {
-  if (!is_running_) return;
-  kill(pid_, SIGINT);  // After SIGTERM, the log leader would wait for a successor.
-  kill(pid_, SIGCONT);
+  SendSignal(SIGINT);  // After SIGTERM, the log leader would wait for a successor.
+  SendSignal(SIGCONT);
 }
 
 std::optional<int> ChildProcess::PollExit() {

@@ -9,7 +9,9 @@
 
 namespace spantree {
 
-// A process that ends no later than this object or the thread that started it.
+// A process that ends no later than this object or the thread that started it. It inherits the
+// signal mask, so a blocked signal that is sent during its startup stays pending until it is
+// awaited.
 class ChildProcess {
  public:
   // Appends the child's standard output and error to `output_path`. Throws std::system_error.
@@ -22,6 +24,7 @@ class ChildProcess {
   pid_t pid() const { return pid_; }
   bool is_running() const { return is_running_; }
 
+  void SendSignal(int signal_number) const;
   // Sends SIGINT, and resumes the process if it is paused.
   void Terminate() const;
   // Returns the wait status once, after the process has ended. Never blocks.

@@ -156,10 +156,8 @@ class Supervisor {
       if (!identity_.is_founded) TryFoundCluster();
       const bool is_ready = identity_.is_founded &&
                             (removed_nodes_.contains(id) || IsNodeReady(base_port_ + id, tls_));
-      if (signals.WaitForSignal(is_ready ? Duration::zero() : kPollInterval).value_or(SIGCHLD) !=
-          SIGCHLD) {
-        return false;
-      }
+      const auto signal_number = signals.WaitForSignal(is_ready ? Duration::zero() : kPollInterval);
+      if (signal_number && !HandleSignal(*signal_number)) return false;
       if (const auto message = PollExits()) throw std::runtime_error(*message);
       if (is_ready) {
         ++id;
@@ -174,7 +172,7 @@ class Supervisor {
   }
 
   void ReportExitsUntilStopped(const SignalWaiter& signals) {
-    while (signals.WaitForSignal() == SIGCHLD) {
+    while (HandleSignal(signals.WaitForSignal())) {
       while (const auto message = PollExits()) std::cerr << *message << '\n';
     }
   }
@@ -194,6 +192,15 @@ class Supervisor {
     if (identity_.is_founded) return WriteClusterFile(directory_, identity_, nodes_);
     if (!result && result.error().code != wire::UNAVAILABLE)
       throw InputError(result.error().message);
+  }
+
+  // Returns false for a stop signal.
+  bool HandleSignal(int signal_number) const {
+    if (signal_number == SIGHUP) {
+      for (const ChildProcess& process : processes_) process.SendSignal(SIGHUP);
+      std::cerr << "forwarded SIGHUP to the nodes; their logs have the result of the reload\n";
+    }
+    return signal_number != SIGINT && signal_number != SIGTERM;
   }
 
   // Reaps at most one node, and describes its end.
@@ -230,7 +237,8 @@ class Supervisor {
 }  // namespace
 
 void RunLocalCluster(const LocalClusterOptions& options) {
-  const SignalWaiter signals{SIGINT, SIGTERM, SIGCHLD};
+  LogFatalSignals();
+  const SignalWaiter signals{SIGINT, SIGTERM, SIGCHLD, SIGHUP, SIGUSR1, SIGUSR2};
   // A reader that closes the pipe after the "ready" line must not end the cluster.
   std::signal(SIGPIPE, SIG_IGN);
   const FileDescriptor lock = LockDirectory(options.directory, kLockTimeout);

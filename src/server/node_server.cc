@@ -98,17 +98,18 @@ HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,
   HttpServerOptions http_options = GetHttpOptions(options, credentials, kFirstTemporaryId);
   http_options.thread_count = 1;
   if (const char* token = std::getenv(kInitTokenVariable); token != nullptr && credentials.tokens) {
-    http_options.tokens =
-        TokenTable(ReadTextFile(options.security.directory / kTokenDigestsFileName) + '\n' +
-                   FormatTokenDigestLine(Access::kAdmin, token));
+    http_options.tokens = Reloadable(std::make_shared<TokenTable>(
+        ReadTextFile(options.security.directory / kTokenDigestsFileName) + '\n' +
+        FormatTokenDigestLine(Access::kAdmin, token)));
   }
   return http_options;
 }
 
 }  // namespace
 
-NodeServer::NodeServer(const NodeServerOptions& options, const Task& on_wait)
-    : credentials_(LoadNodeCredentials(options.security, options.runtime.listen_address)),
+NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credentials,
+                       const Task& on_wait)
+    : credentials_(std::move(credentials)),
       directory_lock_(OpenDataDirectory(options)),
       identity_(CompleteIdentity(options, credentials_)),
       membership_(LoadMembership(GetRuntimeOptions(options, credentials_),

@@ -27,7 +27,7 @@ class NodeServer {
   // Returns once the node has joined and both ports accept connections; `on_wait` runs many times a
   // second until it has joined. Throws if the cluster refuses the node, or if a port or the data
   // directory cannot be used.
-  NodeServer(const NodeServerOptions& options, const Task& on_wait);
+  NodeServer(const NodeServerOptions& options, NodeCredentials credentials, const Task& on_wait);
 
   NodeId GetNodeId() const { return membership_.node; }
   // Throws RemovedError if the cluster has removed this node.

@@ -1,8 +1,29 @@
 #include "server/signals.h"
 
-namespace spantree {
+#include <unistd.h>
 
-SignalWaiter::SignalWaiter(std::initializer_list<int> signal_numbers) {
+#include "io/logging.h"
+
+namespace spantree {
+namespace {
+
+void HandleFatalSignal(int signal_number) {
+  WriteFatalSignalMessage(signal_number);
+  raise(signal_number);  // SA_RESETHAND has restored the default action.
+}
+
+void InstallFatalSignalHandler(int signal_number) {
+  struct sigaction action = {};
+  if (sigaction(signal_number, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) return;
+  action.sa_handler = HandleFatalSignal;
+  action.sa_flags = SA_RESETHAND;
+  sigaction(signal_number, &action, nullptr);
+}
+
+}  // namespace
+
+SignalWaiter::SignalWaiter(std::initializer_list<int> signal_numbers)
+    : had_terminal_(isatty(STDERR_FILENO) == 1) {
   sigemptyset(&signals_);
   for (const int signal_number : signal_numbers) sigaddset(&signals_, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
@@ -13,13 +34,30 @@ SignalWaiter::SignalWaiter(std::initializer_list<int> signal_numbers) {
 int SignalWaiter::WaitForSignal() const {
   int signal_number = 0;
   sigwait(&signals_, &signal_number);
-  return signal_number;
+  return TranslateSignal(signal_number);
 }
 
 std::optional<int> SignalWaiter::WaitForSignal(Duration timeout) const {
   const timespec time{timeout.count() / 1'000'000, timeout.count() % 1'000'000 * 1000};
   const int signal_number = sigtimedwait(&signals_, nullptr, &time);
-  return signal_number > 0 ? std::optional(signal_number) : std::nullopt;
+  return signal_number > 0 ? std::optional(TranslateSignal(signal_number)) : std::nullopt;
+}
+
+int SignalWaiter::TranslateSignal(int signal_number) const {
+  // After a hangup, isatty fails with EIO.
+  const bool is_hangup = signal_number == SIGHUP && had_terminal_ && isatty(STDERR_FILENO) == 0;
+  return is_hangup ? SIGTERM : signal_number;
+}
+
+void LogFatalSignals() {
+  for (const int signal_number :
+       {SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGILL, SIGIO, SIGPROF, SIGPWR, SIGQUIT, SIGSEGV,
+        SIGSTKFLT, SIGSYS, SIGTRAP, SIGVTALRM, SIGXCPU}) {
+    InstallFatalSignalHandler(signal_number);
+  }
+  for (int signal_number = SIGRTMIN; signal_number <= SIGRTMAX; ++signal_number) {
+    InstallFatalSignalHandler(signal_number);
+  }
 }
 
 }  // namespace spantree

@@ -48,7 +48,8 @@ TEST_F(AdmissionTest, EachTokenGrantsItsLevelAndTheLowerOnes) {
       "read f0fd6c09405cb6d3707d04067d8509cb924e62ae66fa02067c2bc467b0d721e4\n"
       "write b88e117d6ff6a2eefae99962014afd336c9c71387fe4509bd808b35e02dfc29d\n"
       "admin 16175223c8ddce5ace0493c948569c211b03c4c6bb3d3e484434999448cffe01\n";
-  const auto server = api.StartServer({.tokens = TokenTable(digests)});
+  const auto server =
+      api.StartServer({.tokens = Reloadable(std::make_shared<TokenTable>(digests))});
   const std::map<std::string, std::string> expected_statuses = {
       {"", "200 401 401 401"},
       {"Bearer", "200 401 401 401"},

@@ -90,6 +90,10 @@ class Cluster:
         supervisor.communicate(timeout=TIMEOUT_S)
         return supervisor.returncode
 
+    def signal_supervisor(self, signal_number: int) -> None:
+        assert self._supervisor
+        self._supervisor.send_signal(signal_number)
+
     def kill_node(self, node_id: int) -> None:
         if process := self._restarted_processes.pop(node_id, None):
             process.kill()

@@ -52,6 +52,9 @@ def test_service_command_runs_the_main_job(root, tmp_path):
         spantree cluster init
         spantree generate metro --sites 2000
         spantree import graph.csv
+        MAINPID=$!
+        {re.search("ExecReload=(.*)", unit)[1]}
+        until grep --quiet "nothing to reload" tmp.*; do kill -0 $MAINPID; sleep 0.02; done
         spantree bench metro --sites 2000 --duration 1 --update-rate 2000 --query-rate 500 -o run
         spantree verify --run run
         stop_servers

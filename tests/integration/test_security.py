@@ -8,15 +8,10 @@ import ssl
 from contextlib import closing
 
 import pytest
+from authorities import get_credential_flags, initialize_authority, read_token
 from cluster_processes import REPOSITORY, TIMEOUT_S, Cluster, run_command, wait_until
 
 TOKEN_LEVELS = ["read", "write", "admin"]
-
-
-def initialize_authority(directory, *hosts):
-    result = run_command("security", "init", "--dir", directory, *hosts)
-    assert result.returncode == 0, result.stderr
-    return directory
 
 
 def assert_error(result, expected_message):
@@ -37,14 +32,6 @@ def cluster(authority):
     assert cluster.stop() == 0
     public_text = cluster.read_logs() + (cluster.directory / "cluster.json").read_text()
     assert not any(read_token(authority, level) in public_text for level in TOKEN_LEVELS)
-
-
-def read_token(authority, level):
-    return (authority / f"{level}.token").read_text().strip()
-
-
-def get_credential_flags(authority, level):
-    return ["--ca-file", authority / "ca.crt", "--token-file", authority / f"{level}.token"]
 
 
 def test_init_creates_private_files_and_adds_a_host_later(tmp_path):

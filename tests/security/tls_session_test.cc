@@ -63,7 +63,7 @@ TEST_F(TlsSessionTest, ExpiredCertificateIsRefusedByClientsAndAtStartup) {
     const auto validity = GetRemainingValidity(LoadHttpsTlsContext(host_directory));
     return std::chrono::round<std::chrono::days>(validity).count();
   };
-  EXPECT_EQ(get_remaining_days(), 5 * 365);
+  EXPECT_EQ(get_remaining_days(), 2 * 365);
   const CertifiedKey expired = IssueNodeCertificate(
       {ReadTextFile(directory.path() / "ca.crt"), ReadTextFile(directory.path() / "ca.key")},
       {"localhost"}, std::chrono::days(-1));

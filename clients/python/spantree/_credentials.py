@@ -26,6 +26,8 @@ class Credentials:
             token = os.environ.get("SPANTREE_TOKEN")
         self.headers = _format_authorization(token)
         self.tls_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
+        if self.tls_context:  # ca_file may be an intermediate CA.
+            self.tls_context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle contains the token only if it was passed as `token`."""
