@@ -9,34 +9,52 @@
 #include "graph/check.h"
 
 namespace spantree {
+namespace {
+
+constexpr size_t kBufferBytes = 128 << 10;
+constexpr int kGzipWindowBits = 16 + MAX_WBITS;
+
+ssize_t CheckSystemCall(ssize_t result, std::string_view action) {
+  if (result >= 0) return result;
+  throw InputError(fmt::format("cannot {} the input: {}", action, std::strerror(errno)));
+}
+
+}  // namespace
 
 struct InputFile::Hasher {
   XXH3_state_t state;
 };
 
-InputFile::InputFile(const std::string& path) : hasher_(std::make_unique<Hasher>()) {
-  const int descriptor = path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY);
-  file_ = gzdopen(descriptor, "rb");
+InputFile::InputFile(const std::string& path)
+    : descriptor_(
+          CheckSystemCall(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), "open")),
+      buffer_(kBufferBytes, '\0'),
+      hasher_(std::make_unique<Hasher>()) {
   struct stat status{};
-  if (file_ == nullptr || fstat(descriptor, &status) != 0) {
-    throw InputError(fmt::format("cannot open the input: {}", std::strerror(errno)));
-  }
+  CheckSystemCall(fstat(descriptor_.get(), &status), "open");
   if (S_ISREG(status.st_mode)) byte_count_ = status.st_size;
   // The default 64 KiB would stall the producer while a block is parsed.
-  if (S_ISFIFO(status.st_mode)) fcntl(descriptor, F_SETPIPE_SZ, 1 << 20);
-  gzbuffer(file_, 128 << 10);
+  if (S_ISFIFO(status.st_mode)) fcntl(descriptor_.get(), F_SETPIPE_SZ, 1 << 20);
   XXH3_64bits_reset(&hasher_->state);
   stream_.exceptions(std::ios::badbit);
+  RefillBuffer();
+  is_compressed_ = unread_.starts_with("\x1f\x8b");
+  if (inflateInit2(&inflater_, kGzipWindowBits) != Z_OK) throw std::bad_alloc();
 }
 
-InputFile::~InputFile() { gzclose(file_); }
+InputFile::~InputFile() { inflateEnd(&inflater_); }
 
 double InputFile::GetReadFraction() const {
-  return static_cast<double>(gzoffset(file_)) / static_cast<double>(*byte_count_);
+  return static_cast<double>(read_byte_count_) / static_cast<double>(*byte_count_);
 }
 
+// Standard input may have started in the middle of its file, so the offset is relative.
 void InputFile::Rewind() {
-  SPANTREE_CHECK(gzrewind(file_) == 0, "errno={}", errno);
+  const auto offset = -static_cast<off_t>(std::exchange(read_byte_count_, 0));
+  CheckSystemCall(lseek(descriptor_.get(), offset, SEEK_CUR), "rewind");
+  is_descriptor_at_end_ = false;
+  unread_ = {};
+  inflateReset(&inflater_);
   stream_.clear();
 }
 
@@ -46,17 +64,56 @@ uint64_t InputFile::FinishHash() {
 }
 
 std::streamsize InputFile::xsgetn(char* output, std::streamsize max_bytes) {
-  const size_t read_bytes = gzfread(output, 1, max_bytes, file_);
-  int error_code = Z_OK;
-  // The message has the form "<fd:N>: cause".
-  const std::string_view message = gzerror(file_, &error_code);
-  if (error_code != Z_OK) {
-    throw InputError(fmt::format("cannot read the {}:{}",
-                                 error_code == Z_ERRNO ? "input" : "gzip data",
-                                 message.substr(message.find('>') + 2)));
-  }
+  const size_t read_bytes =
+      is_compressed_ ? ReadCompressed(output, max_bytes) : ReadUncompressed(output, max_bytes);
   if (is_hashing_) XXH3_64bits_update(&hasher_->state, output, read_bytes);
   return static_cast<std::streamsize>(read_bytes);
+}
+
+size_t InputFile::ReadDescriptor(char* output, size_t max_bytes) {
+  size_t byte_count = 0;
+  while (byte_count < max_bytes && !is_descriptor_at_end_) {
+    const ssize_t result = read(descriptor_.get(), output + byte_count, max_bytes - byte_count);
+    if (result < 0 && errno == EINTR) continue;
+    byte_count += CheckSystemCall(result, "read");
+    is_descriptor_at_end_ = result == 0;
+  }
+  read_byte_count_ += byte_count;
+  return byte_count;
+}
+
+void InputFile::RefillBuffer() {
+  unread_ = {buffer_.data(), ReadDescriptor(buffer_.data(), buffer_.size())};
+}
+
+size_t InputFile::ReadUncompressed(char* output, size_t max_bytes) {
+  const size_t copied_bytes = unread_.copy(output, max_bytes);
+  unread_.remove_prefix(copied_bytes);
+  return copied_bytes + ReadDescriptor(output + copied_bytes, max_bytes - copied_bytes);
+}
+
+size_t InputFile::ReadCompressed(char* output, size_t max_bytes) {
+  inflater_.next_out = reinterpret_cast<Bytef*>(output);
+  inflater_.avail_out = max_bytes;
+  while (inflater_.avail_out > 0) {
+    if (unread_.empty()) RefillBuffer();
+    if (unread_.empty() && inflater_.total_in == 0) break;
+    const uint64_t member_offset = read_byte_count_ - unread_.size() - inflater_.total_in;
+    inflater_.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(unread_.data()));
+    inflater_.avail_in = unread_.size();
+    const int status = inflate(&inflater_, Z_NO_FLUSH);
+    unread_.remove_prefix(unread_.size() - inflater_.avail_in);
+    if (status == Z_STREAM_END) {
+      inflateReset(&inflater_);
+    } else if (status != Z_OK) {
+      const char* const message = inflater_.msg != nullptr ? inflater_.msg : zError(status);
+      throw InputError(fmt::format(
+          "cannot read the gzip data: {} in the member at byte offset {}; the file is truncated, "
+          "corrupt or has trailing bytes, so copy or compress it again",
+          status == Z_BUF_ERROR ? "unexpected end of file" : message, member_offset));
+    }
+  }
+  return max_bytes - inflater_.avail_out;
 }
 
 }  // namespace spantree

@@ -1,4 +1,6 @@
-// A file or a pipe that a user supplies, decompressed if it is gzip data.
+// A file or a pipe that a user supplies, decompressed if it is gzip data. Every byte of gzip data
+// must belong to a complete member. zlib's gzread is unsuitable: it reports the end of the input at
+// bytes that lack the gzip signature, and so drops a damaged member and all later ones.
 #pragma once
 
 #include <zlib.h>
@@ -7,6 +9,8 @@
 #include <memory>
 #include <optional>
 #include <string>
+
+#include "io/file_descriptor.h"
 
 namespace spantree {
 
@@ -31,9 +35,20 @@ class InputFile : private std::streambuf {
   struct Hasher;
 
   std::streamsize xsgetn(char* output, std::streamsize max_bytes) override;
+  // These three return fewer than `max_bytes` only at the end of the input.
+  size_t ReadDescriptor(char* output, size_t max_bytes);
+  size_t ReadUncompressed(char* output, size_t max_bytes);
+  size_t ReadCompressed(char* output, size_t max_bytes);
+  void RefillBuffer();
 
-  gzFile file_ = nullptr;
+  FileDescriptor descriptor_;
   std::optional<uint64_t> byte_count_;
+  uint64_t read_byte_count_ = 0;
+  bool is_descriptor_at_end_ = false;
+  std::string buffer_;
+  std::string_view unread_;  // A suffix of the bytes in `buffer_`.
+  bool is_compressed_ = false;
+  z_stream inflater_{};  // Its total_in is 0 between two members.
   std::unique_ptr<Hasher> hasher_;
   bool is_hashing_ = true;
   std::istream stream_{this};
