@@ -50,6 +50,13 @@ paths:
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
         - {name: columns, in: query, schema: {type: string}}
         - {name: decimal_separator, in: query, schema: {enum: [point, comma]}}
+        - {name: header, in: query, schema: {type: boolean, default: true}}
+        - {name: delimiter, in: query, schema: {type: string}}
+        - {name: encoding, in: query, schema: {type: string}}
+        - {name: cost, in: query, schema: {type: string}}
+        - {name: round_costs, in: query, schema: {type: boolean}}
+        - {name: ignore_extra_columns, in: query, schema: {type: boolean}}
+        - {name: literal_names, in: query, schema: {type: boolean}}
       requestBody:
         required: true
         content:
@@ -334,6 +341,7 @@ paths:
       security: [{token: [write]}, {}]
       parameters:
         - {name: dry_run, in: query, description: Only check them, schema: {type: boolean, default: false}}
+        - {name: literal_names, in: query, schema: {type: boolean}}
       requestBody:
         required: true
         content:

@@ -6,7 +6,7 @@ packages=(
   ccache cmake dpkg-dev file g++ mold ninja-build openssl protobuf-compiler python3
   libbenchmark-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev
   libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libssl-dev libxxhash-dev
-  libtomlplusplus-dev zlib1g-dev
+  libtomlplusplus-dev libutf8proc-dev zlib1g-dev
 )
 case "${1:-}" in
   build) ;;

@@ -27,9 +27,6 @@ class FileImport {
       : command_(command), options_(std::move(options)) {
     if (options_.has_site_names.value_or(true)) options_.csv.site_names = &site_names_;
     options_.csv.detects_site_names = !options_.has_site_names.has_value();
-    options_.csv.is_stored_name = [this](std::string_view text) {
-      return site_name_client_.FetchAllNamesOnce().FindName(HashSiteName(text)) == text;
-    };
   }
 
   void RunImport() {
@@ -81,6 +78,10 @@ class FileImport {
     if (numbered_rows_ && !report_.error) numbered_rows_->WarnOfRemainingLink(GetLastStoredRow());
   }
 
+  bool IsStoredName(std::string_view name) {
+    return site_name_client_.FetchAllNamesOnce().FindName(HashSiteName(name)) == name;
+  }
+
   void CheckSkippedRowCount(uint64_t row_count) const {
     if (skipped_row_count_ <= row_count) return;
     throw InputError(
@@ -88,6 +89,10 @@ class FileImport {
   }
 
   void ResumeJob(uint64_t content_hash) {
+    // Only then can two values of --decimal-separator give different costs for the same content.
+    if (file_rows_ && file_rows_->has_thousands_separators) {
+      content_hash += static_cast<uint64_t>(options_.csv.decimal_separator);
+    }
     job_.emplace(command_, options_, content_hash, /*is_pipe=*/!file_rows_);
     const uint64_t resumed_row_count = job_->GetResumedRowCount();
     if (resumed_row_count == 0) return;
@@ -119,7 +124,7 @@ class FileImport {
   // Precedes the sending of the first `row_count` rows after the skipped ones.
   void PrepareRows(uint64_t row_count) {
     if (numbered_rows_) numbered_rows_->CheckIdsAreUnused(skipped_row_count_ + row_count);
-    site_name_client_.CheckNewNames(site_names_);
+    site_name_client_.CheckNewNames(site_names_.table());
   }
 
   // A bulk run rebuilds the forest, so it must be large relative to that. Of a pipe, `rows` is only
@@ -149,7 +154,7 @@ class FileImport {
         options.bulk_start_row ? kRowsPerBulkRequest : kMaxUpdatesPerRequest);
     options.on_rows_parsed = [&](uint64_t row_count) { PrepareRows(row_count); };
     options.take_site_names = [&](std::span<const Update> batch) {
-      return site_name_client_.TakeUnsentNames(site_names_, batch);
+      return site_name_client_.TakeUnsentNames(site_names_.table(), batch);
     };
     ProgressReporter progress("storing");
     options.on_progress = [&](uint64_t row_count) {
@@ -205,8 +210,9 @@ class FileImport {
 
   ClientCommand& command_;
   ImportOptions options_;
-  SiteNameTable site_names_;
   SiteNameClient site_name_client_{command_.options()};
+  SiteNameCollector site_names_{options_.has_literal_names,
+                                [this](std::string_view name) { return IsStoredName(name); }};
   std::optional<RowSummary> file_rows_;  // Absent for a pipe.
   std::optional<DistinctLinkIds> pipe_link_ids_;
   std::optional<ImportJob> job_;

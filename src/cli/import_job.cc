@@ -6,10 +6,16 @@ namespace spantree {
 namespace {
 
 std::string DeriveJobName(const ImportOptions& options, uint64_t content_hash) {
-  const std::string option_text =
-      fmt::format("{} {} {} {}", options.skipped_row_count, *options.csv.first_link_id,
+  const CsvOptions& csv = options.csv;
+  std::string option_text =
+      fmt::format("{} {} {} {}", options.skipped_row_count, *csv.first_link_id,
                   options.has_site_names ? fmt::to_string(*options.has_site_names) : "detected",
-                  options.csv.column_mapping);
+                  csv.layout.column_mapping);
+  // Defaults add nothing, so that the keys of stored jobs remain valid.
+  if (csv.layout.delimiter) option_text += fmt::format("\ndelimiter={}", *csv.layout.delimiter);
+  if (!csv.layout.has_header) option_text += "\nheader=false";
+  if (!csv.encoding.empty()) option_text += "\nencoding=" + csv.encoding;
+  if (csv.constant_cost) option_text += "\ncost=" + csv.constant_cost->ToString();
   return fmt::format("{:016x}", ComputeChecksum(option_text, content_hash));
 }
 

@@ -10,6 +10,7 @@ struct ImportOptions {
   CsvOptions csv{.first_link_id = LinkId(1)};
   bool has_explicit_first_link_id = false;
   std::optional<bool> has_site_names;
+  bool has_literal_names = false;
   bool replaces_links = false;
   std::optional<std::string> job_name;
   bool resumes_after_other_updates = false;

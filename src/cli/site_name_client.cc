@@ -14,7 +14,8 @@ void SiteNameClient::CheckNewNames(const SiteNameTable& names) {
     unsent_ids_.insert(HashSiteName(name));
   }
   if (sites.empty()) return;
-  command_.SendRequest("POST", "/v1/sites/add?dry_run=true",
+  // A SiteNameCollector has already checked for suspect names.
+  command_.SendRequest("POST", "/v1/sites/add?dry_run=true&literal_names=true",
                        R"({"sites":)" + serialize(sites) + "}");
   checked_byte_count_ = names.lines().size();
 }
@@ -45,7 +46,8 @@ SiteId SiteNameClient::ResolveSite(std::string_view field_name, std::string_view
   SiteResolver resolver;
   const SiteId id = resolver.ResolveSite(field_name, text);
   if (resolver.name_ids.empty()) return id;
-  resolver.stored_names = FetchTarget(fmt::format("/v1/sites?site_ids={}", id));
+  resolver.stored_names =
+      FetchTarget(fmt::format("/v1/sites?site_ids={}", fmt::join(resolver.name_ids, ",")));
   return resolver.ResolveSite(field_name, text);
 }
 

@@ -13,6 +13,7 @@ struct ExportFlags {
   std::string format;
   std::string sites_path;
   std::string column_mapping;
+  std::string encoding;
   bool prints_site_ids = false;
 };
 
@@ -27,7 +28,8 @@ class TreeFormatter {
     text_ = is_json_ ? R"({"links":[)" : kGraphCsvHeader;
     if (flags.sites_path.empty()) return;
     try {
-      geojson_writer_.emplace(InputFile(flags.sites_path).stream(), flags.column_mapping);
+      geojson_writer_.emplace(InputFile(flags.sites_path).stream(), flags.column_mapping,
+                              flags.encoding);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", flags.sites_path, error.what()));
     }
@@ -132,6 +134,8 @@ void AddExportCommand(CLI::App& app) {
                      "A CSV file with site_id or name, longitude and latitude");
   command.add_option("--columns", flags->column_mapping, "The titles in the sites file")
       ->type_name("FIELD=TITLE,...")
+      ->needs("--sites");
+  command.add_option("--encoding", flags->encoding, "The encoding of the sites file")
       ->needs("--sites");
   command.add_flag("--site-ids", flags->prints_site_ids, kSiteIdsDescription);
 }

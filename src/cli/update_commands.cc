@@ -10,9 +10,25 @@ constexpr std::chrono::seconds kDefaultTimeout(600);
 
 void AddFormatOptions(CLI::App& command, ImportOptions& options) {
   command
-      .add_option("--columns", options.csv.column_mapping,
+      .add_option("--columns", options.csv.layout.column_mapping,
                   "The titles of op, link_id, site_a, site_b or cost, as in 'cost=Length km'")
       ->type_name("FIELD=TITLE,...");
+  command.add_flag_callback(
+      "--no-header", [&] { options.csv.layout.has_header = false; },
+      "The input has no header; --columns takes indices, as in site_a=1,site_b=2,cost=3");
+  command.add_option_function<std::string>(
+      "--delimiter",
+      [&](const std::string& text) { options.csv.layout.delimiter = ParseDelimiter(text); },
+      "A character, tab, or space for any run of spaces and tabs; by default it is detected");
+  command.add_option("--encoding", options.csv.encoding,
+                     "The input's encoding, such as windows-1252 or utf-16; by default UTF-8");
+  command.add_flag("--ignore-extra-columns", options.csv.ignores_extra_columns,
+                   "Ignore other columns even if they seem to change a row's meaning");
+  command.add_option_function<std::string>(
+      "--cost", [&](const std::string& text) { options.csv.constant_cost = Cost::Parse(text); },
+      "The cost of every link, for an input without a cost column");
+  command.add_flag("--round-costs", options.csv.rounds_costs,
+                   "Round costs to 17 significant digits, half to even");
   command.add_option_function<std::string>(
       "--decimal-separator",
       [&](const std::string& text) { options.csv.decimal_separator = ParseDecimalSeparator(text); },
@@ -20,6 +36,9 @@ void AddFormatOptions(CLI::App& command, ImportOptions& options) {
   command.add_flag_function(
       "--site-names,!--no-site-names", [&](int64_t count) { options.has_site_names = count > 0; },
       "Sites may be names; by default if both sites of the first link are");
+  command.add_flag(
+      "--literal-names", options.has_literal_names,
+      "Accept new site names that resemble a missing value, an id or another name, such as NA");
   command
       .add_option("--first-link-id", options.csv.first_link_id->value,
                   "Without a link_id column, number the rows from here instead of 1")

@@ -128,7 +128,8 @@ boost::asio::awaitable<Result<Version>> StreamExport(
     if (lines.empty() || transport.is_closed()) return true;
     if (std::exchange(has_header, true)) lines.insert(0, kGraphCsvHeader);
     std::vector<Link> links;
-    for (const Update& put : CsvReader(lines).ReadUpdates(SIZE_MAX)) links.push_back(put.link);
+    CsvReader reader(lines, {DecimalSeparator::kPoint});
+    for (const Update& put : reader.ReadUpdates(SIZE_MAX)) links.push_back(put.link);
     has_links |= !links.empty();
     if (!links.empty()) on_links(links);
     return true;

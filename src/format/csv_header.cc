@@ -3,28 +3,23 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/erase.hpp>
 #include <cctype>
 #include <optional>
 #include <ranges>
 
 #include "format/fields.h"
+#include "format/input_signature.h"
+#include "format/site_fields.h"
+#include "format/unicode_text.h"
 #include "graph/check.h"
 
 namespace spantree {
 namespace {
 
-constexpr std::string_view kDelimiters = ",;\t|";
-constexpr int kMaxRecordsBeforeHeader = 100;
+constexpr size_t kMaxRecordsBeforeHeader = 100;
 
-std::string NormalizeTitle(std::string_view title) {
-  std::string normalized;
-  for (const unsigned char byte : title) {
-    if (byte >= 0x80 || std::isalnum(byte) != 0)
-      normalized += static_cast<char>(std::tolower(byte));
-  }
-  boost::erase_all(normalized, "\u00a0");
-  return normalized;
+std::string QuoteLine(std::string_view line) {
+  return QuoteValue(line.substr(0, line.find_last_not_of("\r\n") + 1));
 }
 
 std::string JoinNames(std::span<const CsvField> fields) {
@@ -73,9 +68,21 @@ class ColumnMatcher {
     return exact_matches.empty() ? other_matches : exact_matches;
   }
 
-  bool IsHeader(CsvRecord record) const {
+  size_t CountFoundFields(CsvRecord record) const {
     const auto is_found = [&](size_t field) { return !FindColumns(record, field).empty(); };
-    return std::ranges::count_if(std::views::iota(size_t{0}, fields_.size()), is_found) >= 2;
+    return std::ranges::count_if(std::views::iota(size_t{0}, fields_.size()), is_found);
+  }
+
+  // For an input without a header, whose titles are indices.
+  size_t GetMaxMappedIndex() const {
+    size_t max_index = 0;
+    for (const std::optional<std::string>& title : mapped_titles_) {
+      if (title && !title->empty()) {
+        max_index = std::max<size_t>(max_index, ParseUnsigned("the column index", *title));
+      }
+    }
+    if (max_index > 0) return max_index;
+    throw InputError("--no-header needs column indices, as in --columns site_a=1,site_b=2,cost=3");
   }
 
   std::string GetMappedTitle(size_t field) const { return mapped_titles_[field].value_or(""); }
@@ -100,43 +107,135 @@ bool ResemblesRow(CsvRecord record) {
   return std::ranges::count_if(record, is_value) >= 2;
 }
 
-void SeekHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
-                std::span<const CsvField> fields) {
+CsvRecord RereadRecord(CsvTokenizer& tokenizer, char delimiter) {
+  tokenizer.UnreadRecord();
+  tokenizer.set_delimiter(delimiter);
+  tokenizer.ReadRecord();
+  return tokenizer.fields();
+}
+
+// Returns the delimiters to try, and sets the first.
+std::string StartDelimiterSearch(CsvTokenizer& tokenizer, const CsvLayout& layout) {
+  // In a row, a comma may be a decimal separator.
+  std::string delimiters = layout.has_header ? ",;\t|" : "\t;|, ";
+  if (layout.delimiter) delimiters = *layout.delimiter;
+  tokenizer.set_delimiter(delimiters[0]);
+  return delimiters;
+}
+
+// Returns the titles, and appends the lines before them to `skipped_lines`.
+std::vector<std::string> SeekHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
+                                    std::span<const CsvField> fields, const CsvLayout& layout,
+                                    std::vector<std::string>& skipped_lines) {
+  const std::string delimiters = StartDelimiterSearch(tokenizer, layout);
   std::string first_line;
-  for (int count = 0; count < kMaxRecordsBeforeHeader && tokenizer.ReadRecord(); ++count) {
+  while (skipped_lines.size() < kMaxRecordsBeforeHeader && tokenizer.ReadRecord()) {
     bool resembles_row = false;
-    for (const char delimiter : kDelimiters) {
-      tokenizer.UnreadRecord();
-      tokenizer.set_delimiter(delimiter);
-      tokenizer.ReadRecord();
-      if (matcher.IsHeader(tokenizer.fields())) return;
-      resembles_row |= ResemblesRow(tokenizer.fields());
+    for (const char delimiter : delimiters) {
+      CsvRecord record = RereadRecord(tokenizer, delimiter);
+      const bool is_comment = delimiter == ' ' && record[0] == "#";
+      if (is_comment) record = record.subspan(1);
+      if (matcher.CountFoundFields(record) >= 2) return {record.begin(), record.end()};
+      resembles_row |= !is_comment && ResemblesRow(record);
     }
     if (first_line.empty() && !IsBlank(tokenizer.fields())) {
-      const std::string_view text = tokenizer.record_text();
-      first_line = fmt::format("line {} is {}; --columns FIELD=TITLE,... maps other titles",
-                               tokenizer.line_number(),
-                               QuoteValue(text.substr(0, text.find_first_of("\r\n"))));
+      first_line = fmt::format(
+          "line {} is {}; --columns FIELD=TITLE,... maps other titles, and --delimiter sets "
+          "another delimiter, such as space; "
+          "if the header is missing, pass --no-header (HTTP: header=false) with column indices, as "
+          "in --columns site_a=1,site_b=2,cost=3",
+          tokenizer.line_number(), QuoteLine(tokenizer.record_text()));
     }
     if (resembles_row) break;
+    skipped_lines.emplace_back(tokenizer.record_text());
   }
   throw InputError(fmt::format("expected a header with columns among {}, but {}", JoinNames(fields),
                                first_line.empty() ? "the input is empty" : first_line));
 }
 
+// A name may start with the comment character, as "#12" does.
+bool IsComment(std::string_view line) {
+  const size_t length = line.find_first_not_of("#%");
+  return length > 0 && (length == line.npos || line.find_first_of(" \r\n") == length);
+}
+
+// Consumes the comments before the first row, and returns the indices of that row's columns.
+std::vector<std::string> SeekFirstRow(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
+                                      std::span<const CsvField> fields, const CsvLayout& layout) {
+  const size_t min_column_count = matcher.GetMaxMappedIndex();
+  const std::string delimiters = StartDelimiterSearch(tokenizer, layout);
+  do {
+    if (!tokenizer.ReadRecord()) throw InputError("the input has no rows");
+  } while (IsBlank(tokenizer.fields()) || IsComment(tokenizer.record_text()));
+  const std::string line =
+      fmt::format("line {}: {}", tokenizer.line_number(), QuoteLine(tokenizer.record_text()));
+  for (const char delimiter : delimiters) {
+    const CsvRecord record = RereadRecord(tokenizer, delimiter);
+    if (record.size() < min_column_count) continue;
+    if (ColumnMatcher(fields, "").CountFoundFields(record) >= 2) {
+      throw InputError(line + " is a header; omit --no-header (HTTP: header=false)");
+    }
+    std::vector<std::string> titles;
+    while (titles.size() < record.size()) titles.push_back(fmt::to_string(titles.size() + 1));
+    tokenizer.UnreadRecord();
+    return titles;
+  }
+  throw InputError(fmt::format("{} has fewer than {} columns; check --columns and --delimiter",
+                               line, min_column_count));
+}
+
+bool IsHorizontalRule(CsvRecord record) {
+  const auto is_rule = [](std::string_view field) {
+    return field.empty() || (!IsDecimalDigit(field[0]) && field.size() > 1 &&
+                             field.find_first_not_of("-+:= ") == field.npos);
+  };
+  return std::ranges::all_of(record, is_rule);
+}
+
 }  // namespace
+
+char ParseDelimiter(std::string_view text) {
+  constexpr auto kNames = std::to_array<std::pair<std::string_view, char>>({{"comma", ','},
+                                                                            {"semicolon", ';'},
+                                                                            {"pipe", '|'},
+                                                                            {"tab", '\t'},
+                                                                            {"\\t", '\t'},
+                                                                            {"space", ' '}});
+  for (const auto& [name, delimiter] : kNames) {
+    if (text == name || text == std::string_view(&delimiter, 1)) return delimiter;
+  }
+  if (text.size() == 1 && std::ispunct(static_cast<unsigned char>(text[0])) != 0 &&
+      text.find_first_of("\".+-") == text.npos) {
+    return text[0];
+  }
+  throw InputError(
+      fmt::format("delimiter {} is not comma, semicolon, pipe, tab, space, or a punctuation "
+                  "character that is no quote or part of a number",
+                  QuoteValue(text)));
+}
+
+std::string NormalizeTitle(std::string_view title) {
+  std::string normalized;
+  for (const unsigned char byte : FoldLookAlikes(title)) {
+    if (byte >= 0x80 || std::isalnum(byte) != 0)
+      normalized += static_cast<char>(std::tolower(byte));
+  }
+  return normalized;
+}
 
 bool IsBlank(CsvRecord record) { return std::ranges::all_of(record, &std::string_view::empty); }
 
 CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
-                     std::string_view mapping)
-    : fields_(fields) {
-  const ColumnMatcher matcher(fields, mapping);
-  SeekHeader(tokenizer, matcher, fields);
-  titles_.assign(tokenizer.fields().begin(), tokenizer.fields().end());
+                     const CsvLayout& layout)
+    : fields_(fields), has_titles_(layout.has_header) {
+  const ColumnMatcher matcher(fields, layout.column_mapping);
+  std::vector<std::string> skipped_lines;
+  titles_ = has_titles_ ? SeekHeader(tokenizer, matcher, fields, layout, skipped_lines)
+                        : SeekFirstRow(tokenizer, matcher, fields, layout);
+  const std::vector<std::string_view> titles(titles_.begin(), titles_.end());
   line_number_ = tokenizer.line_number();
   for (size_t field = 0; field < fields.size(); ++field) {
-    const std::vector<size_t> matches = matcher.FindColumns(tokenizer.fields(), field);
+    const std::vector<size_t> matches = matcher.FindColumns(titles, field);
     if (matches.size() > 1) {
       throw InputError(fmt::format(
           "line {}: columns {} and {} both name {}; select one by --columns", line_number_,
@@ -147,19 +246,51 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
                                    QuoteValue(fmt::to_string(fmt::join(titles_, ","))),
                                    QuoteValue(matcher.GetMappedTitle(field))));
     }
-    if (!matches.empty() && std::ranges::count(column_indices_, matches[0]) > 0) {
+    if (!matches.empty() && IsFieldColumn(matches[0])) {
       throw InputError(
           fmt::format("--columns maps two fields to {}", QuoteValue(titles_[matches[0]])));
     }
     column_indices_.push_back(matches.empty() ? kNoColumn : matches[0]);
   }
+  for (const std::string& line : skipped_lines) CheckLineIsNoRow(line, tokenizer.delimiter());
+}
+
+// Sorting a file moves rows above its header, where they would be skipped as title lines.
+void CsvHeader::CheckLineIsNoRow(std::string_view line, char delimiter) const {
+  CsvTokenizer tokenizer(line, delimiter);
+  if (IsComment(line) || !tokenizer.ReadRecord()) return;
+  const CsvRecord record = tokenizer.fields();
+  if (record.size() != titles_.size() || !IsRow(record)) return;
+  for (size_t field = 0; field < fields_.size(); ++field) {
+    if (HasField(field) && GetValue(record, field).empty()) return;
+  }
+  if (ResemblesSiteName(GetValue(record, fields_.size() - 1))) return;
+  throw InputError(
+      fmt::format("line {}: the header follows the row {}; move the header above all rows",
+                  line_number_, QuoteLine(line)));
+}
+
+bool CsvHeader::IsRow(CsvRecord record) const {
+  if (IsHorizontalRule(record)) return false;
+  // Each of several concatenated files may start with a byte order mark.
+  const std::string_view first_field =
+      record[0].substr(record[0].starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  return !has_titles_ || first_field != titles_[0] ||
+         !std::ranges::equal(record.subspan(1), std::span(titles_).subspan(1));
+}
+
+bool CsvHeader::IsFieldColumn(size_t column_index) const {
+  return std::ranges::count(column_indices_, column_index) > 0;
 }
 
 void CsvHeader::RequireField(size_t field) const {
   if (HasField(field)) return;
-  throw InputError(fmt::format(
-      "line {0}: the header {1} has no column {2}; name it with --columns '{2}=TITLE'",
-      line_number_, QuoteValue(fmt::to_string(fmt::join(titles_, ","))), fields_[field].name));
+  const std::string_view name = fields_[field].name;
+  if (!has_titles_)
+    throw InputError(fmt::format("--columns has no index for {0}; add {0}=INDEX", name));
+  throw InputError(
+      fmt::format("line {0}: the header {1} has no column {2}; name it with --columns '{2}=TITLE'",
+                  line_number_, QuoteValue(fmt::to_string(fmt::join(titles_, ","))), name));
 }
 
 bool CsvHeader::HasOnlyFieldsFrom(size_t first_field) const {
@@ -172,10 +303,11 @@ void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer
   if (record.size() < titles_.size() ? allows_fewer : IsBlank(record.subspan(titles_.size()))) {
     return;
   }
-  const std::string_view text = tokenizer.record_text();
-  throw InputError(fmt::format("{} has {} fields, but the header has {}",
-                               QuoteValue(text.substr(0, text.find_last_not_of("\r\n") + 1)),
-                               record.size(), titles_.size()));
+  throw InputError(
+      fmt::format("{} has {} fields, but the {} has {}; {}", QuoteLine(tokenizer.record_text()),
+                  record.size(), has_titles_ ? "header" : "first row", titles_.size(),
+                  record.size() < titles_.size() ? "complete or remove the row"
+                                                 : "quote any value that contains the delimiter"));
 }
 
 std::string CsvHeader::AppendColumn(std::string_view message) const {

@@ -17,17 +17,34 @@ struct CsvField {
   std::array<std::string_view, 4> aliases;  // In lower case, without punctuation.
 };
 
+struct CsvLayout {
+  std::string column_mapping;     // The value of --columns: "FIELD=TITLE,...".
+  std::optional<char> delimiter;  // By default it is detected.
+  bool has_header = true;         // Otherwise the titles are the column indices: 1, 2 and so on.
+};
+
+// Accepts a punctuation character, a tab or a space, or the name of a common delimiter. Throws
+// InputError.
+char ParseDelimiter(std::string_view text);
+// Returns the title in lower case, without punctuation, white space or invisible characters.
+std::string NormalizeTitle(std::string_view title);
 bool IsBlank(CsvRecord record);
 
 // A field is an index into `fields`. Every failure is an InputError.
 class CsvHeader {
  public:
-  // Consumes the titles and the header, and sets the tokenizer's delimiter. `mapping` is the value
-  // of --columns: "FIELD=TITLE,...". `fields` must outlive the header.
-  CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields, std::string_view mapping);
+  // Consumes the lines before the first row, and sets the tokenizer's delimiter. `fields` must
+  // outlive the header, and the values of the last one are numbers.
+  CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields, const CsvLayout& layout);
+
+  // False for a blank line, a repetition of the header, and the horizontal rule of a text table.
+  bool IsRow(CsvRecord record) const;
 
   bool HasField(size_t field) const { return column_indices_[field] != kNoColumn; }
   size_t column_count() const { return titles_.size(); }
+  size_t GetColumnIndex(size_t field) const { return column_indices_[field]; }
+  std::string_view GetTitle(size_t column_index) const { return titles_[column_index]; }
+  bool IsFieldColumn(size_t column_index) const;
   void RequireField(size_t field) const;
   // True if the columns are exactly the fields from `first_field` on, in order.
   bool HasOnlyFieldsFrom(size_t first_field) const;
@@ -43,7 +60,10 @@ class CsvHeader {
  private:
   static constexpr size_t kNoColumn = SIZE_MAX;
 
+  void CheckLineIsNoRow(std::string_view line, char delimiter) const;
+
   std::span<const CsvField> fields_;
+  bool has_titles_;
   std::vector<std::string> titles_;
   std::vector<size_t> column_indices_;
   uint64_t line_number_ = 0;

@@ -5,6 +5,7 @@
 #include "format/csv_writer.h"
 #include "format/site_fields.h"
 #include "graph/check.h"
+#include "graph/decimal_digits.h"
 #include "graph/parallel_for.h"
 
 namespace spantree {
@@ -19,50 +20,39 @@ constexpr auto kUpdateFields = std::to_array<CsvField>({{"op", {"operation", "ac
                                                         {"site_b", {"target", "to"}},
                                                         {"cost", {"weight"}}});
 
-// Whether the separator at `index` could also group thousands, as in 1,234 or 1.234.
-bool MayGroupThousands(std::string_view cost, size_t index) {
-  const size_t start = cost.find_first_not_of("+-");
-  return index > start && index - start <= 3 && cost[start] != '0' && cost.size() == index + 4;
-}
-
-bool HasOnlyDigits(std::string_view text) {
-  return !text.empty() && text.find_first_not_of("0123456789") == text.npos;
-}
-
 // An unquoted comma in a cost passes the check of the field count if the last column is empty.
-void CheckCostIsNotSplit(const CsvHeader& header, const CsvTokenizer& tokenizer) {
-  const CsvRecord record = tokenizer.fields();
-  if (tokenizer.delimiter() != ',' || record.size() <= header.column_count()) return;
-  const std::string_view cost = header.GetValue(record, kCostField);
-  const std::string_view next_value = header.GetValue(record.subspan(1), kCostField);
-  if (cost.empty() || cost.find('.') != cost.npos ||
-      !HasOnlyDigits(next_value.substr(0, next_value.find('.')))) {
-    return;
-  }
-  throw InputError(fmt::format(
-      "cost {} may continue in the next field {}: the row has {} fields, but the header has {}",
-      QuoteValue(cost), QuoteValue(next_value), record.size(), header.column_count()));
+void CheckCostIsNotSplit(const CsvHeader& header, CsvRecord record) {
+  if (record.size() <= header.column_count()) return;
+  const std::string_view split_cost = JoinSplitCost(header, record);
+  if (split_cost.empty()) return;
+  throw InputError(
+      fmt::format("cost {} may continue in the next field: the row has {} fields, but the header "
+                  "has {}; quote {}, or remove the extra field",
+                  QuoteValue(header.GetValue(record, kCostField)), record.size(),
+                  header.column_count(), QuoteValue(split_cost)));
+}
+
+// A table of changes often repeats the whole link in a delete or a reprice. With a single site, the
+// values may be in the wrong columns, so they remain and are refused.
+void ClearUnusedFields(std::span<std::string_view> fields) {
+  if (fields[kSiteAField].empty() != fields[kSiteBField].empty()) return;
+  fields[kSiteAField] = fields[kSiteBField] = {};
+  if (IsAnyWord(fields[kOpField], {"delete"})) fields[kCostField] = {};
 }
 
 }  // namespace
 
-DecimalSeparator ParseDecimalSeparator(std::string_view text) {
-  if (text == "point") return DecimalSeparator::kPoint;
-  if (text == "comma") return DecimalSeparator::kComma;
-  throw InputError(fmt::format("decimal_separator {} is not point or comma", QuoteValue(text)));
-}
-
 CsvReader::CsvReader(std::istream& input, CsvOptions options)
-    : tokenizer_(input),
+    : tokenizer_(input, options.encoding),
       options_(std::move(options)),
-      header_(tokenizer_, kUpdateFields, options_.column_mapping) {
+      header_(tokenizer_, kUpdateFields, options_.layout) {
   CheckHeader();
 }
 
 CsvReader::CsvReader(std::string_view text, CsvOptions options)
-    : tokenizer_(text),
+    : tokenizer_(text, options.encoding),
       options_(std::move(options)),
-      header_(tokenizer_, kUpdateFields, options_.column_mapping) {
+      header_(tokenizer_, kUpdateFields, options_.layout) {
   CheckHeader();
 }
 
@@ -71,10 +61,22 @@ void CsvReader::CheckHeader() {
   if (HasField(kOpField) || !options_.first_link_id) header_.RequireField(kLinkIdField);
   // A file of deletes or reprices needs no site columns.
   if (!HasField(kOpField)) {
-    for (const UpdateField field : {kSiteAField, kSiteBField, kCostField}) {
-      header_.RequireField(field);
+    for (const UpdateField field : {kSiteAField, kSiteBField}) header_.RequireField(field);
+    try {
+      if (!options_.constant_cost) header_.RequireField(kCostField);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format(
+          "{}, or give all links a constant cost with --cost 1 (HTTP: cost)", error.what()));
     }
   }
+  if (options_.constant_cost) {
+    if (HasField(kCostField)) {
+      throw InputError(
+          "the input has a cost column; omit --cost, or ignore the column with --columns cost=");
+    }
+    normalized_fields_[kCostField] = options_.constant_cost->ToString();
+  }
+  if (!options_.ignores_extra_columns) extra_columns_.emplace(header_, number_format_);
   allows_plain_rows_ = tokenizer_.delimiter() == ',' &&
                        header_.HasOnlyFieldsFrom(HasField(kOpField) ? kOpField : kLinkIdField) &&
                        (options_.site_names == nullptr || options_.detects_site_names);
@@ -96,18 +98,58 @@ bool CsvReader::ReadRow(Update& update) {
   while (!allows_plain_rows_ || !ConsumePlainRow(ParsePlainCsvRow(tokenizer_.GetUnreadText(),
                                                                   GetPlainDialect(), update))) {
     if (!tokenizer_.ReadRecord()) return false;
-    if (IsBlank(tokenizer_.fields())) continue;
+    if (!header_.IsRow(tokenizer_.fields()) || ConsumeRowCountFooter()) continue;
     line_number_ = tokenizer_.line_number();
     ++row_count_;
     try {
       update = ParseRow();
       break;
     } catch (const InputError& error) {
-      RejectRow(error.what());
+      RejectRow(AppendRemedy(error.what()));
     }
   }
-  has_read_put_ |= update.operation == Operation::kPut;
+  if (!has_read_put_) [[unlikely]] {
+    has_read_put_ |= update.operation == Operation::kPut;
+    has_read_cost_ |= update.operation != Operation::kDelete;
+  }
   return true;
+}
+
+// psql ends a table with "(3 rows)", and sqlcmd with "(3 rows affected)".
+bool CsvReader::ConsumeRowCountFooter() {
+  std::string_view text = tokenizer_.fields()[0];
+  if (tokenizer_.fields().size() > 1 || !text.starts_with('(')) return false;
+  text.remove_prefix(1);
+  uint64_t expected_count = 0;
+  if (!ConsumeDigits(text, expected_count) || !text.starts_with(" row") || !text.ends_with(')'))
+    return false;
+  const uint64_t actual_count = row_count_ - std::exchange(row_count_at_footer_, row_count_);
+  if (actual_count == expected_count) return true;
+  throw InputError(
+      fmt::format("line {}: the footer counts {} rows, but the table has {}; export it again, or "
+                  "remove the footer",
+                  tokenizer_.line_number(), expected_count, actual_count));
+}
+
+// The field parsers also serve JSON, to which these options do not apply.
+std::string CsvReader::AppendRemedy(std::string message) const {
+  if (IsAnyWord(tokenizer_.fields()[0], {"total", "totals", "grand total", "sum"})) {
+    message += "; remove a row of totals";
+  } else if (message.ends_with(" is missing")) {
+    message += "; fill in the value or remove the row";
+  } else if (message.ends_with("thousands separators")) {
+    message += ", or pass --decimal-separator (HTTP: decimal_separator)";
+  } else if (message.ends_with("significant digits")) {
+    message += "; pass --round-costs (HTTP: round_costs=true) to round to 17 digits";
+  } else if (message.ends_with("is not a decimal number")) {
+    message += IsMissingValueMarker(header_.GetValue(tokenizer_.fields(), kCostField))
+                   ? ", but a missing-value marker; fill in the value or remove the row"
+                   : "; write it like 1250.5, without a unit or a currency sign";
+  } else if (message.starts_with("link_id") && tokenizer_.fields().size() > 1 &&
+             options_.first_link_id && !HasField(kOpField)) {
+    message += "; --columns link_id= ignores the column and numbers the rows";
+  }
+  return message;
 }
 
 uint64_t CsvReader::SkipRows(uint64_t max_count, RowSummary& summary) {
@@ -122,6 +164,7 @@ uint64_t CsvReader::SkipRows(uint64_t max_count, RowSummary& summary) {
     if (!ReadRow(update)) break;
     summary.has_only_puts &= update.operation == Operation::kPut;
   }
+  summary.has_thousands_separators = number_format_.has_read_thousands_separator();
   summary.row_count += summary.link_ids.size();
   return summary.link_ids.size();
 }
@@ -165,7 +208,7 @@ void CsvReader::RejectRow(std::string_view message) const {
 }
 
 PlainCsvDialect CsvReader::GetPlainDialect() const {
-  return {HasField(kOpField), options_.decimal_separator == DecimalSeparator::kPoint};
+  return {HasField(kOpField), number_format_.has_decimal_point()};
 }
 
 // `length` is 0 if the next row is not plain.
@@ -184,13 +227,29 @@ Update CsvReader::ParseRow() {
   }
   if (!HasField(kOpField)) fields[kOpField] = "put";
   if (!HasField(kLinkIdField)) fields[kLinkIdField] = "0";
-  fields[kCostField] = NormalizeCost(fields[kCostField]);
-  for (const UpdateField field : {kSiteAField, kSiteBField}) {
-    fields[field] = RemoveFormulaGuard(fields[field]);
+  if (HasField(kOpField) && !IsAnyWord(fields[kOpField], {"put"})) {
+    if (tokenizer_.fields().size() >= header_.column_count()) ClearUnusedFields(fields);
+  } else if (options_.constant_cost) {
+    fields[kCostField] = normalized_fields_[kCostField];
   }
-  Update update = ParseUpdate(fields, SelectSiteNames(fields[kSiteAField], fields[kSiteBField]));
-  header_.CheckFieldCount(tokenizer_, /*allows_fewer=*/update.operation == Operation::kDelete);
-  CheckCostIsNotSplit(header_, tokenizer_);
+  if (HasField(kCostField)) fields[kCostField] = NormalizeCost(fields[kCostField]);
+  fields[kLinkIdField] = NormalizeId(kLinkIdField, fields[kLinkIdField]);
+  // Among ids, a word is a damaged value and not a name.
+  if (options_.detects_site_names && !has_read_put_ && ResemblesSiteName(fields[kSiteAField]) &&
+      ResemblesSiteName(fields[kSiteBField])) {
+    options_.detects_site_names = false;
+    allows_plain_rows_ = false;
+  }
+  SiteNameCollector* const site_names = options_.detects_site_names ? nullptr : options_.site_names;
+  for (const UpdateField field : {kSiteAField, kSiteBField}) {
+    fields[field] = site_names != nullptr ? RemoveFormulaGuard(fields[field])
+                                          : NormalizeId(field, fields[field]);
+  }
+  Update update = ParseUpdate(fields, site_names);
+  const bool is_delete = update.operation == Operation::kDelete;
+  header_.CheckFieldCount(tokenizer_, /*allows_fewer=*/is_delete);
+  CheckCostIsNotSplit(header_, tokenizer_.fields());
+  if (extra_columns_ && !is_delete) extra_columns_->CheckRow(tokenizer_.fields(), update.link.cost);
   if (!HasField(kLinkIdField)) {
     update.link.id = *options_.first_link_id + (row_count_ - 1);
     if (update.link.id < *options_.first_link_id) {
@@ -200,62 +259,44 @@ Update CsvReader::ParseRow() {
   return update;
 }
 
-// Among ids, a word is a damaged value and not a name.
-SiteNameTable* CsvReader::SelectSiteNames(std::string_view site_a, std::string_view site_b) {
-  if (options_.detects_site_names && !has_read_put_ && ResemblesSiteName(site_a) &&
-      ResemblesSiteName(site_b)) {
-    options_.detects_site_names = false;
-    allows_plain_rows_ = false;
+// For a site that is not in plain digits, in an input that was detected to have ids.
+void CsvReader::CheckSiteIsNoName(UpdateField field, std::string_view text) const {
+  if (HasOnlyDigits(text)) {
+    throw InputError(fmt::format(
+        "{} {} has a leading zero; pass --site-names to keep it, or --no-site-names to drop it",
+        kUpdateFieldNames[field], QuoteValue(text)));
   }
-  if (!options_.detects_site_names) return options_.site_names;
-  for (const auto& [field_name, text] :
-       {std::pair("site_a", site_a), std::pair("site_b", site_b)}) {
-    if (text.size() > 1 && text[0] == '0' && HasOnlyDigits(text)) {
-      throw InputError(fmt::format(
-          "{} {} has a leading zero; pass --site-names to keep it, or --no-site-names to drop it",
-          field_name, QuoteValue(text)));
-    }
-    if (text.ends_with(".0") && options_.is_stored_name && options_.is_stored_name(text)) {
-      throw InputError(
-          fmt::format("{} {} is both an id and a stored name; pass --site-names or --no-site-names",
-                      field_name, QuoteValue(text)));
-    }
+  if (options_.site_names->IsStoredName(text)) {
+    throw InputError(
+        fmt::format("{} {} is both an id and a stored name; pass --site-names or --no-site-names",
+                    kUpdateFieldNames[field], QuoteValue(text)));
   }
-  return nullptr;
 }
 
-// The first cost with a separator decides for the whole input, unless it is ambiguous.
-std::string_view CsvReader::NormalizeCost(std::string_view text) {
-  const auto separator = std::ranges::find_if(
-      text, [](char character) { return character == '.' || character == ','; });
-  if (separator == text.end()) return text;
-  const size_t index = separator - text.begin();
-  const bool is_comma = *separator == ',';
-  const DecimalSeparator actual = is_comma ? DecimalSeparator::kComma : DecimalSeparator::kPoint;
-  if (!is_comma && actual == options_.decimal_separator) return text;
+std::string_view CsvReader::NormalizeId(UpdateField field, std::string_view text) {
+  if (text.size() <= 1 || (text[0] != '0' && HasOnlyDigits(text))) return text;
+  const std::optional<uint64_t> id = number_format_.ParseFormattedId(text);
+  if (options_.detects_site_names && field != kLinkIdField && (id || text[0] == '0'))
+    CheckSiteIsNoName(field, text);
+  if (!id) return text;
+  return normalized_fields_[field] = fmt::to_string(*id);
+}
 
-  if (text.find_first_of(".,", index + 1) != text.npos) {
-    throw InputError(
-        fmt::format("cost {} has two separators; remove thousands separators", QuoteValue(text)));
-  }
-  if (options_.decimal_separator == DecimalSeparator::kDetect) {
-    // Spreadsheets write semicolons in the locales that group thousands with a point.
-    if ((is_comma || tokenizer_.delimiter() == ';') && MayGroupThousands(text, index)) {
-      throw InputError(fmt::format(
-          "cost {} is ambiguous: remove thousands separators, or pass --decimal-separator {} "
-          "(HTTP: decimal_separator)",
-          QuoteValue(text), is_comma ? "comma" : "point"));
+std::string_view CsvReader::NormalizeCost(std::string_view text) {
+  text = number_format_.NormalizeCost(text, /*is_first_cost=*/!has_read_cost_);
+  if (!options_.rounds_costs) return text;
+  return normalized_fields_[kCostField] = RoundCost(text);
+}
+
+void CsvReader::ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const {
+  CsvTokenizer tokenizer(tokenizer_.GetUnreadLines(), tokenizer_.delimiter());
+  try {
+    while (tokenizer.ReadRecord()) {
+      if (!on_cost(header_.GetValue(tokenizer.fields(), kCostField))) return;
     }
-    options_.decimal_separator = actual;
+  } catch (const InputError&) {
+    return;  // The text may end within a quoted field. ReadRow reports any real defect.
   }
-  if (actual != options_.decimal_separator) {
-    throw InputError(fmt::format("cost {} has a {}, but the input's decimal separator is the {}",
-                                 QuoteValue(text), is_comma ? "comma" : "point",
-                                 is_comma ? "point" : "comma"));
-  }
-  normalized_cost_ = text;
-  normalized_cost_[index] = '.';
-  return normalized_cost_;
 }
 
 }  // namespace spantree

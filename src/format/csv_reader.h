@@ -10,33 +10,33 @@
 #include <vector>
 
 #include "format/csv_header.h"
+#include "format/csv_numbers.h"
+#include "format/extra_columns.h"
 #include "format/fields.h"
 #include "format/plain_csv_row.h"
 
 namespace spantree {
 
-enum class DecimalSeparator : uint8_t { kDetect, kPoint, kComma };
-
-// Accepts "point" and "comma". Throws InputError.
-DecimalSeparator ParseDecimalSeparator(std::string_view text);
-
 struct CsvOptions {
   DecimalSeparator decimal_separator = DecimalSeparator::kDetect;
-  std::string column_mapping;  // As in CsvHeader.
+  CsvLayout layout;
   // If set, a graph.csv may lack link ids, and its rows are numbered from here.
   std::optional<LinkId> first_link_id;
-  // If set, sites may be names, which are added to this table.
-  SiteNameTable* site_names = nullptr;
+  // If set, sites may be names, which are added to this collector.
+  SiteNameCollector* site_names = nullptr;
   // If true, that holds only if both sites of the first put resemble names.
   bool detects_site_names = false;
-  // If set, a site such as "7.0" in an input that was detected to have ids is refused if this
-  // returns true for it.
-  std::function<bool(std::string_view)> is_stored_name;
+  std::string encoding;  // As in CsvTokenizer.
+  // The cost of every put, for an input without a cost column.
+  std::optional<Cost> constant_cost;
+  bool rounds_costs = false;
+  bool ignores_extra_columns = false;  // Disables the checks of ExtraColumns.
 };
 
 struct RowSummary {
   uint64_t row_count = 0;
   bool has_only_puts = true;
+  bool has_thousands_separators = false;
   std::vector<LinkId> link_ids;  // Of the last call only.
 };
 
@@ -72,18 +72,27 @@ class CsvReader {
   bool ReadRow(Update& update);
   PlainCsvDialect GetPlainDialect() const;
   bool ConsumePlainRow(size_t length);
+  bool ConsumeRowCountFooter();
   Update ParseRow();
-  SiteNameTable* SelectSiteNames(std::string_view site_a, std::string_view site_b);
+  void CheckSiteIsNoName(UpdateField field, std::string_view text) const;
+  std::string_view NormalizeId(UpdateField field, std::string_view text);
   std::string_view NormalizeCost(std::string_view text);
+  void ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const;
+  std::string AppendRemedy(std::string message) const;
 
   CsvTokenizer tokenizer_;
   CsvOptions options_;
   CsvHeader header_;
+  CsvNumberFormat number_format_{options_.decimal_separator, tokenizer_.delimiter(),
+                                 std::bind_front(&CsvReader::ScanNextCosts, this)};
+  std::optional<ExtraColumns> extra_columns_;
   bool allows_plain_rows_ = false;
   bool has_read_put_ = false;
+  bool has_read_cost_ = false;
   uint64_t row_count_ = 0;
+  uint64_t row_count_at_footer_ = 0;
   uint64_t line_number_ = 0;
-  std::string normalized_cost_;
+  std::array<std::string, kUpdateFieldNames.size()> normalized_fields_;
 };
 
 }  // namespace spantree

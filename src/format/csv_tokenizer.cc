@@ -1,10 +1,10 @@
 #include "format/csv_tokenizer.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/algorithm/string/replace.hpp>
 #include <experimental/simd>
 
+#include "format/input_signature.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -14,7 +14,12 @@ constexpr size_t kBufferBytes = 4 * CsvTokenizer::kMaxRecordBytes;
 
 constexpr bool IsLineEnd(char character) { return character == '\n' || character == '\r'; }
 
+constexpr bool IsSpace(char character) { return character == ' ' || character == '\t'; }
+
 const char* FindFieldEnd(const char* cursor, const char* end, char delimiter) {
+  if (delimiter == ' ') [[unlikely]] {
+    return std::find_if(cursor, end, [](char byte) { return IsSpace(byte) || IsLineEnd(byte); });
+  }
   using Bytes = std::experimental::native_simd<char>;
   for (; end - cursor >= static_cast<ptrdiff_t>(Bytes::size()); cursor += Bytes::size()) {
     const Bytes bytes(cursor, std::experimental::element_aligned);
@@ -26,58 +31,60 @@ const char* FindFieldEnd(const char* cursor, const char* end, char delimiter) {
 }
 
 std::string_view TrimSpaces(std::string_view text) {
-  const auto is_space = [](char character) { return character == ' ' || character == '\t'; };
-  while (!text.empty() && is_space(text.front())) text.remove_prefix(1);
-  while (!text.empty() && is_space(text.back())) text.remove_suffix(1);
+  while (!text.empty() && IsSpace(text.front())) text.remove_prefix(1);
+  while (!text.empty() && IsSpace(text.back())) text.remove_suffix(1);
   return text;
 }
 
 }  // namespace
 
-CsvTokenizer::CsvTokenizer(std::istream& input) : input_(&input), buffer_(kBufferBytes, '\0') {
-  RefillBuffer();
-  CheckSignature();
+CsvTokenizer::CsvTokenizer(std::istream& input, std::string_view encoding) : input_(&input) {
+  StartInput(encoding);
 }
 
-CsvTokenizer::CsvTokenizer(std::string_view text) : unread_(text), loaded_bytes_(text.size()) {
-  CheckSignature();
+CsvTokenizer::CsvTokenizer(std::string_view text, std::string_view encoding) : unread_(text) {
+  StartInput(encoding);
 }
 
-void CsvTokenizer::CheckSignature() {
-  constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kSignatures = {
-      {{"\xff\xfe", "UTF-16 text"},
-       {"\xfe\xff", "UTF-16 text"},
-       {"\x1f\x8b", "gzip data"},
-       {"PK\x03\x04", "a ZIP archive or spreadsheet"}}};
-  for (const auto& [signature, format_name] : kSignatures) {
-    if (unread_.starts_with(signature)) {
-      throw InputError(fmt::format("the input is {}; convert it to UTF-8 CSV", format_name));
-    }
+void CsvTokenizer::StartInput(std::string_view encoding) {
+  if (!encoding.empty()) decoder_.emplace(encoding, std::exchange(unread_, {}), input_);
+  loaded_bytes_ = unread_.size();
+  if (decoder_ || input_ != nullptr) {
+    buffer_.resize(kBufferBytes);
+    RefillBuffer();
   }
-  if (unread_.starts_with("\xef\xbb\xbf")) unread_.remove_prefix(3);
+  if (unread_.starts_with(kByteOrderMark)) unread_.remove_prefix(kByteOrderMark.size());
+  CheckCsvSignature(unread_);
 }
 
 void CsvTokenizer::RefillBuffer() {
   const size_t kept_bytes = unread_.size();
   std::ranges::copy(unread_, buffer_.data());
-  input_->read(&buffer_[kept_bytes], static_cast<std::streamsize>(kBufferBytes - kept_bytes));
-  const auto read_bytes = static_cast<size_t>(input_->gcount());
-  if (input_->bad()) {
-    throw InputError(fmt::format("read error after byte {}", loaded_bytes_ + read_bytes));
-  }
+  const std::span<char> output = std::span(buffer_).subspan(kept_bytes);
+  const size_t read_bytes = decoder_ ? decoder_->ReadText(output)
+                                     : input_->read(output.data(), std::ssize(output)).gcount();
   loaded_bytes_ += read_bytes;
+  if (input_ != nullptr && input_->bad()) {
+    throw InputError(fmt::format("read error after byte {}", loaded_bytes_));
+  }
   unread_ = {buffer_.data(), kept_bytes + read_bytes};
-  if (!*input_) input_ = nullptr;
+  has_unbuffered_input_ = decoder_ ? !decoder_->is_at_end() : input_->good();
+}
+
+std::string_view CsvTokenizer::GetUnreadLines() const {
+  const std::string_view text = GetUnreadText();
+  if (!has_unbuffered_input_ && text.size() == unread_.size()) return text;
+  return text.substr(0, text.find_last_of("\r\n") + 1);
 }
 
 bool CsvTokenizer::IsAtEnd() {
-  if (input_ != nullptr && unread_.empty()) RefillBuffer();
+  if (has_unbuffered_input_ && unread_.empty()) RefillBuffer();
   return unread_.empty();
 }
 
 bool CsvTokenizer::ReadRecord() {
   // After this, a record that reaches the end of the buffer is either the last or too long.
-  if (input_ != nullptr && unread_.size() <= kMaxRecordBytes) RefillBuffer();
+  if (has_unbuffered_input_ && unread_.size() <= kMaxRecordBytes) RefillBuffer();
   if (unread_.empty()) return false;
   line_number_ = next_line_number_++;
   fields_.clear();
@@ -85,7 +92,9 @@ bool CsvTokenizer::ReadRecord() {
 
   const char* cursor = unread_.begin();
   const char* const end = unread_.substr(0, kMaxRecordBytes + 1).end();
-  for (;; ++cursor) {
+  const bool is_space_delimited = delimiter_ == ' ';
+  if (is_space_delimited) cursor = std::find_if_not(cursor, end, IsSpace);
+  while (true) {
     while (cursor != end && *cursor == ' ') ++cursor;
     if (cursor != end && *cursor == '"') {
       fields_.push_back(ReadQuotedField(cursor, end));
@@ -94,7 +103,9 @@ bool CsvTokenizer::ReadRecord() {
       cursor = FindFieldEnd(cursor, end, delimiter_);
       fields_.push_back(TrimSpaces({start, cursor}));
     }
-    if (cursor == end || *cursor != delimiter_) break;
+    if (is_space_delimited) cursor = std::find_if_not(cursor, end, IsSpace);
+    if (cursor == end || IsLineEnd(*cursor)) break;
+    if (!is_space_delimited) ++cursor;
   }
   if (cursor != end && *cursor == '\r') ++cursor;
   if (cursor != end && *cursor == '\n') ++cursor;

@@ -1,13 +1,17 @@
 // Splits RFC 4180 text into records and fields. A line ends with LF, CRLF or CR. Spaces around a
-// field are dropped.
+// field are dropped. The delimiter ' ' stands for any run of spaces and tabs.
 #pragma once
 
+#include <cstdint>
 #include <forward_list>
 #include <istream>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "format/text_decoder.h"
 
 namespace spantree {
 
@@ -15,10 +19,13 @@ class CsvTokenizer {
  public:
   static constexpr size_t kMaxRecordBytes = 1 << 20;
 
-  // `input` and `text` must outlive the tokenizer. Both skip a UTF-8 byte order mark, and throw
-  // InputError for the signature of a known binary format.
-  explicit CsvTokenizer(std::istream& input);
-  explicit CsvTokenizer(std::string_view text);
+  // `input` and `text` must outlive the tokenizer. Both constructors convert from `encoding` unless
+  // it is empty, skip a byte order mark, and throw InputError for the signature of another format.
+  explicit CsvTokenizer(std::istream& input, std::string_view encoding = {});
+  explicit CsvTokenizer(std::string_view text, std::string_view encoding = {});
+  // For records from within an input.
+  CsvTokenizer(std::string_view text, char delimiter)
+      : unread_(text), loaded_bytes_(text.size()), delimiter_(delimiter) {}
   CsvTokenizer(const CsvTokenizer&) = delete;
   CsvTokenizer& operator=(const CsvTokenizer&) = delete;
 
@@ -31,6 +38,8 @@ class CsvTokenizer {
   // The buffered start of the remaining input, for a caller that parses a record itself.
   std::string_view GetUnreadText() const { return unread_.substr(0, kMaxRecordBytes); }
   std::string_view GetBufferedText() const { return unread_; }
+  // GetUnreadText() without an incomplete last line.
+  std::string_view GetUnreadLines() const;
   // Consumes such records, each of which is one line. It does not set fields() or record_text().
   void SkipRecords(size_t record_count, size_t byte_count) {
     unread_.remove_prefix(byte_count);
@@ -49,11 +58,13 @@ class CsvTokenizer {
 
  private:
   void RefillBuffer();
-  void CheckSignature();
+  void StartInput(std::string_view encoding);
   std::string_view ReadQuotedField(const char*& cursor, const char* end);
   std::string_view UnescapeQuotes(std::string_view field);
 
-  std::istream* input_ = nullptr;  // Null once it is exhausted.
+  std::istream* input_ = nullptr;
+  std::optional<TextDecoder> decoder_;
+  bool has_unbuffered_input_ = false;
   std::string buffer_;
   std::string_view unread_;
   std::string_view record_text_;  // Including the line terminator.

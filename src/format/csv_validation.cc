@@ -1,5 +1,8 @@
 #include "format/csv_validation.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "format/distinct_link_ids.h"
 #include "format/duplicate_finder.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
@@ -9,8 +12,7 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 8;
 
-[[noreturn]] void RejectDuplicate(InputFile& input, const CsvOptions& options, LinkId id) {
-  CsvReader reader(input.stream(), options);
+[[noreturn]] void RejectDuplicate(CsvReader reader, LinkId id) {
   RowSummary rows;
   uint64_t first_line_number = 0;
   while (reader.SkipRows(1, rows) > 0) {
@@ -18,8 +20,8 @@ constexpr size_t kMaxThreadCount = 8;
     if (first_line_number != 0) break;
     first_line_number = reader.line_number();
   }
-  reader.RejectRow(
-      fmt::format("link_id {} appears twice, first on line {}", id, first_line_number));
+  reader.RejectRow(fmt::format("link_id {} appears twice, first on line {}; {}", id,
+                               first_line_number, kRepeatedLinkIdRemedy));
 }
 
 }  // namespace
@@ -43,8 +45,27 @@ RowSummary ValidateCsvFile(InputFile& input, const CsvOptions& options,
   input.FinishHash();
   input.Rewind();
   if (const std::optional<LinkId> id = finder.FindDuplicate(thread_count))
-    RejectDuplicate(input, options, *id);
+    RejectDuplicate(CsvReader(input.stream(), options), *id);
   return rows;
+}
+
+std::vector<Update> ReadValidatedCsv(std::string_view text, const CsvOptions& options,
+                                     size_t max_count) {
+  CsvReader reader(text, options);
+  std::vector<Update> updates = reader.ReadUpdates(max_count);
+  const auto get_id = [](const Update& update) { return update.link.id; };
+  // Ascending ids need no set.
+  if (!reader.NeedsDistinctIds() ||
+      std::ranges::adjacent_find(updates, std::greater_equal(), get_id) == updates.end()) {
+    return updates;
+  }
+  boost::unordered_flat_set<LinkId> ids;
+  ids.reserve(updates.size());
+  for (const Update& update : updates) {
+    if (!ids.insert(update.link.id).second)
+      RejectDuplicate(CsvReader(text, options), update.link.id);
+  }
+  return updates;
 }
 
 }  // namespace spantree

@@ -12,4 +12,8 @@ namespace spantree {
 RowSummary ValidateCsvFile(InputFile& input, const CsvOptions& options,
                            const std::function<void(uint64_t row_count)>& on_progress);
 
+// Returns up to `max_count` rows of `text`, with the same checks.
+std::vector<Update> ReadValidatedCsv(std::string_view text, const CsvOptions& options,
+                                     size_t max_count);
+
 }  // namespace spantree

@@ -20,7 +20,8 @@ void DistinctLinkIds::AddIds(std::span<const LinkId> ids) {
     const bool is_new = hash == 0 ? !std::exchange(has_zero_hash_, true)
                                   : partitions_[hash % partitions_.size()].InsertHash(hash);
     if (!is_new) {
-      throw InputError(fmt::format("row {}: link_id {} appears twice", row_count_, ids[index]));
+      throw InputError(fmt::format("row {}: link_id {} appears twice; {}", row_count_, ids[index],
+                                   kRepeatedLinkIdRemedy));
     }
   }
 }

@@ -4,11 +4,15 @@
 #pragma once
 
 #include <array>
+#include <string_view>
 
 #include "graph/ids.h"
 #include "graph/large_array.h"
 
 namespace spantree {
+
+inline constexpr std::string_view kRepeatedLinkIdRemedy =
+    "give each link its own id, or add an op column if the later row is to replace the earlier one";
 
 class DistinctLinkIds {
  public:

@@ -1,32 +1,40 @@
 #include "format/fields.h"
 
 #include <algorithm>
+#include <cctype>
 
 #include "format/site_fields.h"
+#include "format/unicode_text.h"
 #include "graph/check.h"
 #include "graph/decimal_digits.h"
 
 namespace spantree {
 namespace {
 
-// pandas stores an integer column with empty cells as doubles and writes "12.0". From 2^53 on, such
-// a value may have been rounded.
-constexpr uint64_t kMaxExactDouble = (uint64_t{1} << 53) - 1;
+std::string DescribeIdRemedy(std::string_view field_name, std::string_view text,
+                             std::string_view suffix) {
+  const bool is_number = suffix.size() < text.size() && !suffix.empty() && !ResemblesSiteName(text);
+  if (is_number && (suffix.find_first_of("eE") != suffix.npos || suffix.substr(1) == "0")) {
+    return "; floating-point notation may have lost digits, so store the value as text";
+  }
+  if (is_number && !HasOnlyDigits(text))
+    return "; write it without a fraction or thousands separators";
+  if (IsMissingValueMarker(text))
+    return ", but a missing-value marker; fill in the value or remove the row";
+  if (const auto character = FindInvisibleCharacter(text); character && IsUtf8(text)) {
+    return fmt::format("; remove the character {}", *character);
+  }
+  if ((field_name == "site_a" || field_name == "site_b") && ResemblesSiteName(text)) {
+    return "; if it is a name, pass --site-names (HTTP: names=true)";
+  }
+  return {};
+}
 
 [[noreturn]] void RejectUnsigned(std::string_view field_name, std::string_view text,
                                  std::string_view suffix) {
   if (text.empty()) throw InputError(fmt::format("{} is missing", field_name));
-  const bool may_be_rounded =
-      suffix == ".0" || (suffix.size() < text.size() && suffix.find_first_of("eE") != suffix.npos &&
-                         suffix.find_first_not_of("0123456789.,eE+") == suffix.npos);
-  std::string_view advice;
-  if (may_be_rounded) {
-    advice = "; floating-point notation may have lost digits, so store the value as text";
-  } else if ((field_name == "site_a" || field_name == "site_b") && ResemblesSiteName(text)) {
-    advice = "; if it is a name, pass --site-names (HTTP: names=true)";
-  }
   throw InputError(fmt::format("{} {} is not an unsigned 64-bit integer{}", field_name,
-                               QuoteValue(text), advice));
+                               QuoteValue(text), DescribeIdRemedy(field_name, text, suffix)));
 }
 
 Operation ParseOperation(std::string_view text) {
@@ -39,6 +47,56 @@ Operation ParseOperation(std::string_view text) {
 }
 
 }  // namespace
+
+bool IsMissingValueMarker(std::string_view text) {
+  if (IsAnyWord(text,
+                {"\\n", "\\\\n", "-1", "-9", "-99", "-999", "-9999", "-99999", "-1.0", "#nv"})) {
+    return true;
+  }
+  // The errors of spreadsheets in any language, such as #REF!, #WERT!, #NAME? and Err:502.
+  if ((text.starts_with('#') && (text.ends_with('!') || text.ends_with('?'))) ||
+      text.starts_with("#N/") || text.starts_with("Err:")) {
+    return true;
+  }
+  // Punctuation alone, such as "-" or "?", or around a word, as in "<NA>" and "(null)".
+  const auto is_punctuation = [](unsigned char byte) { return std::ispunct(byte) != 0; };
+  while (!text.empty() && is_punctuation(text.front())) text.remove_prefix(1);
+  while (!text.empty() && is_punctuation(text.back())) text.remove_suffix(1);
+  return IsAnyWord(text, {"",
+                          "na",
+                          "n/a",
+                          "n.a",
+                          "n. a",
+                          "n\\a",
+                          "n/d",
+                          "n.d",
+                          "k.a",
+                          "k. a",
+                          "nan",
+                          "nat",
+                          "null",
+                          "none",
+                          "nil",
+                          "inf",
+                          "infinity",
+                          "missing",
+                          "undefined",
+                          "undef",
+                          "unknown",
+                          "blank",
+                          "empty",
+                          "tbd",
+                          "tba",
+                          "nodata",
+                          "no data",
+                          "not available",
+                          "not applicable",
+                          "na_character",
+                          "na_integer",
+                          "na_real",
+                          "1.#ind",
+                          "1.#qnan"});
+}
 
 std::string QuoteValue(std::string_view text) {
   constexpr size_t kMaxLength = 64;
@@ -55,7 +113,7 @@ uint64_t ParseUnsigned(std::string_view field_name, std::string_view text) {
   return value;
 }
 
-Update ParseUpdate(std::span<const std::string_view> fields, SiteNameTable* site_names) {
+Update ParseUpdate(std::span<const std::string_view> fields, SiteNameCollector* site_names) {
   Update update{.operation = ParseOperation(fields[kOpField])};
   const auto check_unused = [&](UpdateField field) {
     if (fields[field].empty()) return;

@@ -10,6 +10,7 @@
 #include "format/fields.h"
 #include "format/site_fields.h"
 #include "format/text_builder.h"
+#include "format/unicode_text.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -36,14 +37,15 @@ double ParseDegrees(std::string_view field_name, std::string_view text, int limi
 
 }  // namespace
 
-GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, std::string_view column_mapping) {
-  CsvTokenizer tokenizer(sites_input);
-  const CsvHeader header(tokenizer, kSiteFields, column_mapping);
+GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, const std::string& column_mapping,
+                             std::string_view encoding) {
+  CsvTokenizer tokenizer(sites_input, encoding);
+  const CsvHeader header(tokenizer, kSiteFields, {column_mapping});
   if (!header.HasField(kNameField)) header.RequireField(kSiteIdField);
   header.RequireField(kLongitudeField);
   header.RequireField(kLatitudeField);
   while (tokenizer.ReadRecord()) {
-    if (IsBlank(tokenizer.fields())) continue;
+    if (!header.IsRow(tokenizer.fields())) continue;
     try {
       header.CheckFieldCount(tokenizer, /*allows_fewer=*/false);
       AddSite(header, tokenizer.fields());
@@ -69,9 +71,15 @@ void GeoJsonWriter::AddSite(const CsvHeader& header, CsvRecord record) {
   if (!sites_.emplace(id, site).second) {
     throw InputError(fmt::format("{} {} appears twice", key_name, QuoteValue(key)));
   }
-  if (site.name.empty() || HashSiteName(site.name) == id) return;
-  const auto [position, is_new] = sites_.emplace(HashSiteName(site.name), site);
-  position->second.is_ambiguous = !is_new;
+  const auto add_name = [&](std::string_view name) {
+    if (name.empty() || HashSiteName(name) == id) return;
+    const auto [position, is_new] = sites_.emplace(HashSiteName(name), site);
+    position->second.is_ambiguous = !is_new;
+  };
+  add_name(site.name);
+  const std::string_view name = is_name ? key : site.name;
+  const std::string composed_name = ConvertToNfc(name);
+  if (composed_name != name && composed_name != site.name) add_name(composed_name);
 }
 
 const GeoJsonWriter::Site* GeoJsonWriter::FindSite(SiteId id) const {

@@ -11,8 +11,9 @@ namespace spantree {
 
 class GeoJsonWriter {
  public:
-  // Reads the sites file; `column_mapping` is as in CsvHeader. Throws InputError.
-  GeoJsonWriter(std::istream& sites_input, std::string_view column_mapping);
+  // Reads the sites file; `column_mapping` is as in CsvLayout. Throws InputError.
+  GeoJsonWriter(std::istream& sites_input, const std::string& column_mapping,
+                std::string_view encoding = {});
 
   // Appends one line per link, with the commas of a JSON array between them, also across calls.
   // Returns the links whose geometry is null, because a site has no unique position.

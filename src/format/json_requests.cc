@@ -58,7 +58,7 @@ void AppendQuery(const Query& query, std::string& output) {
 
 }  // namespace
 
-UpdatesRequest ParseUpdatesRequest(std::string_view json, SiteNameTable* site_names) {
+UpdatesRequest ParseUpdatesRequest(std::string_view json, SiteNameCollector* site_names) {
   UpdatesRequest request;
   const std::vector<std::string> scalars = ParseJsonTable(
       json, {kUpdatesScalarNames, "updates", kUpdateFieldNames, kMaxUpdatesPerRequest},

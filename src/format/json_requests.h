@@ -13,7 +13,7 @@
 
 namespace spantree {
 
-class SiteNameTable;
+class SiteNameCollector;
 struct SiteResolver;
 
 struct UpdatesRequest {
@@ -28,7 +28,7 @@ struct QueriesRequest {
 };
 
 // Both stop after the first row above the per-request limit, which the caller enforces.
-UpdatesRequest ParseUpdatesRequest(std::string_view json, SiteNameTable* site_names = nullptr);
+UpdatesRequest ParseUpdatesRequest(std::string_view json, SiteNameCollector* site_names = nullptr);
 QueriesRequest ParseQueriesRequest(std::string_view json, SiteResolver* resolver = nullptr);
 
 std::string FormatUpdatesRequest(const UpdatesRequest& request);

@@ -2,19 +2,14 @@
 
 #include <algorithm>
 #include <boost/json/serialize.hpp>
-#include <boost/nowide/utf/convert.hpp>
 
 #include "format/fields.h"
+#include "format/unicode_text.h"
 #include "graph/check.h"
 #include "graph/decimal_digits.h"
 
 namespace spantree {
 namespace {
-
-// What pandas, QGIS and spreadsheets write for a missing value.
-constexpr auto kMissingValues =
-    std::to_array<std::string_view>({"nan", "NaN", "<NA>", "NULL", "null", "#N/A", "#REF!",
-                                     "#VALUE!", "#NAME?", "#DIV/0!", "N/A", "n/a"});
 
 // Spreadsheets also group thousands with apostrophes and no-break spaces.
 bool ResemblesNumber(std::string_view text) {
@@ -24,16 +19,11 @@ bool ResemblesNumber(std::string_view text) {
 
 std::string_view FindNameDefect(std::string_view text) {
   const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
-  if (text.empty() || std::ranges::count(kMissingValues, text) > 0) return "is a missing value";
+  if (text.empty()) return "is a missing value";
   if (TryParseSiteId(text)) return "is an id, not a name";
   if (text.size() > kMaxSiteNameBytes) return "is longer than 255 bytes";
-  for (const std::string_view space : {" ", "\u00a0"}) {
-    if (text.starts_with(space) || text.ends_with(space)) return "starts or ends with a space";
-  }
+  if (text.starts_with(' ') || text.ends_with(' ')) return "starts or ends with a space";
   if (std::ranges::any_of(text, is_control)) return "has a line break or another control character";
-  if (ResemblesNumber(text) && (text.find("e+") != text.npos || text.find("E+") != text.npos)) {
-    return "is in floating-point notation and may have lost digits; store the value as text";
-  }
   return {};
 }
 
@@ -63,9 +53,11 @@ std::optional<SiteId> TryParseSiteId(std::string_view text) {
 bool ResemblesSiteName(std::string_view text) { return !ResemblesNumber(text); }
 
 void CheckUtf8(std::string_view field_name, std::string_view text) {
-  if (boost::nowide::utf::convert_string<char>(text.begin(), text.end()) == text) return;
+  if (IsUtf8(text)) return;
   throw InputError(
-      fmt::format("{} {} is not UTF-8; save the file as CSV UTF-8", field_name, QuoteValue(text)));
+      fmt::format("{} {} is not UTF-8; save the file as CSV UTF-8, or pass its encoding, as in "
+                  "--encoding windows-1252 (HTTP: encoding)",
+                  field_name, QuoteValue(text)));
 }
 
 void CheckSiteName(std::string_view field_name, std::string_view text) {
@@ -75,20 +67,29 @@ void CheckSiteName(std::string_view field_name, std::string_view text) {
   CheckUtf8(field_name, text);
 }
 
-SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameTable* names) {
+SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameCollector* names) {
   if (names == nullptr || text.empty() || TryParseSiteId(text)) {
     return SiteId(ParseUnsigned(field_name, text));
   }
-  if (const SiteId id = HashSiteName(text); names->FindName(id) == text) return id;
-  CheckSiteName(field_name, text);
-  return names->AddName(text);
+  return names->AddName(field_name, text);
+}
+
+std::optional<bool> SiteResolver::LookUpName(std::string_view name) {
+  if (stored_names) return stored_names->FindName(HashSiteName(name)) == name;
+  name_ids.push_back(HashSiteName(name));
+  return std::nullopt;
 }
 
 SiteId SiteResolver::ResolveSite(std::string_view field_name, std::string_view text) {
   if (const std::optional<SiteId> id = TryParseSiteId(text)) return *id;
-  const SiteId id = HashSiteName(text);
-  if (!stored_names && !text.empty()) return name_ids.emplace_back(id);
-  if (!text.empty() && stored_names->FindName(id) == text) return id;
+  if (!text.empty()) {
+    const std::optional<bool> is_stored = LookUpName(text);
+    if (is_stored != true && !IsAscii(text)) {
+      const std::string composed_name = ConvertToNfc(text);
+      if (LookUpName(composed_name) == true) return HashSiteName(composed_name);
+    }
+    if (is_stored != false) return HashSiteName(text);
+  }
   if (!ResemblesSiteName(text)) return SiteId(ParseUnsigned(field_name, text));
   throw InputError(fmt::format("{} {} is not an unsigned 64-bit integer or a stored site name",
                                field_name, QuoteValue(text)));

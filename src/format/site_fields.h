@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "format/site_name_collector.h"
 #include "graph/link.h"
 #include "graph/site_names.h"
 
@@ -23,12 +24,14 @@ void CheckUtf8(std::string_view field_name, std::string_view text);
 // Throws an InputError that names `field_name` unless `text` may be the name of a site.
 void CheckSiteName(std::string_view field_name, std::string_view text);
 // Parses an id, or else a name, which it adds to `names`. Without `names` only ids are accepted.
-SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameTable* names);
+SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameCollector* names);
 
 // Parses the sites of queries in two passes. The first collects the ids of possible names. If there
 // are any, the caller sets `stored_names` and repeats the pass, which rejects unknown names.
 struct SiteResolver {
   SiteId ResolveSite(std::string_view field_name, std::string_view text);
+  // A SiteNameCollector::StoredNameLookup, for the sites of updates.
+  std::optional<bool> LookUpName(std::string_view name);
 
   std::vector<SiteId> name_ids;
   std::optional<SiteNameTable> stored_names;

@@ -20,14 +20,11 @@ Response FormatSites(std::string_view lines) {
   return {body + "}\n"};
 }
 
-SiteNameTable ParseSitesRequest(std::string_view body) {
+SiteNameTable ParseSitesRequest(std::string_view body, SiteNameCollector names) {
   constexpr std::array<std::string_view, 1> kFieldNames = {"name"};
-  SiteNameTable names;
-  ParseJsonTable(body, {{}, "sites", kFieldNames, SIZE_MAX}, [&](auto fields) {
-    CheckSiteName("name", fields[0]);
-    names.AddName(fields[0]);
-  });
-  return names;
+  ParseJsonTable(body, {{}, "sites", kFieldNames, SIZE_MAX},
+                 [&](auto fields) { names.AddName("name", fields[0]); });
+  return std::move(names.table());
 }
 
 }  // namespace
@@ -52,8 +49,10 @@ HandlerResult HandleGetSites(Connection& connection, Request& request) {
 
 HandlerResult HandleAddSites(Connection& connection, Request& request) {
   const bool is_bulk = request.body.size() >= kMinBulkBodyBytes;
-  const auto names = co_await connection.RunWork<SiteNameTable>(
-      is_bulk, [&] { return ParseSitesRequest(request.body); });
+  const auto names =
+      co_await ParseWithSiteNames<SiteNameTable>(connection, is_bulk, [&](SiteResolver& resolver) {
+        return ParseSitesRequest(request.body, MakeSiteNameCollector(request.target, resolver));
+      });
   if (!names) co_return MakeErrorResponse(names.error());
   wire::CatalogRequest call;
   call.set_add_site_names(names->lines());

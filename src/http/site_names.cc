@@ -25,6 +25,12 @@ Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& conne
       });
 }
 
+SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolver& resolver) {
+  return SiteNameCollector(target.GetFlag("literal_names"), [&resolver](std::string_view name) {
+    return resolver.LookUpName(name);
+  });
+}
+
 Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::string json) {
   const auto names = co_await FetchSiteNames(connection, FindNamedSites(json));
   if (!names) co_return names.error();

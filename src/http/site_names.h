@@ -16,6 +16,9 @@ Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::st
 // Replaces the site ids in the JSON response of `handler` by their names.
 HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler);
 
+// For the new names of a request, within ParseWithSiteNames.
+SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolver& resolver);
+
 // Like Connection::RunWork for parse(resolver), with the second pass that names need.
 template <class Value, class Parse>
 Awaitable<Result<Value>> ParseWithSiteNames(Connection& connection, bool is_bulk, Parse parse) {

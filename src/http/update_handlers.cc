@@ -1,4 +1,4 @@
-#include "format/csv_reader.h"
+#include "format/csv_validation.h"
 #include "format/fields.h"
 #include "format/json_requests.h"
 #include "format/json_responses.h"
@@ -8,14 +8,30 @@
 namespace spantree {
 namespace {
 
+CsvOptions ParseCsvOptions(const RequestTarget& target, SiteNameCollector* site_names) {
+  CsvOptions options{.site_names = site_names};
+  if (const auto separator = target.FindParameter("decimal_separator")) {
+    options.decimal_separator = ParseDecimalSeparator(*separator);
+  }
+  options.layout.column_mapping = target.FindParameter("columns").value_or("");
+  if (const auto text = target.FindParameter("delimiter"))
+    options.layout.delimiter = ParseDelimiter(*text);
+  options.layout.has_header = !target.FindParameter("header") || target.GetFlag("header");
+  options.encoding = target.FindParameter("encoding").value_or("");
+  if (const auto cost = target.FindParameter("cost")) options.constant_cost = Cost::Parse(*cost);
+  options.rounds_costs = target.GetFlag("round_costs");
+  options.ignores_extra_columns = target.GetFlag("ignore_extra_columns");
+  return options;
+}
+
 // `curl -d` labels every body as a form, so any body but text/csv may be JSON or CSV.
-UpdatesRequest ParseTextBody(const Request& request, SiteNameTable& names) {
-  CsvOptions options{.site_names = request.target.GetFlag("names") ? &names : nullptr};
-  const std::string_view body = request.body;
+UpdatesRequest ParseTextBody(const Request& request, std::string_view body,
+                             SiteNameCollector& names) {
+  SiteNameCollector* const site_names = request.target.GetFlag("names") ? &names : nullptr;
   const size_t start = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
   if (start == body.npos) throw InputError("the body is empty; expected JSON or CSV");
   if (request.encoding != UpdateEncoding::kCsv && (body[start] == '{' || body[start] == '[')) {
-    return ParseUpdatesRequest(body, options.site_names);
+    return ParseUpdatesRequest(body, site_names);
   }
   if (body.find_first_of("\r\n") == body.npos) {
     throw InputError(fmt::format(
@@ -23,12 +39,8 @@ UpdatesRequest ParseTextBody(const Request& request, SiteNameTable& names) {
         "breaks from a file, --data-binary keeps them",
         QuoteValue(body)));
   }
-  if (const auto separator = request.target.FindParameter("decimal_separator")) {
-    options.decimal_separator = ParseDecimalSeparator(*separator);
-  }
-  options.column_mapping = request.target.FindParameter("columns").value_or("");
-  CsvReader reader(body, options);
-  return {.updates = reader.ReadUpdates(kMaxUpdatesPerRequest + 1)};
+  return {.updates = ReadValidatedCsv(body, ParseCsvOptions(request.target, site_names),
+                                      kMaxUpdatesPerRequest + 1)};
 }
 
 BulkRole ParseBulkParameter(const RequestTarget& target) {
@@ -40,10 +52,11 @@ BulkRole ParseBulkParameter(const RequestTarget& target) {
       fmt::format("bulk {} is invalid; expected true, last or false", QuoteValue(value)));
 }
 
-// Removes the last name_bytes of the body, which have one name per line.
-SiteNameTable TakeAppendedNames(Request& request) {
+// The last name_bytes of the body have one name per line. They are literal, because the updates
+// already hold their hashes. Adds them to `names`, and returns the rest of the body.
+std::string_view ParseAppendedNames(const Request& request, SiteNameTable& names) {
   const size_t byte_count = request.target.FindUnsigned<size_t>("name_bytes").value_or(0);
-  std::string& body = request.body;
+  const std::string_view body = request.body;
   if (byte_count > body.size() || (byte_count > 0 && !body.ends_with('\n'))) {
     throw InputError(
         fmt::format("name_bytes is {}, but the body of {} bytes does not end with that many bytes "
@@ -51,19 +64,19 @@ SiteNameTable TakeAppendedNames(Request& request) {
                     byte_count, body.size()));
   }
   const size_t offset = body.size() - byte_count;
-  SiteNameTable names;
-  for (const std::string_view name : SplitSiteNames(std::string_view(body).substr(offset))) {
+  for (const std::string_view name : SplitSiteNames(body.substr(offset))) {
     CheckSiteName("an appended name", name);
     names.AddName(name);
   }
-  body.resize(offset);
-  return names;
+  return body.substr(0, offset);
 }
 
-Result<WriteRequest> ParseWriteRequest(Request& request) {
-  SiteNameTable names = TakeAppendedNames(request);
+// Consumes a binary body, which never needs a second pass.
+Result<WriteRequest> ParseWriteRequest(Request& request, SiteNameCollector names) {
+  const std::string_view text = ParseAppendedNames(request, names.table());
   const bool is_binary = request.encoding == UpdateEncoding::kBinary;
-  const UpdatesRequest body = is_binary ? UpdatesRequest() : ParseTextBody(request, names);
+  if (is_binary) request.body.resize(text.size());
+  const UpdatesRequest body = is_binary ? UpdatesRequest() : ParseTextBody(request, text, names);
   const size_t update_count =
       is_binary ? ValidateEncodedUpdates(request.body) : body.updates.size();
   if (update_count > kMaxUpdatesPerRequest) {
@@ -82,7 +95,7 @@ Result<WriteRequest> ParseWriteRequest(Request& request) {
                       static_cast<uint32_t>(update_count),
                       is_binary ? std::move(request.body) : EncodeUpdates(body.updates),
                       ParseBulkParameter(request.target),
-                      names.lines()};
+                      names.table().lines()};
 }
 
 }  // namespace
@@ -104,8 +117,10 @@ HandlerResult HandleUpdates(Connection& connection, Request& request) {
   // Validating the largest valid binary body takes less than 1 ms.
   const size_t max_inline_bytes =
       request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
-  auto write = co_await connection.RunWork<WriteRequest>(
-      request.body.size() >= max_inline_bytes, [&] { return ParseWriteRequest(request); });
+  auto write = co_await ParseWithSiteNames<WriteRequest>(
+      connection, request.body.size() >= max_inline_bytes, [&](SiteResolver& resolver) {
+        return ParseWriteRequest(request, MakeSiteNameCollector(request.target, resolver));
+      });
   if (!write) co_return MakeErrorResponse(write.error());
   // An acknowledgement may take seconds.
   std::string().swap(request.body);

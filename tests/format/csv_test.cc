@@ -158,7 +158,7 @@ TEST(CsvTest, ErrorsNameTheLineFieldAndValue) {
   ExpectError(graph + std::string(2 << 20, '1'), "line 4: the row is longer");
   const std::string updates(kUpdatesCsvHeader);
   ExpectError(updates + "add,1,2,3,4", R"(op "add" is not)");
-  ExpectError(updates + "reprice,1,2,3,4", R"(site_a "2" must be empty)");
+  ExpectError(updates + "reprice,1,2,,4", R"(site_a "2" must be empty)");
 }
 
 TEST(CsvTest, NeverDropsOrShiftsData) {
@@ -176,8 +176,8 @@ TEST(CsvTest, AmbiguousCostsNeedAnExplicitSeparator) {
   const std::string row = "link_id;site_a;site_b;cost\n1;2;3;";
   ExpectError(row + "1,234", "ambiguous");
   ExpectError(row + "1.234", "ambiguous");
-  ExpectError(row + "1.234,5", "remove thousands separators");
-  ExpectError(row + "1,5\n1;2;3;1.234", "decimal separator is the comma");
+  ExpectError(row + "1,5\n1;2;3;1.234", "ambiguous");
+  ExpectError(row + "1,5\n1;2;3;1.23", "decimal separator is the comma");
   const Cost expected = Cost::Parse("1.234");
   EXPECT_EQ(ReadAll(row + "1,234", DecimalSeparator::kComma)[0].link.cost, expected);
   EXPECT_EQ(ReadAll(row + "1.234", DecimalSeparator::kPoint)[0].link.cost, expected);

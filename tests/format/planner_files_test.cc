@@ -5,7 +5,7 @@
 #include <random>
 #include <sstream>
 
-#include "format/csv_reader.h"
+#include "format/csv_conversion.h"
 #include "format/csv_writer.h"
 #include "format/distinct_link_ids.h"
 #include "format/duplicate_finder.h"
@@ -20,20 +20,9 @@ namespace {
 
 using testing::HasSubstr;
 
-// Returns the rows in their exported form, or the error.
 std::string ConvertRows(std::string_view text, const std::string& mapping = "",
                         uint64_t first_link_id = 1) {
-  SiteNameTable names;
-  std::string rows;
-  try {
-    CsvReader reader(text,
-                     {{}, mapping, LinkId(first_link_id), &names, /*detects_site_names=*/true});
-    for (const Update& put : reader.ReadUpdates(SIZE_MAX))
-      AppendNamedCsvRows({&put.link, 1}, names, rows);
-  } catch (const InputError& error) {
-    return error.what();
-  }
-  return rows;
+  return ConvertCsv(text, {.layout = {mapping}, .first_link_id = LinkId(first_link_id)});
 }
 
 TEST(ColumnMappingTest, SelectsColumnsByTitle) {
@@ -50,7 +39,9 @@ TEST(ColumnMappingTest, ErrorsNameTheColumnAndTheFix) {
   EXPECT_THAT(ConvertRows(text, "cost=miles"), HasSubstr(R"(has no column "miles")"));
   EXPECT_THAT(ConvertRows(text, "price=km"), HasSubstr("expected FIELD=TITLE"));
   EXPECT_THAT(ConvertRows(text, "cost=km,link_id=km"), HasSubstr("maps two fields"));
-  EXPECT_EQ(ConvertRows(text, "cost=km"), R"(line 3 (row 2): cost is missing (column 3, "km"))");
+  EXPECT_EQ(
+      ConvertRows(text, "cost=km"),
+      R"(error: line 3 (row 2): cost is missing; fill in the value or remove the row (column 3, "km"))");
   EXPECT_THAT(ConvertRows("from,to,cost\n2,3,4\n2,3,4\n", "", UINT64_MAX), HasSubstr("64 bits"));
   EXPECT_THAT(ConvertRows("op,cost\nreprice,4\n"), HasSubstr("no column link_id"));
 }
@@ -65,14 +56,14 @@ TEST(ColumnMappingTest, UnquotedCommaInACostIsRefusedBeforeAnEmptyColumn) {
 
 TEST(SiteNamesTest, FirstRowDecidesWhetherAWordIsAName) {
   const std::string header(kGraphCsvHeader);
-  const std::string rows = "1,A,a,1\n2,007,7,1\n3,7.0,18446744073709551616,1\n";
+  const std::string rows = "1,A,a,1\n2,007,7,1\n3,7.5,18446744073709551616,1\n";
   EXPECT_EQ(ConvertRows(header + rows), rows);
   EXPECT_THAT(ConvertRows(header + "1,2,3,1\n" + rows), HasSubstr("--site-names"));
   EXPECT_THAT(ConvertRows(header + "1,2,x,1\n"), HasSubstr("--site-names"));
   EXPECT_THAT(ConvertRows(header + "1,1.2E+15,1.3E+15,1\n"), HasSubstr("lost digits"));
   for (const char* separator : {" ", "'", "\u2019", "\u00a0", "\u202f"}) {
     EXPECT_THAT(ConvertRows(fmt::format("{0}1,1{1}234,2{1}345,1\n", header, separator)),
-                HasSubstr("is not an unsigned 64-bit integer"));
+                testing::Eq("1,1234,2345,1\n"));
   }
   for (const char* site :
        {"", "1.23E+15", "1,23e+15", "#N/A", "nan", "K\xf6ln", "a\nb", "A\u00a0"}) {
@@ -89,12 +80,13 @@ TEST(SiteNamesTest, NamesRoundTripThroughCsvAndJsonAndAreNeverFormulas) {
     std::string name;
     for (uint64_t count = 1 + random() % 4; count > 0; --count)
       name += parts[random() % parts.size()];
-    SiteNameTable names;
-    const Link link = MakeLink(1, ParseSite("site_a", name, &names).value, 2, "-3");
+    SiteNameCollector collector(/*has_literal_names=*/true);
+    const SiteNameTable& names = collector.table();
+    const Link link = MakeLink(1, ParseSite("site_a", name, &collector).value, 2, "-3");
     std::string text(kGraphCsvHeader);
     AppendNamedCsvRows({&link, 1}, names, text);
     ASSERT_THAT(text, testing::Not(testing::ContainsRegex("\n1,\"?[-=+@]")));
-    ASSERT_EQ(CsvReader(text, {.site_names = &names}).ReadUpdates(1).at(0).link, link) << text;
+    ASSERT_EQ(CsvReader(text, {.site_names = &collector}).ReadUpdates(1).at(0).link, link) << text;
     std::string json;
     AppendLinkJson(link, json);
     ASSERT_EQ(boost::json::parse(InsertSiteNames(json, names)).at("site_a"), name.c_str());
@@ -135,7 +127,8 @@ TEST(DistinctLinkIdsTest, RefusesEveryEarlierIdAndNoOther) {
       distinct_ids.AddIds({&id, 1});
       FAIL() << "link_id=" << id;
     } catch (const InputError& error) {
-      ASSERT_EQ(error.what(), fmt::format("row {}: link_id {} appears twice", ++row_number, id));
+      ASSERT_EQ(error.what(), fmt::format("row {}: link_id {} appears twice; {}", ++row_number, id,
+                                          kRepeatedLinkIdRemedy));
     }
   }
 }
@@ -157,6 +150,11 @@ TEST(GeoJsonTest, PositionsAreLongitudeFirstAndCutAtTheAntimeridian) {
   EXPECT_THAT(FormatGeometry("1;A;50,5;6\n2;A;-1;7.25\n"), HasSubstr("[[6,50.5],[7.25,-1]]"));
   EXPECT_THAT(FormatGeometry("1;A;10;170\n2;B;50;-150\n", HashSiteName("A")),
               HasSubstr("[[[170,10],[180,20]],[[-180,20],[-150,50]]]"));
+}
+
+TEST(GeoJsonTest, FindsASiteByItsComposedName) {
+  EXPECT_THAT(FormatGeometry("1;O\u0308;1;2\n2;B;3;4\n", HashSiteName("\u00d6")),
+              HasSubstr("[[2,1],[4,3]]"));
 }
 
 TEST(GeoJsonTest, NeverGuessesAPosition) {

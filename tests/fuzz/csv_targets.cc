@@ -26,7 +26,10 @@ std::string GenerateCsv(Random& random) {
       "55555,66666,77777,8888.8\n666666,777777,888888,999999\n",
       "\xef\xbb\xbfTitle\r\n\r\nWeight;Source;note;Target;LINK_ID\r\n\"1,5\";2;\"a\"\"\nb\";3;"
       "4\r\n",
-      "link_id\tfrom\tto\tcost\n 1 \t2\t3\t-1.5e3\n\t\t\t\n"};
+      "link_id\tfrom\tto\tcost\n 1 \t2\t3\t-1.5e3\n\t\t\t\n",
+      " id | from | to | cost | reverse_cost\n----+---\n1e+05|2,0|3|1.250|-1\n2|3|4|1.250,5|2 "
+      "000\n(2 rows)\n",
+      "change,id,from,to,cost,note,unit\nadd,1,2,3,\u22124,x,km\n,2,3,4,1'250.5,7,km\n"};
   if (random() % 2 == 0) return kDialects[random() % kDialects.size()];
   return FormatUpdatesCsv(GenerateUpdates(4, random()));
 }
@@ -85,19 +88,22 @@ std::string GenerateNamedCsv(Random& random) {
 }
 
 // Names survive an export and a second import, and stay text in JSON.
-bool CheckNamedCsv(std::string_view input) {
-  SiteNameTable names;
-  const auto read_links = [&](std::string_view text) {
+bool CheckNamesRoundTrip(std::string_view input, const CsvOptions& input_options) {
+  SiteNameCollector collector;
+  const SiteNameTable& names = collector.table();
+  const auto read_links = [&](std::string_view text, CsvOptions options) {
+    options.first_link_id = LinkId(1);
+    options.site_names = &collector;
     std::vector<Link> links;
-    CsvReader reader(text, {.first_link_id = LinkId(1), .site_names = &names});
+    CsvReader reader(text, options);
     for (const Update& update : reader.ReadUpdates(SIZE_MAX)) links.push_back(update.link);
     return links;
   };
-  const auto links = TryParse<InputError>([&] { return read_links(input); });
+  const auto links = TryParse<InputError>([&] { return read_links(input, input_options); });
   if (!links) return false;
   std::string text(kGraphCsvHeader);
   AppendNamedCsvRows(*links, names, text);
-  FUZZ_EXPECT(read_links(text) == links);
+  FUZZ_EXPECT(read_links(text, {}) == links);
   for (const Link& link : *links) {
     const std::string_view name = names.FindName(link.site_a);
     if (name.empty()) continue;
@@ -106,6 +112,14 @@ bool CheckNamedCsv(std::string_view input) {
     FUZZ_EXPECT(boost::json::parse(InsertSiteNames(text, names)).at("site_a").as_string() == name);
   }
   return true;
+}
+
+bool CheckNamedCsv(std::string_view input) {
+  CheckNamesRoundTrip(
+      input.substr(input.find('\n') + 1),
+      {.layout = {.column_mapping = "site_a=1,site_b=2,cost=3", .has_header = false},
+       .rounds_costs = true});
+  return CheckNamesRoundTrip(input, {});
 }
 
 std::string GenerateSitesCsv(Random& random) {

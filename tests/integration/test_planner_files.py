@@ -42,7 +42,7 @@ def test_damaged_file_stores_nothing_and_gzip_is_read_from_a_file_or_a_pipe(
         (compressed[:-8] + bytes(8), "gzip data: incorrect data check"),
         (
             gzip.compress(content + b"0500,1,2,3\n"),
-            "line 1002 (row 1001): link_id 500 appears twice, first on line 502 (column 1",
+            "line 1002 (row 1001): link_id 500 appears twice, first on line 502; give each",
         ),
     ]:
         path.write_bytes(damaged_content)
@@ -152,7 +152,8 @@ def test_repeated_link_id_is_refused_before_it_replaces_a_row(
     first_report = f"rows 1 to {stored_row_count} were" if stored_row_count else "no row was"
     for report in [first_report, "no row was"]:
         errors = run_with_pipe(cluster, path, "import", "-", "--job", "east", *flags)[1]
-        assert f"row {row_count + 1}: link_id 4 appears twice\n{report} stored" in errors
+        assert f"row {row_count + 1}: link_id 4 appears twice;" in errors
+        assert f"\n{report} stored" in errors
     wait_until(lambda: get_stored_version(cluster) == stored_row_count, "the status is current")
 
 
@@ -176,7 +177,7 @@ def test_names_work_in_commands_and_over_http_after_a_restart(start_cluster, tmp
     cluster.stop()
     cluster.start()
 
-    cluster.client.fetch_json("/v1/sites/add", {"sites": [{"name": "7.0"}]})
+    cluster.client.fetch_json("/v1/sites/add?literal_names=true", {"sites": [{"name": "7.0"}]})
     path.write_text("id,from,to,cost\n20,7.0,8,1\n")
     assert "both an id and a stored name" in cluster.run_client_command("apply", path).stderr
     expected = {"link_id": "1", "site_a": "Aachen", "site_b": "Köln", "cost": "61.5"}

@@ -1,0 +1,63 @@
+// Numbers as spreadsheets and statistics programs write them, converted to the notation that
+// Cost::Parse and ParseUnsigned accept.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace spantree {
+
+enum class DecimalSeparator : uint8_t { kDetect, kPoint, kComma };
+
+// Accepts "point" and "comma". Throws InputError.
+DecimalSeparator ParseDecimalSeparator(std::string_view text);
+
+// True if `text` is a non-negative integer in some locale, as "12.0", "1,234" and "1e5" are.
+bool MayBeFormattedInteger(std::string_view text);
+
+// Rounds a cost in the notation of Cost::Parse to 17 significant digits, half to even. Returns any
+// other text unchanged, as well as a cost that needs no rounding.
+std::string RoundCost(std::string_view text);
+
+// The roles of the point and the comma in one input. Each has one role in all costs. A cost such as
+// "1.250" fits both roles, so it takes the role that the other costs show.
+class CsvNumberFormat {
+ public:
+  enum class Role : uint8_t { kUnknown, kDecimal, kThousands };
+  // Passes the costs of the next rows to its argument, until that returns false.
+  using CostScanner = std::function<void(const std::function<bool(std::string_view)>&)>;
+
+  CsvNumberFormat(DecimalSeparator separator, char delimiter, CostScanner scan_next_costs);
+
+  // Returns a text that is no number unchanged. The result is valid until the next call. Throws
+  // InputError if the cost is ambiguous, or contradicts the other costs.
+  std::string_view NormalizeCost(std::string_view text, bool is_first_cost);
+  // Returns the value of an id in floating-point notation or with thousands separators, unless it
+  // is ambiguous or may have been rounded.
+  std::optional<uint64_t> ParseFormattedId(std::string_view text) const;
+  // Like has_decimal_point(), but also considers the next rows.
+  bool DetectDecimalPoint();
+
+  bool has_decimal_point() const { return GetRole('.') == Role::kDecimal; }
+  bool has_read_thousands_separator() const { return has_read_thousands_separator_; }
+
+ private:
+  Role GetRole(char separator) const { return roles_[separator == ',' ? 1 : 0]; }
+  void AssignRole(char separator, Role role, std::string_view cost);
+  Role FindRoleInNextRows(char separator) const;
+  bool HasUniformFractions(std::string_view cost, bool is_first_cost) const;
+  Role ResolveRole(char separator, std::string_view cost, bool is_first_cost) const;
+
+  std::array<Role, 2> roles_{};  // Of the point and the comma.
+  bool is_separator_explicit_;
+  bool is_comma_delimited_;
+  CostScanner scan_next_costs_;
+  bool has_read_thousands_separator_ = false;
+  std::string normalized_cost_;
+};
+
+}  // namespace spantree

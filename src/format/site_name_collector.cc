@@ -1,0 +1,87 @@
+#include "format/site_name_collector.h"
+
+#include "format/csv_numbers.h"
+#include "format/fields.h"
+#include "format/site_fields.h"
+#include "format/unicode_text.h"
+#include "graph/check.h"
+
+namespace spantree {
+namespace {
+
+// Spreadsheets mark a number as text with '12 or ="12".
+bool ResemblesFormattedId(std::string_view text) {
+  if (text.starts_with('\'') || text.starts_with('"') || text.starts_with("=\"")) {
+    text.remove_prefix(std::min(text.find_first_not_of("='\""), text.size()));
+    return HasOnlyDigits(text.substr(0, text.find_last_not_of("'\"") + 1));
+  }
+  if (HasOnlyDigits(text)) return TryParseSiteId(text).has_value();
+  return MayBeFormattedInteger(text);
+}
+
+// Returns the cause and the remedy, or an empty text.
+std::string FindSuspectSpelling(std::string_view name, std::string_view folded_name) {
+  if (const std::optional<std::string> character = FindInvisibleCharacter(name)) {
+    return fmt::format(
+        "has {}, which is invisible, unusual white space or a replacement character; remove or "
+        "replace it",
+        *character);
+  }
+  if (name.find("  ") != name.npos) return "has consecutive spaces; replace them by one";
+  if (IsMissingValueMarker(folded_name)) {
+    return "is a missing-value marker; fill in the site or remove the row";
+  }
+  if (ResemblesFormattedId(folded_name)) {
+    return "is a formatted number, which may have lost digits and is not the site with that id; "
+           "write the id in plain digits";
+  }
+  return {};
+}
+
+std::string DescribeConflict(std::string_view name, std::string_view other_name) {
+  return fmt::format("looks like the site {}, but has {} where that has {}; use one spelling",
+                     QuoteValue(other_name), DescribeFirstDifference(name, other_name),
+                     DescribeFirstDifference(other_name, name));
+}
+
+}  // namespace
+
+SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view name) {
+  const SiteId id = HashSiteName(name);
+  if (!name.empty() && table_.FindName(id) == name) return id;
+  CheckSiteName(field_name, name);
+  if (has_literal_names_) return table_.AddName(name);
+
+  if (const std::string composed_name = ConvertToNfc(name); composed_name != name) {
+    // If `name` proves to be stored, FindConflict needs this answer in the next pass.
+    lookup_(composed_name);
+    if (!IsStoredName(name)) return AddName(field_name, composed_name);
+  }
+  std::string folded_name = FoldLookAlikes(name);
+  std::string defect = FindSuspectSpelling(name, folded_name);
+  if (defect.empty() || !IsNewName(name)) defect = FindConflict(name, folded_name);
+  if (!defect.empty()) {
+    throw InputError(fmt::format(
+        "{} {} {}, or pass --literal-names (HTTP: literal_names=true) to store this name",
+        field_name, QuoteValue(name), defect));
+  }
+  if (folded_name != name) ids_by_folded_name_.emplace(std::move(folded_name), id);
+  return table_.AddName(name);
+}
+
+// No lookup depends on the result of another, so one pass requests all that the next one needs.
+std::string SiteNameCollector::FindConflict(std::string_view name,
+                                            std::string_view folded_name) const {
+  if (folded_name == name && ids_by_folded_name_.empty()) return {};
+  const auto position = ids_by_folded_name_.find(std::string(folded_name));
+  const std::string_view other_name =
+      position == ids_by_folded_name_.end() ? folded_name : table_.FindName(position->second);
+  if (other_name == name || other_name.empty()) return {};
+  const bool is_new = IsNewName(name);
+  const bool has_conflict = table_.FindName(HashSiteName(other_name)) == other_name
+                                ? IsNewName(other_name) || is_new
+                                : IsStoredName(other_name) && is_new;
+  return has_conflict ? DescribeConflict(name, other_name) : "";
+}
+
+}  // namespace spantree

@@ -1,0 +1,47 @@
+// Collects the site names of one input.
+//
+// A valid name is suspect if it probably stands for something else: a missing value, an id, or
+// another name that looks the same. Storing it would merge or split sites without an error. A
+// suspect name is accepted only if the cluster has stored it, or if names are literal. With
+// the same exceptions, a name is converted to Unicode NFC.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "graph/site_names.h"
+
+namespace spantree {
+
+class SiteNameCollector {
+ public:
+  // Returns whether the cluster has stored a name. nullopt skips the check that depends on it, so
+  // the caller must repeat the pass with the answer, as with a SiteResolver.
+  using StoredNameLookup = std::function<std::optional<bool>(std::string_view)>;
+
+  explicit SiteNameCollector(
+      bool has_literal_names = false,
+      StoredNameLookup lookup = [](std::string_view) { return false; })
+      : has_literal_names_(has_literal_names), lookup_(std::move(lookup)) {}
+
+  // Throws an InputError that names `field_name` for a name that is invalid or not accepted.
+  SiteId AddName(std::string_view field_name, std::string_view name);
+  bool IsStoredName(std::string_view name) const { return lookup_(name).value_or(false); }
+
+  SiteNameTable& table() { return table_; }
+
+ private:
+  bool IsNewName(std::string_view name) const { return !lookup_(name).value_or(true); }
+  // Returns the cause and the remedy, or an empty text.
+  std::string FindConflict(std::string_view name, std::string_view folded_name) const;
+
+  bool has_literal_names_;
+  StoredNameLookup lookup_;
+  SiteNameTable table_;
+  // The names in `table_` that FoldLookAlikes changes.
+  boost::unordered_flat_map<std::string, SiteId> ids_by_folded_name_;
+};
+
+}  // namespace spantree
