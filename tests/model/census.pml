@@ -1,0 +1,118 @@
+/* Stored evidence, the gates that wait for it, and the census that reads it. A record in memory is
+ * not modelled: a restart can lose it at any time, so an answer has only what is on the disk. */
+
+hidden byte evidence_id, census_map_id, answers, counted_answers;
+hidden byte accepted_nodes; /* The candidate's comparison accepts their evidence. */
+hidden byte covered_nodes;  /* The candidate's log really contains their evidence. */
+hidden byte is_census_complete, log_contains_evidence;
+
+#define WITNESS_COUNT (COMMITTED_ENTRY.established_count / 2 + 1)
+#define CHOOSE_WITNESSES \
+  CHOOSE_VALUE(FIRST_NODES(WITNESS_COUNT), FIRST_NODES(COMMITTED_ENTRY.established_count), \
+               set_size[choice] == WITNESS_COUNT)
+#define NEEDS_CONFIRMATION(node) HAS(~confirmed_nodes | old_copy_nodes, node)
+/* A gate collects reports over time, so a witness may have reported before it lost its disk. */
+#define KEEPS_EVIDENCE(witnesses, node) (HAS(witnesses, node) && !NEEDS_CONFIRMATION(node))
+
+#if CENSUS_HAS_MARGIN
+#define GET_CENSUS_SIZE(count) ((count + 1) / 2 + GET_MARGIN(set_size[OWN_VOTERS]))
+#else
+#define GET_CENSUS_SIZE(count) (count / 2 + 1)
+#endif
+#define HAS_ENOUGH_ANSWERS(count) \
+  (set_size[counted_answers & FIRST_NODES(count)] >= GET_CENSUS_SIZE(count))
+#define HAS_CENSUS_QUORUM(count) (HAS_ENOUGH_ANSWERS(count) || (FIRST_NODES(count) & ~answers) == 0)
+/* The exception of the fault model: nodes have joined since the candidate's map, and the census
+ * completes only because all established nodes of that map have answered. */
+#define RELIES_ON_FORMER_MAP \
+  (entries[census_map_id].node_count < COMMITTED_ENTRY.node_count && \
+   !HAS_ENOUGH_ANSWERS(entries[census_map_id].established_count))
+
+#define ADVANCE_STORED_ID(stored_id, new_id) \
+  stored_id = (IS_PREFIX(stored_id, new_id) -> new_id : stored_id)
+
+inline store_list_on_majority(witnesses) {
+  stored_list_id = COMMITTED_ENTRY.list_id;
+  for (peer : 0 .. NODE_COUNT - 1) {
+    if
+    :: GATES_MEMBER_CHANGES && KEEPS_EVIDENCE(witnesses, peer) ->
+      ADVANCE_STORED_ID(records[peer], stored_list_id)
+    :: else -> records[peer] = (MINIMIZES_RECORDS -> 0 : records[peer])
+    fi
+  }
+}
+
+inline store_map_on_majority(witnesses) {
+  stored_node_count = COMMITTED_ENTRY.node_count;
+  for (peer : 0 .. NODE_COUNT - 1) {
+    if
+    :: GATES_ESTABLISHMENT && KEEPS_EVIDENCE(witnesses, peer) ->
+      ADVANCE_STORED_ID(maps[peer], COMMITTED_ENTRY.map_id);
+      ADVANCE_STORED_ID(records[peer], (MINIMIZES_RECORDS -> 0 : COMMITTED_ENTRY.map_id))
+    :: else
+    fi
+  }
+}
+
+/* The result of a linearizable round trip. */
+inline confirm_node() {
+  ADVANCE_STORED_ID(records[self], (MINIMIZES_RECORDS -> stored_list_id : committed_id));
+#if CONFIRMATION_STORES_MAP
+  ADVANCE_STORED_ID(maps[self], COMMITTED_ENTRY.map_id);
+#endif
+  INSERT(confirmed_nodes, self);
+  REMOVE(old_copy_nodes, self)
+}
+
+/* A node's evidence is its record, or what its log proves: a list commits before the next one. */
+inline compare_evidence() {
+  accepted_nodes = 0;
+  covered_nodes = 0;
+  for (peer : 0 .. NODE_COUNT - 1) {
+    evidence_id = records[peer];
+    ADVANCE_STORED_ID(evidence_id, LAST_ENTRY(peer).previous_list_id);
+    cursor_id = logs[self];
+    do
+    :: entries[cursor_id].log_index > entries[evidence_id].log_index ->
+      cursor_id = entries[cursor_id].parent_id
+    :: else -> break
+    od;
+    if
+    :: !COMPARES_EVIDENCE ||
+       (entries[cursor_id].log_index == entries[evidence_id].log_index &&
+        (!RECORD_HAS_TERM || entries[cursor_id].term == entries[evidence_id].term) &&
+        (!RECORD_HAS_TIMELINE || entries[cursor_id].timeline == entries[evidence_id].timeline)) ->
+      INSERT(accepted_nodes, peer)
+    :: else
+    fi;
+    covered_nodes = covered_nodes | (IS_PREFIX(evidence_id, logs[self]) << peer)
+  }
+}
+
+#define HAS_NO_NEWER_MAP(node) (maps[node] <= census_map_id)
+
+/* Sets is_census_complete if any set of reachable nodes completes the census. For each map that
+ * the candidate can end with, it tries the largest set: all nodes that have neither a newer map
+ * nor evidence that stops the election. The voters are always heard. */
+inline run_census() {
+  compare_evidence();
+  is_census_complete = false;
+  for (census_map_id : maps[self] .. newest_id) {
+    answers = accepted_nodes & FILTER_NODES(HAS_NO_NEWER_MAP) &
+              FIRST_NODES(entries[census_map_id].node_count);
+    counted_answers = (COUNTS_ONLY_CONFIRMED -> answers & confirmed_nodes : answers);
+    if
+    :: USES_RELEASE_RULES ||
+       (entries[census_map_id].map_id == census_map_id && (OWN_VOTERS & ~accepted_nodes) == 0 &&
+        (census_map_id == maps[self] ||
+         (IS_PREFIX(census_map_id, committed_id) && IS_PREFIX(census_map_id, logs[self]))) &&
+        HAS_CENSUS_QUORUM(entries[census_map_id].node_count) &&
+        HAS_CENSUS_QUORUM(entries[census_map_id].established_count) &&
+        !(LIMITS_FAULTS && EXCLUDES_FORMER_MAP && RELIES_ON_FORMER_MAP)) ->
+      is_census_complete = true;
+      log_contains_evidence = LIMITS_FAULTS || ((answers | OWN_VOTERS) & ~covered_nodes) == 0;
+      assert(log_contains_evidence)
+    :: else
+    fi
+  }
+}

@@ -1,0 +1,156 @@
+/* Ordinary and recovery elections, as in src/log/raft_election.cc. */
+
+hidden byte leader_has_acknowledged_entries, term_has_one_leader, recovery_is_unreachable;
+
+#define IS_NOT_AHEAD_OF(node, other_node) \
+  (LAST_ENTRY(node).term < LAST_ENTRY(other_node).term || \
+   (LAST_ENTRY(node).term == LAST_ENTRY(other_node).term && \
+    LAST_ENTRY(node).log_index <= LAST_ENTRY(other_node).log_index))
+#define GRANTS_PRE_VOTE(node) (HAS(OWN_VOTERS, node) && IS_NOT_AHEAD_OF(node, self))
+#define GRANTS_ORDINARY_VOTE(node) \
+  (HAS(active_nodes, node) && !HAS(refused_candidates[node], self) && GRANTS_PRE_VOTE(node))
+#define CAN_CAMPAIGN (HAS(OWN_VOTERS, self) && candidate != self)
+/* Raft::HasRecoveryQuorum. A list of MAX_VOTERS has a target; any other gets the lower threshold.
+ * If the candidate's log is empty, so are those of all voters, and they count as founders. */
+#define HAS_INTACT_QUORUM(intact_nodes) \
+  (logs[self] == 0 || IS_MAJORITY(intact_nodes, OWN_VOTERS) || \
+   (set_size[OWN_VOTERS] < MAX_VOTERS && !IS_MINORITY(intact_nodes, OWN_VOTERS)))
+#define WINS_RECOVERY_PRE_VOTE \
+  (HAS_INTACT_QUORUM(joined_nodes) && FILTER_NODES(GRANTS_PRE_VOTE) == OWN_VOTERS && \
+   (HAS_RECOVERY_OF_LATER_LISTS || LAST_ENTRY(self).list_id == FOUNDING_ENTRY))
+#define CAN_START_CANDIDACY \
+  (CAN_CAMPAIGN && candidate == NO_NODE && candidacy_count < MAX_CANDIDACIES)
+#define CAN_VOTE \
+  (candidate != NO_NODE && HAS(LAST_ENTRY(candidate).voters, self) && \
+   terms[self] < terms[candidate] && IS_NOT_AHEAD_OF(self, candidate) && \
+   (is_recovery_candidate -> HAS(unrestarted_voters, self) \
+                           : HAS(active_nodes, self) && !HAS(refused_candidates[self], candidate)))
+#define HAS_WON_CANDIDACY \
+  (candidate == self && \
+   (is_recovery_candidate -> granted_votes == OWN_VOTERS && HAS_INTACT_QUORUM(intact_votes) \
+                           : IS_MAJORITY(granted_votes, OWN_VOTERS)))
+
+/* A winner whose votes were delayed may lack the entries of later terms. It cannot commit. */
+inline check_winner(winner_term, has_delayed_votes) {
+#if LIMITS_FAULTS && ASSERTS_LEADER_LOG
+  leader_has_acknowledged_entries = IS_PREFIX(committed_id, logs[self]) ||
+                                    (has_delayed_votes && winner_term < COMMITTED_ENTRY.term);
+  assert(leader_has_acknowledged_entries);
+#endif
+  for (peer : 0 .. NODE_COUNT - 1) {
+    term_has_one_leader = LAST_ENTRY(peer).term != winner_term;
+#if LIMITS_FAULTS && ASSERTS_LEADER_TERM
+    assert(term_has_one_leader)
+#endif
+  }
+}
+
+inline become_leader(is_recovery) {
+  become_follower(self);
+  INSERT(leaders, self);
+  finish_rejoining(self);
+  append_entry();
+  entries[newest_id].timeline = (is_recovery -> newest_id : entries[newest_id].timeline)
+}
+
+inline cast_vote(voter, vote_term, is_recovery, voter_set) {
+  become_follower(voter);
+  terms[voter] = vote_term;
+  if
+  :: is_recovery && candidate != NO_NODE ->
+    refused_candidates[voter] = refused_candidates[voter] | (FIRST_NODES(NODE_COUNT) & ~voter_set)
+  :: else
+  fi
+}
+
+inline win_atomic_election(electors, is_recovery) {
+  next_term = 0;
+  for (peer : 0 .. NODE_COUNT - 1) {
+    next_term = (HAS(electors, peer) && terms[peer] >= next_term -> terms[peer] + 1 : next_term)
+  }
+  check_winner(next_term, false);
+  if
+  :: election_count < MAX_ELECTIONS ->
+    election_count++;
+    for (peer : 0 .. NODE_COUNT - 1) {
+      if
+      :: HAS(electors, peer) -> cast_vote(peer, next_term, is_recovery, OWN_VOTERS)
+      :: else
+      fi
+    }
+    become_leader(is_recovery);
+    recovery_voters[self] = (is_recovery -> electors & ~active_nodes : 0)
+  :: else
+  fi
+}
+
+/* `choice` is the set of voters that would grant their vote, but are unreachable. */
+#define ELECTORS (FILTER_NODES(GRANTS_ORDINARY_VOTE) & ~choice)
+#define WINS_ORDINARY_ELECTION \
+  (HAS(active_nodes & ~choice, self) && IS_MAJORITY(ELECTORS, OWN_VOTERS))
+#define CHOOSE_UNREACHABLE_VOTERS \
+  CHOOSE_VALUE(0, OWN_VOTERS & ~BIT(self), (choice & ~OWN_VOTERS) == 0 && WINS_ORDINARY_ELECTION)
+inline run_ordinary_election() {
+  choice = ELECTORS;
+  win_atomic_election(choice, false)
+}
+
+inline run_early_census() {
+  run_census();
+  census_holder = (is_census_complete -> self : NO_NODE)
+}
+
+inline complete_census() {
+  run_census();
+  is_census_complete =
+      is_census_complete || (census_holder == self && (OWN_VOTERS & ~accepted_nodes) == 0)
+}
+
+/* It is enabled even if a majority is active, because any answer to a pre-vote can be late. */
+inline run_recovery_election() {
+  complete_census();
+  if
+  :: is_census_complete ->
+    recovery_is_unreachable =
+        !(REPORTS_RECOVERY && ARE_CHANGES_DONE && (lost_nodes & OWN_VOTERS) != 0);
+    assert(recovery_is_unreachable);
+    win_atomic_election(OWN_VOTERS, true)
+  :: else
+  fi
+}
+
+inline start_candidacy(is_recovery) {
+  candidacy_count++;
+  become_follower(self);
+  terms[self]++;
+  candidate = self;
+  is_recovery_candidate = is_recovery;
+  INSERT(joined_nodes, self);
+  granted_votes = BIT(self);
+  intact_votes = BIT(self);
+  unrestarted_voters = (is_recovery -> OWN_VOTERS : 0)
+}
+
+inline start_recovery_candidacy() {
+  complete_census();
+  if
+  :: is_census_complete -> start_candidacy(true)
+  :: else
+  fi
+}
+
+inline vote_for_candidate() {
+  cast_vote(self, terms[candidate], is_recovery_candidate, LAST_ENTRY(candidate).voters);
+  INSERT(granted_votes, self);
+  intact_votes = intact_votes | (joined_nodes & BIT(self))
+}
+
+hidden byte was_recovery, rejoining_voters;
+
+inline win_candidacy() {
+  check_winner(terms[self], true);
+  was_recovery = is_recovery_candidate;
+  rejoining_voters = unrestarted_voters & ~active_nodes & ~BIT(self);
+  become_leader(was_recovery);
+  recovery_voters[self] = rejoining_voters
+}

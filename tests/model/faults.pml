@@ -1,0 +1,101 @@
+/* Restarts, disk faults and the fault model. With LIMITS_FAULTS, at every moment:
+ *
+ * 1. The lost disks (old, empty or erased, and not active again) are a minority of the voters of
+ *    the last committed list, and of every proposed list that can follow it. If the last committed
+ *    list added a voter, that also holds for the list before it (LIMITS_PREVIOUS_LIST).
+ * 2. At most MAX_OLD_COPIES nodes run from an old copy and have not been confirmed again.
+ *
+ * Any number of other nodes are empty or stale. census.pml has the one exception. */
+
+#define GET_MARGIN(voter_count) (voter_count < 5 -> 1 : (voter_count - 1) / 2)
+#define MAX_OLD_COPIES GET_MARGIN(MIN_VOTERS)
+
+#define CAN_LOSE_DISK \
+  (HAS(losable_nodes, self) && (MAX_DISK_FAULTS == 0 || disk_fault_count < MAX_DISK_FAULTS))
+#define CAN_START_FROM_OLD_COPY \
+  (CAN_LOSE_DISK && (!LIMITS_FAULTS || set_size[old_copy_nodes | BIT(self)] <= MAX_OLD_COPIES))
+#define CAN_ERASE_LOG \
+  (logs[self] != 0 && !HAS(COMMITTED_ENTRY.voters, self) && HAS(losable_nodes, self))
+
+#define IS_LIMITED_LIST(entry_id) \
+  (IS_PREFIX(committed_id, entry_id) || \
+   (LIMITS_PREVIOUS_LIST && entry_id == COMMITTED_ENTRY.previous_list_id && \
+    entries[entry_id].voters < COMMITTED_ENTRY.voters))
+#define TOLERATES_ANOTHER_LOSS(voters) (2 * (set_size[lost_nodes & voters] + 1) < set_size[voters])
+
+inline update_losable_nodes() {
+  losable_nodes = FIRST_NODES(COMMITTED_ENTRY.node_count);
+  losable_nodes = (HAS_FAULTS_DURING_CHANGES || ARE_CHANGES_DONE -> losable_nodes : 0);
+  for (cursor_id : COMMITTED_ENTRY.previous_list_id .. newest_id) {
+    if
+    :: LIMITS_FAULTS && IS_LIMITED_LIST(cursor_id) &&
+       !TOLERATES_ANOTHER_LOSS(entries[cursor_id].voters) ->
+      losable_nodes = losable_nodes & (lost_nodes | ~entries[cursor_id].voters)
+    :: else
+    fi
+  }
+}
+
+inline become_follower(node) {
+  REMOVE(leaders, node);
+  REMOVE(serving_leaders, node);
+  acknowledgers[node] = 0;
+  recovery_voters[node] = 0;
+  if
+  :: candidate == node ->
+    candidate = NO_NODE;
+    is_recovery_candidate = false;
+    granted_votes = 0;
+    intact_votes = 0;
+    unrestarted_voters = 0
+  :: else
+  fi
+}
+
+/* The votes and acknowledgements that the previous boot has sent still count. */
+inline restart_node() {
+  become_follower(self);
+#if REJOINS_AFTER_RESTART
+  REMOVE(active_nodes, self);
+#endif
+  REMOVE(unrestarted_voters, self);
+  refused_candidates[self] = 0;
+  for (peer : 0 .. NODE_COUNT - 1) { REMOVE(recovery_voters[peer], self) }
+  if
+  :: census_holder == self || (CENSUS_FOLLOWS_VOTER_BOOTS && census_holder != NO_NODE &&
+                               HAS(LAST_ENTRY(census_holder).voters, self)) ->
+    census_holder = NO_NODE
+  :: else
+  fi
+}
+
+/* The node need not have stored the map that shows its removal, so its record does not advance. */
+inline erase_log() {
+  restart_node();
+  logs[self] = 0;
+  terms[self] = 0;
+  REMOVE(joined_nodes, self);
+  INSERT(lost_nodes, self)
+}
+
+/* The node gets the oldest map and record that any seed can have. */
+inline start_from_empty_disk() {
+  erase_log();
+  records[self] = 0;
+  maps[self] = 0;
+  REMOVE(confirmed_nodes, self);
+  REMOVE(old_copy_nodes, self);
+  disk_fault_count = disk_fault_count + (MAX_DISK_FAULTS != 0)
+}
+
+/* The copy has any log that lists the node as a voter, or no log. It has the oldest map and
+ * record, and claims to be intact and confirmed. */
+#define CHOOSE_OLD_LOG CHOOSE_VALUE(0, newest_id, choice == 0 || HAS(entries[choice].voters, self))
+inline start_from_old_copy(log_id) {
+  start_from_empty_disk();
+  logs[self] = log_id;
+  terms[self] = entries[log_id].term;
+  INSERT(joined_nodes, self);
+  INSERT(confirmed_nodes, self);
+  old_copy_nodes = old_copy_nodes | (LIMITS_FAULTS << self)
+}

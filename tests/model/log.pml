@@ -1,0 +1,86 @@
+/* The replicated log under restarts, old disks and empty disks: rejoining, elections, the census,
+ * member changes and growth of the map. Each option of run_any_step is one atomic step of one node.
+ * No step is ever forced, so any node can be down or unreachable for any time.
+ *
+ * Assertions within the fault model: leader_has_acknowledged_entries, term_has_one_leader and
+ * commit_extends_history. Beyond it: log_contains_evidence. */
+
+#include "parameters.pml"
+#include "state.pml"
+#include "faults.pml"
+#include "replication.pml"
+#include "census.pml"
+#include "election.pml"
+
+/* The verifier prints only when it replays a counterexample. */
+#define RUN_ACTION(action) \
+  printf("step: node=%d choice=%d ", self, choice); printf(#action); printf("\n"); action; skip
+#define STEP(guard, action) d_step { (guard) -> RUN_ACTION(action) }
+#define CHOICE_STEP(guard, choose, action) (guard) -> choose; d_step { RUN_ACTION(action) }
+#define NODE_STEP(guard, predicate, action) \
+  CHOOSE_NODE(guard, predicate); d_step { RUN_ACTION(action) }
+
+inline run_any_step() {
+  if
+  :: STEP(newest_id == 0, initialize_state())
+
+  :: STEP(CAN_LOSE_DISK, start_from_empty_disk())
+  :: CHOICE_STEP(CAN_START_FROM_OLD_COPY, CHOOSE_OLD_LOG, start_from_old_copy(choice))
+#if HAS_LOG_ERASURE
+  :: STEP(CAN_ERASE_LOG, erase_log())
+#endif
+#if HAS_INTACT_RESTARTS
+  :: STEP(IS_IN_CLUSTER(self), restart_node())
+#endif
+
+  :: NODE_STEP(IS_LEADER, NEEDS_ENTRIES, replicate_log(choice))
+  :: NODE_STEP(IS_LEADER, CAN_ADMIT, admit_member(choice))
+  :: NODE_STEP(CAN_PROPOSE_LIST, CAN_ADD, add_voter(choice))
+  :: NODE_STEP(CAN_PROPOSE_LIST, CAN_REMOVE, remove_voter(choice))
+  :: STEP(CAN_PROPOSE_LIST && CAN_END_CHANGE, end_change())
+#if MAX_WRITES > 0
+  :: STEP(IS_LEADER && write_count < MAX_WRITES, propose_write())
+#endif
+
+  :: STEP(IS_IN_CLUSTER(self) && NEEDS_CONFIRMATION(self), confirm_node())
+  :: CHOICE_STEP(IS_LEADER && list_count < MAX_LISTS && stored_list_id != COMMITTED_ENTRY.list_id,
+                 CHOOSE_WITNESSES, store_list_on_majority(choice))
+#if HAS_EARLY_STORES
+  :: STEP(IS_IN_CLUSTER(self), ADVANCE_STORED_ID(records[self], committed_id))
+#endif
+
+#if INITIAL_NODE_COUNT < NODE_COUNT
+  :: CHOICE_STEP(IS_LEADER && CAN_PROPOSE_JOIN, CHOOSE_NODE_COUNT, propose_join(choice))
+  :: CHOICE_STEP(IS_LEADER && stored_node_count < COMMITTED_ENTRY.node_count,
+                 CHOOSE_WITNESSES, store_map_on_majority(choice))
+  :: STEP(IS_LEADER && CAN_PROPOSE_ESTABLISHMENT, propose_establishment())
+#endif
+
+  :: CHOICE_STEP(CAN_CAMPAIGN && WINS_ORDINARY_ELECTION, CHOOSE_UNREACHABLE_VOTERS,
+                 run_ordinary_election())
+  :: STEP(CAN_CAMPAIGN && WINS_RECOVERY_PRE_VOTE, run_recovery_election())
+#if HAS_EARLY_CENSUS
+  :: STEP(CAN_CAMPAIGN && census_holder == NO_NODE, run_early_census())
+#endif
+#if MAX_CANDIDACIES > 0
+  :: STEP(CAN_START_CANDIDACY && HAS(active_nodes, self), start_candidacy(false))
+  :: STEP(CAN_START_CANDIDACY && WINS_RECOVERY_PRE_VOTE, start_recovery_candidacy())
+  :: STEP(CAN_VOTE, vote_for_candidate())
+  :: STEP(HAS_WON_CANDIDACY, win_candidacy())
+#endif
+  fi
+}
+
+active [NODE_COUNT] proctype run_node() {
+  do
+  :: atomic {
+      run_any_step();
+      skip; /* A d_step cannot be the target of a jump. */
+      d_step {
+        advance_commit_index();
+        update_losable_nodes();
+        choice = 0
+      }
+    }
+  od
+}

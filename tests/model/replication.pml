@@ -1,0 +1,149 @@
+/* The leader's steps: replication, commitment, admission, member changes and map changes. */
+
+hidden byte commit_extends_history;
+
+#define IS_LEADER HAS(leaders, self)
+#define IS_IN_SYNC(node) (logs[node] == logs[self] && terms[node] == terms[self])
+#define CAN_COMPLETE_ROUND \
+  (acknowledgers[self] == 0 && IS_MAJORITY(FILTER_NODES(IS_IN_SYNC) & active_nodes, OWN_VOTERS))
+/* A node drops the messages of a history that diverges from its record. */
+#define ACCEPTS_LEADER(node) \
+  (node != self && terms[node] <= terms[self] && \
+   (IS_PREFIX(records[node], logs[self]) || LIMITS_FAULTS))
+/* Raft::CanChangeMembers, and the gate. */
+#define CAN_PROPOSE_LIST \
+  (list_count < MAX_LISTS && HAS(serving_leaders, self) && \
+   IS_PREFIX(LAST_ENTRY(self).list_id, stored_list_id) && \
+   (HAS_CHANGES_DURING_GROWTH || (COMMITTED_ENTRY.node_count == NODE_COUNT && \
+                                  COMMITTED_ENTRY.established_count > INITIAL_NODE_COUNT)))
+#define CAN_PROPOSE_ESTABLISHMENT \
+  (stored_node_count > LAST_ENTRY(self).established_count && \
+   stored_node_count <= LAST_ENTRY(self).node_count && establishment_count < MAX_JOINS && \
+   (!ESTABLISHES_WHOLE_MAP || stored_node_count == LAST_ENTRY(self).node_count))
+
+inline append_entry() {
+  newest_id++;
+  entries[newest_id].prefix_ids = LAST_ENTRY(self).prefix_ids | BIT(newest_id);
+  entries[newest_id].parent_id = logs[self];
+  entries[newest_id].log_index = LAST_ENTRY(self).log_index + 1;
+  entries[newest_id].term = terms[self];
+  entries[newest_id].timeline = LAST_ENTRY(self).timeline;
+  entries[newest_id].voters = LAST_ENTRY(self).voters;
+  entries[newest_id].list_id = LAST_ENTRY(self).list_id;
+  entries[newest_id].previous_list_id = LAST_ENTRY(self).previous_list_id;
+  entries[newest_id].map_id = LAST_ENTRY(self).map_id;
+  entries[newest_id].node_count = LAST_ENTRY(self).node_count;
+  entries[newest_id].established_count = LAST_ENTRY(self).established_count;
+  logs[self] = newest_id;
+  acknowledgers[self] = BIT(self)
+}
+
+inline advance_commit_index() {
+  if
+  :: IS_MAJORITY(acknowledgers[self], OWN_VOTERS) ->
+    acknowledgers[self] = 0;
+    INSERT(serving_leaders, self);
+    if
+    :: !IS_PREFIX(logs[self], committed_id) ->
+      commit_extends_history = !LIMITS_FAULTS || IS_PREFIX(committed_id, logs[self]);
+      assert(commit_extends_history);
+      committed_id = logs[self]
+    :: else
+    fi
+  :: else
+  fi
+}
+
+inline finish_rejoining(node) {
+  INSERT(active_nodes, node);
+  INSERT(joined_nodes, node);
+  REMOVE(lost_nodes, node);
+  REMOVE(recovery_voters[self], node)
+}
+
+inline copy_log(follower) {
+  become_follower(follower);
+  if
+  :: census_holder == follower && LAST_ENTRY(follower).list_id != LAST_ENTRY(self).list_id ->
+    census_holder = NO_NODE
+  :: else
+  fi;
+  logs[follower] = logs[self];
+  terms[follower] = terms[self];
+  refused_candidates[follower] = 0
+}
+
+#define NEEDS_ENTRIES(node) \
+  (HAS(OWN_VOTERS, node) && !IS_IN_SYNC(node) && ACCEPTS_LEADER(node))
+inline replicate_log(follower) {
+  copy_log(follower);
+  if
+  :: HAS(recovery_voters[self], follower) -> finish_rejoining(follower)
+  :: else
+  fi;
+  if
+  :: HAS(active_nodes, follower) && acknowledgers[self] != 0 ->
+    INSERT(acknowledgers[self], follower)
+  :: else
+  fi
+}
+
+/* A round of an active majority replaces the entry with the boot nonce. */
+#define CAN_ADMIT(node) \
+  (HAS(OWN_VOTERS & ~active_nodes, node) && ACCEPTS_LEADER(node) && CAN_COMPLETE_ROUND)
+inline admit_member(follower) {
+  copy_log(follower);
+  finish_rejoining(follower)
+}
+
+inline propose_list(changed_voters) {
+  list_count++;
+  append_entry();
+  entries[newest_id].voters = entries[newest_id].voters ^ (changed_voters);
+  entries[newest_id].previous_list_id = entries[newest_id].list_id;
+  entries[newest_id].list_id = newest_id
+}
+
+#define CAN_ADD(node) \
+  (!HAS(OWN_VOTERS, node) && set_size[OWN_VOTERS] < MAX_VOTERS && IS_IN_CLUSTER(node) && \
+   (HAS_ANY_CHANGE_ORDER || (2 * OWN_VOTERS) >> (node) == 1) && ACCEPTS_LEADER(node) && \
+   CAN_COMPLETE_ROUND)
+inline add_voter(learner) {
+  admit_member(learner);
+  propose_list(BIT(learner))
+}
+
+#define CAN_REMOVE(node) \
+  (HAS(OWN_VOTERS, node) && node != self && set_size[OWN_VOTERS] > MIN_VOTERS && \
+   (HAS_ANY_CHANGE_ORDER || (OWN_VOTERS & ~BIT(self) & FIRST_NODES(node)) == 0) && \
+   (!LIMITS_FAULTS || IS_MINORITY(lost_nodes, OWN_VOTERS ^ BIT(node))))
+inline remove_voter(voter) { propose_list(BIT(voter)) }
+
+/* The list that ends a change has the same voters. It is modelled only where it raises the number
+ * of tolerated losses: after an addition that made the voter count odd. */
+#define CAN_END_CHANGE \
+  (set_size[OWN_VOTERS] % 2 == 1 && entries[LAST_ENTRY(self).previous_list_id].voters < OWN_VOTERS)
+inline end_change() { propose_list(0) }
+
+inline propose_write() {
+  write_count++;
+  append_entry()
+}
+
+#define CAN_PROPOSE_JOIN (join_count < MAX_JOINS && LAST_ENTRY(self).node_count < NODE_COUNT)
+#define CHOOSE_NODE_COUNT \
+  CHOOSE_VALUE((join_count + 1 == MAX_JOINS -> NODE_COUNT : LAST_ENTRY(self).node_count + 1), \
+               NODE_COUNT, true)
+inline propose_join(new_node_count) {
+  join_count++;
+  append_entry();
+  entries[newest_id].map_id = newest_id;
+  entries[newest_id].node_count = new_node_count
+}
+
+inline propose_establishment() {
+  establishment_count++;
+  append_entry();
+  entries[newest_id].map_id = newest_id;
+  entries[newest_id].established_count = stored_node_count
+}

@@ -1,0 +1,110 @@
+"""Small configurations of the log's model. Each search is exhaustive or ends at a violation."""
+
+import pytest
+from check_model import check_model
+
+LOST_ENTRY_ASSERTION = "leader_has_acknowledged_entries"
+EVIDENCE_ASSERTION = "log_contains_evidence"
+
+LATE_FAULTS = "HAS_FAULTS_DURING_CHANGES=0"
+ONE_REPLACEMENT = "NODE_COUNT=4 MAX_LISTS=2"
+UNLIMITED_FAULTS = "LIMITS_FAULTS=0 NODE_COUNT=2 FOUNDER_COUNT=1 MAX_LISTS=0 MAX_ELECTIONS=2"
+FORMER_MEMBERS = f"{LATE_FAULTS} MAX_DISK_FAULTS=2 HAS_LOG_ERASURE=0 HAS_RECOVERY_OF_LATER_LISTS=0"
+
+
+def find_violation(configuration):
+    """These searches are short, so the compilation of the verifier dominates their time."""
+    return check_model(configuration.split(), optimization_level=0)
+
+
+def count_steps(result, action):
+    return sum(f" {action}(" in step for step in result.counterexample_steps)
+
+
+def test_release_rules_let_former_members_elect_a_leader():
+    """Two founders are replaced. The three founders then have a stale, an empty and an old disk."""
+    result = find_violation(f"{FORMER_MEMBERS} USES_RELEASE_RULES=1")
+    assert result.violated_assertion == LOST_ENTRY_ASSERTION
+    assert count_steps(result, "remove_voter") == 2
+    assert count_steps(result, "start_from_old_copy") == 1
+    assert count_steps(result, "start_from_empty_disk") == 1
+    assert "run_recovery_election" in result.counterexample_steps[-1]
+
+
+def test_release_rules_let_former_members_commit_a_second_history():
+    result = find_violation(
+        f"{FORMER_MEMBERS} {ONE_REPLACEMENT} USES_RELEASE_RULES=1 MAX_ELECTIONS=1 "
+        "ASSERTS_LEADER_LOG=0 ASSERTS_LEADER_TERM=0"
+    )
+    assert result.violated_assertion == "commit_extends_history"
+
+
+def test_forgotten_vote_elects_two_leaders_in_a_term_without_rejoining():
+    result = find_violation(
+        "NODE_COUNT=3 MAX_LISTS=0 MAX_CANDIDACIES=1 REJOINS_AFTER_RESTART=0 ASSERTS_LEADER_LOG=0"
+    )
+    assert result.violated_assertion == "term_has_one_leader"
+
+
+SAFE_CONFIGURATIONS = {
+    "two_replacements": f"{LATE_FAULTS} MINIMIZES_RECORDS=1",  # Includes FORMER_MEMBERS.
+    "faults_during_a_replacement": "MAX_LISTS=2 MINIMIZES_RECORDS=1",
+    "early_census": f"{ONE_REPLACEMENT} {LATE_FAULTS} HAS_EARLY_CENSUS=1",
+    "leader_change": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_ELECTIONS=1 MINIMIZES_RECORDS=1",
+    "delayed_votes": "NODE_COUNT=3 MAX_LISTS=0 MAX_WRITES=1 MAX_CANDIDACIES=1 "
+    "HAS_INTACT_RESTARTS=1 MINIMIZES_RECORDS=1",
+    "one_to_three_voters": "NODE_COUNT=3 FOUNDER_COUNT=1 MAX_VOTERS=3 HAS_ANY_CHANGE_ORDER=1 "
+    "HAS_INTACT_RESTARTS=1 MINIMIZES_RECORDS=1",
+    "joining_node": f"{ONE_REPLACEMENT} {LATE_FAULTS} INITIAL_NODE_COUNT=3 MINIMIZES_RECORDS=1",
+    "unlimited_faults": f"{UNLIMITED_FAULTS} MAX_WRITES=1 HAS_EARLY_STORES=1",
+}
+
+
+@pytest.mark.parametrize("name", SAFE_CONFIGURATIONS)
+def test_exhaustive_search_finds_no_violation(name):
+    result = check_model(SAFE_CONFIGURATIONS[name].split())
+    assert result.violated_assertion is None, "\n".join(result.counterexample_steps)
+
+
+def test_recovery_election_with_a_lost_disk_is_reachable_after_two_replacements():
+    """A model that never completed a member change or a census would also have no violation."""
+    result = find_violation(f"{LATE_FAULTS} REPORTS_RECOVERY=1")
+    assert result.violated_assertion == "recovery_is_unreachable"
+
+
+CONFIGURATIONS_BY_RULE = {
+    "GATES_MEMBER_CHANGES": f"{LATE_FAULTS} MAX_DISK_FAULTS=1",
+    "COUNTS_ONLY_CONFIRMED": f"{LATE_FAULTS} MAX_DISK_FAULTS=2",
+    "CENSUS_HAS_MARGIN": f"{LATE_FAULTS} MAX_DISK_FAULTS=1 MAX_LISTS=3",
+    "COMPARES_EVIDENCE": f"{ONE_REPLACEMENT} {LATE_FAULTS}",
+    "CENSUS_FOLLOWS_VOTER_BOOTS": SAFE_CONFIGURATIONS["early_census"],
+    "RECORD_HAS_TERM": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_DISK_FAULTS=1 MAX_ELECTIONS=1 "
+    "MAX_WRITES=2",
+    "GATES_ESTABLISHMENT": f"{LATE_FAULTS} MAX_DISK_FAULTS=1 MAX_LISTS=2 INITIAL_NODE_COUNT=3",
+    # Clauses of the fault model.
+    "LIMITS_PREVIOUS_LIST": "NODE_COUNT=3 FOUNDER_COUNT=2 MAX_LISTS=2",
+    "EXCLUDES_FORMER_MAP": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_DISK_FAULTS=2 "
+    "INITIAL_NODE_COUNT=3",
+}
+
+
+@pytest.mark.parametrize("rule", CONFIGURATIONS_BY_RULE)
+def test_acknowledged_entry_is_lost_without_rule(rule):
+    result = find_violation(f"{CONFIGURATIONS_BY_RULE[rule]} {rule}=0")
+    assert result.violated_assertion == LOST_ENTRY_ASSERTION
+
+
+@pytest.mark.parametrize("rule", ["COMPARES_EVIDENCE", "RECORD_HAS_TIMELINE"])
+def test_evidence_is_ignored_beyond_the_fault_model_without_rule(rule):
+    result = find_violation(f"{UNLIMITED_FAULTS} {rule}=0")
+    assert result.violated_assertion == EVIDENCE_ASSERTION
+
+
+def test_search_that_exceeds_the_memory_limit_is_an_error():
+    with pytest.raises(RuntimeError, match="is incomplete"):
+        check_model([], memory_limit_mib=176, optimization_level=0)
+
+
+def test_unknown_parameter_is_an_error():
+    with pytest.raises(ValueError, match="MAX_LIST=2"):
+        check_model(["MAX_LIST=2"])
