@@ -41,6 +41,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [backlog-limit](backlog-limit.md): How many updates may await their epoch
 - [slot-loads](slot-loads.md): Slot loads that restarted forever
 - [rejoining](rejoining.md): Members that return with an old or empty disk
+- [one-history](one-history.md): Timelines, witnesses and the census against a second history
 - [corruption-repair](corruption-repair.md): When a log member removes the records after corrupt bytes
 - [member-changes](member-changes.md): Adding and removing log members
 - [segment-format](segment-format.md): Distinguishing a torn tail from corruption

@@ -96,7 +96,8 @@ class NodeSignals {
   NodeCredentials& credentials_;
 };
 
-[[noreturn]] void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
+// Returns only if the node must join again.
+void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
   const Address address{server.GetNodeId(), ServiceKind::kGateway};
   std::optional<NodeRoles> last_roles;
   std::optional<int> signal_number;
@@ -117,7 +118,9 @@ class NodeSignals {
   std::_Exit(EXIT_SUCCESS);
 } catch (const RemovedError& error) {
   server.PrepareForExit();
-  ExitAfterRemoval(error);
+  if (!server.HasProvisionalId()) ExitAfterRemoval(error);
+  WriteLogLine(Severity::kWarning, {server.GetNodeId(), ServiceKind::kGateway},
+               "a seed with an old map has given this node the id of a removed one; joining again");
 }
 
 }  // namespace
@@ -127,10 +130,13 @@ void RunNode(const NodeServerOptions& options) try {
   NodeCredentials credentials;
   NodeSignals signals(options.security.directory, credentials);
   credentials = LoadNodeCredentials(options.security, options.runtime.listen_address);
-  NodeServer server(options, credentials, [&] {
-    if (signals.WaitForStopSignal(Duration::zero(), {kFirstTemporaryId})) std::_Exit(EXIT_SUCCESS);
-  });
-  ServeUntilStopped(server, signals);
+  while (true) {
+    NodeServer server(options, credentials, [&] {
+      if (signals.WaitForStopSignal(Duration::zero(), {kFirstTemporaryId}))
+        std::_Exit(EXIT_SUCCESS);
+    });
+    ServeUntilStopped(server, signals);
+  }
 } catch (const RemovedError& error) {
   ExitAfterRemoval(error);
 }

@@ -1,6 +1,7 @@
 #include "cluster/log_role.h"
 
 #include "cluster/control/controller.h"
+#include "cluster/history/census.h"
 #include "cluster/member/member.h"
 #include "io/disk_task.h"
 
@@ -38,7 +39,8 @@ class LogRole : public Service {
  public:
   LogRole(Runtime& runtime, NodeContext& context)
       : rpc_(runtime),
-        log_(rpc_, context.map.GetPlacement()->log_members(),
+        census_(rpc_, context),
+        log_(rpc_, context.witness, census_, context.map.GetPlacement()->log_members(),
              GetLogClients(*context.map.GetPlacement(), context.options),
              GetLogOptions(context.options, GetRoles(*FindNode(*context.map.GetPlacement(),
                                                                runtime.GetAddress().node)))),
@@ -85,6 +87,7 @@ class LogRole : public Service {
 
   std::shared_ptr<const wire::Placement> placement_;
   Rpc rpc_;
+  Census census_;
   LogService log_;
   Reconciler reconciler_;
   Controller controller_;

@@ -2,18 +2,37 @@
 
 #include "cluster/forest_service.h"
 #include "cluster/gateway/gateway.h"
+#include "cluster/history/fenced_service.h"
 #include "cluster/log_role.h"
 #include "cluster/slot/shard_service.h"
 
 namespace spantree {
+namespace {
 
-Node::Node(const ClusterOptions& options, wire::JoinRequest identity, wire::Placement placement)
-    : context_{options, std::move(identity), ClusterMap(std::move(placement))},
-      published_view_(std::make_unique<PublishedView>()) {}
+NodeContext CreateContext(const ClusterOptions& options, wire::JoinRequest identity,
+                          Membership membership) {
+  membership.history.set_cluster_id(membership.placement.cluster_id());
+  return {options, std::move(identity), membership.is_founder,
+          ClusterMap(std::move(membership.placement)),
+          Witness(std::move(membership.history), membership.is_confirmed)};
+}
+
+}  // namespace
+
+Node::Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership)
+    : context_(CreateContext(options, std::move(identity), std::move(membership))),
+      published_view_(std::make_unique<PublishedView>(context_.witness)) {}
 
 Node::~Node() = default;
 
 std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
+  const ServiceKind kind = runtime.GetAddress().service;
+  const bool holds_replicas = kind == ServiceKind::kForest || kind == ServiceKind::kShard;
+  return std::make_unique<FencedService>(runtime, context_.witness, holds_replicas,
+                                         std::bind_front(&Node::CreateUnfencedService, this));
+}
+
+std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t generation) {
   switch (runtime.GetAddress().service) {
     case ServiceKind::kLog: {
       auto log = std::make_unique<LogRoleStarter>(runtime, context_);
@@ -21,6 +40,7 @@ std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
       return log;
     }
     case ServiceKind::kForest:
+      published_view_->StartGeneration(generation);
       return std::make_unique<ForestService>(runtime, context_, *published_view_);
     case ServiceKind::kShard:
       return std::make_unique<ShardService>(runtime, context_);

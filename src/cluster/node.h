@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "cluster/control/membership_file.h"
 #include "cluster/gateway/api.h"
 #include "cluster/topology/cluster_map.h"
 
@@ -15,8 +16,7 @@ class PublishedView;
 // Must outlive the services that it creates.
 class Node {
  public:
-  // `placement` is the newest map that the node knows at its start.
-  Node(const ClusterOptions& options, wire::JoinRequest identity, wire::Placement placement);
+  Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership);
   ~Node();
 
   // Creates and starts the service runtime.GetAddress().service. Call it on that service's thread,
@@ -36,9 +36,12 @@ class Node {
                                                Version min_version) const;
 
   const ClusterMap& map() const { return context_.map; }
+  const Witness& witness() const { return context_.witness; }
   const PublishedView& published_view() const { return *published_view_; }
 
  private:
+  std::unique_ptr<Service> CreateUnfencedService(Runtime& runtime, uint64_t generation);
+
   NodeContext context_;
   std::unique_ptr<PublishedView> published_view_;
   Api* api_ = nullptr;

@@ -8,7 +8,8 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kMagic = 0x54504b434e415053;  // "SPANCKPT"
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersionWithoutHistory = 1;
 constexpr uint64_t kEndMarker = ~uint64_t{0};
 
 // Every format version starts with this, so that an older program can tell it from a damaged file.
@@ -35,6 +36,7 @@ uint64_t ComputeBlockChecksum(uint64_t previous_checksum, uint64_t byte_count,
 }
 
 void WriteContents(TemporaryFile& file, const CheckpointHeader& checkpoint,
+                   const wire::History& history,
                    const std::function<void(const BlockSink&)>& write_blocks) {
   uint64_t offset = 0;
   const auto append_bytes = [&](std::string_view bytes) {
@@ -51,7 +53,9 @@ void WriteContents(TemporaryFile& file, const CheckpointHeader& checkpoint,
     append_bytes(GetStructBytes(BlockHeader{byte_count, checksum}));
     append_bytes(block);
   };
-  write_blocks([&](std::string_view block) { append_block(block.size(), block); });
+  const BlockSink sink = [&](std::string_view block) { append_block(block.size(), block); };
+  sink(history.SerializeAsString());
+  write_blocks(sink);
   append_block(kEndMarker, "");
 }
 
@@ -59,10 +63,11 @@ void WriteContents(TemporaryFile& file, const CheckpointHeader& checkpoint,
 
 void WriteCheckpoint(FileSystem& file_system, const std::string& name,
                      const CheckpointHeader& header,
-                     const std::function<void(const BlockSink&)>& write_blocks) {
+                     const std::function<void(const BlockSink&)>& write_blocks,
+                     const wire::History& history) {
   TemporaryFile file(file_system, name);
   try {
-    WriteContents(file, header, write_blocks);
+    WriteContents(file, header, history, write_blocks);
     file.Commit(name);
   } catch (...) {
     file.Discard();
@@ -92,12 +97,16 @@ CheckpointReader::CheckpointReader(std::shared_ptr<File> file, std::string name)
   if (header.checksum != ComputeHeaderChecksum(header)) {
     ThrowCorruptionError("header checksum mismatch");
   }
-  if (header.format_version != kFormatVersion) {
+  if (header.format_version != kFormatVersion &&
+      header.format_version != kFormatVersionWithoutHistory) {
     throw InputError(fmt::format("file {} has format version {}, but this program reads version {}",
                                  name_, header.format_version, kFormatVersion));
   }
   header_ = header.checkpoint;
   checksum_ = header.checksum;
+  if (header.format_version == kFormatVersionWithoutHistory) return;
+  const std::optional<std::string> block = ReadBlock();
+  if (!block || !history_.ParseFromString(*block)) ThrowCorruptionError("invalid history");
 }
 
 std::optional<std::string> CheckpointReader::ReadBlock() {

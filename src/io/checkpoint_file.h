@@ -1,9 +1,10 @@
-// A checkpoint file: a versioned header, checksummed blocks and an end marker. Blocking.
+// A checkpoint file: a versioned header, a history, checksummed blocks and an end marker. Blocking.
 #pragma once
 
 #include "graph/background.h"
 #include "graph/ids.h"
 #include "io/file_system.h"
+#include "wire/history.pb.h"
 
 namespace spantree {
 
@@ -16,15 +17,17 @@ struct CheckpointHeader {
 
 // Replaces the file `name` atomically and durably with the blocks that `write_blocks` produces.
 // On IoError the previous checkpoint stays, and no temporary file does. (If only the final
-// directory sync fails, the new one is visible but not yet durable.)
+// directory sync fails, the new one is visible but not yet durable.) `history` contains the state
+// in the blocks.
 void WriteCheckpoint(FileSystem& file_system, const std::string& name,
                      const CheckpointHeader& header,
-                     const std::function<void(const BlockSink&)>& write_blocks);
+                     const std::function<void(const BlockSink&)>& write_blocks,
+                     const wire::History& history = {});
 
 // Removes the temporary files that a crash has left.
 void RemoveIncompleteCheckpoints(FileSystem& file_system);
 
-// Throws CorruptionError for a damaged or incomplete file. Another format version is an InputError,
+// Throws CorruptionError for a damaged or incomplete file. A later format version is an InputError,
 // which terminates a node instead of making it replace the file.
 class CheckpointReader {
  public:
@@ -35,6 +38,8 @@ class CheckpointReader {
   CheckpointReader(std::shared_ptr<File> file, std::string name);
 
   const CheckpointHeader& header() const { return header_; }
+  // Empty in format version 1.
+  const wire::History& history() const { return history_; }
   // Of everything read so far.
   uint64_t checksum() const { return checksum_; }
   // Returns nullopt after the last block.
@@ -51,6 +56,7 @@ class CheckpointReader {
   uint64_t checksum_ = 0;  // Of the previous block, or of the header.
   bool is_at_end_ = false;
   CheckpointHeader header_;
+  wire::History history_;
 };
 
 }  // namespace spantree

@@ -11,10 +11,13 @@ struct OpenedFile {
   wire::Message offer;
 };
 
-OpenedFile OpenCheckpointFile(FileSystem& file_system, const std::string& name) {
+OpenedFile OpenCheckpointFile(FileSystem& file_system, const std::string& name,
+                              const CheckpointServer::Filter& can_offer) {
   OpenedFile opened{file_system.OpenFile(name)};
   if (!opened.file) throw IoError(fmt::format("checkpoint {} does not exist", name));
-  const CheckpointHeader header = CheckpointReader(opened.file, name).header();
+  const CheckpointReader reader(opened.file, name);
+  if (!can_offer(reader)) throw IoError(fmt::format("checkpoint {} is of another history", name));
+  const CheckpointHeader& header = reader.header();
   wire::CheckpointOffer& offer = *opened.offer.mutable_checkpoint()->mutable_offer();
   offer.set_epoch(header.epoch.value);
   offer.set_version(header.version.value);
@@ -63,8 +66,8 @@ void CheckpointServer::OpenFile(const Caller& caller, uint64_t transfer_id,
   ScheduleExpiry(transfer_id);
   RunDiskTask<OpenedFile>(
       runtime, wire::NOT_FOUND,
-      [&file_system = runtime.GetFileSystem(), name] {
-        return OpenCheckpointFile(file_system, name);
+      [&file_system = runtime.GetFileSystem(), name, can_offer = can_offer_] {
+        return OpenCheckpointFile(file_system, name, can_offer);
       },
       pin.lifetime.Guard([this, &pin, caller, transfer_id](Result<OpenedFile> opened) {
         if (!opened) {

@@ -21,7 +21,10 @@ class CheckpointServer {
  public:
   static constexpr size_t kMaxPinCount = 64;
 
-  explicit CheckpointServer(Rpc& rpc) : rpc_(rpc) {}
+  // Runs on another thread.
+  using Filter = std::function<bool(const CheckpointReader&)>;
+
+  CheckpointServer(Rpc& rpc, Filter can_offer) : rpc_(rpc), can_offer_(std::move(can_offer)) {}
 
   void HandleRequest(const Caller& caller, const wire::CheckpointMessage& request);
 
@@ -42,6 +45,7 @@ class CheckpointServer {
   void ReleasePin(uint64_t transfer_id);
 
   Rpc& rpc_;
+  const Filter can_offer_;
   std::map<uint64_t, Pin> pins_;  // By transfer id.
 };
 

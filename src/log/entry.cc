@@ -27,8 +27,9 @@ std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded) {
   if (encoded.empty()) return std::make_shared<const Snapshot>();
   wire::LogSnapshot snapshot;
   SPANTREE_CHECK(snapshot.ParseFromString(encoded), "byte_count={}", encoded.size());
-  return std::make_shared<const Snapshot>(Snapshot{
-      DecodeStruct<EntryHeader>(snapshot.last_header()), std::move(encoded), snapshot.members()});
+  return std::make_shared<const Snapshot>(
+      Snapshot{DecodeStruct<EntryHeader>(snapshot.last_header()), std::move(encoded),
+               snapshot.members(), snapshot.history()});
 }
 
 wire::LogPosition EncodePosition(LogPosition position) {

@@ -74,6 +74,7 @@ struct Snapshot {
   EntryHeader last_header;
   std::string encoded;       // A wire::LogSnapshot; empty for the initial state.
   wire::LogMembers members;  // A copy from `encoded`.
+  wire::History history;     // The same.
 };
 
 // Returns the entry that follows `previous` and changes neither version nor epoch.

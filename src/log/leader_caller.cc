@@ -55,6 +55,10 @@ void LeaderCaller::UpdateMembers(const wire::LogMembers& members) {
 
 void LeaderCaller::HandleHint(NodeId sender, const wire::LeaderHint& hint) {
   UpdateMembers(hint.members());
+  if (!hint.wait_reason().empty()) {
+    wait_reason_ = hint.wait_reason();
+    wait_reason_time_ = GetTime();
+  }
   if (!IsLogMember(members_, sender) && leader_ != sender) return;
   const bool is_from_leader = hint.term() != 0 && hint.leader() == sender;
   const bool was_silent = !leader_ || GetTime() - last_contact_time_ > kMaxSilenceBeforeWrite;
@@ -163,8 +167,10 @@ void LeaderCaller::HandleTick() {
 std::optional<Error> LeaderCaller::CheckDeadlines(const OpenCall& call) const {
   const TimePoint now = GetTime();
   if (now - std::max(call.start_time, last_contact_time_) >= kNoLeaderTimeout) {
-    return Error{wire::UNAVAILABLE, fmt::format("no log leader was reachable for {} ms",
-                                                kNoLeaderTimeout.count() / 1000)};
+    return Error{
+        wire::UNAVAILABLE,
+        fmt::format("no log leader was reachable for {} ms{}", kNoLeaderTimeout.count() / 1000,
+                    wait_reason_time_ >= call.start_time ? "; " + wait_reason_ : "")};
   }
   if (now - call.start_time >= kLeaderCallTimeout) {
     return Error{wire::UNAVAILABLE,

@@ -67,6 +67,8 @@ class LeaderCaller {
   uint64_t term_ = 0;
   TimePoint last_contact_time_;  // When a leader last answered as the leader.
   TimePoint next_query_time_;
+  std::string wait_reason_;  // The last one that a member has given.
+  TimePoint wait_reason_time_ = TimePoint::min();
   std::map<uint64_t, OpenCall> calls_;  // In call order, which resending preserves.
   uint64_t last_call_id_ = 0;
   bool is_tick_scheduled_ = false;

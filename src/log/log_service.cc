@@ -1,18 +1,36 @@
 #include "log/log_service.h"
 
+#include "io/diverged_file.h"
 #include "io/logging.h"
 #include "log/messages.h"
 #include "log/replica.h"
 
 namespace spantree {
+namespace {
 
-LogService::LogService(Rpc& rpc, wire::LogMembers known_members, std::vector<Address> subscribers,
+// The next recovery runs after this, on the same lane.
+void RenameDivergedLog(Runtime& runtime) {
+  LogWarning(runtime, "the log belongs to another history; its files get the suffix {}",
+             kDivergedSuffix);
+  const auto rename_files = [&files = runtime.GetFileSystem()] {
+    for (const std::string& name : files.ListFiles()) {
+      if (!name.ends_with(kDivergedSuffix)) RenameDivergedFile(files, name);
+    }
+  };
+  runtime.RunInBackground(Lane::kUrgentDisk, rename_files, [] {});
+}
+
+}  // namespace
+
+LogService::LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
+                       wire::LogMembers known_members, std::vector<Address> subscribers,
                        const LogOptions& options)
-    : context_(std::make_unique<ReplicaContext>(
-          ReplicaContext{rpc, std::move(known_members), std::move(subscribers), options})) {
+    : context_(std::make_unique<ReplicaContext>(ReplicaContext{
+          rpc, witness, authority, std::move(known_members), std::move(subscribers), options})) {
   // Corruption found while running is repaired as it is after a restart: recovery keeps the valid
   // prefix, and the member rejoins. The operator's override does not extend to that.
-  context_->handle_corruption = [this] {
+  context_->restart_replica = [this](LogValidity validity) {
+    if (validity == LogValidity::kDiverged) RenameDivergedLog(context_->rpc.runtime());
     context_->options.force_recovery = false;
     StartReplica();
   };
@@ -99,6 +117,10 @@ void LogService::ProposeTruncation(Version version, Epoch epoch, uint64_t placem
 void LogService::ChangeMembers(const std::vector<NodeId>& target) {
   if (!replica_) return;
   replica_->UseRaft([&](Raft& raft) { raft.ChangeMembers({target.begin(), target.end()}); });
+}
+
+void LogService::SetWitnessedIndex(uint64_t index) {
+  if (replica_) replica_->UseRaft([&](Raft& raft) { raft.SetWitnessedIndex(index); });
 }
 
 void LogService::TransferLeadership(NodeId successor) {

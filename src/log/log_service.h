@@ -9,7 +9,9 @@
 namespace spantree {
 
 class LogDisk;
+class RecoveryAuthority;
 class Replica;
+class Witness;
 struct ReplicaContext;
 
 struct LogStatus {
@@ -29,7 +31,8 @@ class LogService {
   // `known_members` is a committed list, which need not contain this node, or the founders. A new
   // log starts only if all founders have empty logs and know of no committed list.
   // `subscribers` are the services with a LogClient; a new leader announces itself to them.
-  LogService(Rpc& rpc, wire::LogMembers known_members, std::vector<Address> subscribers,
+  LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
+             wire::LogMembers known_members, std::vector<Address> subscribers,
              const LogOptions& options);
   ~LogService();
 
@@ -62,6 +65,8 @@ class LogService {
   // earlier target. Repeat it until GetFinalVoters(GetMembers()) equals `target`. A node's replica
   // must keep running while IsLogMember(GetMembers(), node).
   void ChangeMembers(const std::vector<NodeId>& target);
+  // As Raft::SetWitnessedIndex. Each step of a member change waits for it.
+  void SetWitnessedIndex(uint64_t index);
   // Makes the voter `successor` the leader. Requests wait for at most 300 ms if that fails.
   void TransferLeadership(NodeId successor);
   // While set, new requests that contain a put are refused with `refusal`.

@@ -1,6 +1,7 @@
 #include "log/log_state.h"
 
 #include "graph/array_codec.h"
+#include "log/history.h"
 
 namespace spantree {
 
@@ -21,6 +22,7 @@ LogState::LogState(const Snapshot& snapshot)
   }
   placement_ = state.placement();
   members_ = snapshot.members;
+  history_ = snapshot.history;
   restore_ = state.restore();
   last_delta_hash_ = state.last_delta_hash();
   forced_recovery_count_ = state.forced_recovery_count();
@@ -38,12 +40,13 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   }
   *state.mutable_placement() = placement_;
   *state.mutable_members() = members_;
+  *state.mutable_history() = history_;
   *state.mutable_restore() = restore_;
   state.set_last_delta_hash(last_delta_hash_);
   state.set_forced_recovery_count(forced_recovery_count_);
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
   return std::make_shared<const Snapshot>(
-      Snapshot{last_header_, state.SerializeAsString(), members_});
+      Snapshot{last_header_, state.SerializeAsString(), members_, history_});
 }
 
 wire::LogBounds LogState::GetBounds() const {
@@ -107,6 +110,11 @@ void LogState::ApplyCommand(const Entry& entry) {
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
   if (command.has_members()) members_ = command.members();
+  if (command.has_timeline()) {
+    forced_recovery_count_ +=
+        command.timeline().forced_count() - GetLastTimeline(history_).forced_count();
+    AppendTimeline(history_, command.timeline());
+  }
   if (command.has_create_session()) {
     session_table_.AddSession(SessionId(command.create_session()),
                               {.last_use = entry.header.log_time});

@@ -8,6 +8,10 @@
 
 namespace spantree {
 
+// A forced recovery may lose revisions of the list and of the cluster map that some nodes know, so
+// the next ones skip ahead.
+inline constexpr int kRevisionBitsPerRecovery = 32;
+
 // `founders` is in ascending order.
 inline wire::LogMembers MakeFoundingMembers(const std::vector<NodeId>& founders) {
   wire::LogMembers members;

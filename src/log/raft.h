@@ -7,6 +7,7 @@
 // but counts toward no majority until either
 //  - it stores an entry that a leader appended for this boot and committed without it, or
 //  - it stores the first entry of a leader for which *all* members voted (a recovery election).
+//    That entry starts a timeline, and needs the consent of the rest of the cluster.
 // docs/log.md has the safety argument. Single-threaded.
 #pragma once
 
@@ -17,11 +18,23 @@
 #include "log/members.h"
 #include "log/progress.h"
 #include "log/raft_log.h"
+#include "log/recovery_authority.h"
 #include "log/round_pacer.h"
 
 namespace spantree {
 
 inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(50);
+
+struct RecoveryReview {
+  bool is_permitted = false;
+  uint64_t known_forced_count = 0;  // The highest Timeline::forced_count that the node has seen.
+};
+
+// Why the last pre-vote led to no election.
+struct FailedPreVote {
+  std::vector<NodeId> silent_voters;
+  bool is_unanimous = false;
+};
 
 struct RaftConfig {
   NodeId self = 0;
@@ -29,6 +42,8 @@ struct RaftConfig {
   wire::LogMembers known_members;
   uint64_t boot_nonce = 0;  // Random and nonzero. It also seeds the election timeouts.
   bool force_recovery = false;
+  // Called before a recovery election starts, and again before it is won.
+  std::function<RecoveryReview(const RaftLog&, const RecoveryAttempt&)> review_recovery;
 };
 
 enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
@@ -68,6 +83,10 @@ class Raft {
   void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
   // Takes a committed list from another source. An older one than known_members is ignored.
   void UpdateKnownMembers(const wire::LogMembers& members);
+  // A majority of the cluster's nodes has stored that the entries through `index` are committed.
+  void SetWitnessedIndex(LogIndex index) { witnessed_index_ = index; }
+  // On a rejoining member: the entries after `index` can never be committed.
+  void DiscardEntriesAfter(LogIndex index);
   // `snapshot` covers committed, durable entries.
   void CompactLog(std::shared_ptr<const Snapshot> snapshot) { log_.Compact(std::move(snapshot)); }
   // Entries that await their round stay, so that no commit waits behind catch-up reads.
@@ -82,6 +101,7 @@ class Raft {
   LogIndex commit_index() const { return commit_index_; }
   bool is_rejoining() const { return is_rejoining_; }
   bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
+  const FailedPreVote& failed_pre_vote() const { return failed_pre_vote_; }
   bool IsLeader() const { return role_ == RaftRole::kLeader; }
   bool HasCommittedInTerm() const { return log_.GetHeader(commit_index_).term == term(); }
   // True if this member has a live leader and is at most a few ticks behind it.
@@ -108,7 +128,7 @@ class Raft {
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
   // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
-  // effect while a list is uncommitted, or before this leader has committed in its term.
+  // effect until the last list is witnessed, and this leader has committed in its term.
   void ChangeMembers(const std::set<NodeId>& target);
   // It has no effect unless `successor` is a voter that keeps up, nor within 2 s of a failed one.
   void TransferLeadership(NodeId successor);
@@ -154,7 +174,10 @@ class Raft {
   void CountVotes();
   bool HasActiveMajority() const;
   bool HasRecoveryQuorum() const;
+  RecoveryReview ReviewRecovery() const;
+  bool CanRecover() const;
   bool CanForceRecovery() const;
+  void RecordFailedPreVote();
 
   // raft_follower.cc
   void HandleAppendRequest(NodeId leader, wire::AppendRequest& request);
@@ -164,7 +187,8 @@ class Raft {
   void MeasureLag();
 
   // raft_leader.cc
-  void BecomeLeader();
+  void BecomeLeader(bool is_forced);
+  wire::Timeline MakeTimeline(bool is_forced) const;
   void TrackFollower(NodeId node);
   void ProposeCommand(const wire::LogCommand& command);
   void CheckQuorum();
@@ -210,6 +234,7 @@ class Raft {
   std::optional<NodeId> voted_for_;
   std::optional<wire::VoteResponse> unsent_vote_;  // It waits for the term to be durable.
   std::map<NodeId, Vote> votes_;
+  FailedPreVote failed_pre_vote_;
   std::map<NodeId, uint64_t> recovery_nonces_;  // The voters of a recovery election, or empty.
   // The last recovery election that this member voted in, and the nodes that were voters in all
   // those whose term is above that of the last entry.
@@ -238,6 +263,7 @@ class Raft {
   bool needs_confirmation_ = false;
   RoundPacer pacer_;
   LogIndex catch_up_index_ = 0;
+  LogIndex witnessed_index_ = 0;
   std::optional<Transfer> transfer_;
 };
 

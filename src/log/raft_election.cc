@@ -40,17 +40,30 @@ void Raft::RecordLeaderContact() {
   elapsed_ticks_ = failed_election_count_ = 0;
   timeout_ticks_ = uptime_ticks_ < overload_end_tick_ ? kOverloadTimeoutTicks : kMinTimeoutTicks;
   can_yield_ = true;
+  failed_pre_vote_ = {};
 }
 
 void Raft::AdvanceElectionTimer() {
   if (durable_hard_state_.term != term() && !leader_) return;
   if (++elapsed_ticks_ < timeout_ticks_ + (IsStorageDegraded() ? kDegradedStorageDelayTicks : 0)) {
     if (role_ != RaftRole::kFollower) RequestVotes();
+    CountVotes();  // The review of a recovery may have changed.
   } else if (role_ == RaftRole::kPreCandidate && CanForceRecovery()) {
     StartElection(/*is_recovery=*/true);
   } else {
     if (role_ == RaftRole::kCandidate) ++failed_election_count_;
+    RecordFailedPreVote();
     StartPreVote();
+  }
+}
+
+void Raft::RecordFailedPreVote() {
+  failed_pre_vote_ = {.is_unanimous = role_ == RaftRole::kPreCandidate};
+  if (role_ != RaftRole::kPreCandidate) return;
+  for (const NodeId voter : GetMembers().voters()) {
+    const auto vote = votes_.find(voter);
+    if (vote == votes_.end()) failed_pre_vote_.silent_voters.push_back(voter);
+    failed_pre_vote_.is_unanimous &= vote != votes_.end() && vote->second.response.is_granted();
   }
 }
 
@@ -215,12 +228,14 @@ void Raft::HandleVoteResponse(NodeId voter, const wire::RaftMessage& message) {
 
 void Raft::CountVotes() {
   if (role_ == RaftRole::kPreCandidate) {
-    if (HasActiveMajority() || HasRecoveryQuorum()) StartElection(!HasActiveMajority());
+    if (HasActiveMajority() || CanRecover()) StartElection(!HasActiveMajority());
   } else if (role_ == RaftRole::kCandidate && durable_hard_state_.term == term()) {
-    const bool has_won = recovery_nonces_.empty() ? HasActiveMajority()
-                                                  : votes_.size() == recovery_nonces_.size() &&
-                                                        (HasRecoveryQuorum() || CanForceRecovery());
-    if (has_won) BecomeLeader();
+    if (recovery_nonces_.empty()) {
+      if (HasActiveMajority()) BecomeLeader(/*is_forced=*/false);
+    } else if (votes_.size() == recovery_nonces_.size()) {
+      const bool is_forced = !CanRecover();
+      if (!is_forced || CanForceRecovery()) BecomeLeader(is_forced);
+    }
   }
 }
 
@@ -248,6 +263,17 @@ bool Raft::HasRecoveryQuorum() const {
   return votes_.size() == voter_count &&
          (intact_count >= min_intact_count || founder_count == voter_count);
 }
+
+RecoveryReview Raft::ReviewRecovery() const {
+  RecoveryAttempt attempt{.members_revision = log_.GetMembers(log_.GetLastIndex()).revision(),
+                          .term = term()};
+  for (const auto& [voter, vote] : votes_) {
+    attempt.boots_hash = MixBits(attempt.boots_hash + vote.boot_nonce);
+  }
+  return config_.review_recovery(log_, attempt);
+}
+
+bool Raft::CanRecover() const { return HasRecoveryQuorum() && ReviewRecovery().is_permitted; }
 
 bool Raft::CanForceRecovery() const {
   bool is_forced = false;

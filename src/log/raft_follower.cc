@@ -60,6 +60,15 @@ void Raft::AcceptEntries(wire::AppendRequest& request) {
       std::max<LogIndex>(follower_.received_index, previous.index + request.entries_size());
 }
 
+void Raft::DiscardEntriesAfter(LogIndex index) {
+  // The leader of a forced recovery sends entries that contradict the former history.
+  index = std::max({index, commit_index_, follower_.received_index});
+  if (index >= log_.GetLastIndex()) return;
+  log_.RemoveEntriesAfter(index);
+  follower_ = {};
+  BecomeFollower();
+}
+
 void Raft::RespondToLeader() {
   const LogIndex durable_index = std::min(follower_.received_index, log_.durable_index());
   if (is_rejoining_ && follower_.rejoin_index != 0 && durable_index >= follower_.rejoin_index) {

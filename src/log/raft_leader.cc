@@ -11,19 +11,20 @@ constexpr size_t kMaxRequestBytes = 1 << 20;
 
 }  // namespace
 
-void Raft::BecomeLeader() {
+void Raft::BecomeLeader(bool is_forced) {
   role_ = RaftRole::kLeader;
   leader_ = config_.self;
   failed_election_count_ = 0;
+  failed_pre_vote_ = {};
   FinishRejoining();
   wire::LogCommand command;
-  if (!recovery_nonces_.empty() && !HasRecoveryQuorum()) command.set_forced_recovery(true);
-  // A forced recovery may have lost lists whose revisions the nodes already know.
-  if (log_.GetLastIndex() == 0 || command.forced_recovery()) {
+  if (!recovery_nonces_.empty()) *command.mutable_timeline() = MakeTimeline(is_forced);
+  if (log_.GetLastIndex() == 0 || is_forced) {
     *command.mutable_members() = GetMembers();
     command.mutable_members()->set_commit_index(commit_index_);
     command.mutable_members()->set_revision(
-        std::max(GetMembers().revision(), config_.known_members.revision()) + 1);
+        1 + std::max({GetMembers().revision(), config_.known_members.revision(),
+                      command.timeline().forced_count() << kRevisionBitsPerRecovery}));
   }
   ProposeCommand(command);
   for (const NodeId voter : GetMembers().voters()) TrackFollower(voter);
@@ -35,6 +36,21 @@ void Raft::BecomeLeader() {
   }
   catch_up_index_ = log_.GetLastIndex();
   needs_heartbeat_ = true;
+}
+
+wire::Timeline Raft::MakeTimeline(bool is_forced) const {
+  const EntryHeader& base = log_.GetLastHeader();
+  wire::Timeline timeline = log_.GetTimeline(base.index);
+  timeline.set_number(timeline.number() + 1);
+  timeline.set_id(MixBits(config_.boot_nonce + term()));
+  if (is_forced) {
+    timeline.set_forced_count(
+        std::max(timeline.forced_count(), ReviewRecovery().known_forced_count) + 1);
+  }
+  *timeline.mutable_base_position() = EncodePosition(base.GetPosition());
+  timeline.set_base_epoch(base.epoch.value);
+  timeline.set_base_epoch_version(base.epoch_version.value);
+  return timeline;
 }
 
 void Raft::TrackFollower(NodeId node) {

@@ -1,6 +1,7 @@
 #include "log/raft_log.h"
 
 #include "graph/check.h"
+#include "log/history.h"
 
 namespace spantree {
 namespace {
@@ -16,19 +17,35 @@ RaftLog::RaftLog(std::shared_ptr<const Snapshot> snapshot, std::deque<Entry> dur
       entries_(std::move(durable_entries)),
       durable_index_(GetLastIndex()),
       evicted_index_(durable_index_) {
-  for (const Entry& entry : entries_) RecordMembers(entry);
+  for (const Entry& entry : entries_) RecordCommand(entry);
 }
 
-void RaftLog::RecordMembers(const Entry& entry) {
+void RaftLog::RecordCommand(const Entry& entry) {
   if (entry.header.kind != EntryKind::kCommand) return;
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
   if (command.has_members()) member_lists_[entry.header.index] = command.members();
+  if (command.has_timeline()) timelines_[entry.header.index] = command.timeline();
 }
 
 const wire::LogMembers& RaftLog::GetMembers(LogIndex index) const {
   const auto next = member_lists_.upper_bound(index);
   return next == member_lists_.begin() ? snapshot_->members : std::prev(next)->second;
+}
+
+const wire::Timeline& RaftLog::GetTimeline(LogIndex index) const {
+  const auto next = timelines_.upper_bound(index);
+  return next == timelines_.begin() ? GetLastTimeline(snapshot_->history) : std::prev(next)->second;
+}
+
+wire::History RaftLog::GetHistory(LogIndex index) const {
+  wire::History history = snapshot_->history;
+  for (const auto& [first_index, timeline] : timelines_) {
+    if (first_index <= index) AppendTimeline(history, timeline);
+  }
+  *history.mutable_last_position() = EncodePosition(GetHeader(index).GetPosition());
+  history.set_members_revision(GetMembers(index).revision());
+  return history;
 }
 
 const EntryHeader& RaftLog::GetHeader(LogIndex index) const {
@@ -67,10 +84,14 @@ void RaftLog::Append(Entry entry) {
   SPANTREE_CHECK(index > GetSnapshotIndex() && index <= GetLastIndex() + 1,
                  "index={} snapshot_index={} last_index={}", index, GetSnapshotIndex(),
                  GetLastIndex());
-  while (GetLastIndex() >= index) RemoveLastEntry();
+  RemoveEntriesAfter(index - 1);
   undurable_bytes_ += entry.GetByteCount();
-  RecordMembers(entry);
+  RecordCommand(entry);
   entries_.push_back(std::move(entry));
+}
+
+void RaftLog::RemoveEntriesAfter(LogIndex index) {
+  while (GetLastIndex() > index) RemoveLastEntry();
 }
 
 void RaftLog::RemoveLastEntry() {
@@ -82,6 +103,7 @@ void RaftLog::RemoveLastEntry() {
   }
   entries_.pop_back();
   member_lists_.erase(index);
+  timelines_.erase(index);
   durable_index_ = std::min(durable_index_, index - 1);
   evicted_index_ = std::min(evicted_index_, index - 1);
 }
@@ -94,6 +116,7 @@ void RaftLog::Compact(std::shared_ptr<const Snapshot> snapshot) {
   while (evicted_index_ < index) cached_bytes_ -= GetEntry(++evicted_index_).GetByteCount();
   entries_.erase(entries_.begin(), entries_.begin() + (index - GetSnapshotIndex()));
   member_lists_.erase(member_lists_.begin(), member_lists_.upper_bound(index));
+  timelines_.erase(timelines_.begin(), timelines_.upper_bound(index));
   snapshot_ = std::move(snapshot);
 }
 
@@ -101,6 +124,7 @@ void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   snapshot_ = std::move(snapshot);
   entries_.clear();
   member_lists_.clear();
+  timelines_.clear();
   durable_index_ = 0;
   evicted_index_ = GetSnapshotIndex();
   undurable_bytes_ = cached_bytes_ = 0;

@@ -68,6 +68,9 @@ class RaftLog {
   bool Contains(LogPosition position) const;
   // The last list at or before `index`. Its revision is 0 only if `index` is 0.
   const wire::LogMembers& GetMembers(LogIndex index) const;
+  // These need an `index` from the snapshot's on. The history has no cluster id.
+  const wire::Timeline& GetTimeline(LogIndex index) const;
+  wire::History GetHistory(LogIndex index) const;
 
   // Returns the first index after the snapshot whose header satisfies the monotonic `predicate`, or
   // the last index plus 1.
@@ -91,6 +94,8 @@ class RaftLog {
 
   // Replaces the entries from entry.header.index on.
   void Append(Entry entry);
+  // They stay on disk until an entry replaces them.
+  void RemoveEntriesAfter(LogIndex index);
   // Replaces a durable prefix.
   void Compact(std::shared_ptr<const Snapshot> snapshot);
   // Replaces the whole log.
@@ -106,12 +111,13 @@ class RaftLog {
  private:
   Entry& GetMutableEntry(LogIndex index) { return entries_[index - GetSnapshotIndex() - 1]; }
   void RemoveLastEntry();
-  void RecordMembers(const Entry& entry);
+  void RecordCommand(const Entry& entry);
 
   std::shared_ptr<const Snapshot> snapshot_;
   std::shared_ptr<const Snapshot> durable_snapshot_;
   std::deque<Entry> entries_;
   std::map<LogIndex, wire::LogMembers> member_lists_;  // Those in entries_.
+  std::map<LogIndex, wire::Timeline> timelines_;       // The same.
   LogIndex durable_index_;  // 0 while an installed snapshot is not durable.
   LogIndex evicted_index_;
   uint64_t undurable_bytes_ = 0;  // Of the entries after durable_index_.

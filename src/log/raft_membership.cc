@@ -38,9 +38,12 @@ bool Raft::IsRemovedSince(uint64_t revision) const {
 
 // Until the leader has committed in its term, another change of the same list, by an earlier
 // leader, can still win an election, and the majorities of the two results need not intersect.
+// Until the last list is witnessed, old disks can still hold a recovery election with its
+// predecessor, which is safe only while the current list is adjacent to that.
 bool Raft::CanChangeMembers() const {
-  return HasCommittedInTerm() &&
-         log_.GetMembers(commit_index_).revision() == GetMembers().revision();
+  const LogIndex index = std::min(commit_index_, witnessed_index_);
+  return HasCommittedInTerm() && index >= log_.GetSnapshotIndex() &&
+         log_.GetMembers(index).revision() == GetMembers().revision();
 }
 
 void Raft::ChangeMembers(const std::set<NodeId>& target) {

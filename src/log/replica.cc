@@ -10,12 +10,6 @@ namespace {
 constexpr uint64_t kMinCompactedCommands = 1024;
 constexpr uint64_t kRejoiningWarningIntervalTicks = 200;
 
-RaftConfig MakeRaftConfig(const ReplicaContext& context) {
-  Runtime& runtime = context.rpc.runtime();
-  return {runtime.GetAddress().node, context.known_members, runtime.GetRandom() | 1,
-          context.options.force_recovery};
-}
-
 }  // namespace
 
 Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
@@ -24,7 +18,8 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       runtime_(rpc_.runtime()),
       disk_(disk),
       corruption_(std::move(stored.corruption)),
-      raft_(MakeRaftConfig(context), std::move(stored)),
+      history_guard_(context.witness, context.authority),
+      raft_(MakeRaftConfig(), std::move(stored)),
       committed_(raft_.log().snapshot()),
       transport_(runtime_),
       read_server_(rpc_, raft_, committed_, std::bind_front(&Replica::LoadPayloads, this)) {
@@ -36,7 +31,24 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
   ScheduleFlush();
 }
 
+RaftConfig Replica::MakeRaftConfig() {
+  return {runtime_.GetAddress().node, context_.known_members, runtime_.GetRandom() | 1,
+          context_.options.force_recovery,
+          std::bind_front(&HistoryGuard::ReviewRecovery, &history_guard_)};
+}
+
+bool Replica::CheckHistory() {
+  if (validity_ != LogValidity::kValid) return false;
+  validity_ = history_guard_.CheckLog(raft_, committed_.placement());
+  if (validity_ == LogValidity::kValid) return true;
+  if (sequencer_) sequencer_->RedirectAll({});
+  sequencer_.reset();
+  runtime_.Schedule(Duration(0), lifetime_.Guard([this] { context_.restart_replica(validity_); }));
+  return false;
+}
+
 void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
+  if (!CheckHistory()) return;
   if (message.has_raft()) {
     HandleRaftMessage(caller.address.node, std::move(*message.mutable_raft()));
   } else if (message.has_raft_fragment()) {
@@ -47,7 +59,9 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
   } else if (message.has_read_request()) {
     HandleRead(caller, message.read_request());
   } else if (message.has_leader_query()) {
-    rpc_.Reply(caller, MakeHintMessage(MakeLeaderHint(raft_)));
+    wire::LeaderHint hint = MakeLeaderHint(raft_);
+    if (!raft_.leader()) hint.set_wait_reason(history_guard_.DescribeWait(raft_));
+    rpc_.Reply(caller, MakeHintMessage(hint));
   } else if (message.has_bounds_request() && sequencer_) {
     sequencer_->HandleBoundsRequest(caller);
     ScheduleFlush();
@@ -86,6 +100,7 @@ void Replica::UseRaft(const std::function<void(Raft&)>& operation) {
 }
 
 void Replica::HandleTick() {
+  if (!CheckHistory()) return;
   runtime_.Schedule(kRaftTickInterval, lifetime_.Guard([this] { HandleTick(); }));
   raft_.SetDiskNearlyFull(is_disk_full_ || runtime_.GetFileSystem().GetFreeBytes() <
                                                context_.options.min_free_disk_bytes);
@@ -94,10 +109,7 @@ void Replica::HandleTick() {
   if (sequencer_) sequencer_->HandleTick();
   if (++tick_count_ % kRejoiningWarningIntervalTicks == 0 && raft_.is_rejoining() &&
       !raft_.leader() && IsVoter(raft_.GetMembers(), runtime_.GetAddress().node)) {
-    LogWarning(runtime_,
-               "the log has no leader; after a majority has restarted it needs all {} members, "
-               "with enough undamaged logs. If that is impossible, see --force-log-recovery",
-               raft_.GetMembers().voters_size());
+    LogWarning(runtime_, "the log has no leader; {}", history_guard_.DescribeWait(raft_));
     ReportCorruption();
   }
   // A snapshot would remove the records after the corruption, which only a leader may cause.
@@ -120,6 +132,7 @@ void Replica::ReportCorruption() const {
 
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
   raft_.HandleMessage(sender, std::move(message));
+  if (!CheckHistory()) return;
   TrackLeadership();
   ApplyCommittedEntries();
   ScheduleFlush();
@@ -213,6 +226,7 @@ void Replica::ScheduleFlush() {
 }
 
 void Replica::Flush() {
+  if (!CheckHistory()) return;
   RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
   if (output.next_round_time) ScheduleRound(*output.next_round_time);
   for (RaftOutput::Message& message : output.messages) {
@@ -251,6 +265,7 @@ void Replica::StartWrite() {
     if (durable_batch->ChangesEntries()) corruption_.clear();
     raft_.HandleDurableBatch(*durable_batch);
     raft_.EvictPayloads(context_.options.segment_bytes);
+    if (!CheckHistory()) return;
     TrackLeadership();
     ApplyCommittedEntries();
     Flush();
@@ -271,7 +286,7 @@ void Replica::LoadPayloads(std::vector<Entry> entries,
     LogWarning(runtime_, "a stored log entry in [{}, {}] is corrupt; repairing it from the peers",
                first.index, loaded.back().header.index);
     if (sequencer_) sequencer_->RedirectAll({});
-    context_.handle_corruption();
+    context_.restart_replica(LogValidity::kMustRejoin);
   });
 }
 

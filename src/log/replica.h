@@ -3,6 +3,7 @@
 // Output is flushed once after all messages that have arrived, which gives group commit.
 #pragma once
 
+#include "log/history_guard.h"
 #include "log/log_disk.h"
 #include "log/log_service.h"
 #include "log/peer_transport.h"
@@ -15,12 +16,14 @@ namespace spantree {
 // The part of a LogService that outlives its replicas.
 struct ReplicaContext {
   Rpc& rpc;
+  Witness& witness;
+  RecoveryAuthority& authority;
   wire::LogMembers known_members;
   std::vector<Address> subscribers;
   LogOptions options;
   std::optional<Error> put_refusal;
-  // Called when stored bytes turn out to be corrupt. It may destroy the replica.
-  Task handle_corruption;
+  // Destroys the replica and starts another.
+  std::function<void(LogValidity)> restart_replica;
 };
 
 class Replica {
@@ -40,6 +43,9 @@ class Replica {
   void UseRaft(const std::function<void(Raft&)>& operation);
 
  private:
+  RaftConfig MakeRaftConfig();
+  // Once it returns false, the replica does nothing more and is about to be restarted.
+  bool CheckHistory();
   void HandleTick();
   void ReportCorruption() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);
@@ -60,6 +66,8 @@ class Replica {
   Runtime& runtime_;
   LogDisk& disk_;
   std::string corruption_;  // StoredLog::corruption, until the files are repaired.
+  HistoryGuard history_guard_;
+  LogValidity validity_ = LogValidity::kValid;
   Raft raft_;
   LogState committed_;
   PeerTransport transport_;

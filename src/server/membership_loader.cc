@@ -58,7 +58,7 @@ Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& h
   while (future.wait_for(kPollInterval) != std::future_status::ready) on_wait();
   Result<Membership> membership = future.get();
   if (!membership) throw InputError(membership.error().message);
-  WriteMembership(*file_system, membership->node, membership->placement);
+  if (membership->is_confirmed) WriteMembership(*file_system, *membership);
   http_server.Drain(kPollInterval);
   return std::move(*membership);
 }

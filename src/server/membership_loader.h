@@ -21,8 +21,8 @@ class RemovedError : public std::runtime_error {
 };
 
 // Blocks until the node is a member. Meanwhile it serves HTTP with `http_options`, and calls
-// `on_wait` many times a second. The result is durable. Throws InputError if the cluster refuses
-// the node.
+// `on_wait` many times a second. A confirmed result is durable. Throws InputError if the cluster
+// refuses the node.
 Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& http_options,
                           wire::JoinRequest identity, Duration founding_delay, const Task& on_wait);
 

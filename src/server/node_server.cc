@@ -7,6 +7,8 @@
 #include "format/file_streams.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
+#include "io/logging.h"
+#include "io/posix_file_system.h"
 #include "net/memory_usage.h"
 #include "server/data_directory.h"
 
@@ -71,9 +73,13 @@ NodeRoles GetMemberRoles(const wire::Placement& placement, NodeId node) {
       node));
 }
 
-wire::Placement GetFirstPlacement(const Membership& membership) {
+Membership CompleteMembership(Membership membership, const std::filesystem::path& data_directory) {
   GetMemberRoles(membership.placement, membership.node);  // No service starts on a removed node.
-  return membership.placement;
+  for (const ServiceKind kind :
+       {ServiceKind::kGateway, ServiceKind::kForest, ServiceKind::kShard}) {
+    MergeStoredHistories(*OpenPosixFileSystem(data_directory / GetServiceName(kind)), membership);
+  }
+  return membership;
 }
 
 // These threads answer the queries, so their count bounds the cores that reads can use.
@@ -115,7 +121,8 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
       membership_(LoadMembership(GetRuntimeOptions(options, credentials_),
                                  GetJoiningHttpOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
-      node_(options.cluster, identity_, GetFirstPlacement(membership_)),
+      node_(options.cluster, identity_,
+            CompleteMembership(membership_, options.runtime.data_directory)),
       runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(

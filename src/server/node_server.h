@@ -30,6 +30,10 @@ class NodeServer {
   NodeServer(const NodeServerOptions& options, NodeCredentials credentials, const Task& on_wait);
 
   NodeId GetNodeId() const { return membership_.node; }
+  // True if the id is from a seed's map, which may be old, and no leader has confirmed it.
+  bool HasProvisionalId() const {
+    return !membership_.is_confirmed && !node_.witness().is_confirmed();
+  }
   // Throws RemovedError if the cluster has removed this node.
   NodeRoles GetCurrentRoles() const;
   uint16_t GetHttpPort() const { return http_server_.GetPort(); }

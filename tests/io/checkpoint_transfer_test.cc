@@ -16,7 +16,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 struct TransferService : Service {
-  explicit TransferService(Runtime& runtime) : rpc(runtime), server(rpc) {}
+  explicit TransferService(Runtime& runtime)
+      : rpc(runtime), server(rpc, [](const CheckpointReader&) { return true; }) {}
 
   void HandleMessage(Address sender, wire::Message message) override {
     if (rpc.HandleReply(message)) return;

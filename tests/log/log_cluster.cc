@@ -4,20 +4,32 @@
 
 #include "graph/check.h"
 #include "io/logging.h"
+#include "log/recovery_authority.h"
+#include "log/witness.h"
 
 namespace spantree {
 namespace {
 
-struct MemberService : Service {
+// The members are the only nodes, so a recovery or a member change waits for no other.
+struct MemberService : Service, RecoveryAuthority {
   MemberService(Runtime& runtime, const wire::LogMembers& members, NodeId client,
                 const LogOptions& options)
-      : rpc(runtime), log(rpc, members, {{client, ServiceKind::kGateway}}, options) {}
+      : rpc(runtime),
+        log(rpc, witness, *this, members, {{client, ServiceKind::kGateway}}, options) {}
 
   void HandleMessage(Address sender, wire::Message message) override {
     log.HandleMessage({sender, message.request_id()}, std::move(*message.mutable_log()));
+    log.SetWitnessedIndex(UINT64_MAX);
+  }
+  std::optional<std::string> FindObstacle(const RecoveryAttempt& /*attempt*/) override {
+    return std::nullopt;
+  }
+  std::string DescribeNodes(std::span<const NodeId> nodes) const override {
+    return fmt::to_string(fmt::join(nodes, ","));
   }
 
   Rpc rpc;
+  Witness witness{{}, /*is_confirmed=*/true};
   LogService log;
 };
 

@@ -52,11 +52,11 @@ TEST_F(DataDirectoryTest, RefusesAnotherFormatVersion) {
 }
 
 TEST_F(DataDirectoryTest, RefusesAndKeepsAnIdentityInALaterCheckpointFormat) {
-  std::string header = "SPANCKPT" + EncodeArray(std::array<uint64_t, 3>{2, 0, 0});
+  std::string header = "SPANCKPT" + EncodeArray(std::array<uint64_t, 3>{3, 0, 0});
   header += EncodeArray(std::array{ComputeChecksum(header)});
   const auto file_system = OpenPosixFileSystem(directory.path());
   file_system->CreateFile("identity")->Write(0, header);
-  ExpectRefusal(identity, "identity has format version 2, but this program reads version 1");
+  ExpectRefusal(identity, "identity has format version 3, but this program reads version 2");
   EXPECT_EQ(file_system->OpenFile("identity")->Read(0, 1000), header);
 }
 

@@ -119,7 +119,8 @@ TEST(ResizeTest, ANodeThatRestartsWithoutRolesDeletesItsFiles) {
   }
   scenario.WaitUntilSettled();
   // The state after a crash that directly follows the write of the new map.
-  WriteMembership(*open_directory(ServiceKind::kGateway), kNode, scenario.cluster().GetPlacement());
+  WriteMembership(*open_directory(ServiceKind::kGateway),
+                  {kNode, scenario.cluster().GetPlacement()});
   scenario.GetMachine(kNode).Start();
   scenario.world().RunFor(5s);
   for (const ServiceKind kind : kinds) EXPECT_FALSE(has_data(kind)) << GetServiceName(kind);

@@ -77,12 +77,18 @@ std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
   const bool is_first_service = kind == *kServiceKinds.begin();
   if (is_first_service) {
     // Without a stored map the node starts with the one that a seed would return.
-    const auto stored =
-        ReadMembership(*GetMachine(node).disk().OpenDirectory(ServiceKind::kGateway));
-    const wire::Placement& newest_placement = GetPlacement();
+    Disk& disk = GetMachine(node).disk();
+    const bool is_founder = GetMachine(node).incarnation() == 0;
+    Membership membership =
+        ReadMembership(*disk.OpenDirectory(ServiceKind::kGateway))
+            .value_or(Membership{node, GetPlacement(), {}, is_founder, is_founder});
+    for (const ServiceKind each :
+         {ServiceKind::kGateway, ServiceKind::kForest, ServiceKind::kShard}) {
+      MergeStoredHistories(*disk.OpenDirectory(each), membership);
+    }
     const NodeId last_seed = std::min<NodeId>(GetNodeCount(), kMaxSeedCount) - 1;
     nodes_[node] = std::make_unique<Node>(config_.options, CreateIdentity(node, {}, last_seed),
-                                          stored ? stored->placement : newest_placement);
+                                          std::move(membership));
   }
   if (!FindNode(*nodes_[node]->map().GetPlacement(), node)) throw IoError(kRemovalReason);
   return nodes_[node]->CreateService(runtime);

@@ -1,1 +1,1 @@
-spantree_add_library(control DEPENDS spantree_member)
+spantree_add_library(control DEPENDS spantree_history spantree_member)

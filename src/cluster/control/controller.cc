@@ -54,6 +54,10 @@ bool Controller::RefreshLeadership() {
 }
 
 void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
+  for (const wire::ServiceReport& report : batch.reports()) {
+    if (!report.has_stored_evidence()) continue;
+    reconciler_.witnesses().RecordEvidence(report.node(), report.stored_evidence());
+  }
   reports_.AddReports(caller.address.node, batch);
   wire::Message message;
   wire::ReportReply& reply = *message.mutable_cluster()->mutable_report_reply();
@@ -61,7 +65,6 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   *reply.mutable_stamp() = reports_.stamp();
   const LogBounds bounds = log_.GetBounds();
   reply.set_truncated_version(bounds.truncated_version.value);
-  reply.set_forced_recovery_count(bounds.forced_recovery_count);
   for (const NodeId node : reports_.placement().forest().nodes()) {
     const Address forest{node, ServiceKind::kForest};
     // A new leader must not send all shards to the first cells that report to it.

@@ -36,6 +36,7 @@ Joiner::Joiner(Runtime& runtime, wire::JoinRequest request, Duration founding_de
       callback_(std::move(callback)),
       founders_(runtime, request_.plan(), founding_delay) {
   request_.set_boot_nonce(runtime.GetRandom() | 1);
+  request_.mutable_node()->set_join_nonce(request_.boot_nonce());
   for (const wire::PeerAddress& seed : request_.plan().seeds()) AddContact(seed);
   runtime.Schedule(kProgressInterval, [this] { ReportProgress(); });
 }
@@ -115,7 +116,10 @@ void Joiner::HandleReply(Contact& contact, const Result<wire::Message>& result) 
   if (entry == nullptr) return;
   if (!membership_) rpc_.runtime().Schedule(kNewerMapTimeout, [this] { Finish(*membership_); });
   if (!membership_ || reply.placement().revision() > membership_->placement.revision()) {
-    membership_ = {entry->id(), reply.placement()};
+    // A map that is newer than this boot is current, and the node has had no disk to lose.
+    const bool is_new = entry->join_nonce() == request_.boot_nonce();
+    membership_ = {entry->id(), reply.placement(), reply.history(), is_new,
+                   is_new && reply.placement().revision() == 0};
   }
 }
 
@@ -217,7 +221,11 @@ Error Joiner::TryFoundCluster(const wire::JoinRequest& request) {
              request_.cluster_name(), placement->cluster_id(), placement->nodes_size(),
              placement->slots_size());
   RecordCluster(placement->cluster_id(), request_.node().address());
-  Finish(Membership{FindNodeByAddress(*placement, request_.node().address())->id(), *placement});
+  Finish(Membership{FindNodeByAddress(*placement, request_.node().address())->id(),
+                    *placement,
+                    {},
+                    /*is_confirmed=*/true,
+                    /*is_founder=*/true});
   return MakeFoundedError();
 }
 

@@ -1,8 +1,7 @@
 #include "cluster/control/membership_agent.h"
 
-#include "cluster/control/membership_file.h"
+#include "cluster/history/census.h"
 #include "cluster/topology/placement.h"
-#include "io/disk_task.h"
 #include "io/logging.h"
 #include "log/members.h"
 
@@ -11,8 +10,6 @@ namespace {
 
 using std::chrono::seconds;
 
-// Several notices must fit into the founding delay of a seed.
-constexpr Duration kInterval = std::chrono::milliseconds(500);
 constexpr Duration kFirstReportTimeout = seconds(3);
 constexpr Duration kReportTimeout = seconds(12);
 constexpr Duration kErrorInterval = seconds(10);
@@ -32,6 +29,7 @@ wire::Message CreateReply(const ClusterMap& map) {
 MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
     : member_(member),
       context_(context),
+      store_(member, context),
       map_request_time_(member.runtime().GetTime() + kFirstReportTimeout),
       next_map_time_(member.runtime().GetTime()) {
   member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
@@ -39,32 +37,28 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
 
 void MembershipAgent::RecordReportReply() {
   map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
+  report_reply_time_ = member_.runtime().GetTime();
+  store_.ConfirmWitness();
+}
+
+bool MembershipAgent::HasLeader() const {
+  return report_reply_time_ && member_.runtime().GetTime() - *report_reply_time_ <
+                                   3 * GetReportInterval(member_.placement());
 }
 
 void MembershipAgent::RunPeriodicTasks() {
-  member_.runtime().Schedule(kInterval, [this] { RunPeriodicTasks(); });
+  member_.runtime().Schedule(kNoticeInterval, [this] { RunPeriodicTasks(); });
   const auto placement = context_.map.GetPlacement();
-  StoreMap(placement);
+  store_.StoreChanges();
   const wire::NodeInfo* entry = FindNode(*placement, member_.node());
   if (entry == nullptr) return;
   UpdateOwnEntry(*placement, *entry);
   SendNotices(*placement);
-  if (member_.runtime().GetTime() >= map_request_time_) RequestNewerMap(*placement);
-}
-
-// A failure is retried in the next interval. An old map only delays the next start.
-void MembershipAgent::StoreMap(const std::shared_ptr<const wire::Placement>& placement) {
-  if (placement->revision() == stored_revision_ || std::exchange(is_storing_, true)) return;
-  RunDiskTask<uint64_t>(
-      member_.runtime(), wire::DISK_FULL,
-      [&files = member_.runtime().GetFileSystem(), node = member_.node(), placement] {
-        WriteMembership(files, node, *placement);
-        return placement->revision();
-      },
-      [this](const Result<uint64_t>& revision) {
-        is_storing_ = false;
-        if (revision) stored_revision_ = *revision;
-      });
+  if (newer_map_source_) {
+    RequestMapFrom(*std::exchange(newer_map_source_, std::nullopt), *placement);
+  } else if (member_.runtime().GetTime() >= map_request_time_) {
+    RequestNewerMap(*placement);
+  }
 }
 
 wire::Message MembershipAgent::CreateRequest(const wire::Placement& placement) const {
@@ -98,6 +92,11 @@ void MembershipAgent::RequestNewerMap(const wire::Placement& placement) {
   const wire::PeerAddress& address = rank < kNeighborCount
                                          ? nodes[(own_index + 1 + rank) % nodes.size()].address()
                                          : seeds[rank - kNeighborCount];
+  RequestMapFrom(address, placement);
+}
+
+void MembershipAgent::RequestMapFrom(const wire::PeerAddress& address,
+                                     const wire::Placement& placement) {
   member_.rpc().Call(RegisterAlias(member_.runtime(), address), CreateRequest(placement),
                      kJoinCallTimeout, [this, address](const Result<wire::Message>& reply) {
                        if (reply) {
@@ -110,11 +109,12 @@ void MembershipAgent::RequestNewerMap(const wire::Placement& placement) {
                      });
 }
 
-// The senders include nodes without the log role, since the seeds may be all of the log members.
+// In a large cluster only a few nodes send them. Those include nodes without the log role, since
+// the receivers may be all of the log members.
 void MembershipAgent::SendNotices(const wire::Placement& placement) {
   const NodeId self = member_.node();
-  if (!IsVoter(placement.log_members(), self) && placement.forest().nodes(0) != self &&
-      !FindReplica(*placement.slots().rbegin(), self)) {
+  if (member_.layout().is_large() && !IsVoter(placement.log_members(), self) &&
+      placement.forest().nodes(0) != self && !FindReplica(*placement.slots().rbegin(), self)) {
     return;
   }
   wire::Message message;
@@ -122,22 +122,48 @@ void MembershipAgent::SendNotices(const wire::Placement& placement) {
   notice.set_cluster_name(context_.identity.cluster_name());
   notice.set_cluster_id(placement.cluster_id());
   *notice.mutable_sender() = context_.identity.node().address();
-  for (const wire::PeerAddress& seed : placement.founding_seeds()) {
-    if (IsSameAddress(seed, notice.sender())) continue;
-    notice.set_lists_receiver(FindNodeByAddress(placement, seed) != nullptr);
-    member_.runtime().Send(RegisterAlias(member_.runtime(), seed), message);
+  notice.set_has_leader(HasLeader());
+  notice.set_placement_revision(placement.revision());
+  std::set<AddressKey> notified_addresses = {GetAddressKey(notice.sender())};
+  for (const auto* addresses : {&placement.founding_seeds(), &placement.log_member_addresses()}) {
+    for (const wire::PeerAddress& address : *addresses) {
+      if (!notified_addresses.insert(GetAddressKey(address)).second) continue;
+      notice.set_lists_receiver(FindNodeByAddress(placement, address) != nullptr);
+      member_.runtime().Send(RegisterAlias(member_.runtime(), address), message);
+    }
   }
+}
+
+// The stamp of a notice from this cluster has already extended the Witness.
+void MembershipAgent::HandleNotice(const wire::ClusterNotice& notice) {
+  if (notice.cluster_name() != context_.identity.cluster_name()) return;
+  const auto placement = context_.map.GetPlacement();
+  if (notice.cluster_id() == placement->cluster_id()) {
+    if (notice.placement_revision() > placement->revision() && !HasLeader()) {
+      newer_map_source_ = notice.sender();
+    }
+    return;
+  }
+  ReportOtherCluster(notice.sender());
+  if (!notice.lists_receiver()) return;
+  context_.witness.RecordForeignClaim(
+      {DescribeOtherCluster(notice.sender()), member_.runtime().GetTime(), notice.has_leader()});
+}
+
+void MembershipAgent::HandleCensusRequest(const Caller& caller,
+                                          const wire::CensusRequest& request) {
+  wire::Message message;
+  wire::CensusReply& reply = *AddMembership(message).mutable_census_reply();
+  reply.set_is_confirmed(context_.witness.is_confirmed());
+  const auto placement = context_.map.GetPlacement();
+  if (request.placement_revision() < placement->revision()) *reply.mutable_placement() = *placement;
+  member_.rpc().Reply(caller, std::move(message));
 }
 
 void MembershipAgent::HandleMessage(const Caller& caller, const wire::MembershipMessage& message) {
   if (message.has_address_probe()) member_.rpc().Reply(caller, {});
-  if (message.has_cluster_notice()) {
-    const wire::ClusterNotice& notice = message.cluster_notice();
-    if (notice.cluster_name() == context_.identity.cluster_name() &&
-        notice.cluster_id() != context_.map.GetPlacement()->cluster_id()) {
-      ReportOtherCluster(notice.sender());
-    }
-  }
+  if (message.has_cluster_notice()) HandleNotice(message.cluster_notice());
+  if (message.has_census_request()) HandleCensusRequest(caller, message.census_request());
   if (!message.has_join_request()) return;
   const wire::JoinRequest& request = message.join_request();
   if (!CheckClusterName(member_.rpc(), caller, request, context_.identity)) return;
@@ -176,6 +202,7 @@ void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRe
     }
   } else if (FindNodeByAddress(*placement, request.node().address())) {
     *reply.mutable_placement() = *placement;
+    *reply.mutable_history() = context_.witness.GetHistory();
   } else if (std::cmp_greater_equal(placement->nodes_size(), kMaxNodeCount)) {
     return member_.rpc().ReplyWithError(
         caller, {wire::INVALID_ARGUMENT,
@@ -193,10 +220,14 @@ void MembershipAgent::ReportOtherCluster(const wire::PeerAddress& address) {
   const Runtime& runtime = member_.runtime();
   if (runtime.GetTime() < next_error_time_) return;
   next_error_time_ = runtime.GetTime() + kErrorInterval;
-  WriteLogLine(Severity::kError, runtime.GetAddress(),
-               fmt::format("the node at {} belongs to another cluster than this node (id {:016x}); "
-                           "stop the nodes of the wrong one and empty their data directories",
-                           FormatAddress(address), context_.map.GetPlacement()->cluster_id()));
+  WriteLogLine(Severity::kError, runtime.GetAddress(), DescribeOtherCluster(address));
+}
+
+std::string MembershipAgent::DescribeOtherCluster(const wire::PeerAddress& address) const {
+  return fmt::format(
+      "the node at {} belongs to another cluster than this node (id {:016x}); "
+      "stop the nodes of the wrong one and empty their data directories",
+      FormatAddress(address), context_.witness.cluster_id());
 }
 
 }  // namespace spantree

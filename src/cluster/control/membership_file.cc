@@ -4,19 +4,21 @@
 
 #include "io/checkpoint_file.h"
 #include "io/struct_codec.h"
+#include "log/history.h"
 
 namespace spantree {
 namespace {
 
 // Two copies, since no seed can replace the file of a node that is the only seed.
 constexpr std::array kMembershipFileNames = {"membership", "membership-copy"};
+constexpr const char* kHistoryFileName = "history";
 
 std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char* name) {
   try {
     const auto reader = CheckpointReader::Open(file_system, name);
     if (!reader) return std::nullopt;
     const std::string node_bytes = reader->ReadBlock().value_or("");
-    Membership membership;
+    Membership membership{.history = reader->history(), .is_confirmed = true};
     if (node_bytes.size() != sizeof(NodeId) ||
         !membership.placement.ParseFromString(reader->ReadBlock().value_or(""))) {
       return std::nullopt;
@@ -37,14 +39,33 @@ std::optional<Membership> ReadMembership(FileSystem& file_system) {
   return std::nullopt;
 }
 
-void WriteMembership(FileSystem& file_system, NodeId node, const wire::Placement& placement) {
-  RemoveIncompleteCheckpoints(file_system);
-  for (const char* name : kMembershipFileNames) {
-    WriteCheckpoint(file_system, name, {}, [&](const BlockSink& sink) {
-      sink(std::string(GetStructBytes(node)));
-      sink(placement.SerializeAsString());
-    });
+void MergeStoredHistories(FileSystem& file_system, Membership& membership) {
+  for (const std::string& name : file_system.ListFiles()) {
+    if (name != kHistoryFileName && !name.ends_with(".checkpoint")) continue;
+    try {
+      const CheckpointReader reader(file_system.OpenFile(name), name);
+      if (reader.history().cluster_id() != membership.placement.cluster_id()) continue;
+      MergeHistory(membership.history, reader.history());
+    } catch (const CorruptionError&) {
+      // The node may have forgotten evidence that it has reported as stored.
+      if (name == kHistoryFileName) membership.is_confirmed = false;
+    }
   }
+}
+
+void WriteMembership(FileSystem& file_system, const Membership& membership) {
+  RemoveIncompleteCheckpoints(file_system);
+  const auto write_blocks = [&](const BlockSink& sink) {
+    sink(std::string(GetStructBytes(membership.node)));
+    sink(membership.placement.SerializeAsString());
+  };
+  for (const char* name : kMembershipFileNames) {
+    WriteCheckpoint(file_system, name, {}, write_blocks, membership.history);
+  }
+}
+
+void WriteHistoryFile(FileSystem& file_system, const wire::History& history) {
+  WriteCheckpoint(file_system, kHistoryFileName, {}, [](const BlockSink&) {}, history);
 }
 
 }  // namespace spantree

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
-// A forced recovery may lose revisions and node ids that some nodes know. Both skip ahead.
-constexpr int kRevisionBitsPerRecovery = 32;
 
 void LogChanges(const Runtime& runtime, const wire::Placement& current,
                 const wire::Placement& next) {
@@ -44,6 +42,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
   if (std::exchange(term_, status.term) != status.term) {
     log_contacts_.clear();
     join_requests_.clear();
+    witnesses_ = {};
     unchanged_interval_count_ = 0;
   }
   if (std::exchange(last_revision_, placement.revision()) != placement.revision()) {
@@ -53,8 +52,12 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
   get_condition_ = get_condition;
   ProbeLogNodes(placement, status);
 
+  const wire::StoredEvidence witnessed = witnesses_.ComputeMajorityEvidence(placement);
+  log_.SetWitnessedIndex(witnessed.commit_index());
   wire::Placement next = placement;
-  *next.mutable_log_members() = log_.GetMembers();
+  // Only all new nodes together: a census considers no set between the established nodes and all.
+  if (witnessed.next_node_id() == next.next_node_id()) next.clear_established_id_limit();
+  RecordLogMembers(next, log_.GetMembers());
   for (const auto& [address, request] : std::exchange(join_requests_, {})) {
     // A delayed request may be that of a node which has joined and left since.
     const bool is_removed = request.has_cluster_id()
@@ -142,6 +145,7 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
   const uint64_t log_revision = log_.GetPlacement().revision();
   const uint64_t min_revision = log_.GetBounds().forced_recovery_count << kRevisionBitsPerRecovery;
   if (placement.revision() < min_revision) {
+    // The forced recovery may have lost node ids that are in use.
     next.set_next_node_id(next.next_node_id() + kMaxNodeCount);
   }
   if (placement.revision() == log_revision &&

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "cluster/history/witness_table.h"
 #include "cluster/topology/cell_ranking.h"
 #include "cluster/topology/cluster_map.h"
 #include "cluster/topology/map_planner.h"
@@ -22,6 +23,7 @@ class Reconciler {
   // `get_condition` stays valid. All nodes that have asked to join enter in one revision.
   void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition);
   void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
+  WitnessTable& witnesses() { return witnesses_; }
   const CellRanking& cell_ranking() const { return cell_ranking_; }
 
  private:
@@ -44,6 +46,7 @@ class Reconciler {
   std::map<NodeId, LogContact> log_contacts_;
   std::map<AddressKey, wire::JoinRequest> join_requests_;
   CellRanking cell_ranking_;
+  WitnessTable witnesses_;
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };

@@ -68,9 +68,8 @@ void ForestReplica::ReadLog(Epoch after_epoch) {
   }));
 }
 
-// After a forced recovery the log may reuse this replica's versions for other updates.
-bool ForestReplica::ContinuesReplica(const Result<ReadResult>& records) const {
-  if (records) return records->bounds.forced_recovery_count <= start_bounds_.forced_recovery_count;
+bool ForestReplica::ContinuesReplica(const Result<ReadResult>& records) {
+  if (records) return true;
   // INVALID_ARGUMENT: this replica's last version is not a request boundary of the log.
   const wire::ErrorCode code = records.error().code;
   return code != wire::HISTORY_TRUNCATED && code != wire::INVALID_ARGUMENT;
@@ -154,7 +153,6 @@ void ForestReplica::FillBase(wire::EpochRequest& request) const {
   request.mutable_attempt()->set_base_epoch(view_->GetEpoch().value);
   request.mutable_attempt()->set_tour_hash(view_->GetTourHash());
   request.set_base_version(view_->GetVersion().value);
-  request.set_forced_recovery_count(start_bounds_.forced_recovery_count);
 }
 
 void ForestReplica::ConfirmPreparedDelta(NodeId coordinator, const wire::EpochRequest& request) {
@@ -163,8 +161,7 @@ void ForestReplica::ConfirmPreparedDelta(NodeId coordinator, const wire::EpochRe
   if (next->GetEpoch() != Epoch(request.attempt().base_epoch()) ||
       next->GetTourHash() != request.attempt().tour_hash() ||
       next->GetVersion() != Version(request.base_version()) ||
-      next->GetVersion() > history_.last_version() ||
-      request.forced_recovery_count() != start_bounds_.forced_recovery_count) {
+      next->GetVersion() > history_.last_version()) {
     return;
   }
   ++confirmed_count_;

@@ -72,7 +72,7 @@ class ForestReplica {
 
   bool PrefersLeader() const;
   void ReadLog(Epoch after_epoch);
-  bool ContinuesReplica(const Result<ReadResult>& records) const;
+  static bool ContinuesReplica(const Result<ReadResult>& records);
   void HandleRecords(ReadResult& records);
   void ApplyDelta(const DeltaRecord& delta);
   void PublishEpoch(const AppliedDelta& applied);

@@ -137,6 +137,7 @@ void Gateway::HandleMessage(Address sender, wire::Message message) {
 }
 
 void Gateway::FillReport(wire::ServiceReport& report) {
+  membership_.store().FillReport(report);
   auto& metrics = *report.mutable_metrics();
   const uint64_t limit_bytes = runtime().GetMemoryLimitBytes();
   AddMetric(metrics, "resident_bytes", runtime().GetMemoryUtilization() * limit_bytes);
@@ -187,11 +188,13 @@ void Gateway::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogRe
 }
 
 void Gateway::Write(WriteRequest request, Callback<VersionRange> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   if (request.bulk_role == BulkRole::kNone) RecordClientCall();
   log().Write(std::move(request), std::move(callback));
 }
 
 void Gateway::ResolveMinVersion(std::optional<Version> min_version, Callback<Version> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   if (min_version) return callback(*min_version);
   RecordClientCall();
   log().ReadBounds(MapResult<LogBounds>(
@@ -249,6 +252,7 @@ void Gateway::ContinueExport(ExportCursor cursor, Callback<ExportPage> callback)
 }
 
 void Gateway::ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   wire::ForestRequest request;
   request.set_min_version(std::max(from_version, from_version + 1).value);  // Without overflow.
   request.set_changes_from_version(from_version.value);
@@ -281,6 +285,7 @@ void Gateway::ProbeService(Address service, std::function<void(bool)> callback) 
 }
 
 void Gateway::FetchStatus(StatusDetail detail, Callback<ClusterStatus> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   wire::Message request;
   wire::StatusRequest& filter = *request.mutable_cluster()->mutable_status_request();
   if (detail == StatusDetail::kNode) filter.set_node(node());
@@ -298,6 +303,7 @@ void Gateway::GetEndpoints(Callback<ClusterEndpoints> callback) {
 }
 
 void Gateway::CheckReadiness(Callback<Version> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   if (!starting_services_.empty()) {
     const ServiceKind kind = starting_services_.front();
     return ProbeService({node(), kind}, [this, kind, callback](bool is_known) {
@@ -307,9 +313,12 @@ void Gateway::CheckReadiness(Callback<Version> callback) {
     });
   }
   FetchStatus(StatusDetail::kNode,
-              MapResult<ClusterStatus>(std::move(callback), [this](const ClusterStatus& status) {
-                return GetReadiness(status, node());
-              }));
+              MapResult<ClusterStatus>(std::move(callback),
+                                       [this](const ClusterStatus& status) -> Result<Version> {
+                                         if (!membership_.store().HasStoredMap())
+                                           return MakeCatchUpError("gateway", node());
+                                         return GetReadiness(status, node());
+                                       }));
 }
 
 }  // namespace spantree

@@ -1,6 +1,7 @@
 #include "cluster/member/checkpointer.h"
 
 #include "io/disk_task.h"
+#include "io/diverged_file.h"
 #include "io/logging.h"
 
 namespace spantree {
@@ -16,20 +17,16 @@ constexpr uint64_t kForestBytesPerInterval = 512 << 20;
 constexpr uint64_t kAllSlotsBytesPerInterval = 5 * kForestBytesPerInterval;
 constexpr uint64_t kMaxIntervalFactor = 4;
 
-// A checkpoint is ahead of the log only after a forced log recovery has lost entries. The log will
-// reuse its versions for other updates, so it must never be loaded; it is kept for the operator.
-void CheckAgainstLog(FileSystem& files, const std::string& name, const CheckpointHeader& header,
-                     const LogBounds& bounds) {
-  if (header.version <= bounds.last_epoch_version && header.epoch <= bounds.last_epoch) return;
-  const std::string new_name = name + ".diverged";
-  files.RenameFile(name, new_name);
-  files.SyncDirectory();
-  throw CorruptionError(
-      fmt::format("its version {} is ahead of the log's version {}; renamed to {}", header.version,
-                  bounds.last_epoch_version, new_name));
+bool IsCommitted(const CheckpointHeader& header, const LogBounds& bounds) {
+  return header.version <= bounds.last_epoch_version && header.epoch <= bounds.last_epoch;
 }
 
 }  // namespace
+
+bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
+  const CheckpointHeader& header = checkpoint.header();
+  return witness.ContainsState(checkpoint.history(), header.epoch, header.version);
+}
 
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
 
@@ -84,10 +81,15 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
   using Reader = std::shared_ptr<CheckpointReader>;
   RunDiskTask<Reader>(
       member_.runtime(), wire::INTERNAL,
-      [&files = member_.runtime().GetFileSystem(), name = name_, bounds] {
+      [&files = member_.runtime().GetFileSystem(), name = name_, &witness = member_.witness(),
+       bounds] {
         Reader reader = CheckpointReader::Open(files, name);
-        if (reader) CheckAgainstLog(files, name, reader->header(), bounds);
-        return reader;
+        if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
+          return reader;
+        }
+        throw CorruptionError(fmt::format("its version {} is of another history; renamed to {}",
+                                          reader->header().version,
+                                          RenameDivergedFile(files, name)));
       },
       lifetime_.Guard([this, bounds, callback = std::move(callback)](const Result<Reader>& reader) {
         if (!reader) RejectRecoveryPoint(reader.error().message);
@@ -182,11 +184,13 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
         fmt::format("{} needs {} bytes, and {} are free", name_, required_bytes, free_bytes));
   }
 
+  const std::optional<wire::History> history = member_.GetOwnHistory();
+  if (!history) return;
   is_writing_ = true;
   RunDiskTask<CheckpointHeader>(
       runtime, wire::INTERNAL,
-      [&files, name = name_, state, write_blocks = take_snapshot()] {
-        WriteCheckpoint(files, name, state, write_blocks);
+      [&files, name = name_, state, history, write_blocks = take_snapshot()] {
+        WriteCheckpoint(files, name, state, write_blocks, *history);
         return state;
       },
       lifetime_.Guard([this](const Result<CheckpointHeader>& header) {

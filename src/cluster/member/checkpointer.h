@@ -14,6 +14,8 @@ namespace spantree {
 inline constexpr std::string_view kForestCheckpointName = "forest.checkpoint";
 std::string GetSlotCheckpointName(Slot slot);
 
+bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint);
+
 // Blocking. Leaves damaged files to their replicas.
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
                              const std::set<std::string>& kept_names);

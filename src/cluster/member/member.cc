@@ -48,7 +48,7 @@ Member::Member(Runtime& runtime, NodeContext& context)
     : context_(context),
       rpc_(runtime),
       log_(rpc_, context.map.GetPlacement()->log_members()),
-      checkpoint_server_(rpc_),
+      checkpoint_server_(rpc_, std::bind_front(IsInHistory, std::cref(context.witness))),
       placement_(context.map.GetPlacement()),
       layout_(*placement_, context.options, node()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {
@@ -86,6 +86,12 @@ void Member::HandleMessage(Address sender, wire::Message message) {
 void Member::RecordStorageFailure(std::string_view cause) {
   LogWarning(runtime(), "cannot store a checkpoint: {}", cause);
   storage_failure_time_ = runtime().GetTime();
+}
+
+std::optional<wire::History> Member::GetOwnHistory() const {
+  wire::History history = witness().GetHistory();
+  if (generation_ != witness().generation()) return std::nullopt;
+  return history;
 }
 
 bool Member::IsForestServing(NodeId node) const { return serving_forests_.contains(node); }

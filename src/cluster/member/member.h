@@ -35,10 +35,14 @@ class Member : public Service {
   Rpc& rpc() { return rpc_; }
   LogClient& log() { return log_; }
   const ClusterOptions& options() const { return context_.options; }
+  const Witness& witness() const { return context_.witness; }
   // Changes only before HandleReportReply, or while the service is inactive.
   const wire::Placement& placement() const { return *placement_; }
   const CellLayout& layout() const { return layout_; }
   uint32_t slot_count() const { return placement_->slots_size(); }
+
+  // Returns a history that contains this service's state, or nullopt if the node has left that.
+  std::optional<wire::History> GetOwnHistory() const;
 
   // As of the controller's last reply.
   bool IsForestServing(NodeId node) const;
@@ -71,6 +75,7 @@ class Member : public Service {
   void RemoveObsoleteCheckpoints(Version truncated_version);
 
   NodeContext& context_;
+  const uint64_t generation_ = context_.witness.generation();
   Rpc rpc_;
   LogClient log_;
   CheckpointServer checkpoint_server_;

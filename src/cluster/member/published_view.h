@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "forest/forest_view.h"
+#include "log/witness.h"
 
 namespace spantree {
 
@@ -11,10 +12,15 @@ namespace spantree {
 // answer reads. Thread-safe.
 class PublishedView {
  public:
+  explicit PublishedView(const Witness& witness) : witness_(witness) {}
+
   std::shared_ptr<const ForestView> GetView() const {
     const std::scoped_lock lock(mutex_);
-    return view_;
+    return generation_ == witness_.generation() ? view_ : nullptr;
   }
+
+  // The following views are withdrawn as soon as the Witness leaves `generation`.
+  void StartGeneration(uint64_t generation) { generation_ = generation; }
 
   void SetView(std::shared_ptr<const ForestView> view) {
     const std::scoped_lock lock(mutex_);
@@ -22,6 +28,8 @@ class PublishedView {
   }
 
  private:
+  const Witness& witness_;
+  std::atomic<uint64_t> generation_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<const ForestView> view_;
 };

@@ -40,11 +40,7 @@ void ShardService::HandleClusterMessage(const Caller& caller, wire::ClusterMessa
   rpc().Reply(caller, std::move(reply));
 }
 
-void ShardService::HandleReportReply(const wire::ReportReply& reply) {
-  if (reply.forced_recovery_count() > forced_recovery_count_) {
-    forced_recovery_count_ = reply.forced_recovery_count();
-    replicas_.clear();  // They may contain updates that the log has lost.
-  }
+void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
   const auto find_index = [this](Slot slot) {
     return FindReplica(placement().slots(slot), node());
   };

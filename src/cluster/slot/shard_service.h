@@ -35,7 +35,6 @@ class ShardService : public Member {
   SpliceRun last_run_{wire::SpliceRun()};
   size_t last_result_bytes_ = 0;
   Duration mean_search_duration_{};
-  uint64_t forced_recovery_count_ = 0;
   uint64_t peak_link_count_ = 0;
   uint64_t search_count_ = 0;
   uint64_t examined_count_ = 0;

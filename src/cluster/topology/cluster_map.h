@@ -7,6 +7,7 @@
 #include "cluster/topology/config.h"
 #include "cluster/topology/node_status.h"
 #include "cluster/topology/node_table.h"
+#include "log/witness.h"
 
 namespace spantree {
 
@@ -28,7 +29,9 @@ class ClusterMap {
 struct NodeContext {
   const ClusterOptions options;
   const wire::JoinRequest identity;  // What the command line says about this node and its cluster.
+  const bool is_founder;             // This process was waiting when the cluster was founded.
   ClusterMap map;
+  Witness witness;
   NodeStatusStore status;
 };
 

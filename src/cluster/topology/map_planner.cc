@@ -12,6 +12,7 @@ namespace {
 // A loading replica takes time from the source of its checkpoint and from a forest replica.
 constexpr int kMinConcurrentMoves = 2;
 constexpr int kSlotsPerConcurrentMove = 8;
+constexpr int kMaxLogMemberAddressCount = 32;
 
 void AssignHomeNodes(wire::Placement& placement) {
   *placement.mutable_forest()->mutable_nodes() = placement.forest().home_nodes();
@@ -82,9 +83,23 @@ void AdmitNode(wire::Placement& placement, const wire::NodeInfo& node) {
     if (IsSameAddress(entry.address(), node.address())) return CopyNodeProperties(node, entry);
   }
   if (std::cmp_greater_equal(placement.nodes_size(), kMaxNodeCount)) return;
+  placement.set_established_id_limit(GetEstablishedIdLimit(placement));
   wire::NodeInfo& entry = *placement.add_nodes() = node;
   entry.set_id(placement.next_node_id());
   placement.set_next_node_id(entry.id() + 1);
+}
+
+void RecordLogMembers(wire::Placement& placement, const wire::LogMembers& members) {
+  *placement.mutable_log_members() = members;
+  auto& addresses = *placement.mutable_log_member_addresses();
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (!IsLogMember(members, node.id())) continue;
+    const auto previous =
+        std::ranges::find_if(addresses, std::bind_front(IsSameAddress, node.address()));
+    if (previous != addresses.end()) addresses.erase(previous);
+    *addresses.Add() = node.address();
+  }
+  addresses.DeleteSubrange(0, std::max(0, addresses.size() - kMaxLogMemberAddressCount));
 }
 
 void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {

@@ -20,6 +20,9 @@ void InitializePlacement(wire::Placement& placement);
 // entry's URL, zone and size instead.
 void AdmitNode(wire::Placement& placement, const wire::NodeInfo& node);
 
+// Copies the log's committed list into the map, and remembers the addresses of its members.
+void RecordLogMembers(wire::Placement& placement, const wire::LogMembers& members);
+
 // One step toward the roles and the balance. Without `starts_moves` it only completes moves and
 // replaces failed replicas.
 void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves);

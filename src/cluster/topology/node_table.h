@@ -51,6 +51,12 @@ std::vector<NodeId> FindNodes(const wire::Placement& placement, bool NodeRoles::
 // The voters.
 std::vector<NodeId> GetLogMembers(const wire::Placement& placement);
 
+// The nodes below it are established (cluster/history/witness_table.h).
+inline NodeId GetEstablishedIdLimit(const wire::Placement& placement) {
+  const NodeId limit = placement.established_id_limit();
+  return limit > 0 ? limit : placement.next_node_id();
+}
+
 // Every node runs all services, but one is active only if it holds a replica or may be given one.
 bool IsServiceActive(const wire::Placement& placement, Address service);
 

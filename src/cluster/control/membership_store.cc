@@ -1,0 +1,62 @@
+#include "cluster/control/membership_store.h"
+
+#include "cluster/control/membership_file.h"
+#include "io/disk_task.h"
+
+namespace spantree {
+
+void MembershipStore::StoreChanges() {
+  if (is_storing_) return;
+  Witness& witness = context_.witness;
+  const auto placement = witness.is_confirmed() ? context_.map.GetPlacement() : nullptr;
+  if (placement) witness.RecordMembersRevision(placement->log_members().revision());
+  const uint64_t generation = witness.generation();
+  const wire::History history = witness.GetHistory();
+  const bool has_new_map = placement != stored_placement_;
+  if (!has_new_map && history.SerializeAsString() == stored_history_.SerializeAsString()) return;
+
+  is_storing_ = true;
+  RunDiskTask<std::monostate>(
+      member_.runtime(), wire::DISK_FULL,
+      [=, &files = member_.runtime().GetFileSystem(), node = member_.node()] {
+        if (has_new_map) {
+          WriteMembership(files, {node, *placement, history});
+        } else {
+          WriteHistoryFile(files, history);
+        }
+        return std::monostate();
+      },
+      [=, this](const Result<std::monostate>& result) {
+        is_storing_ = false;
+        if (!result) return;
+        stored_placement_ = placement;
+        stored_history_ = history;
+        stored_generation_ = generation;
+      });
+}
+
+// The stamp of a linearizable reply covers every earlier commit, and the next report reply has a
+// map that is at least as recent.
+void MembershipStore::ConfirmWitness() {
+  if (context_.witness.is_confirmed()) return;
+  if (confirmation_ == Confirmation::kNotStarted) {
+    confirmation_ = Confirmation::kReadingBounds;
+    member_.log().ReadBounds([this](const Result<LogBounds>& bounds) {
+      confirmation_ = bounds ? Confirmation::kAwaitingMap : Confirmation::kNotStarted;
+    });
+  } else if (confirmation_ == Confirmation::kAwaitingMap &&
+             FindNode(member_.placement(), member_.node())) {
+    context_.witness.MarkConfirmed();
+    StoreChanges();
+  }
+}
+
+void MembershipStore::FillReport(wire::ServiceReport& report) const {
+  // The indexes of a replaced history say nothing about the current one.
+  if (!stored_placement_ || stored_generation_ != context_.witness.generation()) return;
+  wire::StoredEvidence& evidence = *report.mutable_stored_evidence();
+  evidence.set_commit_index(stored_history_.last_position().index());
+  evidence.set_next_node_id(stored_placement_->next_node_id());
+}
+
+}  // namespace spantree

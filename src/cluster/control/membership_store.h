@@ -1,0 +1,36 @@
+// Stores the node's cluster map and the history of its Witness, on the gateway's thread.
+//
+// A node that has started with an empty directory has its id and map from a seed, whose disk may be
+// old. It stores them only once a leader has confirmed them, so a membership file implies a
+// confirmed Witness.
+#pragma once
+
+#include "cluster/member/member.h"
+
+namespace spantree {
+
+class MembershipStore {
+ public:
+  MembershipStore(Member& member, NodeContext& context) : member_(member), context_(context) {}
+
+  // Call it periodically. A failed write is repeated by the next call.
+  void StoreChanges();
+  // Call it after each reply of the controller.
+  void ConfirmWitness();
+  bool HasStoredMap() const { return stored_placement_ != nullptr; }
+  void FillReport(wire::ServiceReport& report) const;
+
+ private:
+  enum class Confirmation : uint8_t { kNotStarted, kReadingBounds, kAwaitingMap };
+
+  Member& member_;
+  NodeContext& context_;
+  Confirmation confirmation_ = Confirmation::kNotStarted;
+  // In this boot, whose first write repairs any damage.
+  std::shared_ptr<const wire::Placement> stored_placement_;
+  wire::History stored_history_;
+  uint64_t stored_generation_ = 0;
+  bool is_storing_ = false;
+};
+
+}  // namespace spantree

@@ -1,0 +1,1 @@
+spantree_add_library(history DEPENDS spantree_topology)

@@ -1,0 +1,104 @@
+#include "cluster/history/census.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+namespace spantree {
+namespace {
+
+constexpr Duration kListeningDuration = 3 * kNoticeInterval;
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+constexpr size_t kMaxDescribedNodeCount = 16;
+
+}  // namespace
+
+size_t GetCensusQuorum(size_t node_count, size_t voter_count) {
+  const size_t max_uninformed_count = (node_count - 1) / 2;
+  const size_t max_old_disk_count = std::max<size_t>(1, (voter_count - 1) / 2);
+  return max_uninformed_count + max_old_disk_count + 1;
+}
+
+std::optional<std::string> Census::FindObstacle(const RecoveryAttempt& attempt) {
+  if (!round_ || round_->boots_hash != attempt.boots_hash) {
+    // Every founding voter takes part in the first election, so at term 0 there has been none.
+    round_.emplace(attempt.boots_hash, context_.is_founder && attempt.term == 0);
+  }
+  const auto placement = context_.map.GetPlacement();
+  if (attempt.members_revision < placement->log_members().revision()) {
+    return fmt::format(
+        "its member list is obsolete: start the current members, {}, with their current data "
+        "directories. If those are lost, restore a backup or see --force-log-recovery",
+        DescribeNodes(GetLogMembers(*placement)));
+  }
+  const std::optional<ForeignClaim> claim = context_.witness.GetForeignClaim();
+  if (claim && GetTime() - claim->time < kListeningDuration) return claim->description;
+  if (round_->is_first_election) return std::nullopt;
+
+  SendRequests(*placement);
+  if (GetTime() - start_time_ < kListeningDuration) {
+    return fmt::format("it first listens {} ms for nodes that know a later history",
+                       kListeningDuration.count() / 1000);
+  }
+  if (auto obstacle = FindMissingNodes(*placement, placement->next_node_id())) return obstacle;
+  return FindMissingNodes(*placement, GetEstablishedIdLimit(*placement));
+}
+
+void Census::SendRequests(const wire::Placement& placement) {
+  if (GetTime() < round_->next_request_time) return;
+  round_->next_request_time = GetTime() + kNoticeInterval;
+  wire::Message request;
+  request.mutable_cluster()->mutable_membership()->mutable_census_request()->set_placement_revision(
+      placement.revision());
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    const auto answer = round_->is_confirmed.find(node.id());
+    if (answer != round_->is_confirmed.end() && answer->second) continue;
+    rpc_.Call({node.id(), ServiceKind::kGateway}, request, kRequestTimeout,
+              round_->lifetime.Guard([this, id = node.id()](const Result<wire::Message>& message) {
+                if (!message) return;
+                const wire::CensusReply& reply = message->cluster().membership().census_reply();
+                context_.map.Update(rpc_.runtime(), reply.placement());
+                round_->is_confirmed[id] |= reply.is_confirmed();
+              }));
+  }
+}
+
+std::optional<std::string> Census::FindMissingNodes(const wire::Placement& placement,
+                                                    NodeId id_limit) const {
+  std::vector<NodeId> silent_nodes;
+  size_t node_count = 0;
+  size_t confirmed_count = 0;
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (node.id() >= id_limit) break;
+    ++node_count;
+    const auto answer = round_->is_confirmed.find(node.id());
+    if (answer == round_->is_confirmed.end()) {
+      silent_nodes.push_back(node.id());
+    } else if (answer->second) {
+      ++confirmed_count;
+    }
+  }
+  if (silent_nodes.empty()) return std::nullopt;
+  const size_t quorum = GetCensusQuorum(node_count, placement.log_members().voters_size());
+  if (confirmed_count >= quorum) return std::nullopt;
+  return fmt::format(
+      "it waits for {} of {} to confirm that its history is current: start them, with an empty "
+      "data directory if the disk is lost. If they cannot return, see --force-log-recovery",
+      std::min(quorum - confirmed_count, silent_nodes.size()), DescribeNodes(silent_nodes));
+}
+
+std::string Census::DescribeNodes(std::span<const NodeId> nodes) const {
+  const auto placement = context_.map.GetPlacement();
+  std::vector<std::string> names;
+  for (const NodeId id : nodes | std::views::take(kMaxDescribedNodeCount)) {
+    const wire::NodeInfo* node = FindNode(*placement, id);
+    names.push_back(
+        fmt::format("node {} ({})", id, node ? FormatAddress(node->address()) : "not in the map"));
+  }
+  if (nodes.size() > names.size()) {
+    names.push_back(fmt::format("and {} more", nodes.size() - names.size()));
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+}  // namespace spantree

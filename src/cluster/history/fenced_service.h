@@ -1,0 +1,63 @@
+// Wraps a service so that it exchanges messages only with nodes of its own history.
+//
+// Each message to another node gets the stamp of the node's Witness, and each received stamp
+// extends the Witness before the service sees the message. So a node has evidence of everything
+// that it has been told. A message with an unknown stamp is dropped, and the two nodes exchange
+// their histories.
+#pragma once
+
+#include "io/lifetime.h"
+#include "log/witness.h"
+
+namespace spantree {
+
+class FencedService : public Service, private Runtime {
+ public:
+  // `generation` is that of the Witness.
+  using Factory = std::function<std::unique_ptr<Service>(Runtime&, uint64_t generation)>;
+
+  // With `holds_replicas`, the service is destroyed at the end of each generation, and is created
+  // again unless the Witness refuses service.
+  FencedService(Runtime& runtime, Witness& witness, bool holds_replicas, Factory create_service);
+
+  void HandleMessage(Address sender, wire::Message message) override;
+
+ private:
+  bool IsOutdated() const { return holds_replicas_ && generation_ != witness_.generation(); }
+  void RestartService();
+  void PollGeneration();
+  Task GuardTask(Task task);
+  // Returns true if the service may see the message.
+  bool CheckStamp(Address sender, const wire::HistoryStamp& stamp);
+  void HandleExchange(Address sender, const wire::HistoryExchange& exchange);
+  void SendHistory(Address destination, bool needs_reply);
+
+  // The Runtime of the service.
+  void Send(Address destination, wire::Message message) override;
+  void Schedule(Duration delay, Task task) override {
+    runtime_.Schedule(delay, GuardTask(std::move(task)));
+  }
+  void RunInBackground(Lane lane, Task work, Task done) override {
+    runtime_.RunInBackground(lane, std::move(work), GuardTask(std::move(done)));
+  }
+  Address GetAddress() const override { return runtime_.GetAddress(); }
+  TimePoint GetTime() const override { return runtime_.GetTime(); }
+  uint64_t GetRandom() override { return runtime_.GetRandom(); }
+  void SetPeerAddress(NodeId node, const wire::PeerAddress& address) override {
+    runtime_.SetPeerAddress(node, address);
+  }
+  FileSystem& GetFileSystem() override { return runtime_.GetFileSystem(); }
+  double GetMemoryUtilization() override { return runtime_.GetMemoryUtilization(); }
+  uint64_t GetMemoryLimitBytes() const override { return runtime_.GetMemoryLimitBytes(); }
+  ResourceUsage GetResourceUsage() override { return runtime_.GetResourceUsage(); }
+
+  Runtime& runtime_;
+  Witness& witness_;
+  const bool holds_replicas_;
+  const Factory create_service_;
+  uint64_t generation_ = 0;
+  Lifetime lifetime_;  // Of `service_`.
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace spantree

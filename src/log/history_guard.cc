@@ -1,0 +1,75 @@
+#include "log/history_guard.h"
+
+#include <fmt/format.h>
+
+namespace spantree {
+namespace {
+
+constexpr std::string_view kLostEntriesRemedy =
+    "start the log members with their current data directories. If those are lost, restore a "
+    "backup, or accept the loss of acknowledged writes with --force-log-recovery";
+
+std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::History& evidence) {
+  if (ContainsHistory(log.GetHistory(log.GetLastIndex()), evidence)) return std::nullopt;
+  return fmt::format("a node has seen log index {} committed, but the members' log lacks it: {}",
+                     evidence.last_position().index(), kLostEntriesRemedy);
+}
+
+}  // namespace
+
+LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement) {
+  if (placement.revision() > 0 && placement.cluster_id() != witness_.cluster_id()) {
+    return LogValidity::kDiverged;
+  }
+  const RaftLog& log = raft.log();
+  const LogPosition committed = log.GetHeader(raft.commit_index()).GetPosition();
+  const uint64_t timeline_id = log.GetTimeline(committed.index).id();
+  if (!witness_.RecordCommit(timeline_id, committed)) {
+    wire::History history = log.GetHistory(committed.index);
+    history.set_cluster_id(witness_.cluster_id());
+    witness_.RecordHistory(history);
+    // A superseded node changes no file: this log may be the one that has superseded it.
+    if (!witness_.RecordCommit(timeline_id, committed) && !witness_.GetRefusal()) {
+      return LogValidity::kDiverged;
+    }
+  }
+
+  const uint64_t generation = witness_.generation();
+  if (std::exchange(generation_, generation) != generation) {
+    const bool follows_witness =
+        log.GetTimeline(log.GetLastIndex()).id() == GetLastTimeline(witness_.GetHistory()).id();
+    if (!follows_witness || witness_.GetRefusal()) return LogValidity::kMustRejoin;
+  }
+  // Two timelines can have different entries at one position, which Raft would take for equal.
+  if (raft.is_rejoining() && !witness_.GetRefusal()) {
+    raft.DiscardEntriesAfter(
+        FindLastCompatibleIndex(log.GetHistory(log.GetLastIndex()), witness_.GetHistory()));
+  }
+  return LogValidity::kValid;
+}
+
+RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
+  obstacle_ = authority_.FindObstacle(attempt);
+  const wire::History evidence = witness_.GetHistory();
+  if (!obstacle_) obstacle_ = FindMissingEntries(log, evidence);
+  return {!obstacle_ && !witness_.GetRefusal(), GetLastTimeline(evidence).forced_count()};
+}
+
+std::string HistoryGuard::DescribeWait(const Raft& raft) const {
+  if (const std::optional<Error> refusal = witness_.GetRefusal()) return refusal->message;
+  const FailedPreVote& pre_vote = raft.failed_pre_vote();
+  if (!pre_vote.silent_voters.empty()) {
+    return fmt::format(
+        "the log waits for its members {}: start them, with an empty data directory if the disk is "
+        "lost, or repair the network. If they cannot return, see --force-log-recovery",
+        authority_.DescribeNodes(pre_vote.silent_voters));
+  }
+  if (!pre_vote.is_unanimous) return "";
+  const auto& voters = raft.GetMembers().voters();
+  return fmt::format("the log on {} cannot restart, because {}",
+                     authority_.DescribeNodes({voters.data(), static_cast<size_t>(voters.size())}),
+                     obstacle_.value_or(fmt::format(
+                         "too many of its disks are empty or damaged: {}", kLostEntriesRemedy)));
+}
+
+}  // namespace spantree

@@ -1,0 +1,36 @@
+// Keeps one boot of a log member and its node's Witness consistent: it reports commits, detects a
+// log of another history, and decides whether a recovery election may proceed. Single-threaded.
+#pragma once
+
+#include "log/raft.h"
+#include "log/witness.h"
+
+namespace spantree {
+
+enum class LogValidity : uint8_t {
+  kValid,
+  kMustRejoin,  // The files are valid, but the member's role and votes are not.
+  kDiverged,    // Committed entries belong to a history that the node has left.
+};
+
+class HistoryGuard {
+ public:
+  HistoryGuard(Witness& witness, RecoveryAuthority& authority)
+      : witness_(witness), authority_(authority) {}
+
+  // Call it before each input to `raft`, and before any use of a new commit. `placement` is the
+  // log's own. Discards the uncommitted entries that the Witness contradicts.
+  LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
+  // As RaftConfig::review_recovery.
+  RecoveryReview ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
+  // Returns what the election waits for and the remedy. Empty if that is unknown.
+  std::string DescribeWait(const Raft& raft) const;
+
+ private:
+  Witness& witness_;
+  RecoveryAuthority& authority_;
+  uint64_t generation_ = witness_.generation();
+  std::optional<std::string> obstacle_;  // Of the last ReviewRecovery.
+};
+
+}  // namespace spantree

@@ -1,0 +1,107 @@
+#include "log/witness.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace spantree {
+
+wire::History Witness::GetHistory() const {
+  const std::scoped_lock lock(mutex_);
+  return history_;
+}
+
+void Witness::FillStamp(wire::HistoryStamp& stamp) const {
+  const std::scoped_lock lock(mutex_);
+  stamp.set_timeline_id(GetLastTimeline(history_).id());
+  stamp.set_term(history_.last_position().term());
+  stamp.set_index(history_.last_position().index());
+  stamp.set_is_superseded(history_.has_superseded_by());
+}
+
+bool Witness::ContainsState(const wire::History& origin, Epoch epoch, Version version) const {
+  const std::scoped_lock lock(mutex_);
+  return (origin.cluster_id() == cluster_id_ || origin.timelines().empty()) &&
+         spantree::ContainsState(history_, origin, epoch, version);
+}
+
+std::optional<Error> Witness::GetRefusal() const {
+  const std::scoped_lock lock(mutex_);
+  if (foreign_claim_ && foreign_claim_->has_leader) {
+    return Error{wire::UNAVAILABLE, foreign_claim_->description};
+  }
+  if (!history_.has_superseded_by()) return std::nullopt;
+  const wire::History& other = history_.superseded_by();
+  return Error{
+      wire::UNAVAILABLE,
+      fmt::format("this node's history (timeline {:016x}, log index {}) is superseded: it lacks "
+                  "entries of another (timeline {:016x}, log index {}). If the other still has its "
+                  "log, save this node's data directory, empty it and restart the node. To "
+                  "continue this history without those entries, restart one of its log members "
+                  "with --force-log-recovery",
+                  GetLastTimeline(history_).id(), history_.last_position().index(),
+                  GetLastTimeline(other).id(), other.last_position().index())};
+}
+
+std::optional<ForeignClaim> Witness::GetForeignClaim() const {
+  const std::scoped_lock lock(mutex_);
+  return foreign_claim_;
+}
+
+const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition position) {
+  const wire::Timeline& last = GetLastTimeline(history_);
+  if (timeline_id == last.id()) {
+    if (position.index > history_.last_position().index()) {
+      *history_.mutable_last_position() = EncodePosition(position);
+    }
+    return &last;
+  }
+  const auto found = std::ranges::find(history_.timelines(), timeline_id, &wire::Timeline::id);
+  const wire::Timeline& timeline =
+      found == history_.timelines().end() ? wire::Timeline::default_instance() : *found;
+  const bool contains_position = timeline.id() == timeline_id &&
+                                 IsWithin(position, GetTimelineEnd(history_, timeline.number()));
+  return contains_position ? &timeline : nullptr;
+}
+
+StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
+  const std::scoped_lock lock(mutex_);
+  const wire::Timeline* timeline =
+      ExtendTimeline(stamp.timeline_id(), {stamp.term(), stamp.index()});
+  const wire::Timeline& last = GetLastTimeline(history_);
+  if (!timeline || timeline->forced_count() != last.forced_count() ||
+      stamp.is_superseded() != history_.has_superseded_by()) {
+    return StampMatch::kUnknown;
+  }
+  return timeline == &last ? StampMatch::kCurrent : StampMatch::kEarlier;
+}
+
+bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position) {
+  const std::scoped_lock lock(mutex_);
+  return ExtendTimeline(timeline_id, position) != nullptr;
+}
+
+void Witness::RecordHistory(const wire::History& other) {
+  if (other.cluster_id() != cluster_id_) return;
+  const std::scoped_lock lock(mutex_);
+  const auto get_state = [this] {
+    return std::pair(GetLastTimeline(history_).forced_count(), history_.has_superseded_by());
+  };
+  const auto previous_state = get_state();
+  MergeHistory(history_, other);
+  if (get_state() != previous_state) ++generation_;
+}
+
+void Witness::RecordMembersRevision(uint64_t revision) {
+  const std::scoped_lock lock(mutex_);
+  history_.set_members_revision(std::max(history_.members_revision(), revision));
+}
+
+void Witness::RecordForeignClaim(ForeignClaim claim) {
+  const std::scoped_lock lock(mutex_);
+  if (foreign_claim_ && foreign_claim_->has_leader) return;
+  if (claim.has_leader) ++generation_;
+  foreign_claim_ = std::move(claim);
+}
+
+}  // namespace spantree

@@ -1,0 +1,74 @@
+// One node's evidence of what the log has committed: the longest history that any of its services
+// has heard of or found on disk. Thread-safe.
+//
+// Invariant: whatever the node holds or has told a client follows from a prefix of this history,
+// unless it belongs to an earlier generation.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+
+#include "io/result.h"
+#include "log/history.h"
+
+namespace spantree {
+
+enum class StampMatch : uint8_t {
+  kCurrent,  // It names the last timeline.
+  kEarlier,  // It names a prefix of an earlier timeline, and no forced recovery has followed.
+  kUnknown,
+};
+
+// Another cluster of the same name lists this node's address.
+struct ForeignClaim {
+  std::string description;  // With the remedy.
+  TimePoint time;
+  bool has_leader = false;  // Of the other cluster. It stops this node for the rest of its boot.
+};
+
+class Witness {
+ public:
+  Witness(wire::History history, bool is_confirmed)
+      : cluster_id_(history.cluster_id()),
+        history_(std::move(history)),
+        is_confirmed_(is_confirmed) {}
+
+  uint64_t cluster_id() const { return cluster_id_; }
+  // Increases when the history gains a forced recovery, and when GetRefusal changes.
+  uint64_t generation() const { return generation_; }
+  // False while the node may have forgotten evidence: it has started with an empty directory, and
+  // no leader has answered it since.
+  bool is_confirmed() const { return is_confirmed_; }
+  void MarkConfirmed() { is_confirmed_ = true; }
+
+  wire::History GetHistory() const;
+  void FillStamp(wire::HistoryStamp& stamp) const;
+  // As ContainsState. Files of release 0.1.0 have an empty `origin`.
+  bool ContainsState(const wire::History& origin, Epoch epoch, Version version) const;
+  // Returns why this node must not serve, or nullopt.
+  std::optional<Error> GetRefusal() const;
+  std::optional<ForeignClaim> GetForeignClaim() const;
+
+  // Extends the history if `stamp` is current.
+  StampMatch RecordStamp(const wire::HistoryStamp& stamp);
+  // The same for the node's own log. Returns true if the history then contains `position`.
+  bool RecordCommit(uint64_t timeline_id, LogPosition position);
+  // As MergeHistory. Ignores a history of another cluster.
+  void RecordHistory(const wire::History& other);
+  void RecordMembersRevision(uint64_t revision);
+  void RecordForeignClaim(ForeignClaim claim);
+
+ private:
+  // Returns the timeline `timeline_id` if it then contains `position`, or null. Needs the lock.
+  const wire::Timeline* ExtendTimeline(uint64_t timeline_id, LogPosition position);
+
+  const uint64_t cluster_id_;
+  mutable std::mutex mutex_;
+  wire::History history_;
+  std::optional<ForeignClaim> foreign_claim_;
+  std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
+  std::atomic<bool> is_confirmed_;
+};
+
+}  // namespace spantree

@@ -1,0 +1,168 @@
+// Compares the functions on histories with explicit logs, whose entries have unique ids.
+#include "log/history.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "log/witness.h"
+
+namespace spantree {
+namespace {
+
+struct ExplicitLog {
+  std::vector<uint64_t> entry_ids;  // Each entry is an epoch of one update.
+  wire::History history;
+};
+
+ExplicitLog AppendEntry(ExplicitLog log, bool starts_term = false) {
+  static uint64_t last_id = 0;
+  log.entry_ids.push_back(++last_id);
+  *log.history.mutable_last_position() =
+      EncodePosition({log.history.last_position().term() + starts_term, log.entry_ids.size()});
+  return log;
+}
+
+ExplicitLog StartTimeline(const ExplicitLog& base, bool is_forced = false) {
+  ExplicitLog log = AppendEntry(base, /*starts_term=*/true);
+  wire::Timeline timeline = GetLastTimeline(base.history);
+  timeline.set_number(timeline.number() + 1);
+  timeline.set_id(log.entry_ids.back());
+  timeline.set_forced_count(timeline.forced_count() + is_forced);
+  *timeline.mutable_base_position() = base.history.last_position();
+  timeline.set_base_epoch(base.entry_ids.size());
+  timeline.set_base_epoch_version(base.entry_ids.size());
+  AppendTimeline(log.history, timeline);
+  return log;
+}
+
+// Returns every prefix of a tree of logs. Timeline 0 has entries too, as after an upgrade.
+std::vector<ExplicitLog> GenerateLogs(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::vector<ExplicitLog> logs(1);
+  while (logs.size() < 30) {
+    logs.push_back(random() % 3 == 0
+                       ? StartTimeline(logs[random() % logs.size()], random() % 5 == 0)
+                       : AppendEntry(logs.back(), random() % 4 == 0));
+  }
+  return logs;
+}
+
+size_t CountCommonEntries(const ExplicitLog& left, const ExplicitLog& right) {
+  return std::ranges::mismatch(left.entry_ids, right.entry_ids).in1 - left.entry_ids.begin();
+}
+
+void CheckAllPairs(const std::function<void(const ExplicitLog&, const ExplicitLog&)>& check_pair) {
+  for (uint64_t seed = 0; seed < 40 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    const std::vector<ExplicitLog> logs = GenerateLogs(seed);
+    for (const ExplicitLog& left : logs) {
+      for (const ExplicitLog& right : logs) check_pair(left, right);
+    }
+  }
+}
+
+wire::HistoryStamp GetStamp(const Witness& witness) {
+  wire::HistoryStamp stamp;
+  witness.FillStamp(stamp);
+  return stamp;
+}
+
+TEST(HistoryTest, ContainmentEqualsThatOfTheEntries) {
+  CheckAllPairs([](const ExplicitLog& left, const ExplicitLog& right) {
+    const size_t common_count = CountCommonEntries(left, right);
+    EXPECT_EQ(ContainsHistory(left.history, right.history), common_count == right.entry_ids.size());
+    for (uint64_t count = 0; count <= std::min(left.entry_ids.size(), right.entry_ids.size());
+         ++count) {
+      EXPECT_EQ(ContainsState(left.history, right.history, Epoch(count), Version(count)),
+                count <= common_count);
+    }
+  });
+}
+
+TEST(HistoryTest, OnlyContradictedEntriesAreIncompatible) {
+  CheckAllPairs([](const ExplicitLog& log, const ExplicitLog& committed) {
+    const size_t common_count = CountCommonEntries(log, committed);
+    const bool can_commit = common_count == committed.entry_ids.size() ||
+                            GetLastTimeline(log.history).forced_count() >
+                                GetLastTimeline(committed.history).forced_count();
+    EXPECT_EQ(FindLastCompatibleIndex(log.history, committed.history),
+              can_commit ? log.entry_ids.size() : common_count);
+  });
+}
+
+TEST(WitnessTest, NoStampOfADivergedHistoryIsAccepted) {
+  CheckAllPairs([](const ExplicitLog& left, const ExplicitLog& right) {
+    Witness receiver(left.history, /*is_confirmed=*/true);
+    const StampMatch match = receiver.RecordStamp(GetStamp({right.history, /*is_confirmed=*/true}));
+    EXPECT_TRUE(ContainsHistory(receiver.GetHistory(), left.history));
+    if (match == StampMatch::kUnknown) return;
+    EXPECT_EQ(CountCommonEntries(left, right),
+              std::min(left.entry_ids.size(), right.entry_ids.size()));
+    EXPECT_TRUE(ContainsHistory(receiver.GetHistory(), right.history));
+  });
+}
+
+TEST(WitnessTest, AfterAnExchangeAtMostOneHistoryServes) {
+  CheckAllPairs([](const ExplicitLog& left, const ExplicitLog& right) {
+    Witness first(left.history, /*is_confirmed=*/true);
+    Witness second(right.history, /*is_confirmed=*/true);
+    first.RecordHistory(second.GetHistory());
+    second.RecordHistory(first.GetHistory());
+    const bool has_diverged =
+        CountCommonEntries(left, right) < std::min(left.entry_ids.size(), right.entry_ids.size());
+    const bool is_forced = GetLastTimeline(left.history).forced_count() !=
+                           GetLastTimeline(right.history).forced_count();
+    EXPECT_EQ(first.generation() + second.generation() > 0, has_diverged || is_forced);
+    if (first.GetRefusal() || second.GetRefusal()) return;
+    EXPECT_EQ(first.GetHistory().SerializeAsString(), second.GetHistory().SerializeAsString());
+  });
+}
+
+TEST(WitnessTest, ForkThatLostEntriesStaysSupersededUntilARecoveryIsForced) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog complete = AppendEntry(common);
+  const ExplicitLog fork = AppendEntry(AppendEntry(StartTimeline(common)));
+  Witness witness(fork.history, /*is_confirmed=*/true);
+  witness.RecordHistory(complete.history);
+  witness.RecordHistory(StartTimeline(fork).history);
+  EXPECT_TRUE(witness.GetRefusal());
+
+  // It spreads the evidence, and stops no node outside the fork.
+  for (const ExplicitLog* log : {&common, &complete, &fork}) {
+    Witness peer(log->history, /*is_confirmed=*/true);
+    peer.RecordHistory(witness.GetHistory());
+    EXPECT_EQ(peer.GetRefusal().has_value(), log == &fork);
+    EXPECT_EQ(ContainsHistory(peer.GetHistory(), complete.history), log != &fork);
+  }
+
+  witness.RecordHistory(StartTimeline(fork, /*is_forced=*/true).history);
+  witness.RecordHistory(complete.history);
+  EXPECT_FALSE(witness.GetRefusal());
+}
+
+TEST(WitnessTest, OfForksFromOnePositionOnlyANewerMemberListServes) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog other = StartTimeline(common);
+  for (const uint64_t revision : {0, 1}) {
+    Witness witness(StartTimeline(common).history, /*is_confirmed=*/true);
+    witness.RecordMembersRevision(revision);
+    witness.RecordHistory(other.history);
+    EXPECT_EQ(witness.GetRefusal().has_value(), revision == 0);
+  }
+}
+
+TEST(HistoryTest, OmittedTimelinesKeepOldStatesValidAndLostOnesInvalid) {
+  const ExplicitLog common = StartTimeline(StartTimeline({}));
+  const ExplicitLog lost = AppendEntry(common);
+  ExplicitLog log = StartTimeline(common, /*is_forced=*/true);
+  for (int count = 0; count < 2 * kMaxTimelineCount; ++count) log = StartTimeline(log);
+  EXPECT_EQ(log.history.timelines_size(), kMaxTimelineCount);
+  EXPECT_TRUE(ContainsHistory(log.history, common.history));
+  EXPECT_FALSE(ContainsHistory(log.history, lost.history));
+  EXPECT_TRUE(ContainsState(log.history, lost.history, Epoch(2), Version(2)));
+  EXPECT_FALSE(ContainsState(log.history, lost.history, Epoch(3), Version(3)));
+}
+
+}  // namespace
+}  // namespace spantree
