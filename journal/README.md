@@ -70,6 +70,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 - [parsing](parsing.md): Parsing CSV and JSON exactly
 - [file-checks](file-checks.md): Refusing damaged files; the times of the planner's interfaces
+- [misread-inputs](misread-inputs.md): Suspect names, separators, extra columns and gzip members
 - [site-names](site-names.md): Names as hashed ids
 - [resuming-imports](resuming-imports.md): Resuming without applying a row twice
 - [bulk-import](bulk-import.md): A large import in one epoch
