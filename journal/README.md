@@ -45,6 +45,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [corruption-repair](corruption-repair.md): When a log member removes the records after corrupt bytes
 - [member-changes](member-changes.md): Adding and removing log members
 - [segment-format](segment-format.md): Distinguishing a torn tail from corruption
+- [synced-end](synced-end.md): Detecting a shortened log, and repairing beside the damaged one
 - [log-truncation](log-truncation.md): Truncation that stalled acknowledgements
 - [leader-packets](leader-packets.md): Fewer packets at the leader
 

@@ -58,6 +58,8 @@ static_assert(sizeof(EntryHeader) == 88);
 struct EntryLocation {
   uint64_t segment = 0;
   uint64_t offset = 0;
+
+  friend auto operator<=>(const EntryLocation&, const EntryLocation&) = default;
 };
 
 struct Entry {

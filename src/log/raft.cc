@@ -80,6 +80,8 @@ RaftOutput Raft::TakeOutput(TimePoint now) {
 WriteBatch Raft::GetWriteBatch() const {
   WriteBatch batch = log_.GetWriteBatch();
   if (hard_state_ != durable_hard_state_) batch.hard_state = hard_state_;
+  // The target counts, because the last other voter can be removed while the batch is written.
+  batch.is_only_copy = GetMembers().voters_size() == 1 || GetMembers().target_size() == 1;
   return batch;
 }
 

@@ -47,6 +47,7 @@ struct WriteBatch {
   // that appends.
   std::vector<std::shared_ptr<File>> removed_files;
   EntryLocation first_retained_location;  // Of the entry after `snapshot`, if that is durable.
+  bool is_only_copy = false;              // The entries can commit without another member.
 
   bool ChangesEntries() const { return snapshot || !entries.empty(); }
   bool IsEmpty() const { return !hard_state && !ChangesEntries(); }

@@ -112,7 +112,7 @@ void Replica::HandleTick() {
     LogWarning(runtime_, "the log has no leader; {}", history_guard_.DescribeWait(raft_));
     ReportCorruption();
   }
-  // A snapshot would remove the records after the corruption, which only a leader may cause.
+  // A snapshot would start the repair and end the reports, which only a leader may cause.
   if (corruption_.empty() || raft_.leader()) CompactLog();
   Flush();
 }
@@ -121,9 +121,9 @@ void Replica::HandleTick() {
 void Replica::ReportCorruption() const {
   if (corruption_.empty()) return;
   const std::string text = fmt::format(
-      "the log is unreadable after index {}: log/{}. The later records stay on disk until a "
-      "leader replaces them. {} restore the file and restart, restore a backup, or discard "
-      "those records with --force-log-recovery",
+      "the log is unreadable after index {}: log/{}. Its files stay on disk until this member has "
+      "caught up with a leader. {} restore the file and restart, restore a backup, or discard "
+      "the later records with --force-log-recovery",
       raft_.log().GetLastIndex(), corruption_,
       raft_.GetMembers().voters_size() == 1 ? "No other log member is known, so"
                                             : "If no other log member is intact,");

@@ -48,11 +48,22 @@ std::optional<std::string_view> DecodeFile(std::string_view bytes) {
   const std::string_view content = bytes.substr(kFileHeaderBytes);
   const auto [magic, version, checksum] = DecodeStruct<FileHeader>(bytes);
   if (checksum != ComputeChecksum(content, version)) return std::nullopt;
-  if (version != kLogFormatVersion) {
-    throw IoError(fmt::format("the log has format version {}, but this program reads version {}",
-                              version, kLogFormatVersion));
+  if (version > kLogFormatVersion) {
+    throw IoError(
+        fmt::format("the log has format version {}, but this program reads versions 1 to {}",
+                    version, kLogFormatVersion));
   }
   return content;
+}
+
+bool ParseFile(std::string_view bytes, google::protobuf::MessageLite& message) {
+  const std::optional<std::string_view> content = DecodeFile(bytes);
+  return content && message.ParseFromArray(content->data(), static_cast<int>(content->size()));
+}
+
+bool HasCurrentFormatVersion(std::string_view bytes) {
+  return bytes.size() >= kFileHeaderBytes &&
+         DecodeStruct<FileHeader>(bytes).version == kLogFormatVersion;
 }
 
 std::string EncodeRecordHeader(const EntryHeader& header, EntryLocation location) {

@@ -7,19 +7,25 @@
 
 namespace spantree {
 
-inline constexpr uint64_t kLogFormatVersion = 1;
+inline constexpr uint64_t kLogFormatVersion = 2;
 inline constexpr size_t kFileHeaderBytes = 24;
 inline constexpr size_t kRecordHeaderBytes = sizeof(uint64_t) + sizeof(EntryHeader);
 inline constexpr const char* kTermFileName = "term";
 inline constexpr const char* kSnapshotFileName = "snapshot";
+inline constexpr const char* kRepairSnapshotFileName = "snapshot.repair";
+inline constexpr const char* kSyncedEndFileName = "end";
 
 std::string GetSegmentName(uint64_t segment);
 std::optional<uint64_t> ParseSegmentName(std::string_view name);
 
 // Prepends the file header. A segment starts with the encoding of empty content.
 std::string EncodeFile(std::string_view content);
-// Returns the content, or nullopt if it is corrupt. Throws IoError for another format version.
+// Returns the content, or nullopt if it is corrupt. Throws IoError for a later format version.
 std::optional<std::string_view> DecodeFile(std::string_view bytes);
+// Like DecodeFile, for content that is a message. Returns false if it is corrupt.
+bool ParseFile(std::string_view bytes, google::protobuf::MessageLite& message);
+// Reads only the file header, and does not verify its checksum.
+bool HasCurrentFormatVersion(std::string_view bytes);
 
 // The checksum covers `location`, so a record is valid only where it was written.
 std::string EncodeRecordHeader(const EntryHeader& header, EntryLocation location);

@@ -1,4 +1,5 @@
-// Reading the log's files after a restart. Every step can be interrupted and repeated.
+// Opening the log's files after a restart, and repairing them. Every step can be interrupted and
+// repeated.
 #include <limits>
 
 #include "log/segment_format.h"
@@ -7,35 +8,33 @@
 namespace spantree {
 namespace {
 
-template <class Message>
-bool ParseFile(std::string_view bytes, Message& message) {
-  const std::optional<std::string_view> content = DecodeFile(bytes);
-  return content && message.ParseFromArray(content->data(), static_cast<int>(content->size()));
+// Format version 1 has no synced end. Version 2 creates that file before any other.
+bool RequiresSyncedEnd(FileSystem& file_system) {
+  return std::ranges::any_of(file_system.ListFiles(), [&](const std::string& name) {
+    return (name == kTermFileName || name == kSnapshotFileName || ParseSegmentName(name)) &&
+           HasCurrentFormatVersion(ReadLogFile(file_system, name, kFileHeaderBytes).value_or(""));
+  });
 }
 
-// Returns false if `entry` leaves a gap.
-bool ReplayEntry(Entry entry, StoredLog& log) {
-  const LogIndex snapshot_index = log.snapshot->last_header.index;
-  const LogIndex index = entry.header.index;
-  if (index > snapshot_index + log.entries.size() + 1) return false;
-  log.entries.resize(index > snapshot_index ? index - snapshot_index - 1 : 0);
-  if (entry.header.kind != EntryKind::kCommand) entry.payload.reset();
-  if (index > snapshot_index) log.entries.push_back(std::move(entry));
-  return true;
-}
-
-// Returns the position at the end of a segment with corrupt bytes, unless they follow the last sync
-// marker. Records after that marker count: a power loss can take the marker of a finished fsync.
-std::optional<LogPosition> FindLastPosition(std::string_view bytes, uint64_t segment) {
-  const std::optional<Entry> marker = FindLastSyncMarker(bytes, segment);
-  uint64_t offset = marker ? marker->location.offset : kFileHeaderBytes;
-  while (const std::optional<Entry> record =
-             DecodeRecord(bytes.substr(offset), {segment, offset})) {
-    offset += kRecordHeaderBytes + record->header.payload_bytes;
-    const bool is_last = bytes.find_first_not_of('\0', offset) == std::string_view::npos;
-    if (is_last) return record->header.GetPosition();
+// Returns an empty string if the replayed segments reach `synced_end`.
+std::string DescribeMissingSuffix(FileSystem& file_system, const SegmentList& segment_list,
+                                  const std::optional<SyncedEnd>& synced_end) {
+  if (!synced_end) {
+    const bool is_lost = file_system.OpenFile(kSyncedEndFileName) || RequiresSyncedEnd(file_system);
+    return is_lost ? fmt::format("{} is missing or corrupt", kSyncedEndFileName) : "";
   }
-  return std::nullopt;
+  const EntryLocation replayed_end = segment_list.GetEndLocation();
+  if (replayed_end >= synced_end->location) return "";
+  const auto [number, synced_offset] = synced_end->location;
+  if (synced_offset == 0) return fmt::format("{} is missing or outdated", kSnapshotFileName);
+  const std::string name = GetSegmentName(number);
+  if (!file_system.OpenFile(name)) return fmt::format("{} is missing", name);
+  return fmt::format("{} is truncated or corrupt at offset {}, but was synced up to offset {}",
+                     name, replayed_end.segment == number ? replayed_end.offset : 0, synced_offset);
+}
+
+void SyncFileIfPresent(FileSystem& file_system, const std::string& name) {
+  if (const std::shared_ptr<File> file = file_system.OpenFile(name)) file->Sync();
 }
 
 }  // namespace
@@ -43,17 +42,36 @@ std::optional<LogPosition> FindLastPosition(std::string_view bytes, uint64_t seg
 StoredLog SegmentStore::Recover() {
   // A killed process leaves renames that are visible but not durable.
   file_system_.SyncDirectory();
-  StoredLog log;
-  RecoverHardState(log);
-  RecoverEntries(log);
-  const LogPosition last_position = log.GetLastHeader().GetPosition();
-  if (log.corruption.empty()) {
-    RemoveInvalidSuffix(last_position);
-  } else {
-    const LogPosition stored_lost_position = log.hard_state.lost_position;
-    log.hard_state.lost_position = std::max(stored_lost_position, FindLostPosition(log));
-    pending_repair_ = {log.hard_state, stored_lost_position, log.snapshot, last_position};
+  RecoverHardState();
+  const std::optional<SyncedEnd> synced_end =
+      DecodeSyncedEnd(ReadLogFile(file_system_, kSyncedEndFileName).value_or(""));
+  ReplayedLog replayed = ReplayLog(file_system_, kSnapshotFileName);
+  std::string corruption = replayed.log.corruption;
+  if (corruption.empty()) {
+    corruption = DescribeMissingSuffix(file_system_, replayed.segment_list, synced_end);
   }
+  const bool was_repairing = file_system_.OpenFile(kRepairSnapshotFileName) != nullptr;
+  if (was_repairing) {
+    // The original log is the longer one if its damaged bytes have been restored.
+    ReplayedLog replacement = ReplayLog(file_system_, kRepairSnapshotFileName);
+    if (replacement.GetLastPosition() >= replayed.GetLastPosition()) {
+      replayed = std::move(replacement);
+    }
+  }
+  last_position_ = replayed.GetLastPosition();
+  segment_list_ = std::move(replayed.segment_list);
+  synced_location_ = segment_list_.GetEndLocation();
+  StoredLog log = std::move(replayed.log);
+  log.hard_state = stored_hard_state_;
+  if (corruption.empty() && !was_repairing) {
+    RemoveTornTail();
+    return log;
+  }
+  repair_ = {FindLostEnd(synced_end), log.snapshot};
+  if (!segment_list_.segments.empty()) RewriteUnmarkedRecords();
+  log.hard_state.lost_position = std::max(log.hard_state.lost_position, repair_->lost_end.position);
+  const bool is_complete = was_repairing && last_position_ >= repair_->lost_end.position;
+  log.corruption = is_complete ? "" : corruption;
   return log;
 }
 
@@ -64,128 +82,75 @@ StoredLog SegmentStore::Erase() {
   return log;
 }
 
-std::optional<std::string> SegmentStore::ReadFile(const std::string& name) {
-  try {
-    const std::shared_ptr<File> file = file_system_.OpenFile(name);
-    if (!file) return std::nullopt;
-    return file->Read(0, file->GetSize());
-  } catch (const IoError& error) {
-    throw IoError(fmt::format(
-        "{}. Make the file readable and restart. If that is impossible, start this node with an "
-        "empty data directory, or restore a backup if no other log member is intact",
-        error.what()));
-  }
-}
-
-std::vector<uint64_t> SegmentStore::ListSegments() {
-  std::vector<uint64_t> numbers;
-  for (const std::string& name : file_system_.ListFiles()) {
-    if (const std::optional<uint64_t> number = ParseSegmentName(name)) numbers.push_back(*number);
-  }
-  return numbers;
-}
-
 // A corrupt term is no worse than an old one, which rejoining allows for.
-void SegmentStore::RecoverHardState(StoredLog& log) {
+void SegmentStore::RecoverHardState() {
+  const std::string bytes = ReadLogFile(file_system_, kTermFileName).value_or("");
   wire::LogTermFile content;
-  if (!ParseFile(ReadFile(kTermFileName).value_or(""), content)) return;
-  log.hard_state = {content.term(), DecodePosition(content.lost_position()), content.has_joined()};
+  if (!ParseFile(bytes, content)) return;
+  stored_hard_state_ = {content.term(), DecodePosition(content.lost_position()),
+                        content.has_joined()};
+  is_format_current_ = HasCurrentFormatVersion(bytes);
 }
 
-void SegmentStore::RecoverEntries(StoredLog& log) {
-  wire::LogSnapshotFile content;
-  if (const std::optional<std::string> bytes = ReadFile(kSnapshotFileName)) {
-    if (!ParseFile(*bytes, content)) {
-      log.corruption = fmt::format("{} has a checksum mismatch", kSnapshotFileName);
-      return;
-    }
-    log.snapshot = DecodeSnapshot(std::move(*content.mutable_snapshot()));
-    first_segment_ = content.first_segment();
-  }
-  log.corruption = RecoverSegments(content.first_offset(), log);
+// Only a repair may replace a synced end that is lost or corrupt.
+void SegmentStore::CreateFirstSyncedEnd() {
+  if (file_system_.OpenFile(kSyncedEndFileName) || RequiresSyncedEnd(file_system_)) return;
+  synced_end_writer_.ReplaceSlots(GetSyncedEnd());
 }
 
-// Replays the valid prefix of the segments. If synced bytes follow it, describes where it ends.
-std::string SegmentStore::RecoverSegments(uint64_t first_offset, StoredLog& log) {
-  const std::vector<uint64_t> numbers = ListSegments();
-  const uint64_t last_number =
-      std::max(numbers.empty() ? 0 : numbers.back(), first_offset == 0 ? 0 : first_segment_);
-  for (uint64_t number = first_segment_; number <= last_number; ++number) {
-    const std::string name = GetSegmentName(number);
-    const std::optional<std::string> bytes = ReadFile(name);
-    if (!bytes) return fmt::format("{} is missing", name);
-    Segment segment{.number = number, .first_offset = std::exchange(first_offset, 0)};
-    ReplaySegment(*bytes, segment, log);
-    if (segment.byte_count > 0) {
-      segments_.push_back(segment);
-      if (segment.byte_count == bytes->size()) continue;
-    }
-    const std::optional<Entry> marker = FindLastSyncMarker(*bytes, number);
-    if (number < last_number || segment.byte_count > bytes->size() ||
-        (marker && marker->location.offset > segment.byte_count)) {
-      return fmt::format("{} is corrupt at offset {}", name, segment.byte_count);
-    }
-  }
-  return "";
+SyncedEnd SegmentStore::FindLostEnd(const std::optional<SyncedEnd>& synced_end) {
+  const std::vector<uint64_t> numbers = ListSegmentNumbers(file_system_);
+  const uint64_t last_number = numbers.empty() ? 0 : numbers.back();
+  // If a power loss dropped this evidence, the corruption could pass for a torn tail.
+  SyncFileIfPresent(file_system_, GetSegmentName(last_number));
+  SyncFileIfPresent(file_system_, kSyncedEndFileName);
+
+  const LogPosition readable_position = std::max(
+      last_position_, FindLastReadablePosition(file_system_, segment_list_.first_unsealed_number));
+  // Without a record of its end, the log can have ended anywhere in the current term.
+  const Term term = std::max(stored_hard_state_.term, readable_position.term);
+  const SyncedEnd end =
+      synced_end.value_or(SyncedEnd{.position = {term, std::numeric_limits<LogIndex>::max()}});
+  return {std::max({end.location, synced_location_, EntryLocation{last_number, 0}}),
+          std::max(end.position, readable_position)};
 }
 
-void SegmentStore::ReplaySegment(std::string_view bytes, Segment& segment, StoredLog& log) {
-  if (segment.first_offset == 0 && !DecodeFile(bytes.substr(0, kFileHeaderBytes))) return;
-  segment.byte_count = std::max(segment.first_offset, kFileHeaderBytes);
-  if (segment.byte_count > bytes.size()) return;
-  while (const std::optional<Entry> record =
-             DecodeRecord(bytes.substr(segment.byte_count), {segment.number, segment.byte_count})) {
-    if (record->header.kind != EntryKind::kSyncMarker) {
-      if (!ReplayEntry(*record, log)) return;
-      segment.max_index = std::max(segment.max_index, record->header.index);
-    }
-    segment.byte_count += kRecordHeaderBytes + record->header.payload_bytes;
-  }
-}
-
-LogPosition SegmentStore::FindLostPosition(const StoredLog& log) {
-  std::optional<LogPosition> last_position;
-  std::vector<uint64_t> numbers = ListSegments();
-  for (; !numbers.empty() && numbers.back() >= first_segment_; numbers.pop_back()) {
-    const std::string bytes = ReadFile(GetSegmentName(numbers.back())).value_or("");
-    if (bytes.size() <= kFileHeaderBytes) continue;
-    last_position = FindLastPosition(bytes, numbers.back());
-    // If a power loss took the last marker, the corruption could pass for a torn tail.
-    file_system_.OpenFile(GetSegmentName(numbers.back()))->Sync();
-    break;
-  }
-  // If its end is unreadable too, the log can have ended anywhere in the current term.
-  const Term term = std::max(log.hard_state.term, log.GetLastHeader().term);
-  return last_position.value_or(LogPosition{term, std::numeric_limits<LogIndex>::max()});
-}
-
-void SegmentStore::RepairFiles() {
-  const PendingRepair repair = *std::exchange(pending_repair_, std::nullopt);
+void SegmentStore::StartRepair() {
+  // The unused number ends the replay of the original log before the segments of its replacement.
+  segment_list_.first_unsealed_number = repair_->lost_end.location.segment + 2;
   // The loss is recorded first, so that the shortened log can never pass for a complete one.
-  WriteHardState(repair.hard_state);
-  RemoveInvalidSuffix(repair.last_valid_position);
-  // The snapshot file may be corrupt, or hold an offset into a missing segment.
-  if (segments_.empty()) WriteSnapshot({.snapshot = repair.snapshot});
+  synced_end_writer_.ReplaceSlots(GetSyncedEnd());
+  WriteSnapshot({.snapshot = std::exchange(repair_->initial_snapshot, nullptr)});
 }
 
-void SegmentStore::RemoveInvalidSuffix(LogPosition last_position) {
+void SegmentStore::FinishRepair() {
+  file_system_.RenameFile(kRepairSnapshotFileName, kSnapshotFileName);
+  file_system_.SyncDirectory();
+  repair_.reset();
+  synced_end_writer_.ReplaceSlots(GetSyncedEnd());
+}
+
+void SegmentStore::RemoveTornTail() {
   RemoveUnlistedSegments();
   file_system_.SyncDirectory();
-  if (segments_.empty()) return;
-  const Segment& segment = segments_.back();
+  if (!segment_list_.HasUnsealedSegment()) return;
+  const LogSegment& segment = segment_list_.segments.back();
   last_file_ = file_system_.OpenFile(GetSegmentName(segment.number));
   last_file_->Truncate(segment.byte_count);
-  // After a failed fsync the page cache can hold bytes that the disk does not, marked as clean.
-  // Writing again what no marker covers makes the next fsync store it.
-  const std::string bytes = last_file_->Read(0, segment.byte_count);
+  if (RewriteUnmarkedRecords()) AppendSyncMarker();
+}
+
+// After a failed fsync the page cache can hold bytes that the disk does not, marked as clean.
+// Writing again what no marker covers makes the next fsync store it.
+bool SegmentStore::RewriteUnmarkedRecords() {
+  const LogSegment& segment = segment_list_.segments.back();
+  const std::shared_ptr<File> file = file_system_.OpenFile(GetSegmentName(segment.number));
+  const std::string bytes = file->Read(0, segment.byte_count);
   const std::optional<Entry> marker = FindLastSyncMarker(bytes, segment.number);
   const uint64_t offset = marker ? marker->location.offset : 0;
-  last_file_->Write(offset, std::string_view(bytes).substr(offset));
-  if (marker && offset + kRecordHeaderBytes == bytes.size()) {
-    last_file_->Sync();
-  } else {
-    SyncAndMark(last_position);
-  }
+  file->Write(offset, std::string_view(bytes).substr(offset));
+  file->Sync();
+  return !marker || offset + kRecordHeaderBytes < bytes.size();
 }
 
 }  // namespace spantree

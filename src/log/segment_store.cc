@@ -40,76 +40,109 @@ bool LoadAdjacentPayloads(FileSystem& file_system, std::span<Entry> entries) {
 
 bool SegmentStore::Write(WriteBatch& batch, uint64_t reserved_bytes) {
   if (has_failed_) throw IoError("the log is read-only after a failed write or fsync");
-  // The repair precedes the check for space, because it frees the space for the replacements.
-  if (pending_repair_ && batch.ChangesEntries()) {
-    const uint64_t repair_bytes = kAllocationSlackBytes + pending_repair_->snapshot->encoded.size();
-    if (file_system_.GetFreeBytes() < repair_bytes) return false;
-    has_failed_ = true;
-    RepairFiles();
-    has_failed_ = false;
-  }
-  uint64_t required_bytes = kAllocationSlackBytes;
-  if (batch.snapshot) required_bytes += batch.snapshot->encoded.size();
-  if (!batch.entries.empty()) required_bytes += reserved_bytes + GetPaddingBytes();
-  for (const Entry& entry : batch.entries) {
-    required_bytes += kRecordHeaderBytes + entry.header.payload_bytes;
-  }
-  if (file_system_.GetFreeBytes() < required_bytes) return false;
-
+  if (file_system_.GetFreeBytes() < GetRequiredBytes(batch, reserved_bytes)) return false;
   has_failed_ = true;
-  if (batch.hard_state) WriteHardState(*batch.hard_state);
-  if (batch.snapshot) {
-    WriteSnapshot(batch);
-    // Recovery ignores the segments before first_segment, so their removal need not be durable.
-    batch.removed_files = RemoveUnlistedSegments();
-  }
-  if (!batch.entries.empty()) AppendEntries(batch.entries);
+  WriteFiles(batch);
   has_failed_ = false;
   return true;
 }
 
 uint64_t SegmentStore::GetByteCount() const {
   uint64_t byte_count = 0;
-  for (const Segment& segment : segments_) byte_count += segment.byte_count;
+  for (const LogSegment& segment : segment_list_.segments) byte_count += segment.byte_count;
   return byte_count;
 }
 
-void SegmentStore::WriteHardState(HardState hard_state) {
-  if (pending_repair_) {
-    pending_repair_->hard_state = hard_state;
-    hard_state.lost_position = pending_repair_->stored_lost_position;
+uint64_t SegmentStore::GetRequiredBytes(const WriteBatch& batch, uint64_t reserved_bytes) const {
+  uint64_t byte_count = kAllocationSlackBytes;
+  if (repair_ && repair_->initial_snapshot) byte_count += repair_->initial_snapshot->encoded.size();
+  if (batch.snapshot) byte_count += batch.snapshot->encoded.size();
+  if (!batch.entries.empty()) byte_count += reserved_bytes + GetPaddingBytes();
+  for (const Entry& entry : batch.entries) {
+    byte_count += kRecordHeaderBytes + entry.header.payload_bytes;
   }
+  return byte_count;
+}
+
+SyncedEnd SegmentStore::GetSyncedEnd() const {
+  return {std::max(synced_location_, EntryLocation{segment_list_.first_unsealed_number, 0}),
+          repair_ ? std::max(repair_->lost_end.position, last_position_) : last_position_};
+}
+
+void SegmentStore::WriteFiles(WriteBatch& batch) {
+  if (!is_format_current_) CreateFirstSyncedEnd();
+  // An older program reads the term file first, so its version protects the whole directory.
+  if (batch.hard_state || !is_format_current_) {
+    WriteHardState(batch.hard_state.value_or(stored_hard_state_));
+  }
+  const bool finishes_repair =
+      repair_ && batch.hard_state && batch.hard_state->lost_position == LogPosition();
+  if (!batch.ChangesEntries() && !finishes_repair) return;
+  if (repair_ && repair_->initial_snapshot) StartRepair();
+
+  const uint64_t previous_segment = segment_list_.GetEndLocation().segment;
+  if (batch.snapshot) WriteSnapshot(batch);
+  if (!batch.entries.empty()) AppendEntries(batch.entries);
+  // A second fsync for each batch would double the commit latency. With other voters, a member
+  // whose synced end is outdated after a power loss is no worse than one with an old disk.
+  const SyncedEnd end = GetSyncedEnd();
+  synced_end_writer_.UpdateSlot(end,
+                                batch.is_only_copy || end.location.segment != previous_segment);
+
+  if (finishes_repair) FinishRepair();
+  // Recovery ignores the segments that the snapshot omits, so their removal need not be durable.
+  if (!repair_ && (batch.snapshot || finishes_repair)) {
+    batch.removed_files = RemoveUnlistedSegments();
+  }
+}
+
+void SegmentStore::WriteHardState(HardState hard_state) {
+  // Only format version 1 has recorded a loss in this file. It stays until the member has rejoined.
+  hard_state.lost_position = std::min(hard_state.lost_position, stored_hard_state_.lost_position);
   wire::LogTermFile content;
   content.set_term(hard_state.term);
   *content.mutable_lost_position() = EncodePosition(hard_state.lost_position);
   content.set_has_joined(hard_state.has_joined);
   ReplaceFile(file_system_, kTermFileName, EncodeFile(content.SerializeAsString()));
+  stored_hard_state_ = hard_state;
+  is_format_current_ = true;
 }
 
 void SegmentStore::WriteSnapshot(const WriteBatch& batch) {
   const Snapshot& snapshot = *batch.snapshot;
   const EntryLocation retained = batch.first_retained_location;
-  while (!segments_.empty() && (batch.discards_entries || first_segment_ < retained.segment ||
-                                segments_.front().max_index <= snapshot.last_header.index)) {
-    segments_.pop_front();
-    ++first_segment_;
+  auto& [segments, first_unsealed_number] = segment_list_;
+  while (!segments.empty() &&
+         (batch.discards_entries || segments.front().number < retained.segment ||
+          segments.front().max_index <= snapshot.last_header.index)) {
+    first_unsealed_number = std::max(first_unsealed_number, segments.front().number + 1);
+    segments.pop_front();
   }
+  if (batch.discards_entries) last_position_ = snapshot.last_header.GetPosition();
   wire::LogSnapshotFile content;
-  if (segments_.empty()) {
+  if (segments.empty()) {
     last_file_.reset();
   } else {
-    if (first_segment_ == retained.segment) segments_.front().first_offset = retained.offset;
-    content.set_first_offset(segments_.front().first_offset);
+    if (segments.front().number == retained.segment)
+      segments.front().first_offset = retained.offset;
+    content.set_first_offset(segments.front().first_offset);
+  }
+  for (const LogSegment& segment : segments) {
+    if (!segment_list_.IsSealed(segment)) break;
+    wire::SealedLogSegment& sealed = *content.add_sealed_segments();
+    sealed.set_number(segment.number);
+    sealed.set_byte_count(segment.byte_count);
   }
   content.set_snapshot(snapshot.encoded);
-  content.set_first_segment(first_segment_);
-  ReplaceFile(file_system_, kSnapshotFileName, EncodeFile(content.SerializeAsString()));
+  content.set_first_segment(first_unsealed_number);
+  ReplaceFile(file_system_, repair_ ? kRepairSnapshotFileName : kSnapshotFileName,
+              EncodeFile(content.SerializeAsString()));
 }
 
 std::vector<std::shared_ptr<File>> SegmentStore::RemoveUnlistedSegments() {
   std::vector<std::shared_ptr<File>> files;
-  for (const uint64_t number : ListSegments()) {
-    if (number < first_segment_ || number >= GetNextSegmentNumber()) {
+  for (const uint64_t number : ListSegmentNumbers(file_system_)) {
+    if (!std::ranges::binary_search(segment_list_.segments, number, {}, &LogSegment::number)) {
       files.push_back(file_system_.OpenFile(GetSegmentName(number)));
       file_system_.RemoveFile(GetSegmentName(number));
     }
@@ -120,20 +153,20 @@ std::vector<std::shared_ptr<File>> SegmentStore::RemoveUnlistedSegments() {
 void SegmentStore::StartSegment() {
   // Only the last segment may have padding or a torn tail.
   if (last_file_) {
-    last_file_->Truncate(segments_.back().byte_count);
+    last_file_->Truncate(segment_list_.segments.back().byte_count);
     last_file_->Sync();
   }
   padded_bytes_ = 0;
-  const uint64_t number = GetNextSegmentNumber();
+  const uint64_t number = segment_list_.GetNextNumber();
   last_file_ = file_system_.CreateFile(GetSegmentName(number));
   last_file_->Write(0, EncodeFile(""));
   file_system_.SyncDirectory();
-  segments_.push_back({number, kFileHeaderBytes});
+  segment_list_.segments.push_back({number, kFileHeaderBytes});
 }
 
 void SegmentStore::AppendEntries(std::span<Entry> entries) {
-  if (!last_file_ || segments_.back().byte_count >= segment_bytes_) StartSegment();
-  Segment& segment = segments_.back();
+  if (!last_file_ || segment_list_.segments.back().byte_count >= segment_bytes_) StartSegment();
+  LogSegment& segment = segment_list_.segments.back();
   std::string bytes;
   for (Entry& entry : entries) {
     entry.location = {segment.number, segment.byte_count + bytes.size()};
@@ -149,14 +182,16 @@ void SegmentStore::AppendEntries(std::span<Entry> entries) {
   last_file_->Write(segment.byte_count, bytes);
   segment.byte_count = end_offset;
   segment.max_index = std::max(segment.max_index, entries.back().header.index);
-  SyncAndMark(entries.back().header.GetPosition());
+  last_position_ = entries.back().header.GetPosition();
+  synced_location_ = segment_list_.GetEndLocation();
+  last_file_->Sync();
+  AppendSyncMarker();
 }
 
-void SegmentStore::SyncAndMark(LogPosition last_position) {
-  last_file_->Sync();
-  Segment& segment = segments_.back();
+void SegmentStore::AppendSyncMarker() {
+  LogSegment& segment = segment_list_.segments.back();
   last_file_->Write(segment.byte_count,
-                    EncodeSyncMarker(last_position, {segment.number, segment.byte_count}));
+                    EncodeSyncMarker(last_position_, {segment.number, segment.byte_count}));
   segment.byte_count += kRecordHeaderBytes;
 }
 

@@ -1,14 +1,17 @@
-// The log's files: the term, the snapshot, and append-only segments. An entry with a lower index
-// than its predecessor in the segments replaces that suffix, so synced bytes are never modified.
+// The log's files: the term, the snapshot, append-only segments, and their synced end. An entry
+// with a lower index than its predecessor in the segments replaces that suffix, so synced bytes are
+// never modified.
+//
+// A repair builds a replacement log beside the corrupt one: a second snapshot file, which refers to
+// the valid prefix of the original segments and to new ones. A rename of that file finishes it.
 //
 // All calls block and throw IoError. One thread at a time may use a store.
 #pragma once
 
-#include <deque>
 #include <span>
 
-#include "io/file_system.h"
-#include "log/raft_log.h"
+#include "log/segment_replay.h"
+#include "log/synced_end.h"
 
 namespace spantree {
 
@@ -17,9 +20,10 @@ class SegmentStore {
   SegmentStore(FileSystem& file_system, uint64_t segment_bytes)
       : file_system_(file_system), segment_bytes_(segment_bytes) {}
 
-  // Call it first. Removes a torn tail. If synced bytes are corrupt, it modifies no file, and
-  // returns the entries before them, with the log's former end in hard_state.lost_position. The
-  // later records stay on disk until the first write of entries or of a snapshot.
+  // Call it first. Removes a torn tail. If synced bytes are corrupt or missing, it modifies no
+  // file, and returns the entries before them, with the log's former end in
+  // hard_state.lost_position. Until a write clears lost_position, restoring those bytes makes all
+  // records readable again.
   StoredLog Recover();
   // Like Recover, but discards everything if there is space to record that.
   StoredLog Erase();
@@ -32,51 +36,45 @@ class SegmentStore {
   uint64_t GetByteCount() const;
 
  private:
-  struct Segment {
-    uint64_t number = 0;
-    uint64_t byte_count = 0;
-    LogIndex max_index = 0;
-    uint64_t first_offset = 0;  // The snapshot supersedes the bytes before it.
-  };
-
-  // Exists while the files are corrupt. The term file keeps its own lost_position until the repair,
-  // so that a recovery which finds the bytes restored reports no loss.
-  struct PendingRepair {
-    HardState hard_state;
-    LogPosition stored_lost_position;
-    std::shared_ptr<const Snapshot> snapshot;
-    LogPosition last_valid_position;
+  struct Repair {
+    SyncedEnd lost_end;                                // Of the corrupt log.
+    std::shared_ptr<const Snapshot> initial_snapshot;  // Null once the replacement log exists.
   };
 
   // segment_store.cc
-  uint64_t GetNextSegmentNumber() const { return first_segment_ + segments_.size(); }
   uint64_t GetPaddingBytes() const { return segment_bytes_ / 256; }
+  uint64_t GetRequiredBytes(const WriteBatch& batch, uint64_t reserved_bytes) const;
+  SyncedEnd GetSyncedEnd() const;
+  void WriteFiles(WriteBatch& batch);
   void WriteHardState(HardState hard_state);
   void WriteSnapshot(const WriteBatch& batch);
   // Returns the removed files, still open.
   std::vector<std::shared_ptr<File>> RemoveUnlistedSegments();
   void StartSegment();
   void AppendEntries(std::span<Entry> entries);
-  void SyncAndMark(LogPosition last_position);
+  void AppendSyncMarker();
 
   // segment_recovery.cc
-  std::optional<std::string> ReadFile(const std::string& name);
-  std::vector<uint64_t> ListSegments();
-  void RecoverHardState(StoredLog& log);
-  void RecoverEntries(StoredLog& log);
-  std::string RecoverSegments(uint64_t first_offset, StoredLog& log);
-  void ReplaySegment(std::string_view bytes, Segment& segment, StoredLog& log);
-  LogPosition FindLostPosition(const StoredLog& log);
-  void RepairFiles();
-  void RemoveInvalidSuffix(LogPosition last_position);
+  void RecoverHardState();
+  void CreateFirstSyncedEnd();
+  SyncedEnd FindLostEnd(const std::optional<SyncedEnd>& synced_end);
+  void StartRepair();
+  void FinishRepair();
+  void RemoveTornTail();
+  // Also syncs the last segment. Returns false if it ends with a sync marker.
+  bool RewriteUnmarkedRecords();
 
   FileSystem& file_system_;
   const uint64_t segment_bytes_;
-  uint64_t first_segment_ = 1;
-  std::deque<Segment> segments_;     // Numbered consecutively from first_segment_.
-  std::shared_ptr<File> last_file_;  // Null if there is no segment.
+  SyncedEndWriter synced_end_writer_{file_system_};
+  HardState stored_hard_state_;
+  bool is_format_current_ = false;  // Of the term file.
+  SegmentList segment_list_;
+  LogPosition last_position_;
+  EntryLocation synced_location_;    // It excludes a sync marker that is not yet durable.
+  std::shared_ptr<File> last_file_;  // Null if there is no unsealed segment.
   uint64_t padded_bytes_ = 0;        // Where the zeros after the records of last_file_ end.
-  std::optional<PendingRepair> pending_repair_;
+  std::optional<Repair> repair_;
   bool has_failed_ = false;
 };
 

@@ -55,6 +55,7 @@ std::string GenerateSegment(Random& random) {
 // Recovery never fails, returns only entries that were written, and is repeatable.
 bool CheckSegment(std::string_view input) {
   MemoryDirectory directory(sim::DirectoryImage{{GetSegmentName(1), std::string(input)}});
+  SyncedEndWriter(directory.file_system()).ReplaceSlots({});
   const StoredLog log = SegmentStore(directory.file_system(), kSegmentBytes).Recover();
   std::vector<Entry> entries(log.entries.begin(), log.entries.end());
   FUZZ_EXPECT(LoadPayloads(directory.file_system(), entries));

@@ -175,6 +175,30 @@ def test_only_log_member_reports_a_damaged_segment_and_recovers_once_it_is_resto
     cluster.verify_state()
 
 
+def test_only_log_member_waits_while_its_segment_is_truncated_or_missing(start_cluster):
+    cluster = start_cluster(1)
+    cluster.write_random_updates()
+    cluster.kill_node(0)
+    segment = max(Path(cluster.nodes[0]["data_dir"]).glob("log/segment-*"))
+    original = segment.read_bytes()
+
+    def check_refusal(cause):
+        cluster.restart_node(0)
+        message = f"log/{segment.name} {cause}"
+        wait_until(lambda: message in cluster.read_logs(), f"the node logs '{message}'")
+        assert send_request(cluster.endpoints[0], "/v1/tree").status == 503
+        cluster.kill_node(0)
+
+    os.truncate(segment, len(original.rstrip(b"\0")) // 2)
+    check_refusal("is truncated or corrupt")
+    segment.unlink()
+    check_refusal("is missing")
+
+    segment.write_bytes(original)
+    cluster.restart_node(0)
+    cluster.verify_state()
+
+
 def test_running_replicas_discard_the_updates_that_a_forced_recovery_loses(start_cluster):
     cluster = start_cluster(5, "--roles", "log:3,forest+shard:2")
     cluster.kill_node(2)

@@ -151,6 +151,44 @@ TEST(SingleMemberFaultTest, CorruptLogServesOnlyAfterForcedRecovery) {
   EXPECT_EQ(cluster.Write(MakeWrite(2)).value(), MakeRange(1, 1));
 }
 
+// Truncates the first segment of a stopped member inside the record that stores `link_id`.
+void TruncateAtWrite(sim::Disk& disk, uint64_t link_id) {
+  sim::DiskImage image = disk.TakeSnapshot();
+  std::string& segment = image.at(ServiceKind::kLog).at(GetSegmentName(1));
+  segment.erase(segment.find(MakeWrite(link_id).encoded_updates));
+  disk.Restore(image);
+}
+
+TEST(SingleMemberFaultTest, CorruptLastBatchIsNoTornTailAfterAPowerLoss) {
+  LogCluster cluster(1, MakeOptionsWithoutEpochs());
+  for (const uint64_t link_id : {1, 2}) ASSERT_TRUE(cluster.Write(MakeWrite(link_id)));
+  cluster.GetMachine(0).CutPower(sim::PowerLossMode::kDropUnsynced);
+  TruncateAtWrite(cluster.GetMachine(0).disk(), 2);
+  cluster.GetMachine(0).Start();
+  cluster.world().RunFor(10s);
+  EXPECT_EQ(GetErrorCode(cluster.ReadBounds()), wire::UNAVAILABLE);
+}
+
+TEST(CorruptionTest, TruncatedLogsOfAMajorityElectOnlyAMemberThatHasTheLostWrite) {
+  for (const bool has_third_copy : {true, false}) {
+    LogCluster cluster(3, MakeOptionsWithoutEpochs());
+    const NodeId leader = cluster.WaitUntilSettled();
+    if (!has_third_copy) cluster.GetMachine(cluster.GetOtherMember(leader, 2)).Crash();
+    ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+    cluster.world().RunFor(100ms);
+    for (const NodeId member : {leader, cluster.GetOtherMember(leader, 1)}) {
+      cluster.GetMachine(member).Crash();
+      TruncateAtWrite(cluster.GetMachine(member).disk(), 1);
+    }
+    cluster.RestartAll();
+    cluster.world().RunFor(10s);
+    ASSERT_EQ(cluster.FindLeader().has_value(), has_third_copy);
+    if (!has_third_copy) continue;
+    cluster.GetMachine(cluster.GetOtherMember(leader, 2)).Crash();
+    EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
+  }
+}
+
 TEST(CorruptionTest, RestoringTheFlippedBitOfEveryMemberRecoversAllWrites) {
   for (const size_t member_count : {1, 3}) {
     LogCluster cluster(member_count, MakeOptionsWithoutEpochs());

@@ -1,85 +1,23 @@
 #include "log/segment_store.h"
 
-#include <gtest/gtest.h>
-
 #include "graph/array_codec.h"
-#include "log/log_state.h"
-#include "log/segment_format.h"
-#include "sim_runtime/disk.h"
+#include "log/segment_store_fixture.h"
 
 namespace spantree {
 namespace {
 
-constexpr uint64_t kSegmentBytes = 500;
-
-Entry MakeTestEntry(Term term, LogIndex index) {
-  return MakeEntry({.term = term, .index = index - 1}, EntryKind::kUpdates,
-                   fmt::format("term {} index {}", term, index));
+std::string EncodeFileHeader(uint64_t version, std::string_view content) {
+  return "SPTR-LOG" + EncodeArray(std::array{version, ComputeChecksum(content, version)});
 }
 
-WriteBatch MakeAppend(Term term, LogIndex first_index, LogIndex last_index) {
-  WriteBatch batch;
-  for (LogIndex index = first_index; index <= last_index; ++index) {
-    batch.entries.push_back(MakeTestEntry(term, index));
+sim::DirectoryImage ConvertToFormatVersion1(sim::DirectoryImage files) {
+  files.erase(kSyncedEndFileName);
+  for (auto& [name, bytes] : files) {
+    const std::string content = ParseSegmentName(name) ? "" : bytes.substr(kFileHeaderBytes);
+    bytes.replace(0, kFileHeaderBytes, EncodeFileHeader(1, content));
   }
-  return batch;
+  return files;
 }
-
-WriteBatch MakeCompaction(Term term, LogIndex index, bool discards_entries = false) {
-  return {.snapshot = LogState(Snapshot{{.term = term, .index = index}}).MakeSnapshot(),
-          .discards_entries = discards_entries};
-}
-
-class SegmentStoreTest : public testing::Test {
- protected:
-  SegmentStoreTest() { Reopen(); }
-
-  // Also checks that every recovered entry has its original payload.
-  StoredLog Reopen() {
-    store.reset();
-    file_system = disk.OpenDirectory();
-    StoredLog log = store.emplace(*file_system, segment_bytes).Recover();
-    std::vector<Entry> entries(log.entries.begin(), log.entries.end());
-    EXPECT_TRUE(LoadPayloads(*file_system, entries));
-    for (const Entry& entry : entries) {
-      EXPECT_EQ(*entry.payload, *MakeTestEntry(entry.header.term, entry.header.index).payload);
-    }
-    return log;
-  }
-
-  void Write(WriteBatch batch) { ASSERT_TRUE(store->Write(batch, 0)); }
-
-  // Stores the entries 1 to 12 of term 1 in three segments.
-  void WriteThreeSegments() {
-    Write({.hard_state = HardState{.term = 1}});
-    for (LogIndex index = 1; index < 12; index += 2) Write(MakeAppend(1, index, index + 1));
-    ASSERT_EQ(file_system->ListFiles().size(), 4);
-  }
-
-  // Stores a snapshot at `index`. Returns the location of the next entry.
-  EntryLocation Compact(LogIndex index) {
-    const StoredLog stored = Reopen();
-    RaftLog log(stored.snapshot, stored.entries);
-    log.Compact(MakeCompaction(log.GetHeader(index).term, index).snapshot);
-    Write(log.GetWriteBatch());
-    return log.GetEntry(index + 1).location;
-  }
-
-  sim::DirectoryImage GetFiles() const { return disk.TakeSnapshot()[ServiceKind::kLog]; }
-  void SetFiles(const sim::DirectoryImage& files) { disk.Restore({{ServiceKind::kLog, files}}); }
-
-  static LogPosition GetLastPosition(const StoredLog& log) {
-    return log.GetLastHeader().GetPosition();
-  }
-  static bool IsDamaged(const StoredLog& log) {
-    return log.hard_state.lost_position != LogPosition();
-  }
-
-  uint64_t segment_bytes = kSegmentBytes;
-  sim::Disk disk{1};
-  std::unique_ptr<FileSystem> file_system;
-  std::optional<SegmentStore> store;
-};
 
 TEST_F(SegmentStoreTest, LaterEntriesReplaceASuffixAcrossSegments) {
   WriteThreeSegments();
@@ -108,9 +46,9 @@ TEST_F(SegmentStoreTest, TailTornAtAnyOffsetRecovers) {
     Write(MakeAppend(1, 1, synced_index));
     sim::DirectoryImage before = GetFiles();
     Write(MakeAppend(1, synced_index + 1, synced_index + 3));
-    const sim::DirectoryImage after = GetFiles();
-    const auto& [name, content] = *after.rbegin();
-    // The fsync did not finish, so its marker was not written.
+    const std::string name = GetSegmentName(ListSegmentNumbers(*file_system).back());
+    const std::string content = GetFiles().at(name);
+    // The fsync did not finish, so neither its marker nor the synced end was written.
     const std::string written = content.substr(0, content.size() - kRecordHeaderBytes);
 
     for (size_t offset = before[name].size(); offset < written.size(); ++offset) {
@@ -119,7 +57,7 @@ TEST_F(SegmentStoreTest, TailTornAtAnyOffsetRecovers) {
       std::string with_hole = written;
       with_hole[offset] ^= 0x55;
       for (const std::string& torn : {written.substr(0, offset), zero_filled, with_hole}) {
-        sim::DirectoryImage files = after;
+        sim::DirectoryImage files = before;
         files[name] = torn;
         SetFiles(files);
         const StoredLog log = Reopen();
@@ -129,52 +67,6 @@ TEST_F(SegmentStoreTest, TailTornAtAnyOffsetRecovers) {
         Write(MakeAppend(2, index + 1, index + 1));
         ASSERT_EQ(GetLastPosition(Reopen()), (LogPosition{2, index + 1})) << "offset=" << offset;
       }
-    }
-  }
-}
-
-TEST_F(SegmentStoreTest, BitFlipAtAnyOffsetNeverShortensTheLogSilently) {
-  WriteThreeSegments();
-  Write(MakeCompaction(1, 2));
-  const sim::DirectoryImage original = GetFiles();
-  for (const auto& [name, content] : original) {
-    for (size_t offset = 0; offset < content.size(); ++offset) {
-      sim::DirectoryImage files = original;
-      files[name][offset] ^= 1 << (offset % 8);
-      SetFiles(files);
-      // The third recovery sees repaired files, and must still know of the loss.
-      for (int recovery = 0; recovery < 3; ++recovery) {
-        const StoredLog log = Reopen();
-        ASSERT_EQ(std::max(GetLastPosition(log), log.hard_state.lost_position),
-                  (LogPosition{1, 12}))
-            << name << " offset=" << offset;
-        ASSERT_TRUE(recovery < 2 || log.corruption.empty()) << log.corruption;
-        if (recovery == 1) Write({.snapshot = log.snapshot});
-      }
-    }
-  }
-}
-
-TEST_F(SegmentStoreTest, RestoringAFlippedBitAtAnyOffsetRecoversAllEntries) {
-  WriteThreeSegments();
-  Compact(2);
-  sim::DirectoryImage original = GetFiles();
-  original.erase(kTermFileName);
-  original[GetSegmentName(3)] += "a torn tail, which hides where the log ended";
-  for (const auto& [name, content] : original) {
-    for (size_t offset = 0; offset < content.size(); ++offset) {
-      SetFiles(original);
-      disk.FlipBit(ServiceKind::kLog, name, offset);
-      StoredLog log = Reopen();
-      if (IsDamaged(log)) {
-        ASSERT_TRUE(log.corruption.starts_with(name)) << log.corruption;
-        log.hard_state.term = 2;
-        Write({.hard_state = log.hard_state});
-        disk.FlipBit(ServiceKind::kLog, name, offset);
-        log = Reopen();
-        ASSERT_EQ(log.hard_state, HardState{.term = 2}) << name << " offset=" << offset;
-      }
-      ASSERT_EQ(GetLastPosition(log), (LogPosition{1, 12})) << name << " offset=" << offset;
     }
   }
 }
@@ -196,14 +88,6 @@ TEST_F(SegmentStoreTest, ReplayStartsAtTheFirstRetainedRecord) {
             fmt::format("{} is corrupt at offset {}", GetSegmentName(segment), first_offset));
 }
 
-TEST_F(SegmentStoreTest, DetectedCorruptionIsNoTornTailAfterAPowerLoss) {
-  Write(MakeAppend(1, 1, 2));
-  disk.FlipBit(ServiceKind::kLog, GetSegmentName(1), 30);
-  Reopen();
-  disk.LosePower(sim::PowerLossMode::kDropUnsynced);
-  EXPECT_EQ(Reopen().hard_state.lost_position, (LogPosition{1, 2}));
-}
-
 TEST_F(SegmentStoreTest, PaddingIsNeitherCorruptionNorHidesIt) {
   segment_bytes = 200'000;
   Reopen();
@@ -213,7 +97,7 @@ TEST_F(SegmentStoreTest, PaddingIsNeitherCorruptionNorHidesIt) {
   EXPECT_EQ(disk.GetUsedBytes(), used_bytes);
   for (LogIndex index = 3; index <= 1500; ++index) Write(MakeAppend(1, index, index));
   sim::DirectoryImage files = GetFiles();
-  ASSERT_EQ(files.size(), 2);
+  ASSERT_EQ(ListSegmentNumbers(*file_system).size(), 2);
   const StoredLog log = Reopen();
   EXPECT_FALSE(IsDamaged(log));
   EXPECT_EQ(GetLastPosition(log), (LogPosition{1, 1500}));
@@ -221,44 +105,6 @@ TEST_F(SegmentStoreTest, PaddingIsNeitherCorruptionNorHidesIt) {
   files[GetSegmentName(2)][100] ^= 1;
   SetFiles(files);
   EXPECT_EQ(Reopen().hard_state.lost_position, (LogPosition{1, 1500}));
-}
-
-TEST_F(SegmentStoreTest, MissingSegmentIsReportedAsLostEntries) {
-  WriteThreeSegments();
-  file_system->RemoveFile(GetSegmentName(2));
-  const StoredLog log = Reopen();
-  EXPECT_EQ(GetLastPosition(log), (LogPosition{1, 4}));
-  EXPECT_EQ(log.hard_state.lost_position, (LogPosition{1, 12}));
-}
-
-TEST_F(SegmentStoreTest, PowerLossAtEachStepOfRepairKeepsTheLossKnown) {
-  WriteThreeSegments();
-  std::vector<sim::DirectoryImage> images = {GetFiles()};
-  images.back()[GetSegmentName(1)][200] ^= 1;
-  const uint64_t first_offset = Compact(2).offset;
-  images.emplace_back(GetFiles())[GetSegmentName(1)][first_offset] ^= 1;
-  images.emplace_back(GetFiles())[GetSegmentName(1)].resize(first_offset - 1);
-  images.emplace_back(GetFiles()).erase(GetSegmentName(1));
-  images.emplace_back(GetFiles())[kSnapshotFileName][30] ^= 1;
-  for (uint64_t trial = 0; trial < images.size() * 30 * 20; ++trial) {
-    const size_t image_index = trial / 30 % images.size();
-    SetFiles(images[image_index]);
-    disk.LosePowerAfter(trial % 30);
-    const std::unique_ptr<FileSystem> directory = disk.OpenDirectory();
-    SegmentStore interrupted_store(*directory, kSegmentBytes);
-    const LogIndex next_index = GetLastPosition(interrupted_store.Recover()).index + 1;
-    WriteBatch batch = MakeAppend(1, next_index, next_index);
-    interrupted_store.Write(batch, 0);
-    disk.LosePower();
-    disk.CancelScheduledFaults();
-    const StoredLog log = Reopen();
-    // If the interrupted repair has left no readable end, the loss extends to the end of the term.
-    const LogPosition lost_position = log.hard_state.lost_position;
-    const bool is_end_unknown = image_index > 1 && lost_position == LogPosition{1, UINT64_MAX};
-    ASSERT_TRUE(is_end_unknown || lost_position == (LogPosition{1, 12})) << "trial=" << trial;
-    Write(MakeAppend(1, GetLastPosition(log).index + 1, 13));
-    ASSERT_EQ(GetLastPosition(Reopen()), (LogPosition{1, 13})) << "trial=" << trial;
-  }
 }
 
 TEST_F(SegmentStoreTest, PowerLossAtEachStepOfTruncationKeepsTheRetainedEntries) {
@@ -311,14 +157,63 @@ TEST_F(SegmentStoreTest, FullDiskRefusesEntriesButNotTheSnapshotThatFreesSpace) 
   EXPECT_EQ(store->GetByteCount(), 0);
 }
 
-TEST_F(SegmentStoreTest, OtherFormatVersionIsRefusedAndLeftUnchanged) {
-  const uint64_t version = kLogFormatVersion + 1;
+TEST_F(SegmentStoreTest, LaterFormatVersionIsRefusedAndLeftUnchanged) {
   const sim::DirectoryImage files = {
-      {GetSegmentName(1),
-       "SPTR-LOG" + EncodeArray(std::array{version, ComputeChecksum("", version)})}};
+      {GetSegmentName(1), EncodeFileHeader(kLogFormatVersion + 1, "")}};
   SetFiles(files);
   EXPECT_THROW(Reopen(), IoError);
   EXPECT_EQ(GetFiles(), files);
+}
+
+TEST_F(SegmentStoreTest, PowerLossAtEachStepOfAppendsIsNoCorruption) {
+  for (uint64_t trial = 0; trial < 60 * 40; ++trial) {
+    SetFiles({});
+    Reopen();
+    const uint64_t power_loss_count = disk.power_loss_count();
+    disk.LosePowerAfter(trial % 60);
+    LogIndex durable_index = 0;
+    while (true) {
+      WriteBatch batch = MakeAppend(1, durable_index + 1, durable_index + 1);
+      batch.is_only_copy = MixBits(trial + durable_index) % 2 == 0;
+      Write(batch);
+      if (disk.power_loss_count() > power_loss_count) break;
+      ++durable_index;
+    }
+    const StoredLog log = Reopen();
+    ASSERT_FALSE(IsDamaged(log)) << "trial=" << trial << ": " << log.corruption;
+    ASSERT_GE(GetLastPosition(log).index, durable_index) << "trial=" << trial;
+  }
+}
+
+TEST_F(SegmentStoreTest, FormatVersion1OpensAndItsTermFileIsUpgradedBeforeAnyNewEntry) {
+  WriteThreeSegments();
+  Compact(2);
+  const sim::DirectoryImage files = ConvertToFormatVersion1(GetFiles());
+  std::set<LogIndex> last_indexes;
+  for (uint64_t trial = 0; trial < 25 * 20; ++trial) {
+    SetFiles(files);
+    Reopen();
+    disk.LosePowerAfter(trial % 25);
+    Write(MakeAppend(1, 13, 13));
+    disk.LosePower();
+    const StoredLog log = Reopen();
+    ASSERT_EQ(log.hard_state, HardState{.term = 1}) << "trial=" << trial << ": " << log.corruption;
+    const LogIndex last_index = GetLastPosition(log).index;
+    ASSERT_TRUE(last_index == 12 || HasCurrentFormatVersion(GetFiles().at(kTermFileName)));
+    last_indexes.insert(last_index);
+  }
+  EXPECT_EQ(last_indexes, (std::set<LogIndex>{12, 13}));
+}
+
+TEST_F(SegmentStoreTest, LossRecordedByFormatVersion1StaysUntilTheMemberHasRejoined) {
+  wire::LogTermFile term_file;
+  *term_file.mutable_lost_position() = EncodePosition({1, 12});
+  SetFiles(ConvertToFormatVersion1({{kTermFileName, EncodeFile(term_file.SerializeAsString())}}));
+  Reopen();
+  Write(MakeAppend(1, 1, 2));
+  EXPECT_EQ(Reopen().hard_state.lost_position, (LogPosition{1, 12}));
+  FinishRejoining();
+  EXPECT_FALSE(IsDamaged(Reopen()));
 }
 
 }  // namespace

@@ -1,0 +1,132 @@
+#include "log/segment_replay.h"
+
+#include <ranges>
+
+#include "log/segment_format.h"
+
+namespace spantree {
+namespace {
+
+// Returns false if `entry` leaves a gap.
+bool ReplayEntry(Entry entry, StoredLog& log) {
+  const LogIndex snapshot_index = log.snapshot->last_header.index;
+  const LogIndex index = entry.header.index;
+  if (index > snapshot_index + log.entries.size() + 1) return false;
+  log.entries.resize(index > snapshot_index ? index - snapshot_index - 1 : 0);
+  if (entry.header.kind != EntryKind::kCommand) entry.payload.reset();
+  if (index > snapshot_index) log.entries.push_back(std::move(entry));
+  return true;
+}
+
+// Returns the offset at which the valid records end, or 0 if the segment's start is invalid.
+uint64_t ReplaySegment(std::string_view bytes, EntryLocation start, ReplayedLog& replayed) {
+  if (start.offset > bytes.size()) return 0;
+  if (start.offset == 0 && !DecodeFile(bytes.substr(0, kFileHeaderBytes))) return 0;
+  LogSegment& segment = replayed.segment_list.segments.emplace_back(
+      LogSegment{.number = start.segment,
+                 .byte_count = std::max(start.offset, kFileHeaderBytes),
+                 .first_offset = start.offset});
+  while (const std::optional<Entry> record =
+             DecodeRecord(bytes.substr(segment.byte_count), {segment.number, segment.byte_count})) {
+    if (record->header.kind != EntryKind::kSyncMarker) {
+      if (!ReplayEntry(*record, replayed.log)) break;
+      segment.max_index = std::max(segment.max_index, record->header.index);
+    }
+    segment.byte_count += kRecordHeaderBytes + record->header.payload_bytes;
+  }
+  return segment.byte_count;
+}
+
+// If synced bytes follow the valid prefix, returns a description of where it ends.
+std::string ReplaySegments(FileSystem& file_system, const wire::LogSnapshotFile& snapshot_file,
+                           ReplayedLog& replayed) {
+  uint64_t first_offset = snapshot_file.first_offset();
+  for (const wire::SealedLogSegment& sealed : snapshot_file.sealed_segments()) {
+    const std::string name = GetSegmentName(sealed.number());
+    const std::optional<std::string> bytes = ReadLogFile(file_system, name, sealed.byte_count());
+    if (!bytes) return fmt::format("{} is missing", name);
+    const uint64_t end_offset =
+        ReplaySegment(*bytes, {sealed.number(), std::exchange(first_offset, 0)}, replayed);
+    if (end_offset < sealed.byte_count()) {
+      return fmt::format("{} is corrupt at offset {}", name, end_offset);
+    }
+  }
+  const std::vector<uint64_t> numbers = ListSegmentNumbers(file_system);
+  const uint64_t last_number = std::max(numbers.empty() ? 0 : numbers.back(),
+                                        first_offset == 0 ? 0 : snapshot_file.first_segment());
+  for (uint64_t number = snapshot_file.first_segment(); number <= last_number; ++number) {
+    const std::string name = GetSegmentName(number);
+    const std::optional<std::string> bytes = ReadLogFile(file_system, name);
+    if (!bytes) return fmt::format("{} is missing", name);
+    const EntryLocation start = {number, std::exchange(first_offset, 0)};
+    const uint64_t end_offset = ReplaySegment(*bytes, start, replayed);
+    if (end_offset > 0 && end_offset == bytes->size()) continue;
+    const std::optional<Entry> marker = FindLastSyncMarker(*bytes, number);
+    if (number < last_number || start.offset > bytes->size() ||
+        (marker && marker->location.offset > end_offset)) {
+      return fmt::format("{} is corrupt at offset {}", name, end_offset);
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+ReplayedLog ReplayLog(FileSystem& file_system, const std::string& snapshot_name) {
+  ReplayedLog replayed;
+  wire::LogSnapshotFile snapshot_file;
+  snapshot_file.set_first_segment(1);
+  if (const std::optional<std::string> bytes = ReadLogFile(file_system, snapshot_name)) {
+    if (!ParseFile(*bytes, snapshot_file)) {
+      replayed.log.corruption = fmt::format("{} has a checksum mismatch", snapshot_name);
+      return replayed;
+    }
+    replayed.log.snapshot = DecodeSnapshot(std::move(*snapshot_file.mutable_snapshot()));
+  }
+  replayed.segment_list.first_unsealed_number = snapshot_file.first_segment();
+  replayed.log.corruption = ReplaySegments(file_system, snapshot_file, replayed);
+  return replayed;
+}
+
+LogPosition FindLastReadablePosition(FileSystem& file_system, uint64_t first_number) {
+  for (const uint64_t number : ListSegmentNumbers(file_system) | std::views::reverse) {
+    if (number < first_number) break;
+    const std::string bytes = ReadLogFile(file_system, GetSegmentName(number)).value_or("");
+    if (bytes.size() <= kFileHeaderBytes) continue;
+    // Records after the last marker count: a power loss can drop the marker of a finished fsync.
+    const std::optional<Entry> marker = FindLastSyncMarker(bytes, number);
+    uint64_t offset = marker ? marker->location.offset : kFileHeaderBytes;
+    std::optional<LogPosition> position;
+    while (const std::optional<Entry> record =
+               DecodeRecord(std::string_view(bytes).substr(offset), {number, offset})) {
+      offset += kRecordHeaderBytes + record->header.payload_bytes;
+      position = record->header.GetPosition();
+    }
+    if (position) return *position;
+  }
+  return {};
+}
+
+std::optional<std::string> ReadLogFile(FileSystem& file_system, const std::string& name,
+                                       uint64_t max_bytes) {
+  try {
+    const std::shared_ptr<File> file = file_system.OpenFile(name);
+    if (!file) return std::nullopt;
+    return file->Read(0, std::min(file->GetSize(), max_bytes));
+  } catch (const IoError& error) {
+    throw IoError(fmt::format(
+        "{}. Make the file readable and restart. If that is impossible, start this node with an "
+        "empty data directory, or restore a backup if no other log member is intact",
+        error.what()));
+  }
+}
+
+std::vector<uint64_t> ListSegmentNumbers(FileSystem& file_system) {
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : file_system.ListFiles()) {
+    if (const std::optional<uint64_t> number = ParseSegmentName(name)) numbers.push_back(*number);
+  }
+  return numbers;
+}
+
+}  // namespace spantree
