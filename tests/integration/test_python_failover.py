@@ -9,6 +9,7 @@ import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 import spantree
@@ -27,6 +28,8 @@ class MockHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         path = self.path.partition("?")[0]
         self.server.requests.append((path, self.headers["Authorization"]))
+        if self.server.responses[path] is None:
+            return  # The connection stays open without a response.
         body = json.dumps(self.server.responses[path]).encode()
         self.send_response_only(200)
         self.send_header("Content-Length", len(body))
@@ -58,6 +61,7 @@ def start_mock_node():
 @pytest.fixture
 def disable_attempt_timeout(monkeypatch):
     monkeypatch.setattr("spantree._transport.MIN_ATTEMPT_TIMEOUT_S", TIMEOUT_S)
+    monkeypatch.setattr("spantree._selector._PROBE_TIMEOUT_S", TIMEOUT_S)
 
 
 def advertise_nodes(seed, *other_nodes):
@@ -163,7 +167,11 @@ def test_requests_leave_each_paused_node(start_cluster, disable_attempt_timeout)
         cluster.client.wait_until_healthy()
 
 
-def test_floor_reads_and_watches_leave_a_partitioned_node(start_cluster, disable_attempt_timeout):
+def test_floor_reads_and_watches_leave_a_partitioned_node(
+    start_cluster, disable_attempt_timeout, monkeypatch
+):
+    # Balancing alone would reach another node at some time.
+    monkeypatch.setattr("spantree._selector.NodeSelector._find_responsive_node", lambda _: None)
     cluster = start_cluster(3)
     with ThreadPoolExecutor() as executor, route_peers_through_proxies(cluster, 0) as is_connected:
         reader = spantree.Client(cluster.endpoints[0], linearizable=False)
@@ -189,6 +197,34 @@ def test_reads_include_the_writes_of_another_client(start_cluster):
         assert floor_reader.is_in_tree(1, min_version=version).version == version
     with pytest.raises(spantree.SpantreeError, match="unavailable"):
         spantree.Client(endpoints, timeout_s=0.2).get_total(min_version=version + 1)
+
+
+def test_node_is_left_if_its_probe_began_before_its_last_response(
+    start_mock_node, disable_attempt_timeout
+):
+    nodes = [start_mock_node("1"), start_mock_node("1")]
+    nodes[0].responses["/v1/status"] = {}
+    nodes[1].responses["/v1/tree"] = TOTAL | {"version": 2}
+    nodes[0].responses["/v1/tree"] = None
+    client = spantree.Client([node.url for node in nodes], discover_nodes=False)
+    selector = client._reader._transport._selector.get_value()
+    selector.should_fail_over(selector.select_node(may_be_stale=False), wait_s=1)
+    assert client.get_status() == {}
+    assert client.get_total().version == 2
+
+
+def test_duration_of_a_watch_does_not_extend_its_timeout(start_cluster, monkeypatch):
+    cluster = start_cluster(1)
+    client = spantree.Client(cluster.endpoints)
+    changes = spantree.Client(cluster.endpoints, timeout_s=2).watch_tree(0)
+    assert client.put_links([(1, 1, 2, 1)]).version == next(changes).version
+    later_time = SimpleNamespace(monotonic=lambda: time.monotonic() + TIMEOUT_S, sleep=time.sleep)
+    monkeypatch.setattr("spantree._transport.time", later_time)
+    start_time = time.monotonic()
+    cluster.kill_node(0)
+    with pytest.raises(spantree.SpantreeError, match="unavailable"):
+        next(changes)
+    assert time.monotonic() - start_time < TIMEOUT_S
 
 
 def test_timeout_ends_a_pending_attempt(disable_attempt_timeout):

@@ -65,12 +65,18 @@ def test_edge_view_keeps_its_default_cost_and_link_ids(client):
     assert get_links(client) == [Link(1, 1, 2, 5), Link(7, 1, 2, 3)]
 
 
+def test_tuples_with_ids_are_numbered_on_request(client):
+    client.put_links([(7, 1, 2, 3), Link(8, 2, 3, 4)], columns={"link_id": None})
+    assert get_links(client) == [Link(1, 1, 2, 3), Link(2, 2, 3, 4)]
+
+
 def test_missing_or_ambiguous_field_is_named(client):
     graph = networkx.MultiGraph()
     graph.add_weighted_edges_from(EDGES, weight="length")
     frame = networkx.to_pandas_edgelist(graph)
     for source in graph, graph.edges, frame, frame.to_dict("records"):
         assert_refused(client, client.put_links, source, "length.* names cost; pass columns=")
+    assert_refused(client, client.put_links, graph.edges(data="km"), "no attribute 'km'")
     costs = networkx.get_edge_attributes(graph, "length")
     assert_refused(client, client.put_links, costs, "one dict, whose values would be ignored")
 

@@ -4,6 +4,7 @@ One request is in flight at a time, and the next takes all items that were submi
 batches grow with the load, and a single item waits for no timer.
 """
 
+import abc
 import collections
 import copy
 import threading
@@ -147,15 +148,16 @@ class _UpdateQueue(_BatchQueue):
         raise self.error
 
 
-class _Batcher:
+class _Batcher(abc.ABC):
     def __enter__(self: BatcherType) -> BatcherType:
         return self
 
     def __exit__(self, *exception: object) -> None:
         self.flush()
 
+    @abc.abstractmethod
     def flush(self) -> None:
-        raise NotImplementedError
+        """Waits for the results of all submitted items."""
 
 
 class BatchWriter(_Batcher):

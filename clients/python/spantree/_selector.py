@@ -52,7 +52,7 @@ class Node(Endpoint):
 
     # The start of the last request that confirmed the node.
     confirmation_time = -math.inf
-    # The start of the first probe since then.
+    # When the first probe since then was due.
     suspicion_time = math.inf
     probe_time = -math.inf
     # Of the last failed attempt, not counting probes.
@@ -185,10 +185,12 @@ class NodeSelector:
 
     def _start_probe(self, node: Node, interval_s: float) -> None:
         now = time.monotonic()
-        if node.is_probing or now - max(node.probe_time, node.confirmation_time) < interval_s:
+        if now - max(node.probe_time, node.confirmation_time) < interval_s:
+            return
+        node.suspicion_time = min(node.suspicion_time, now)
+        if node.is_probing:
             return
         node.is_probing, node.probe_time = True, now
-        node.suspicion_time = min(node.suspicion_time, now)
         try:
             threading.Thread(
                 target=self._send_probe, args=[node, now], name=_PROBE_THREAD_NAME, daemon=True

@@ -114,6 +114,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
     layouts: dict[tuple[Any, ...], _Layout] = {}
     edge_layouts: dict[tuple[Any, ...], _Layout] = {}
     edge_columns = {**columns, "op": None, "site_a": None, "site_b": None}
+    ignores_link_ids = "link_id" in columns and columns["link_id"] is None
 
     def read_mapping(values: Any, titled_columns: Columns, cache: dict[Any, _Layout]) -> list[Any]:
         if (layout := cache.get(titles := tuple(values))) is None:
@@ -132,6 +133,8 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             if isinstance(row[-1], dict) and len(row) < 5:  # (u, v, [key,] attributes)
                 fields = read_mapping(row[-1], edge_columns, edge_layouts)
                 yield "put", fields[1], row[0], row[1], fields[4]
+            elif ignores_link_ids:
+                yield row[0] if len(row) == 5 else "put", NO_LINK_ID, *row[-3:]
             else:
                 yield *_ABSENT_FIELD_VALUES[: 5 - len(row)], *row
         elif isinstance(row, (dict, Mapping)):
@@ -160,9 +163,10 @@ def _read_edge_view(view: Any) -> Iterator[tuple[Any, Any, Any]]:
     data = True if state["data"] is False else state["data"]
     edges = state["viewer"](state["nbunch"], data=data, default=state["default"])
     _check_distinct_sites(state["viewer"].__getstate__()["_adjdict"])
-    if data is not True:
-        return iter(edges)
-    return (edge if type(edge[2]) is dict else (*edge[:2], dict(edge[2])) for edge in edges)
+    for edge in edges:
+        if edge[2] is None:
+            raise ValueError(f"edge {edge[:2]} has no attribute {data!r} to use as its cost")
+        yield edge if data is not True or type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
 
 
 def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:

@@ -138,7 +138,8 @@ class Transport:
         selector.record_failure(node)
         if response_time and state.failure_count == 0:
             # Otherwise a download that is longer than the timeout would have no retry.
-            state.start_time += time.monotonic() - response_time - expired_wait_s
+            download_s = time.monotonic() - max(response_time, state.start_time) - expired_wait_s
+            state.start_time += download_s
         raise failure
 
     def wait_before_retry(self, state: RetryState, failure: RetryableError) -> None:
