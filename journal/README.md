@@ -65,6 +65,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [multi-core](multi-core.md): One node on many cores
 - [http-stack](http-stack.md): The HTTP server and client
 - [client-requests](client-requests.md): What a request costs a node
+- [python-client](python-client.md): Forks, ambiguous input, discovery, failover and batching in Python
 - [batched-queries](batched-queries.md): Query throughput on small machines
 
 ## Files and import

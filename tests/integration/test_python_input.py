@@ -2,12 +2,14 @@
 
 import io
 import itertools
+import unicodedata
 from decimal import Decimal
 
 import networkx
 import pandas
 import pytest
 import spantree
+from api_client import send_request
 from cluster_processes import Cluster
 from spantree import Delete, Link
 
@@ -160,9 +162,21 @@ def test_tree_converts_costs_on_request():
 
 
 def test_request_with_long_names_remains_atomic(start_cluster):
-    names = [f"{index}ö".ljust(200, "x") for index in range(3)]
+    names = [f"{index}o\N{COMBINING DIAERESIS}".ljust(200, "x") for index in range(3)]
     rows = [(index, names[0], names[1 + index % 2], index) for index in range(100_000)]
     with spantree.Client(start_cluster(1).endpoints) as client:
         assert client.put_links(rows).version_ranges == [range(1, 100_001)]
         answers = client.run_queries([spantree.PathMaxQuery(*names[1:])] * 100_000)
-    assert [answer.link for answer in answers] == [rows[1]] * 100_000
+    expected = Link(1, *(unicodedata.normalize("NFC", name) for name in names[::2]), 1)
+    assert [answer.link for answer in answers] == [expected] * 100_000
+
+
+@pytest.mark.parametrize("name_length, row_count", [(200, 100_000), (2, 100_001)])
+def test_refused_write_stores_no_name(cluster, client, monkeypatch, name_length, row_count):
+    def refuse_write(*arguments):
+        raise spantree.SpantreeError("memory_full", "injected")
+
+    monkeypatch.setattr("spantree._sessions.SessionPool.send_write", refuse_write)
+    with pytest.raises(spantree.WriteError, match="memory_full.*stored_count=0"):
+        client.apply_updates([Link(1, "a" * name_length, "b" * name_length, 1)] * row_count)
+    assert send_request(cluster.endpoints[0], "/v1/sites").parse_json() == {"sites": []}

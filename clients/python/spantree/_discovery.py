@@ -56,8 +56,12 @@ class Discovery:
                     str(answer["cluster_id"]),
                     frozenset(url for url in urls if url.scheme == own_url.scheme),
                 )
-        except (SpantreeError, ValueError, LookupError, TypeError):
-            pass  # A proxy need not forward this route.
+        except SpantreeError as error:
+            # A node that has not joined yet refuses only briefly, but a proxy may always do so.
+            if error.code == "unavailable":
+                self._refresh_time = None
+        except (ValueError, LookupError, TypeError):
+            pass  # A proxy has answered with a page of its own.
         except ConnectError:
             self._refresh_time = None
             raise

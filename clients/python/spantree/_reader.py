@@ -100,7 +100,7 @@ class Reader:
     ) -> list[model.QueryAnswer]:
         body = encode_json({"queries": queries}).encode()
         if len(body) > MAX_BODY_BYTES:
-            queries = replace_site_names(queries, self.fetch_json("/v1/sites"))
+            queries = replace_site_names(queries, self.fetch_json("/v1/sites")["sites"])
             body = encode_json({"queries": queries}).encode()
         response = self.read_json("/v1/queries", min_version, body, names=self.names_flag)
         return [

@@ -4,7 +4,8 @@ import dataclasses
 import json
 import math
 import re
-from collections.abc import Callable, Iterable
+import unicodedata
+from collections.abc import Callable
 from decimal import Decimal
 from numbers import Integral, Real
 from typing import Any, TypeVar
@@ -13,6 +14,7 @@ from ._model import Link, Site
 
 Answer = TypeVar("Answer")
 
+_SITE_FIELDS = ("site_a", "site_b")
 _ID_LIMIT = 1 << 64
 # By the size of a float: the first integer that another one may have been rounded to.
 _EXACT_FLOAT_LIMITS = {2: 1 << 11, 4: 1 << 24, 8: 1 << 53}
@@ -58,11 +60,21 @@ def encode_site(field: str, value: Any, encoded_texts: dict[str, str]) -> str:
     return encoded_texts[value]
 
 
-def replace_site_names(rows: Iterable[dict[str, Any]], sites: Any) -> list[dict[str, Any]]:
-    """Returns the rows with the ids of the names in `sites`, a response of /v1/sites."""
-    site_ids = {site["name"]: site["site_id"] for site in sites["sites"]}
+def collect_site_texts(rows: list[dict[str, Any]]) -> set[str]:
+    return {row[key] for row in rows for key in _SITE_FIELDS if isinstance(row.get(key), str)}
+
+
+def replace_site_names(
+    rows: list[dict[str, Any]], sites: list[dict[str, str]]
+) -> list[dict[str, Any]]:
+    """Returns the rows with the ids of the names in `sites`, which are matched as by a node."""
+    ids_by_name = {site["name"]: site["site_id"] for site in sites}
+    site_ids = {
+        text: ids_by_name.get(text) or ids_by_name.get(unicodedata.normalize("NFC", text), text)
+        for text in collect_site_texts(rows)
+    }
     return [
-        row | {key: site_ids[row[key]] for key in ("site_a", "site_b") if row.get(key) in site_ids}
+        row | {key: site_ids[row[key]] for key in _SITE_FIELDS if row.get(key) in site_ids}
         for row in rows
     ]
 

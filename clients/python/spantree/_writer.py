@@ -3,7 +3,6 @@
 import functools
 import json
 from collections.abc import Iterable
-from typing import Any
 
 from . import _model as model
 from ._errors import SpantreeError, WriteError
@@ -12,7 +11,7 @@ from ._reader import Reader
 from ._sessions import SessionPool
 from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
 from ._updates import EncodedUpdates
-from ._values import decode_site, encode_json, replace_site_names
+from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
 
 MAX_ROWS_PER_REQUEST = 100_000
 _MAX_LINKS_PER_QUERY = 10_000
@@ -74,12 +73,13 @@ class Writer:
         try:
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
-                self._store_site_names(site_texts)
+                self._validate_site_names(site_texts)
             while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
                 is_last = stored_count + len(rows) == len(all_rows)
                 bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
+                body, parameters = self._encode_body(rows)
                 versions = self._sessions.get_value().send_write(
-                    f"names=true&bulk={bulk_flag}", self._encode_body(rows), RetryState(timeout_s)
+                    f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s)
                 )
                 result.version_ranges.append(versions)
                 # A floor inside a bulk run would block other threads' reads until the run ends.
@@ -93,17 +93,21 @@ class Writer:
             raise WriteError(error.code, error.message, stored_count, unknown_count) from None
         return result
 
-    def _encode_body(self, rows: list[str]) -> bytes:
+    def _encode_body(self, rows: list[str]) -> tuple[bytes, str]:
+        """Returns the body and the URL parameters that describe it."""
         body = f'{{"updates":[{",".join(rows)}]}}'.encode()
         if len(body) <= MAX_BODY_BYTES:
-            return body
+            return body, "names=true"
         # Only long names exceed the limit. Splitting the request would break its atomicity.
         updates = json.loads(body)["updates"]
-        texts = {str(row[key]) for row in updates for key in ("site_a", "site_b") if key in row}
-        updates = replace_site_names(updates, self._store_site_names(texts))
-        return encode_json({"updates": updates}).encode()
+        sites = self._validate_site_names(collect_site_texts(updates))
+        names = "".join(f"{site['name']}\n" for site in sites).encode()
+        body = encode_json({"updates": replace_site_names(updates, sites)}).encode()
+        return body + names, f"name_bytes={len(names)}"
 
-    def _store_site_names(self, site_texts: Iterable[str]) -> Any:
+    def _validate_site_names(self, site_texts: Iterable[str]) -> list[dict[str, str]]:
+        """Returns the names with their ids, and stores nothing."""
         sites = [{"name": text} for text in site_texts if isinstance(decode_site(text), str)]
-        content = {"sites": sites}
-        return self._reader.fetch_json("/v1/sites/add", content) if sites else content
+        if sites:
+            sites = self._reader.fetch_json("/v1/sites/add?dry_run=true", {"sites": sites})["sites"]
+        return sites
