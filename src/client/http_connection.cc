@@ -68,7 +68,11 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
       error = std::get<0>(co_await stream_.WriteAll(buffers, kAwaitTuple));
     }
     HttpResponse response;
-    if (!error) error = co_await ReadResponse(request, timeout, response);
+    // A server that refuses a request may respond and close before it has read the body.
+    const bool is_reset =
+        error == asio::error::broken_pipe || error == asio::error::connection_reset;
+    if (is_sent && (!error || is_reset)) error = co_await ReadResponse(request, timeout, response);
+    if (is_reset) Close();
     StopTimer();
     response.latency = std::chrono::ceil<Duration>(Clock::now() - send_time);
     if (!error) co_return response;

@@ -21,14 +21,31 @@ constexpr Duration kProbeInterval = 200ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kHandshakeDelayPerConnection = 500us;
 
-Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint) {
+// For a status that a proxy returns instead of a node.
+wire::ErrorCode ClassifyStatus(unsigned status) {
+  if (status == 401) return wire::UNAUTHENTICATED;
+  if (status == 403) return wire::FORBIDDEN;
+  if (status == 404) return wire::NOT_FOUND;
+  if (status == 413) return wire::TOO_LARGE;
+  if (status == 429) return wire::OVERLOADED;
+  // These do not say whether the request was forwarded.
+  if (status == 408 || status >= 500) return wire::OUTCOME_UNKNOWN;
+  return status >= 400 ? wire::INVALID_ARGUMENT : wire::INTERNAL;
+}
+
+Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint, size_t request_bytes) {
   try {
     return ParseError(response.body);
   } catch (const std::exception&) {
-    // A proxy's 5xx says nothing about whether the request was forwarded.
-    return {response.status >= 500 ? wire::OUTCOME_UNKNOWN : wire::INTERNAL,
-            fmt::format("{} returned HTTP status {} with the body {}", endpoint.ToString(),
-                        response.status, QuoteValue(response.body))};
+    const wire::ErrorCode code = ClassifyStatus(response.status);
+    const std::string details = code == wire::TOO_LARGE
+                                    ? fmt::format(
+                                          "for a body of {} bytes; raise the proxy's limit, or "
+                                          "send smaller requests (--batch-rows)",
+                                          request_bytes)
+                                    : "with the body " + QuoteValue(response.body);
+    return {code, fmt::format("{} returned HTTP status {} {}", endpoint.ToString(), response.status,
+                              details)};
   }
 }
 
@@ -177,7 +194,8 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
   }
   pool.monitor->RecordResponse(response->latency);
   pool.health = response->status >= 500 ? Health::kUnavailable : Health::kHealthy;
-  if (response->status != 200) co_return ConvertToError(*response, pool.endpoint);
+  if (response->status != 200)
+    co_return ConvertToError(*response, pool.endpoint, request.body.size());
   co_return response;
 }
 
