@@ -12,6 +12,7 @@ namespace {
 
 constexpr const char* kDefaultEndpoints = "127.0.0.1:8000";
 constexpr const char* kTokenVariable = "SPANTREE_TOKEN";
+constexpr Duration kReplicaVersionTimeout = std::chrono::milliseconds(500);
 
 struct CommonFlags {
   std::string endpoints = kDefaultEndpoints;
@@ -98,7 +99,27 @@ boost::json::value ClientCommand::SendRequest(const std::string& method, const s
       [&](const auto& callback) { client_.SendRequest(method, target, body, callback); });
 }
 
-void ClientCommand::ThrowError(const Error& error) {
+std::optional<Version> ClientCommand::FindReplicaVersion() const {
+  ClientOptions options = options_;
+  options.retry_timeout = std::min(options.retry_timeout, kReplicaVersionTimeout);
+  boost::asio::io_context io_context(1);
+  Client client(io_context, std::move(options));
+  const auto results = RunUntilComplete<QueryResults>(io_context, [&](const auto& callback) {
+    client.AnswerQueries({TotalQuery{}}, Version(0), callback);
+  });
+  return results ? std::optional(results->version) : std::nullopt;
+}
+
+void ClientCommand::ThrowError(const Error& error) const {
+  // A node that waits for the version exceeds the attempt's timeout, like an unresponsive one.
+  if (error.code == wire::UNAVAILABLE && options_.min_version) {
+    if (const auto version = FindReplicaVersion(); version && *version < *options_.min_version) {
+      throw std::runtime_error(
+          fmt::format("unavailable: version {} did not become visible within --timeout; the "
+                      "replica is at version {}",
+                      *options_.min_version, *version));
+    }
+  }
   throw std::runtime_error(fmt::format("{}: {}", GetErrorCodeName(error.code), error.message));
 }
 

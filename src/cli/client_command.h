@@ -33,6 +33,8 @@ class ClientCommand {
   boost::json::value AnswerAnalysis(const AnalysisQuery& query);
   // Returns the version of all stored updates once it is visible, which makes it the version floor.
   Version AwaitStoredVersion();
+  // The version of any forest replica, or nullopt if none answers promptly.
+  std::optional<Version> FindReplicaVersion() const;
   boost::json::value SendRequest(const std::string& method, const std::string& target,
                                  const std::string& body = "");
 
@@ -42,7 +44,7 @@ class ClientCommand {
   bool is_json() const { return is_json_; }
 
  private:
-  [[noreturn]] static void ThrowError(const Error& error);
+  [[noreturn]] void ThrowError(const Error& error) const;
 
   boost::asio::io_context io_context_{1};
   ClientOptions options_;

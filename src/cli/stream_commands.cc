@@ -107,9 +107,21 @@ std::string DescribeChange(const TreeChange& change, SiteNameClient& names) {
   return text;
 }
 
+// A node accepts a watch from any future version, which would hide a mistyped one.
+void AwaitFromVersion(const ClientCommand& command, Version from_version) {
+  const std::optional<Version> version = command.FindReplicaVersion();
+  if (!version || *version >= from_version) return;
+  fmt::print(stderr, "waiting for --from-version {}; the replica is at version {}\n", from_version,
+             *version);
+  ClientOptions options = command.options();
+  options.min_version = from_version;
+  ClientCommand(options).AnswerQuery(TotalQuery{});
+}
+
 void WatchTree(ClientCommand& command, const WatchFlags& flags) {
   const Version from_version =
       flags.from_version ? Version(*flags.from_version) : command.AnswerQuery(TotalQuery{}).version;
+  if (flags.from_version) AwaitFromVersion(command, from_version);
   fmt::print(stderr, "watching from version {}\n", from_version);
   if (from_version.value >= flags.until_version) return;
   SiteNameClient names(command.options(), !flags.prints_site_ids);

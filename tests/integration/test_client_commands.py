@@ -140,6 +140,26 @@ def test_query_names_an_absent_link_or_site(start_cluster, tmp_path):
     assert "cannot determine whether 999 exists" in result.stderr
 
 
+@pytest.mark.parametrize(
+    "arguments", ["total --min-version", "export --min-version", "watch --from-version"]
+)
+def test_future_version_is_named_as_the_cause(start_cluster, arguments):
+    cluster = start_cluster(1)
+    cluster.write_random_updates(3)
+    cluster.verify_state()
+    result = cluster.run_client_command(*arguments.split(), 999, "--timeout", 0.5)
+    assert result.returncode == 1
+    assert re.search("version 999 did not become visible .* is at version 3", result.stderr)
+
+
+def test_watch_starts_once_its_future_version_is_visible(start_cluster):
+    cluster = start_cluster(1)
+    process = start_command(cluster, "watch", "--from-version", 5, "--until-version", 10)
+    assert process.stderr.readline().startswith("waiting for --from-version 5")
+    cluster.write_random_updates(10)
+    assert process.communicate(timeout=TIMEOUT_S)[0].startswith("version 0 to 10")
+
+
 def test_integer_with_a_leading_zero_is_decimal():
     result = run_command("plan", "--sites", 10, "--links", 10, "--nodes", "010", "--json")
     assert json.loads(result.stdout)["nodes"] == 10
