@@ -1,12 +1,16 @@
 #!/usr/bin/env bash
-# Installs the Debian 12 packages that are missing. Usage: install_packages.sh build|test|fuzz
+# Installs the Debian 12 or 13 packages that are missing. Usage: install_packages.sh build|test|fuzz
 set -euo pipefail
+
+# The default Boost of Debian 12 is 1.74.
+boost_version=
+if grep --quiet --line-regexp VERSION_CODENAME=bookworm /etc/os-release; then boost_version=1.81; fi
 
 packages=(
   ccache cmake dpkg-dev file g++ mold ninja-build openssl protobuf-compiler python3
-  libbenchmark-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev
+  libbenchmark-dev libboost{,-json,-url}"$boost_version"-dev libcli11-dev
   libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libssl-dev libxxhash-dev
-  libtomlplusplus-dev libutf8proc-dev zlib1g-dev
+  libtomlplusplus-dev libutf8proc-dev libzstd-dev zlib1g-dev
 )
 case "${1:-}" in
   build) ;;
@@ -14,7 +18,7 @@ case "${1:-}" in
   test)
     packages+=(
       chromium chromium-driver eslint node-js-yaml python3-jsonschema python3-selenium python3-yaml
-      curl iproute2 spin procps systemd
+      curl iproute2 procps qemu-user spin systemd
       black clang-format-22 clang-tidy-22 flake8 git mypy python3-networkx python3-pytest
       python3-build python3-pandas python3-pytest-xdist python3-setuptools python3-pip python3-wheel
     )

@@ -7,3 +7,6 @@ target_link_libraries(spantree PRIVATE
   spantree_client
   spantree_server
 )
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  set_source_files_properties(processor_check.cc PROPERTIES COMPILE_OPTIONS -march=x86-64)
+endif()

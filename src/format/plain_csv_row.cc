@@ -38,7 +38,7 @@ constexpr size_t kMaxCostLength = 17;
 }
 
 // Bit i is set if text[i] is not a digit, for i < 32. Without SSE2 all bits are set.
-[[gnu::always_inline]] inline uint32_t FindNonDigits(const char* text) {
+[[gnu::always_inline]] inline uint32_t FindNonDigits([[maybe_unused]] const char* text) {
   uint32_t digits = 0;
 #ifdef __SSE2__
   for (const int offset : {0, 16}) {

@@ -1,5 +1,6 @@
 """The Debian package and a fresh clone each run the main job outside the checkout."""
 
+import platform
 import re
 import subprocess
 
@@ -80,6 +81,17 @@ def test_unit_is_valid_and_hardened(root):
     path.write_text(path.read_text().replace("ExecStart=", f"ExecStart={root}/usr/bin/"))
     assert "spantree" not in get_output("systemd-analyze", "verify", path)
     get_output("systemd-analyze", "security", "--offline=true", "--threshold=20", path)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="only x86-64 has optional features")
+@pytest.mark.parametrize(
+    "cpu_model, is_supported", [("qemu64", False), ("Penryn", False), ("Nehalem", True)]
+)
+def test_processor_below_the_minimum_gets_a_message(cpu_model, is_supported):
+    command = ["qemu-x86_64", "-cpu", cpu_model, BINARY, "plan", "--sites", "10", "--links", "10"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == (0 if is_supported else 1)
+    assert ("does not support x86-64-v2" in result.stderr) != is_supported
 
 
 def test_fresh_clone_builds_and_runs_the_main_job():
