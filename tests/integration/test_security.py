@@ -87,6 +87,7 @@ def test_every_route_needs_its_token(cluster, authority):
     context.verify_flags |= ssl.VERIFY_X509_STRICT
     router = (REPOSITORY / "src/http/router.cc").read_text()
     routes = re.findall(r'\{"([A-Z]+)",\s+"(/v1/[^"]*|/metrics)"', router)
+    routes.remove(("GET", "/v1/cluster-id"))  # Documented as public.
     assert len(routes) >= 10
     for method, path in routes:
         is_write = method != "GET" and not path.endswith("queries")
