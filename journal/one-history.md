@@ -48,6 +48,8 @@ has acknowledged. So only the history that provably lost committed entries stops
 - A rejoining member discards uncommitted entries that its witness contradicts. The first version did so also with the entry of a
   *forced* recovery, which contradicts the witness by design. The followers dropped it again and again, and the recovery never
   committed. The reproduction script exited with 0 all the same, since no node answered; only its output showed it.
+- The merge prefers the superseding history when it extends a common prefix. At start that turned a superseded node's older membership
+  file into the *other* history, and the node forgot its fork. The test that restarts a superseded node found it.
 - A stored flag for "confirmed" was planned. Not storing a seed's map until a leader confirms it needs no flag, also for the files of
   0.1.0, and keeps a removed id from ever reaching the disk.
 

@@ -48,8 +48,18 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   return LogValidity::kValid;
 }
 
+std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers& members) const {
+  const wire::LogMembers known = authority_.GetKnownMembers();
+  if (members.revision() >= known.revision()) return std::nullopt;
+  return fmt::format(
+      "its member list is obsolete: start the current members, {}, with their current data "
+      "directories. If those are lost, restore a backup or see --force-log-recovery",
+      authority_.DescribeNodes(ListLogMembers(known)));
+}
+
 RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
-  obstacle_ = authority_.FindObstacle(attempt);
+  obstacle_ = FindNewerMembers(log.GetMembers(log.GetLastIndex()));
+  if (!obstacle_) obstacle_ = authority_.FindObstacle(attempt);
   const wire::History evidence = witness_.GetHistory();
   if (!obstacle_) obstacle_ = FindMissingEntries(log, evidence);
   return {!obstacle_ && !witness_.GetRefusal(), GetLastTimeline(evidence).forced_count()};
@@ -57,19 +67,23 @@ RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, const RecoveryAt
 
 std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   if (const std::optional<Error> refusal = witness_.GetRefusal()) return refusal->message;
+  const auto describe_obstacle = [&](std::string_view obstacle) {
+    return fmt::format("the log on {} cannot restart, because {}",
+                       authority_.DescribeNodes(ListLogMembers(raft.GetMembers())), obstacle);
+  };
   const FailedPreVote& pre_vote = raft.failed_pre_vote();
-  if (!pre_vote.silent_voters.empty()) {
-    return fmt::format(
-        "the log waits for its members {}: start them, with an empty data directory if the disk is "
-        "lost, or repair the network. If they cannot return, see --force-log-recovery",
-        authority_.DescribeNodes(pre_vote.silent_voters));
+  if (pre_vote.is_unanimous) {
+    return describe_obstacle(obstacle_.value_or(
+        fmt::format("too many of its disks are empty or damaged: {}", kLostEntriesRemedy)));
   }
-  if (!pre_vote.is_unanimous) return "";
-  const auto& voters = raft.GetMembers().voters();
-  return fmt::format("the log on {} cannot restart, because {}",
-                     authority_.DescribeNodes({voters.data(), static_cast<size_t>(voters.size())}),
-                     obstacle_.value_or(fmt::format(
-                         "too many of its disks are empty or damaged: {}", kLostEntriesRemedy)));
+  if (pre_vote.silent_voters.empty()) return "";
+  // Former members do not answer.
+  if (const auto obstacle = FindNewerMembers(raft.GetMembers()))
+    return describe_obstacle(*obstacle);
+  return fmt::format(
+      "the log waits for its members {}: start them, with an empty data directory if the disk is "
+      "lost, or repair the network. If they cannot return, see --force-log-recovery",
+      authority_.DescribeNodes(pre_vote.silent_voters));
 }
 
 }  // namespace spantree

@@ -27,6 +27,8 @@ class HistoryGuard {
   std::string DescribeWait(const Raft& raft) const;
 
  private:
+  std::optional<std::string> FindNewerMembers(const wire::LogMembers& members) const;
+
   Witness& witness_;
   RecoveryAuthority& authority_;
   uint64_t generation_ = witness_.generation();

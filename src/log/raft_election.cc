@@ -265,8 +265,7 @@ bool Raft::HasRecoveryQuorum() const {
 }
 
 RecoveryReview Raft::ReviewRecovery() const {
-  RecoveryAttempt attempt{.members_revision = log_.GetMembers(log_.GetLastIndex()).revision(),
-                          .term = term()};
+  RecoveryAttempt attempt{.term = term()};
   for (const auto& [voter, vote] : votes_) {
     attempt.boots_hash = MixBits(attempt.boots_hash + vote.boot_nonce);
   }

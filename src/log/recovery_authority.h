@@ -12,9 +12,8 @@ namespace spantree {
 
 // A recovery election for which all voters have granted their pre-vote.
 struct RecoveryAttempt {
-  uint64_t boots_hash = 0;        // Of the voters' boot nonces.
-  uint64_t members_revision = 0;  // Of the last list in the candidate's log.
-  uint64_t term = 0;              // The candidate's.
+  uint64_t boots_hash = 0;  // Of the voters' boot nonces.
+  uint64_t term = 0;        // The candidate's.
 };
 
 class RecoveryAuthority {
@@ -24,6 +23,8 @@ class RecoveryAuthority {
   // Returns what the election waits for and the remedy, or nullopt once the node's Witness has the
   // evidence of enough nodes. Call it again until then.
   virtual std::optional<std::string> FindObstacle(const RecoveryAttempt& attempt) = 0;
+  // The list in the newest cluster map.
+  virtual wire::LogMembers GetKnownMembers() const = 0;
   // For messages to the operator.
   virtual std::string DescribeNodes(std::span<const NodeId> nodes) const = 0;
 };

@@ -24,6 +24,7 @@ struct MemberService : Service, RecoveryAuthority {
   std::optional<std::string> FindObstacle(const RecoveryAttempt& /*attempt*/) override {
     return std::nullopt;
   }
+  wire::LogMembers GetKnownMembers() const override { return {}; }
   std::string DescribeNodes(std::span<const NodeId> nodes) const override {
     return fmt::to_string(fmt::join(nodes, ","));
   }

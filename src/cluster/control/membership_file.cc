@@ -45,6 +45,11 @@ void MergeStoredHistories(FileSystem& file_system, Membership& membership) {
     try {
       const CheckpointReader reader(file_system.OpenFile(name), name);
       if (reader.history().cluster_id() != membership.placement.cluster_id()) continue;
+      // An older file must be extended to this node's own history, not to the one that supersedes
+      // it.
+      wire::History own_history = reader.history();
+      own_history.clear_superseded_by();
+      MergeHistory(membership.history, own_history);
       MergeHistory(membership.history, reader.history());
     } catch (const CorruptionError&) {
       // The node may have forgotten evidence that it has reported as stored.

@@ -24,17 +24,11 @@ std::optional<std::string> Census::FindObstacle(const RecoveryAttempt& attempt) 
     // Every founding voter takes part in the first election, so at term 0 there has been none.
     round_.emplace(attempt.boots_hash, context_.is_founder && attempt.term == 0);
   }
-  const auto placement = context_.map.GetPlacement();
-  if (attempt.members_revision < placement->log_members().revision()) {
-    return fmt::format(
-        "its member list is obsolete: start the current members, {}, with their current data "
-        "directories. If those are lost, restore a backup or see --force-log-recovery",
-        DescribeNodes(GetLogMembers(*placement)));
-  }
   const std::optional<ForeignClaim> claim = context_.witness.GetForeignClaim();
   if (claim && GetTime() - claim->time < kListeningDuration) return claim->description;
   if (round_->is_first_election) return std::nullopt;
 
+  const auto placement = context_.map.GetPlacement();
   SendRequests(*placement);
   if (GetTime() - start_time_ < kListeningDuration) {
     return fmt::format("it first listens {} ms for nodes that know a later history",

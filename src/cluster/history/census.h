@@ -26,6 +26,9 @@ class Census : public RecoveryAuthority {
   Census(Rpc& rpc, NodeContext& context) : rpc_(rpc), context_(context) {}
 
   std::optional<std::string> FindObstacle(const RecoveryAttempt& attempt) override;
+  wire::LogMembers GetKnownMembers() const override {
+    return context_.map.GetPlacement()->log_members();
+  }
   std::string DescribeNodes(std::span<const NodeId> nodes) const override;
 
  private:

@@ -1,0 +1,182 @@
+// Old and empty disks return after the log has moved on. The checked client fails on any lost
+// write.
+#include <gmock/gmock.h>
+
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""s;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using NodeList = std::vector<NodeId>;
+
+ClusterConfig MakeAutomaticConfig(size_t node_count) {
+  ClusterConfig config = MakeScenarioConfig(ChooseRoles(node_count));
+  config.has_fixed_roles = false;
+  config.options.replacement_timeout = 3s;
+  return config;
+}
+
+class ReturningDiskScenario : public Scenario {
+ public:
+  using Scenario::Scenario;
+
+  NodeList GetVoters() { return GetLogMembers(cluster().GetPlacement()); }
+  DiskImage CopyDisk(NodeId node) { return GetMachine(node).disk().TakeSnapshot(); }
+  void StopNodes(const NodeList& nodes) {
+    for (const NodeId node : nodes) GetMachine(node).CutPower();
+  }
+  void StartNodes(const NodeList& nodes) {
+    for (const NodeId node : nodes) GetMachine(node).Start();
+  }
+  void ReplaceDisk(NodeId node, const DiskImage& image) {
+    StopNodes({node});
+    GetMachine(node).disk().Restore(image);
+  }
+
+  void WaitUntilVotersAre(const NodeList& voters) {
+    WaitUntil("the member change is complete", [&] {
+      return GetVoters() == voters && cluster().GetPlacement().log_members().target().empty();
+    });
+  }
+
+  void ExpectRefusals(const NodeList& nodes, const testing::Matcher<std::string>& message) {
+    world().RunFor(10s);
+    for (const NodeId node : nodes) {
+      SCOPED_TRACE(node);
+      const Result<VersionRange> write = WriteOnce(node, generator().DrawUpdates());
+      ASSERT_EQ(GetErrorCode(write), wire::UNAVAILABLE);
+      EXPECT_THAT(write.error().message, message);
+      EXPECT_EQ(GetErrorCode(Export(node)), wire::UNAVAILABLE);
+    }
+  }
+
+  void CheckFinalState() {
+    CommitRandomRequests(2);
+    WaitUntilHealthy();
+    CheckAllLinks();
+    client().history().CheckNothingLost();
+  }
+};
+
+TEST(OneHistoryTest, FormerMembersWaitForTheOtherNodes) {
+  for (const bool is_second_disk_empty : {true, false}) {
+    SCOPED_TRACE(is_second_disk_empty);
+    ReturningDiskScenario scenario(MakeAutomaticConfig(5));
+    scenario.world().RunFor(2s);
+    const DiskImage second_disk = is_second_disk_empty ? DiskImage() : scenario.CopyDisk(1);
+    const DiskImage third_disk = scenario.CopyDisk(2);
+    scenario.StopNodes({0});
+    scenario.WaitUntilVotersAre({1, 2, 3});
+    scenario.StopNodes({1});
+    scenario.WaitUntilVotersAre({2, 3, 4});
+    scenario.CommitRandomRequests(5);
+
+    scenario.StopNodes({2, 3, 4});
+    scenario.ReplaceDisk(1, second_disk);
+    scenario.ReplaceDisk(2, third_disk);
+    scenario.StartNodes({0, 1, 2});
+    scenario.ExpectRefusals({0, 1, 2},
+                            AllOf(HasSubstr("node 3 (:3), node 4 (:4)"), HasSubstr("start the")));
+    scenario.StartNodes({3, 4});
+    scenario.CheckFinalState();
+  }
+}
+
+TEST(OneHistoryTest, FormerMembersThatReturnTogetherFollowTheRunningLog) {
+  ReturningDiskScenario scenario(MakeAutomaticConfig(6));
+  scenario.world().RunFor(2s);
+  const DiskImage old_disk = scenario.CopyDisk(2);
+  for (const NodeId node : {0, 1}) {
+    scenario.StopNodes({node});
+    scenario.WaitUntilVotersAre({node + 1, node + 2, node + 3});
+    scenario.CommitRandomRequests(3);
+  }
+  scenario.ReplaceDisk(1, {});
+  scenario.ReplaceDisk(2, old_disk);
+  scenario.StartNodes({0, 1, 2});
+  scenario.WriteOnce(0, scenario.generator().DrawUpdates());
+  scenario.CheckFinalState();
+}
+
+TEST(OneHistoryTest, FormerSoleVoterListensForNodesThatKnowBetter) {
+  ReturningDiskScenario scenario(MakeAutomaticConfig(1));
+  const DiskImage old_disk = scenario.CopyDisk(0);
+  scenario.AddNode();
+  scenario.AddNode();
+  const NodeId gateway = scenario.AddNode(NodeRoles());
+  scenario.WaitUntilSettled();
+  scenario.CommitRandomRequests(5);
+
+  // Only a node without a role is left to tell it.
+  scenario.StopNodes({1, 2});
+  scenario.ReplaceDisk(0, old_disk);
+  scenario.StartNodes({0});
+  scenario.ExpectRefusals({0, gateway}, HasSubstr("its member list is obsolete"));
+  scenario.StartNodes({1, 2});
+  scenario.CheckFinalState();
+}
+
+TEST(OneHistoryTest, LogThatIsBehindAnotherNodeWaitsForItsDisks) {
+  for (const bool restarts_other_nodes : {false, true}) {
+    SCOPED_TRACE(restarts_other_nodes);
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 1));
+    config.options.checkpoint_interval = 600s;
+    ReturningDiskScenario scenario(config);
+    scenario.world().RunFor(2s);
+    const DiskImage old_disk = scenario.CopyDisk(0);
+    scenario.StopNodes({2});
+    scenario.CommitRandomRequests(3);
+    if (restarts_other_nodes) {
+      scenario.world().RunFor(1s);
+      scenario.StopNodes({3, 4});
+    }
+
+    const DiskImage current_disk = scenario.CopyDisk(0);
+    scenario.ReplaceDisk(0, old_disk);
+    scenario.ReplaceDisk(1, {});
+    scenario.StartNodes({0, 1, 2, 3, 4});
+    scenario.ExpectRefusals({0, 3}, HasSubstr("the members' log lacks it"));
+    scenario.ReplaceDisk(0, current_disk);
+    scenario.StartNodes({0});
+    scenario.CheckFinalState();
+  }
+}
+
+TEST(OneHistoryTest, RestartNeedsMostNodesButNotAll) {
+  ReturningDiskScenario scenario(MakeScenarioConfig(MakeSeparateRoles(3, 3, 3)));
+  scenario.world().RunFor(2s);
+  scenario.StopNodes({0, 1, 2, 3, 4, 5, 6, 7, 8});
+  scenario.ReplaceDisk(4, {});
+  scenario.StartNodes({0, 1, 2, 3, 4, 6});
+  scenario.ExpectRefusals({3}, HasSubstr("it waits for 1 of node 5 ("));
+  scenario.StartNodes({7});
+  scenario.CommitRandomRequests(2);
+  scenario.CheckAllLinks();
+}
+
+TEST(OneHistoryTest, MemberChangeWaitsForAMajorityOfAllNodes) {
+  ReturningDiskScenario scenario(MakeAutomaticConfig(4));
+  NodeList gateways(3);
+  for (NodeId& node : gateways) node = scenario.AddNode(NodeRoles());
+  scenario.WaitUntilSettled();
+  scenario.world().RunFor(3s);
+  const NodeList voters = scenario.GetVoters();
+  ASSERT_THAT(voters, ElementsAre(0, 1, 2, 3));
+
+  scenario.StopNodes(gateways);
+  scenario.StopNodes({0});
+  // The new nodes would be a majority with the running ones, but they are not established.
+  scenario.AddNode();
+  scenario.AddNode();
+  scenario.world().RunFor(20s);
+  EXPECT_EQ(scenario.GetVoters(), voters);
+  scenario.StartNodes({gateways[0]});
+  scenario.WaitUntilVotersAre({1, 2, 3, 7, 8});
+}
+
+}  // namespace
+}  // namespace spantree::sim
