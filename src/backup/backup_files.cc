@@ -13,9 +13,29 @@ namespace {
 constexpr const char* kManifestName = "manifest.json";
 constexpr int kFormatVersion = 1;
 constexpr size_t kMaxManifestBytes = 4096;
+// The default base version passed this in January 2026. 50,000 updates per second need 5 years.
+constexpr Version kMinRestoredVersion(uint64_t{1} << 43);
 
 std::string ComputeFieldsChecksum(const boost::json::object& fields) {
   return std::to_string(ComputeChecksum(serialize(fields)));
+}
+
+boost::json::array FormatLostVersions(const wire::LostVersions& lost_versions) {
+  boost::json::array ranges;
+  for (const wire::VersionRange& range : lost_versions.ranges()) {
+    ranges.push_back(boost::json::object{{"first", range.first()}, {"last", range.last()}});
+  }
+  return ranges;
+}
+
+wire::LostVersions ParseLostVersions(const boost::json::array& ranges) {
+  wire::LostVersions lost_versions;
+  for (const boost::json::value& fields : ranges) {
+    wire::VersionRange& range = *lost_versions.add_ranges();
+    range.set_first(fields.at("first").to_number<uint64_t>());
+    range.set_last(fields.at("last").to_number<uint64_t>());
+  }
+  return lost_versions;
 }
 
 }  // namespace
@@ -31,6 +51,7 @@ void WriteManifest(FileSystem& files, const BackupManifest& manifest) {
                                 {"tree", manifest.tree},
                                 {"unix_time_ms", manifest.unix_time_ms},
                                 {"slot_count", manifest.slot_count},
+                                {"lost_versions", FormatLostVersions(manifest.lost_versions)},
                                 {"files_checksum", std::to_string(manifest.files_checksum)}};
   fields.emplace("checksum", ComputeFieldsChecksum(fields));
   ReplaceFile(files, kManifestName, serialize(fields) + '\n');
@@ -54,17 +75,25 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
     throw IoError(fmt::format("{} has format_version {}, expected {}", path,
                               serialize(fields["format_version"]), kFormatVersion));
   }
+  BackupManifest manifest;
+  const boost::json::value* lost_versions = fields.if_contains("lost_versions");
   try {
-    BackupManifest manifest{fields.at("tree").as_object(),
-                            fields.at("unix_time_ms").to_number<int64_t>(),
-                            fields.at("slot_count").to_number<uint32_t>(),
-                            std::stoull(fields.at("files_checksum").as_string().c_str())};
+    manifest = {fields.at("tree").as_object(), fields.at("unix_time_ms").to_number<int64_t>(),
+                fields.at("slot_count").to_number<uint32_t>(),
+                std::stoull(fields.at("files_checksum").as_string().c_str())};
     if (manifest.slot_count == 0) throw std::out_of_range("slot_count is 0");
     std::ignore = manifest.GetVersion();
-    return manifest;
+    if (lost_versions != nullptr)
+      manifest.lost_versions = ParseLostVersions(lost_versions->as_array());
   } catch (const std::exception& cause) {
     throw CorruptionError(fmt::format("{} has a missing or invalid field: {}", path, cause.what()));
   }
+  // Release 0.1.0 did not record earlier restores. Their base versions precede the copied log.
+  if (lost_versions == nullptr && manifest.GetVersion() >= kMinRestoredVersion) {
+    AddLostVersions(manifest.lost_versions, Version(0),
+                    OpenBackupFile(directory / kBackupUpdatesName).header().version);
+  }
+  return manifest;
 }
 
 CheckpointReader OpenBackupFile(const std::filesystem::path& path) {

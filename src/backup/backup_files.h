@@ -7,6 +7,7 @@
 #include <span>
 
 #include "io/checkpoint_file.h"
+#include "log/lost_versions.h"
 
 namespace spantree {
 
@@ -20,7 +21,8 @@ struct BackupManifest {
   boost::json::object tree;  // The response of GET /v1/tree at the backup's version.
   int64_t unix_time_ms = 0;
   uint32_t slot_count = 0;
-  uint64_t files_checksum = 0;  // A result of CombineChecksums.
+  uint64_t files_checksum = 0;       // A result of CombineChecksums.
+  wire::LostVersions lost_versions;  // Of the restores before the backup.
 };
 
 // `checksums` are those of the slot files in slot order, then of the updates and the site names.

@@ -55,7 +55,8 @@ class BackupAttempt {
   ~BackupAttempt() { is_cancelled_ = true; }
 
   BackupManifest Run() {
-    BackupManifest manifest{.slot_count = static_cast<uint32_t>(layout_.slots_size())};
+    BackupManifest manifest{.slot_count = static_cast<uint32_t>(layout_.slots_size()),
+                            .lost_versions = layout_.lost_versions()};
     WriteCheckpoint(
         files_, kBackupUpdatesName, {.version = log_version_}, [&](const BlockSink& sink) {
           // The start of the log is truncated soonest, so it is copied before the long downloads.

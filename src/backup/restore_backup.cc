@@ -23,6 +23,8 @@ wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Ver
   restore.set_base_version(base_version.value);
   restore.set_update_count(backup.update_count());
   restore.set_session(session.value);
+  *restore.mutable_lost_versions() = backup.manifest().lost_versions;
+  AddLostVersions(*restore.mutable_lost_versions(), backup.manifest().GetVersion(), base_version);
   return client.Call(request).restore();
 }
 

@@ -8,6 +8,7 @@
 #include "graph/update.h"
 #include "io/rpc.h"
 #include "log/leader_caller.h"
+#include "log/lost_versions.h"
 #include "log/replica_selector.h"
 
 namespace spantree {
@@ -54,6 +55,7 @@ struct LogBounds {
   // without a restore.
   Version base_version;
   Version restored_version;
+  LostVersions lost_versions;
 };
 
 struct SlotFilter {

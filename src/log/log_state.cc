@@ -2,6 +2,7 @@
 
 #include "graph/array_codec.h"
 #include "log/history.h"
+#include "log/lost_versions.h"
 
 namespace spantree {
 
@@ -59,6 +60,12 @@ wire::LogBounds LogState::GetBounds() const {
   bounds.set_forced_recovery_count(forced_recovery_count_);
   bounds.set_base_version(restore_.base_version());
   bounds.set_restored_version(GetRestoredVersion().value);
+  if (restore_.has_lost_versions()) {
+    *bounds.mutable_lost_versions() = restore_.lost_versions();
+  } else if (restore_.base_version() > 0) {
+    // Release 0.1.0 did not record the backup's version, so any earlier version may be lost.
+    AddLostVersions(*bounds.mutable_lost_versions(), Version(0), Version(restore_.base_version()));
+  }
   return bounds;
 }
 

@@ -10,7 +10,7 @@ inline LogBounds DecodeBounds(const wire::LogBounds& bounds) {
           Version(bounds.last_version()),       Epoch(bounds.last_epoch()),
           Version(bounds.last_epoch_version()), Version(bounds.observable_version()),
           bounds.forced_recovery_count(),       Version(bounds.base_version()),
-          Version(bounds.restored_version())};
+          Version(bounds.restored_version()),   LostVersions(bounds.lost_versions())};
 }
 
 inline wire::Message MakeHintMessage(const wire::LeaderHint& hint) {

@@ -1,4 +1,5 @@
 // The start of a restore (docs/backup.md). Its updates are ordinary writes of one session.
+#include "log/lost_versions.h"
 #include "log/sequencer.h"
 
 namespace spantree {
@@ -17,6 +18,12 @@ std::optional<Error> CheckRestore(const LogState& state, const wire::Restore& re
         wire::INVALID_ARGUMENT,
         fmt::format("base_version={} must be positive, and it and update_count={} at most {}",
                     restore.base_version(), restore.update_count(), kMaxBaseVersion)};
+  }
+  if (!AreLostVersionsValid(restore.lost_versions(), Version(restore.base_version()))) {
+    return Error{
+        wire::INVALID_ARGUMENT,
+        fmt::format("lost_versions must be at most {} ascending ranges below base_version={}",
+                    LostVersions::kMaxRangeCount, restore.base_version())};
   }
   const bool is_resumed = previous.backup_checksum() == restore.backup_checksum() &&
                           last_version <= state.GetRestoredVersion().value;

@@ -8,7 +8,9 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from api_client import send_request
+import pytest
+import spantree
+from api_client import ApiClient, send_request
 from cluster_processes import BINARY, run_command, wait_until
 from graph_model import GraphModel, UpdateGenerator
 
@@ -58,6 +60,69 @@ def test_backup_under_load_is_exact_and_no_version_is_reused(start_cluster, tmp_
         target.verify_state()
         target.stop()
         highest_version = model.version
+
+
+def assert_min_version_status(cluster, min_version, expected_status):
+    requests = [
+        ("/v1/tree?", None),
+        ("/v1/tree/links?", None),
+        ("/v1/tree/links/1?", None),
+        ("/v1/tree/path-max?site_a=1&site_b=2&", None),
+        ("/v1/tree/path?site_a=1&site_b=2&", None),
+        ("/v1/links/1?", None),
+        ("/v1/links/1/tolerance?", None),
+        ("/v1/queries?", json.dumps({"queries": [{"type": "total"}]})),
+        ("/v1/link-queries?", json.dumps({"links": [{"link_id": 1}]})),
+    ]
+    if expected_status != 200:
+        requests.append(("/v1/watch?", None))
+    for endpoint in cluster.endpoints:
+        for prefix, body in requests:
+            path = f"{prefix}min_version={min_version}"
+            response = ApiClient([endpoint]).send_with_retries(path, body)
+            assert response.status == expected_status, (endpoint, path, response.text)
+            assert ("restored from a backup" in response.text) == (expected_status == 410)
+
+
+def test_versions_that_successive_restores_have_lost_are_refused(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    statuses = {0: 200}
+    for node_count in (1, 4):
+        cluster.write_random_updates()
+        directory = tmp_path / f"backup-{node_count}"
+        version = cluster.run_json_command("backup", directory)["version"]
+        statuses |= {version: 200, version + 1: 410}
+        cluster.stop()
+        model, cluster = cluster.model, start_cluster(node_count, "--checkpoint-interval", "0.1")
+        restore_backup(cluster, directory, model)
+    wait_until(
+        lambda: get_status_field(cluster, "truncated_version") == model.version, "a truncation"
+    )
+    for _ in range(2):
+        for min_version, expected_status in statuses.items():
+            assert_min_version_status(cluster, min_version, expected_status)
+        cluster.stop()
+        cluster.start()
+
+
+def test_clients_report_a_lost_version_floor(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    with spantree.Client(cluster.endpoints, linearizable=False) as client:
+        client.put_links([(1, 1, 2, 3)])
+        cluster.run_json_command("backup", tmp_path / "backup")
+        client.put_links([(2, 2, 3, 4)])
+        cluster.stop()
+        shutil.rmtree(cluster.directory)
+        cluster.start()
+        cluster.run_json_command("restore", tmp_path / "backup")
+        for read in (client.get_total, client.export_tree, lambda: next(client.watch_tree())):
+            with pytest.raises(spantree.SpantreeError, match="restored from a backup"):
+                read()
+    for arguments in (["total"], ["link", 2], ["export"]):
+        result = cluster.run_client_command(*arguments, "--min-version", 2)
+        assert result.returncode == 1 and "history_truncated: version 2 may" in result.stderr
+        assert cluster.run_client_command(*arguments, "--min-version", 1).returncode == 0
+    assert "restored from" in cluster.run_client_command("watch", "--from-version", 2).stderr
 
 
 def test_damaged_checkpoint_is_taken_from_another_replica(start_cluster, tmp_path):

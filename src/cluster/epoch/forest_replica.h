@@ -38,6 +38,7 @@ class ForestReplica {
   // Caught up since start-up, and not far behind a reachable log. It stays true in a partition.
   bool CanAnswerReads() const;
   // No read is answered at a lower version.
+  const LogBounds& start_bounds() const { return start_bounds_; }
   Version restored_version() const { return start_bounds_.restored_version; }
   // It has caught up, and keeps up with a reachable log.
   bool IsCurrent() const;

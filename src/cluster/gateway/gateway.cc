@@ -76,6 +76,7 @@ std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view
                                              std::span<const Query> queries, Version min_version) {
   const std::shared_ptr<const ForestView> view = published_view.GetView();
   if (!view || view->GetVersion() < min_version) return std::nullopt;
+  if (published_view.PrecedesRestore(min_version)) return std::nullopt;
   return view->AnswerQueries(queries);
 }
 

@@ -25,6 +25,7 @@ void ReadLayout(Member& member, Callback<wire::BackupReply> callback) {
     layout.set_base_version(bounds.base_version.value);
     layout.set_truncated_version(bounds.truncated_version.value);
     layout.set_forced_recovery_count(bounds.forced_recovery_count);
+    *layout.mutable_lost_versions() = bounds.lost_versions.EncodeRanges();
     *layout.mutable_slots() = member.placement().slots();
   };
   member.log().ReadBounds(FillReply<LogBounds>(std::move(callback), fill));

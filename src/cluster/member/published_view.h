@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -27,9 +28,17 @@ class PublishedView {
     view_.swap(view);  // The previous view is released after the lock.
   }
 
+  // Call it before SetView.
+  void SetBaseVersion(Version base_version) { base_version_ = base_version; }
+  // Call it after GetView. Only the forest service knows whether a restore has lost such a version.
+  bool PrecedesRestore(Version version) const {
+    return version < base_version_.load() && version != Version(0);
+  }
+
  private:
   const Witness& witness_;
   std::atomic<uint64_t> generation_ = 0;
+  std::atomic<Version> base_version_;
   mutable std::mutex mutex_;
   std::shared_ptr<const ForestView> view_;
 };

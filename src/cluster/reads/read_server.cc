@@ -112,6 +112,9 @@ void ForestReadServer::SendAnswer(const Caller& caller, Result<wire::ClusterMess
 }
 
 std::optional<Error> ForestReadServer::CheckReplica(const wire::ForestRequest& request) const {
+  const Version client_version(request.has_changes_from_version() ? request.changes_from_version()
+                                                                  : request.min_version());
+  if (auto error = replica_.start_bounds().lost_versions.CheckVersion(client_version)) return error;
   if (replica_.view()->GetVersion() < replica_.restored_version()) {
     return MakeRestoreError(replica_.view()->GetVersion(), replica_.restored_version());
   }

@@ -1,0 +1,1 @@
+spantree_add_test(backup DEPENDS spantree_backup)
