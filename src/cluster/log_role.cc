@@ -1,5 +1,6 @@
 #include "cluster/log_role.h"
 
+#include "cluster/control/connectivity_monitor.h"
 #include "cluster/control/controller.h"
 #include "cluster/history/census.h"
 #include "cluster/member/member.h"
@@ -45,7 +46,8 @@ class LogRole : public Service {
              GetLogOptions(context.options, GetRoles(*FindNode(*context.map.GetPlacement(),
                                                                runtime.GetAddress().node)))),
         reconciler_(rpc_, log_, context),
-        controller_(rpc_, log_, context, reconciler_) {
+        controller_(rpc_, log_, context, reconciler_),
+        connectivity_monitor_(rpc_, log_, context) {
     PollMap(context);
   }
 
@@ -61,6 +63,8 @@ class LogRole : public Service {
       ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
     } else if (message.cluster().has_membership()) {
       reconciler_.HandleMessage(caller, message.cluster().membership());
+    } else if (message.cluster().has_connectivity_survey()) {
+      connectivity_monitor_.HandleSurvey(caller, message.cluster().connectivity_survey());
     } else if (message.has_cluster()) {
       controller_.HandleMessage(caller, *message.mutable_cluster());
     }
@@ -91,6 +95,7 @@ class LogRole : public Service {
   LogService log_;
   Reconciler reconciler_;
   Controller controller_;
+  ConnectivityMonitor connectivity_monitor_;
 };
 
 LogRoleStarter::LogRoleStarter(Runtime& runtime, NodeContext& context)
