@@ -56,6 +56,9 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [recovery-and-placement](recovery-and-placement.md): Recovery, truncation and replacement of replicas
 - [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
 - [backup](backup.md): Backup and restore without reusing a version
+- [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
+- [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
+- [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
 
 ## Runtime and network
 
