@@ -31,12 +31,12 @@ hidden byte is_census_complete, log_contains_evidence;
 #define ADVANCE_STORED_ID(stored_id, new_id) \
   stored_id = (IS_PREFIX(stored_id, new_id) -> new_id : stored_id)
 
-inline store_list_on_majority(witnesses) {
-  stored_list_id = COMMITTED_ENTRY.list_id;
+inline store_record_on_majority(witnesses) {
+  stored_gate_id = GET_GATE_ID(COMMITTED_ENTRY);
   for (peer : 0 .. NODE_COUNT - 1) {
     if
     :: GATES_MEMBER_CHANGES && KEEPS_EVIDENCE(witnesses, peer) ->
-      ADVANCE_STORED_ID(records[peer], stored_list_id)
+      ADVANCE_STORED_ID(records[peer], stored_gate_id)
     :: else -> records[peer] = (MINIMIZES_RECORDS -> 0 : records[peer])
     fi
   }
@@ -56,7 +56,7 @@ inline store_map_on_majority(witnesses) {
 
 /* The result of a linearizable round trip. */
 inline confirm_node() {
-  ADVANCE_STORED_ID(records[self], (MINIMIZES_RECORDS -> stored_list_id : committed_id));
+  ADVANCE_STORED_ID(records[self], (MINIMIZES_RECORDS -> stored_gate_id : committed_id));
 #if CONFIRMATION_STORES_MAP
   ADVANCE_STORED_ID(maps[self], COMMITTED_ENTRY.map_id);
 #endif
@@ -64,13 +64,13 @@ inline confirm_node() {
   REMOVE(old_copy_nodes, self)
 }
 
-/* A node's evidence is its record, or what its log proves: a list commits before the next one. */
+/* A node's evidence is its record, or the commit index in the last list of its log. */
 inline compare_evidence() {
   accepted_nodes = 0;
   covered_nodes = 0;
   for (peer : 0 .. NODE_COUNT - 1) {
     evidence_id = records[peer];
-    ADVANCE_STORED_ID(evidence_id, LAST_ENTRY(peer).previous_list_id);
+    ADVANCE_STORED_ID(evidence_id, LAST_ENTRY(peer).proven_id);
     cursor_id = logs[self];
     do
     :: entries[cursor_id].log_index > entries[evidence_id].log_index ->

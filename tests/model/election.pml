@@ -50,6 +50,7 @@ inline become_leader(is_recovery) {
   INSERT(leaders, self);
   finish_rejoining(self);
   append_entry();
+  entries[newest_id].gate_id = newest_id;
   entries[newest_id].timeline = (is_recovery -> newest_id : entries[newest_id].timeline)
 }
 

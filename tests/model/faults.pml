@@ -1,8 +1,9 @@
 /* Restarts, disk faults and the fault model. With LIMITS_FAULTS, at every moment:
  *
  * 1. The lost disks (old, empty or erased, and not active again) are a minority of the voters of
- *    the last committed list, and of every proposed list that can follow it. If the last committed
- *    list added a voter, that also holds for the list before it (LIMITS_PREVIOUS_LIST).
+ *    the last committed list, and of every list proposed since, even if a later leader has replaced
+ *    its entry (LIMITS_OVERWRITTEN_LISTS). If the last committed list added a voter, that also
+ *    holds for the list before it (LIMITS_PREVIOUS_LIST).
  * 2. At most MAX_OLD_COPIES nodes run from an old copy and have not been confirmed again.
  *
  * Any number of other nodes are empty or stale. census.pml has the one exception. */
@@ -19,6 +20,7 @@
 
 #define IS_LIMITED_LIST(entry_id) \
   (IS_PREFIX(committed_id, entry_id) || \
+   (LIMITS_OVERWRITTEN_LISTS && entries[entry_id].previous_list_id == COMMITTED_ENTRY.list_id) || \
    (LIMITS_PREVIOUS_LIST && entry_id == COMMITTED_ENTRY.previous_list_id && \
     entries[entry_id].voters < COMMITTED_ENTRY.voters))
 #define TOLERATES_ANOTHER_LOSS(voters) (2 * (set_size[lost_nodes & voters] + 1) < set_size[voters])

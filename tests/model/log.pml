@@ -43,8 +43,9 @@ inline run_any_step() {
 #endif
 
   :: STEP(IS_IN_CLUSTER(self) && NEEDS_CONFIRMATION(self), confirm_node())
-  :: CHOICE_STEP(IS_LEADER && list_count < MAX_LISTS && stored_list_id != COMMITTED_ENTRY.list_id,
-                 CHOOSE_WITNESSES, store_list_on_majority(choice))
+  :: CHOICE_STEP(IS_LEADER && list_count < MAX_LISTS &&
+                     stored_gate_id != GET_GATE_ID(COMMITTED_ENTRY),
+                 CHOOSE_WITNESSES, store_record_on_majority(choice))
 #if HAS_EARLY_STORES
   :: STEP(IS_IN_CLUSTER(self), ADVANCE_STORED_ID(records[self], committed_id))
 #endif

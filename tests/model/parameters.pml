@@ -61,7 +61,7 @@
 #define HAS_EARLY_CENSUS 0 /* 0: the census and the pre-vote are one step. */
 #endif
 
-/* 1: a node's record holds only the list that the last gate waited for, if anything. Evidence only
+/* 1: a node's record holds only the entry that the last gate waited for, if any. Evidence only
  * ever disables steps, so this adds executions while it merges states. A counterexample that needs
  * it may be spurious. */
 #ifndef MINIMIZES_RECORDS
@@ -77,6 +77,9 @@
 #endif
 #ifndef GATES_MEMBER_CHANGES
 #define GATES_MEMBER_CHANGES (!USES_RELEASE_RULES)
+#endif
+#ifndef GATE_COVERS_LEADER_TERM
+#define GATE_COVERS_LEADER_TERM 1
 #endif
 #ifndef GATES_ESTABLISHMENT
 #define GATES_ESTABLISHMENT (!USES_RELEASE_RULES)
@@ -112,6 +115,9 @@
 #endif
 #ifndef LIMITS_PREVIOUS_LIST
 #define LIMITS_PREVIOUS_LIST 1
+#endif
+#ifndef LIMITS_OVERWRITTEN_LISTS
+#define LIMITS_OVERWRITTEN_LISTS 1
 #endif
 #ifndef EXCLUDES_FORMER_MAP
 #define EXCLUDES_FORMER_MAP 1

@@ -13,7 +13,7 @@ hidden byte commit_extends_history;
 /* Raft::CanChangeMembers, and the gate. */
 #define CAN_PROPOSE_LIST \
   (list_count < MAX_LISTS && HAS(serving_leaders, self) && \
-   IS_PREFIX(LAST_ENTRY(self).list_id, stored_list_id) && \
+   IS_PREFIX(GET_GATE_ID(LAST_ENTRY(self)), stored_gate_id) && \
    (HAS_CHANGES_DURING_GROWTH || (COMMITTED_ENTRY.node_count == NODE_COUNT && \
                                   COMMITTED_ENTRY.established_count > INITIAL_NODE_COUNT)))
 #define CAN_PROPOSE_ESTABLISHMENT \
@@ -31,6 +31,8 @@ inline append_entry() {
   entries[newest_id].voters = LAST_ENTRY(self).voters;
   entries[newest_id].list_id = LAST_ENTRY(self).list_id;
   entries[newest_id].previous_list_id = LAST_ENTRY(self).previous_list_id;
+  entries[newest_id].gate_id = LAST_ENTRY(self).gate_id;
+  entries[newest_id].proven_id = LAST_ENTRY(self).proven_id;
   entries[newest_id].map_id = LAST_ENTRY(self).map_id;
   entries[newest_id].node_count = LAST_ENTRY(self).node_count;
   entries[newest_id].established_count = LAST_ENTRY(self).established_count;
@@ -101,7 +103,9 @@ inline propose_list(changed_voters) {
   append_entry();
   entries[newest_id].voters = entries[newest_id].voters ^ (changed_voters);
   entries[newest_id].previous_list_id = entries[newest_id].list_id;
-  entries[newest_id].list_id = newest_id
+  entries[newest_id].list_id = newest_id;
+  entries[newest_id].proven_id = entries[newest_id].gate_id;
+  entries[newest_id].gate_id = newest_id
 }
 
 #define CAN_ADD(node) \

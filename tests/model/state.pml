@@ -33,6 +33,7 @@
 #define LAST_ENTRY(node) entries[logs[node]]
 #define COMMITTED_ENTRY entries[committed_id]
 #define ARE_CHANGES_DONE (list_count == MAX_LISTS && committed_id == newest_id)
+#define GET_GATE_ID(entry) (GATE_COVERS_LEADER_TERM -> entry.gate_id : entry.list_id)
 #define OWN_VOTERS LAST_ENTRY(self).voters
 #define IS_IN_CLUSTER(node) (node < COMMITTED_ENTRY.node_count)
 
@@ -46,6 +47,8 @@ typedef Entry {
   byte voters;
   byte list_id; /* The last entry with a member list. */
   byte previous_list_id;
+  byte gate_id; /* The later of list_id and the first entry of the term. */
+  byte proven_id; /* The gate_id before list_id: a lower bound of LogMembers.commit_index. */
   byte map_id; /* The last entry that changed one of the next two fields, or 0. */
   byte node_count;
   byte established_count
@@ -73,7 +76,7 @@ byte refused_candidates[NODE_COUNT]; /* Raft::CanCastOrdinaryVote */
 byte census_holder = NO_NODE;        /* It has completed a census, and has not used it. */
 
 /* What the gates have seen a majority store. Keeping it across leaders only adds executions. */
-byte stored_list_id = FOUNDING_ENTRY;
+byte stored_gate_id = FOUNDING_ENTRY;
 byte stored_node_count = INITIAL_NODE_COUNT;
 
 /* The one election that is not atomic. */
@@ -121,6 +124,7 @@ inline initialize_state() {
     entries[cursor_id].term = cursor_id;
     entries[cursor_id].timeline = cursor_id;
     entries[cursor_id].list_id = cursor_id;
+    entries[cursor_id].gate_id = cursor_id;
     entries[cursor_id].voters = FIRST_NODES(FOUNDER_COUNT);
     entries[cursor_id].node_count = INITIAL_NODE_COUNT;
     entries[cursor_id].established_count = INITIAL_NODE_COUNT
