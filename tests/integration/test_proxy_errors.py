@@ -1,6 +1,7 @@
 """The commands behind a proxy that refuses requests with its own status and an HTML body."""
 
 import contextlib
+import socket
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -28,6 +29,8 @@ def run_http_proxy(endpoint, choose_refusal):
         do_GET = do_POST = do_DELETE = handle_request
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        # With loopback's segment size, the client's send buffer would hold a whole large body.
+        server.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         try:
             yield f"127.0.0.1:{server.server_port}"
