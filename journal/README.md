@@ -84,6 +84,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 ## Operation
 
+- [credential-reload](credential-reload.md): Reloading on SIGHUP, and intermediate CAs
 - [tls](tls.md): TLS, certificates and tokens, and their cost
 - [limits-and-fuzzing](limits-and-fuzzing.md): What one client could exhaust; fuzzing
 - [operator-tools](operator-tools.md): Metrics, configuration and packaging
