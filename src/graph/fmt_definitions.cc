@@ -12,5 +12,8 @@ template dragonbox::decimal_fp<double> dragonbox::to_decimal<double>(double) noe
 template thousands_sep_result<char> thousands_sep_impl<char>(locale_ref);
 template char decimal_point_impl<char>(locale_ref);
 template std::locale locale_ref::get<std::locale>() const;
+#if FMT_VERSION >= 100000
+template void vformat_to<char>(buffer<char>&, string_view, format_args, locale_ref);
+#endif
 
 }  // namespace fmt::detail
