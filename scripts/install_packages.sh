@@ -2,16 +2,17 @@
 # Installs the Debian 12 or 13 packages that are missing. Usage: install_packages.sh build|test|fuzz
 set -euo pipefail
 
-# The default Boost of Debian 12 is 1.74.
-boost_version=
-if grep --quiet --line-regexp VERSION_CODENAME=bookworm /etc/os-release; then boost_version=1.81; fi
-
 packages=(
   ccache cmake dpkg-dev file g++ mold ninja-build openssl protobuf-compiler python3
-  libbenchmark-dev libboost{,-json,-url}"$boost_version"-dev libcli11-dev
+  libbenchmark-dev libcli11-dev
   libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libssl-dev libxxhash-dev
-  libtomlplusplus-dev libutf8proc-dev libzstd-dev zlib1g-dev
+  libtomlplusplus-dev libutf8proc-dev zlib1g-dev
 )
+if grep --quiet --line-regexp VERSION_CODENAME=bookworm /etc/os-release; then
+  packages+=(libboost{,-json,-url}1.81-dev) # The default of Debian 12 is 1.74.
+else
+  packages+=(libboost{,-json,-url}-dev libzstd-dev)
+fi
 case "${1:-}" in
   build) ;;
   fuzz) packages+=(clang-22 libclang-rt-22-dev) ;;
