@@ -1,14 +1,12 @@
 // Times epochs while another thread compacts a large forest, as in a node.
 #include <CLI/CLI.hpp>
-#include <future>
 #include <map>
 #include <random>
 
 #include "forest/epoch.h"
 #include "forest/forest.h"
 #include "graph/parallel_for.h"
-#include "graph/thread_priority.h"
-#include "timer.h"
+#include "job_runner.h"
 
 namespace spantree {
 namespace {
@@ -53,38 +51,17 @@ void RunEpoch(const Options& options, std::mt19937_64& random, Forest& forest) {
   forest.ApplyDelta(delta, Version());
 }
 
-struct RunningJob {
-  explicit RunningJob(BackgroundJob job)
-      : finish(std::move(job.finish)),
-        duration_ms(std::async(std::launch::async, [run = std::move(job.run)] {
-          MoveThreadToBackground();
-          return Timer().MeasureMilliseconds(run, CLOCK_MONOTONIC);
-        })) {}
-
-  std::function<void()> finish;
-  std::future<double> duration_ms;
-};
-
 // Epochs are paced only while a job runs.
 void RunBenchmark(const Options& options) {
   std::mt19937_64 random(options.site_count);
   const std::unique_ptr<Forest> forest = BuildRandomForest(options.site_count, random);
   std::map<std::string, Timer> timers;
-  std::vector<RunningJob> jobs;
-  for (size_t rebuild_count = 0; rebuild_count < options.rebuild_count;) {
+  JobRunner jobs;
+  while (jobs.rebuild_count() < options.rebuild_count) {
     timers[forest->IsRebuilding() ? "during rebuild" : "other epochs"].MeasureMilliseconds(
         [&] { RunEpoch(options, random, *forest); }, CLOCK_MONOTONIC);
-    if (auto job = forest->StartCompaction()) jobs.emplace_back(*std::move(job));
-    if (!jobs.empty()) std::this_thread::sleep_for(milliseconds(options.pause_ms));
-    std::erase_if(jobs, [&](RunningJob& job) {
-      if (job.duration_ms.wait_for(milliseconds(0)) != std::future_status::ready) return false;
-      const bool was_rebuilding = forest->IsRebuilding();
-      timers["job finish"].MeasureMilliseconds(job.finish, CLOCK_MONOTONIC);
-      const bool is_rebuild = was_rebuilding && !forest->IsRebuilding();
-      timers[is_rebuild ? "rebuild" : "layer merge"].AddSample(job.duration_ms.get());
-      rebuild_count += static_cast<size_t>(is_rebuild);
-      return true;
-    });
+    jobs.PollJobs(*forest, timers);
+    if (jobs.has_running_jobs()) std::this_thread::sleep_for(milliseconds(options.pause_ms));
   }
   for (auto& [name, timer] : timers) timer.PrintRow(name);
   fmt::print("peak_bytes_per_site={:.0f}\n", ReadMemoryBytes("VmHWM") / options.site_count);
@@ -103,6 +80,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.thread_count);
   app.add_option("--rebuilds", options.rebuild_count);
   CLI11_PARSE(app, argc, argv);
+  spantree::ConfigureAllocator();
   spantree::SetComputeThreadCount(options.thread_count);
   spantree::RunBenchmark(options);
 }

@@ -29,7 +29,7 @@ class Timer {
     std::ranges::sort(samples_ms_);
     const size_t count = samples_ms_.size();
     fmt::print(
-        "{:<14} count={:<6} total_s={:<7.3f} mean_ms={:<8.3f} p99_ms={:<8.3f} max_ms={:.3f}\n",
+        "{:<15} count={:<6} total_s={:<7.3f} mean_ms={:<8.3f} p99_ms={:<8.3f} max_ms={:.3f}\n",
         name, count, SumMilliseconds() / 1e3, SumMilliseconds() / static_cast<double>(count),
         samples_ms_[count * 99 / 100], samples_ms_.back());
   }
