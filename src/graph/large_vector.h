@@ -49,4 +49,17 @@ struct HugePageAllocator {
 template <class Value>
 using LargeVector = std::vector<Value, HugePageAllocator<Value>>;
 
+template <class Value>
+struct UninitializedAllocator : HugePageAllocator<Value> {
+  static_assert(std::is_trivially_copyable_v<Value>);
+  using HugePageAllocator<Value>::HugePageAllocator;
+
+  void construct(Value*) noexcept {}
+};
+
+// A LargeVector whose size constructor and resize() leave the new elements uninitialized, so that
+// the threads that fill it are the first to write its cache lines.
+template <class Value>
+using UninitializedVector = std::vector<Value, UninitializedAllocator<Value>>;
+
 }  // namespace spantree

@@ -27,6 +27,12 @@ inline void RunInParallel(size_t task_count, const std::function<void(size_t)>& 
   RunInParallel(task_count, GetComputeThreadCount(), function);
 }
 
+// The size of the ranges that divide `index_count` indexes among the compute threads: at least 1,
+// and at least `grain_size` if there are several ranges.
+size_t ChooseRangeSize(size_t index_count, size_t grain_size);
+// Lowers every grain size to at most `max_grain_size`, so that small inputs have several ranges.
+void SetMaxGrainSizeForTesting(size_t max_grain_size);
+
 // Calls function(begin, end) for consecutive ranges of `range_size` indexes that cover
 // [0, index_count); the last range may be shorter.
 void RunRangesInParallel(size_t index_count, size_t range_size,
