@@ -2,7 +2,7 @@
 //
 // A cut and a link both exchange the successors of two points of the tour. Sorting these points and
 // walking from position 0, with a jump to the partner at each one, yields the new tour as a
-// sequence of old intervals and new tokens.
+// sequence of old intervals and new tokens. List ranking divides that walk among the threads.
 #pragma once
 
 #include <span>
