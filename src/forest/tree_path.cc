@@ -44,7 +44,7 @@ std::optional<TreePath> FindTreePath(const ForestView& forest, const PathQuery& 
 
     std::vector<TreeLinkId> ids(batch.size());
     std::ranges::transform(maxima, ids.begin(), [](LinkKey key) { return GetTreeLinkId(key); });
-    const std::vector<TreeLink> links = tree.GetTreeLinks(tree.LocateLinks(ids));
+    const UninitializedVector<TreeLink> links = tree.GetTreeLinks(tree.LocateLinks(ids));
     for (const auto& [from, to, index] : batch) {
       const TreeLink& link = links[index];
       const uint32_t element = list.size();

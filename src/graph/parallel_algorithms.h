@@ -57,13 +57,16 @@ void ForEachRange(size_t count, const Visit& visit) {
 }
 
 // As ForEachRange, for lookups whose intermediate results must stay in cache: a range has at most
-// kMaxLookupBatchSize indexes.
+// kMaxLookupBatchSize indexes, and the loops of `visit` stay on its thread.
 inline constexpr size_t kMaxLookupBatchSize = 1024;
 template <class Visit>
 void ForEachBatch(size_t count, const Visit& visit) {
   RunRangesInParallel(count,
                       std::min(ChooseRangeSize(count, kLookupGrainSize), kMaxLookupBatchSize),
-                      std::cref(visit));
+                      [&](size_t begin, size_t end) {
+                        const ComputeThreadLimit limit(1);
+                        visit(begin, end);
+                      });
 }
 
 template <class Visit>

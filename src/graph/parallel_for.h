@@ -21,6 +21,18 @@ void RunInParallel(size_t task_count, size_t thread_count,
 size_t GetComputeThreadCount();
 void SetComputeThreadCount(size_t thread_count);
 
+// Lowers GetComputeThreadCount() on the calling thread while it exists.
+class ComputeThreadLimit {
+ public:
+  explicit ComputeThreadLimit(size_t max_thread_count);
+  ComputeThreadLimit(const ComputeThreadLimit&) = delete;
+  ComputeThreadLimit& operator=(const ComputeThreadLimit&) = delete;
+  ~ComputeThreadLimit();
+
+ private:
+  size_t previous_limit_;
+};
+
 // On GetComputeThreadCount() threads. Waking a thread takes tens of microseconds, so a task should
 // take at least that long.
 inline void RunInParallel(size_t task_count, const std::function<void(size_t)>& function) {
