@@ -111,22 +111,8 @@ struct CompressedPaths {
   };
 
   uint32_t node_count = 0;
-  LargeVector<Edge> edges;
-  LargeVector<std::array<uint32_t, 2>> equal_nodes;  // Pairs of nodes that are the same site.
-
-  // The nodes of `other` from `shared_node_count` on become new nodes.
-  void AppendPaths(const CompressedPaths& other, uint32_t shared_node_count) {
-    const auto rename_node = [&, offset = node_count - shared_node_count](uint32_t node) {
-      return node + (node < shared_node_count ? 0 : offset);
-    };
-    for (const auto& [key, node_a, node_b] : other.edges) {
-      edges.push_back({key, rename_node(node_a), rename_node(node_b)});
-    }
-    for (const auto [node_a, node_b] : other.equal_nodes) {
-      equal_nodes.push_back({rename_node(node_a), rename_node(node_b)});
-    }
-    node_count += other.node_count - shared_node_count;
-  }
+  UninitializedVector<Edge> edges;
+  UninitializedVector<std::array<uint32_t, 2>> equal_nodes;  // Pairs that are the same site.
 };
 
 }  // namespace spantree

@@ -56,17 +56,20 @@ void ForEachRange(size_t count, const Visit& visit) {
   IndexRanges(count).VisitRanges([&](size_t, size_t begin, size_t end) { visit(begin, end); });
 }
 
-// As ForEachRange, for lookups whose intermediate results must stay in cache: a range has at most
-// kMaxLookupBatchSize indexes, and the loops of `visit` stay on its thread.
+// The intermediate results of this many lookups stay in cache.
 inline constexpr size_t kMaxLookupBatchSize = 1024;
+
+inline size_t ChooseBatchSize(size_t count) {
+  return std::min(ChooseRangeSize(count, kLookupGrainSize), kMaxLookupBatchSize);
+}
+
+// As ForEachRange, with ranges of ChooseBatchSize(count). The loops of `visit` stay on its thread.
 template <class Visit>
 void ForEachBatch(size_t count, const Visit& visit) {
-  RunRangesInParallel(count,
-                      std::min(ChooseRangeSize(count, kLookupGrainSize), kMaxLookupBatchSize),
-                      [&](size_t begin, size_t end) {
-                        const ComputeThreadLimit limit(1);
-                        visit(begin, end);
-                      });
+  RunRangesInParallel(count, ChooseBatchSize(count), [&](size_t begin, size_t end) {
+    const ComputeThreadLimit limit(1);
+    visit(begin, end);
+  });
 }
 
 template <class Visit>
