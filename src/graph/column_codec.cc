@@ -3,8 +3,10 @@
 #include <bit>
 #include <cstring>
 #include <numeric>
+#include <vector>
 
 #include "graph/check.h"
+#include "graph/parallel_for.h"
 
 namespace spantree {
 namespace {
@@ -141,12 +143,34 @@ void ColumnWriter::WriteValue(uint64_t value) {
   bit_count_ = sink.bit_count();
 }
 
+void ColumnWriter::WriteChunks(
+    size_t count, const std::function<void(size_t, size_t, ColumnWriter&)>& write_chunk) {
+  if (count <= kColumnChunkSize) return write_chunk(0, count, *this);
+  std::vector<std::string> chunks((count - 1) / kColumnChunkSize + 1);
+  RunRangesInParallel(count, kColumnChunkSize, [&](size_t begin, size_t end) {
+    ColumnWriter writer;
+    write_chunk(begin, end, writer);
+    writer.bytes_.resize((writer.bit_count_ + 7) / 8);
+    chunks[begin / kColumnChunkSize] = std::move(writer.bytes_);
+  });
+  size_t byte_count = 0;
+  WriteColumn(chunks.size(), [&](size_t index) {
+    byte_count += chunks[index].size();
+    return chunks[index].size();
+  });
+  bytes_.resize((bit_count_ + 7) / 8);
+  bytes_.reserve(bytes_.size() + byte_count + kPaddingBytes);
+  for (const std::string& chunk : chunks) bytes_ += chunk;
+  bit_count_ = 8 * bytes_.size();
+}
+
 std::string ColumnWriter::TakeBytes() && {
   bytes_.resize((bit_count_ + 7) / 8 + kPaddingBytes);
   return std::move(bytes_);
 }
 
-ColumnReader::ColumnReader(std::string_view bytes) : bytes_(bytes) {
+ColumnReader::ColumnReader(std::string_view bytes, size_t chunk_size)
+    : bytes_(bytes), chunk_size_(chunk_size) {
   SPANTREE_CHECK(bytes.size() >= kPaddingBytes, "truncated columns: byte_count={}", bytes.size());
   bytes_.remove_suffix(kPaddingBytes);
 }
@@ -177,6 +201,28 @@ size_t ColumnReader::ReadCount() {
   SPANTREE_CHECK(count <= max_block_count * kColumnBlockSize,
                  "truncated columns: count={} byte_count={}", count, bytes_.size());
   return count;
+}
+
+void ColumnReader::ReadChunks(
+    size_t count, const std::function<void(size_t, size_t, ColumnReader&)>& read_chunk) {
+  if (count <= chunk_size_) return read_chunk(0, count, *this);
+  std::vector<size_t> offsets = {0};
+  ReadColumn((count - 1) / chunk_size_ + 1, [&](size_t, uint64_t byte_count) {
+    SPANTREE_CHECK(byte_count <= bytes_.size() - offsets.back(),
+                   "truncated chunk: chunk_byte_count={} byte_count={}", byte_count, bytes_.size());
+    offsets.push_back(offsets.back() + byte_count);
+  });
+  const size_t first_byte = (bit_count_ + 7) / 8;
+  bit_count_ = 8 * (first_byte + offsets.back());
+  CheckBounds();
+  RunRangesInParallel(count, chunk_size_, [&](size_t begin, size_t end) {
+    const size_t chunk = begin / chunk_size_;
+    // The bytes after a chunk serve as its padding.
+    ColumnReader reader(std::string_view{bytes_.data() + first_byte + offsets[chunk],
+                                         offsets[chunk + 1] - offsets[chunk] + kPaddingBytes});
+    read_chunk(begin, end, reader);
+    reader.CheckEnd();
+  });
 }
 
 [[gnu::flatten]] void ColumnReader::ReadBlock(std::span<uint64_t> values) {

@@ -4,11 +4,14 @@
 // minimum, divided by the greatest common divisor of those distances, which removes the trailing
 // zeros of decimal costs. The quotients have one common bit width, or each follows its own width if
 // that is shorter. The encoding is a function of the values alone.
+//
+// The columns of a long list are divided into chunks, which the compute threads code independently.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +19,7 @@
 namespace spantree {
 
 inline constexpr size_t kColumnBlockSize = 128;
+inline constexpr size_t kColumnChunkSize = 2048;
 
 // Maps a difference modulo 2^64 to a value that is small if its magnitude is.
 constexpr uint64_t EncodeZigZag(uint64_t difference) {
@@ -38,6 +42,12 @@ class ColumnWriter {
     }
   }
 
+  // Calls write_chunk(begin, end, writer), possibly concurrently, for the chunks of `count`
+  // elements. A single chunk is written inline. Several follow a column of their byte counts, each
+  // from a byte boundary. `count` is not stored.
+  void WriteChunks(size_t count,
+                   const std::function<void(size_t, size_t, ColumnWriter&)>& write_chunk);
+
   std::string TakeBytes() &&;
 
  private:
@@ -52,7 +62,8 @@ class ColumnWriter {
 // Throws InvariantViolation instead of reading past the end.
 class ColumnReader {
  public:
-  explicit ColumnReader(std::string_view bytes);
+  // `chunk_size` is SIZE_MAX for a format whose lists are not divided.
+  explicit ColumnReader(std::string_view bytes, size_t chunk_size = kColumnChunkSize);
 
   uint64_t ReadValue();
   // Reads the length of a column that follows, and checks that the remaining bytes can hold it.
@@ -69,6 +80,10 @@ class ColumnReader {
     }
   }
 
+  // The inverse of ColumnWriter::WriteChunks.
+  void ReadChunks(size_t count,
+                  const std::function<void(size_t, size_t, ColumnReader&)>& read_chunk);
+
   // Throws InvariantViolation if bytes are left.
   void CheckEnd() const;
 
@@ -77,6 +92,7 @@ class ColumnReader {
   void CheckBounds() const;
 
   std::string_view bytes_;  // Without the padding that follows them.
+  size_t chunk_size_;
   size_t bit_count_ = 0;
 };
 

@@ -17,7 +17,7 @@ void SetBits(uint16_t& hash, uint64_t bits) { hash = bits; }
 // Both directions have the same methods, so that TransferColumns states each layout once.
 template <class Element>
 struct ListWriter {
-  const std::vector<Element>& elements;
+  std::span<const Element> elements;
   ColumnWriter& writer;
 
   void TransferField(auto get_field) const {
@@ -42,7 +42,7 @@ struct ListWriter {
 
 template <class Element>
 struct ListReader {
-  std::vector<Element>& elements;
+  std::span<Element> elements;
   ColumnReader& reader;
 
   void TransferField(auto get_field) const {
@@ -98,13 +98,19 @@ void TransferColumns(const auto& list) {
 template <class Element>
 void WriteList(const std::vector<Element>& elements, ColumnWriter& writer) {
   writer.WriteValue(elements.size());
-  TransferColumns<Element>(ListWriter<Element>{elements, writer});
+  writer.WriteChunks(elements.size(), [&](size_t begin, size_t end, ColumnWriter& chunk) {
+    TransferColumns<Element>(
+        ListWriter<Element>{std::span(elements).subspan(begin, end - begin), chunk});
+  });
 }
 
 template <class Element>
 std::vector<Element> ReadList(ColumnReader& reader) {
   std::vector<Element> elements(reader.ReadCount());
-  TransferColumns<Element>(ListReader<Element>{elements, reader});
+  reader.ReadChunks(elements.size(), [&](size_t begin, size_t end, ColumnReader& chunk) {
+    TransferColumns<Element>(
+        ListReader<Element>{std::span(elements).subspan(begin, end - begin), chunk});
+  });
   return elements;
 }
 

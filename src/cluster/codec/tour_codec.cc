@@ -1,6 +1,7 @@
 #include "cluster/codec/tour_codec.h"
 
-#include <numeric>
+#include <atomic>
+#include <utility>
 
 #include "graph/check.h"
 #include "graph/link_codec.h"
@@ -33,9 +34,27 @@ class RankPredictor {
 };
 
 // A start that wraps around would make StepFunction write outside its index.
-uint32_t AddLength(uint32_t start, uint64_t length) {
+[[gnu::always_inline]] inline uint32_t AddLength(uint32_t start, uint64_t length) {
   SPANTREE_CHECK(length > 0 && length <= UINT32_MAX - start, "start={} length={}", start, length);
   return start + length;
+}
+
+// Writes the length of each of `steps` but the last.
+void WriteLengths(std::span<const Step> steps, ColumnWriter& writer) {
+  writer.WriteColumn(steps.size() - 1,
+                     [&](size_t index) { return steps[index + 1].start - steps[index].start; });
+}
+
+// Stores each length as the start of the next step, for AccumulateLengths.
+void ReadLengths(ColumnReader& reader, std::span<Step> steps) {
+  reader.ReadColumn(steps.size() - 1, [&](size_t index, uint64_t length) {
+    steps[index + 1].start = AddLength(0, length);
+  });
+}
+
+void AccumulateLengths(std::span<Step> steps) {
+  uint32_t start = steps[0].start = 0;
+  for (Step& step : steps.subspan(1)) step.start = start = AddLength(start, step.start);
 }
 
 // Consecutive dearer links share the key of the heaviest of them.
@@ -49,9 +68,12 @@ void WriteDearerLinks(std::span<const CrossingLink> links, ColumnWriter& writer)
   }
   WriteList(bounds, writer);
   writer.WriteValue(links.size());
-  writer.WriteColumn(links.size(), [&](size_t index) { return links[index].fragment_a; });
-  writer.WriteColumn(links.size(), [&](size_t index) {
-    return EncodeZigZag(uint64_t{links[index].fragment_b} - links[index].fragment_a);
+  writer.WriteChunks(links.size(), [&](size_t begin, size_t end, ColumnWriter& chunk) {
+    const auto part = links.subspan(begin, end - begin);
+    chunk.WriteColumn(part.size(), [&](size_t index) { return part[index].fragment_a; });
+    chunk.WriteColumn(part.size(), [&](size_t index) {
+      return EncodeZigZag(uint64_t{part[index].fragment_b} - part[index].fragment_a);
+    });
   });
 }
 
@@ -61,23 +83,27 @@ std::vector<CrossingLink> ReadDearerLinks(ColumnReader& reader) {
   const size_t links_per_bound = CountLinksPerBound(links.size());
   SPANTREE_CHECK(links.size() <= bounds.size() * links_per_bound, "link_count={} bound_count={}",
                  links.size(), bounds.size());
-  reader.ReadColumn(links.size(),
-                    [&](size_t index, uint64_t value) { links[index].fragment_a = value; });
-  reader.ReadColumn(links.size(), [&](size_t index, uint64_t value) {
-    links[index].fragment_b = links[index].fragment_a + DecodeZigZag(value);
+  reader.ReadChunks(links.size(), [&](size_t begin, size_t end, ColumnReader& chunk) {
+    const auto part = std::span(links).subspan(begin, end - begin);
+    chunk.ReadColumn(part.size(), [&](size_t index, uint64_t value) {
+      const auto [cost, id] = bounds[(begin + index) / links_per_bound];
+      part[index] = {{.id = id, .cost = cost}, static_cast<uint32_t>(value)};
+    });
+    chunk.ReadColumn(part.size(), [&](size_t index, uint64_t value) {
+      part[index].fragment_b = part[index].fragment_a + DecodeZigZag(value);
+    });
   });
-  for (size_t index = 0; index < links.size(); ++index) {
-    const auto [cost, id] = bounds[index / links_per_bound];
-    links[index].link = {.id = id, .cost = cost};
-  }
   return links;
 }
 
-// The nesting of the fragments seen so far, which encoder and decoder both track.
+// The nesting of the fragments seen so far in a chunk, which encoder and decoder both track.
 class FragmentNesting {
  public:
+  explicit FragmentNesting(uint32_t next_fragment)
+      : current_(next_fragment), next_fragment_(next_fragment) {}
+
   uint64_t EncodeFragment(uint32_t fragment) {
-    uint64_t code = kFirstExplicitCode + fragment;
+    uint64_t code = kFirstExplicitCode + EncodeZigZag(uint64_t{fragment} - current_);
     if (fragment == GetParent()) code = kParentCode;
     if (fragment == next_fragment_) code = kNewFragmentCode;
     MoveTo(fragment);
@@ -86,7 +112,8 @@ class FragmentNesting {
 
   uint32_t DecodeFragment(uint64_t code) {
     const uint32_t implied_fragment = code == kParentCode ? GetParent() : next_fragment_;
-    MoveTo(code < kFirstExplicitCode ? implied_fragment : code - kFirstExplicitCode);
+    MoveTo(code < kFirstExplicitCode ? implied_fragment
+                                     : current_ + DecodeZigZag(code - kFirstExplicitCode));
     return current_;
   }
 
@@ -107,58 +134,60 @@ class FragmentNesting {
     current_ = fragment;
   }
 
- private:
   std::vector<uint32_t> ancestors_;
-  uint32_t current_ = 0;
-  uint32_t next_fragment_ = 1;
+  uint32_t current_;
+  uint32_t next_fragment_;
 };
 
 }  // namespace
 
 std::string EncodeSplice(const Splice& splice) {
   const std::span<const Step> steps = splice.offsets().steps();
-  std::vector<Step> targets(steps.size());  // The value is an index into `steps`.
-  for (uint32_t index = 0; index < steps.size(); ++index) {
-    targets[index] = {steps[index].start + steps[index].value, index};
-  }
+  auto targets = GenerateValues(steps.size(), [&](uint32_t index) {
+    return Step{steps[index].start + steps[index].value, index};
+  });
   RadixSort(targets, [](Step target) { return target.start; });
-  std::vector<uint32_t> ranks(steps.size());
-  for (uint32_t rank = 0; rank < steps.size(); ++rank) ranks[targets[rank].value] = rank;
+  UninitializedVector<uint32_t> ranks(steps.size());
+  ForEachIndex(steps.size(), [&](uint32_t rank) { ranks[targets[rank].value] = rank; });
 
   // The last piece is unbounded and does not move.
   ColumnWriter writer;
-  const size_t piece_count = steps.size() - 1;
-  writer.WriteValue(piece_count);
-  RankPredictor predictor;
-  writer.WriteColumn(piece_count, [&](size_t index) { return predictor.EncodeRank(ranks[index]); });
-  writer.WriteColumn(piece_count,
-                     [&](size_t index) { return steps[index + 1].start - steps[index].start; });
+  writer.WriteValue(steps.size() - 1);
+  writer.WriteChunks(steps.size() - 1, [&](size_t begin, size_t end, ColumnWriter& chunk) {
+    RankPredictor predictor;
+    chunk.WriteColumn(end - begin,
+                      [&](size_t index) { return predictor.EncodeRank(ranks[begin + index]); });
+    WriteLengths(steps.subspan(begin, end - begin + 1), chunk);
+  });
   return std::move(writer).TakeBytes();
 }
 
 Splice DecodeSplice(std::string_view encoded) {
   ColumnReader reader(encoded);
   const size_t piece_count = reader.ReadCount();
-  std::vector<Step> steps = StepFunction::ReserveSteps(piece_count + 1);
-  RankPredictor predictor;
-  reader.ReadColumn(piece_count, [&](size_t, uint64_t code) {
-    const uint32_t rank = predictor.DecodeRank(code);
-    SPANTREE_CHECK(rank < piece_count, "rank={} piece_count={}", rank, piece_count);
-    steps.push_back({0, rank});
+  UninitializedVector<Step> steps(piece_count + 1);  // At first, the values are ranks.
+  LargeVector<uint32_t> targets(piece_count);        // By rank: first the lengths, then the starts.
+  reader.ReadChunks(piece_count, [&](size_t begin, size_t end, ColumnReader& chunk) {
+    RankPredictor predictor;
+    chunk.ReadColumn(end - begin, [&](size_t index, uint64_t code) {
+      steps[begin + index].value = predictor.DecodeRank(code);
+    });
+    ReadLengths(chunk, std::span(steps).subspan(begin, end - begin + 1));
+    for (size_t index = begin; index < end; ++index) {
+      const uint32_t rank = steps[index].value;
+      SPANTREE_CHECK(rank < piece_count, "rank={} piece_count={}", rank, piece_count);
+      // Atomic, since damaged input may repeat a rank. Another rank then keeps the length 0.
+      std::atomic_ref(targets[rank]).store(steps[index + 1].start, std::memory_order_relaxed);
+    }
   });
-  std::vector<uint32_t> targets(piece_count);  // By rank: first the lengths, then the starts.
+  AccumulateLengths(steps);
   uint32_t start = 0;
-  reader.ReadColumn(piece_count, [&](size_t index, uint64_t length) {
-    const uint32_t rank = steps[index].value;
-    SPANTREE_CHECK(targets[rank] == 0, "duplicate rank={}", rank);
-    targets[rank] = length;
-    steps[index].start = start;
-    start = AddLength(start, length);
+  for (uint32_t& target : targets) start = AddLength(start, std::exchange(target, start));
+  ForEachIndex(piece_count, [&](size_t index) {
+    steps[index].value = targets[steps[index].value] - steps[index].start;
   });
-  std::exclusive_scan(targets.begin(), targets.end(), targets.begin(), 0U);
-  for (Step& step : steps) step.value = targets[step.value] - step.start;
-  steps.push_back({start, 0});
-  return Splice(StepFunction(std::move(steps)));
+  steps.back().value = 0;
+  return Splice(StepFunction::CompactSteps(steps));
 }
 
 std::string EncodeFragments(const Fragments& fragments) {
@@ -167,11 +196,18 @@ std::string EncodeFragments(const Fragments& fragments) {
   writer.WriteValue(fragments.count);
   writer.WriteValue(fragments.tour_length);
   writer.WriteValue(steps.size() - 1);
-  writer.WriteColumn(steps.size() - 1,
-                     [&](size_t index) { return steps[index + 1].start - steps[index].start; });
-  FragmentNesting nesting;
-  writer.WriteColumn(steps.size(),
-                     [&](size_t index) { return nesting.EncodeFragment(steps[index].value); });
+  writer.WriteValue(steps[0].value);
+  writer.WriteChunks(steps.size() - 1, [&](size_t begin, size_t end, ColumnWriter& chunk) {
+    const auto part = steps.subspan(begin, end - begin + 1);
+    WriteLengths(part, chunk);
+    // Fragments are numbered in preorder, so the first rise enters the chunk's first new one.
+    const auto rise = std::ranges::adjacent_find(part, std::less(), &Step::value);
+    const uint32_t next_fragment = rise == part.end() ? part[0].value : rise[1].value;
+    chunk.WriteValue(next_fragment);
+    FragmentNesting nesting(next_fragment);
+    chunk.WriteColumn(end - begin,
+                      [&](size_t index) { return nesting.EncodeFragment(part[index + 1].value); });
+  });
   WriteDearerLinks(fragments.dearer_links, writer);
   return std::move(writer).TakeBytes();
 }
@@ -181,15 +217,18 @@ Fragments DecodeFragments(std::string_view encoded) {
   Fragments fragments;
   fragments.count = reader.ReadValue();
   fragments.tour_length = reader.ReadValue();
-  std::vector<Step> steps(reader.ReadCount() + 1);
-  reader.ReadColumn(steps.size() - 1, [&](size_t index, uint64_t length) {
-    steps[index + 1].start = AddLength(steps[index].start, length);
+  UninitializedVector<Step> steps(reader.ReadCount() + 1);
+  steps[0].value = reader.ReadValue();
+  reader.ReadChunks(steps.size() - 1, [&](size_t begin, size_t end, ColumnReader& chunk) {
+    const auto part = std::span(steps).subspan(begin, end - begin + 1);
+    ReadLengths(chunk, part);
+    FragmentNesting nesting(chunk.ReadValue());
+    chunk.ReadColumn(end - begin, [&](size_t index, uint64_t code) {
+      part[index + 1].value = nesting.DecodeFragment(code);
+    });
   });
-  FragmentNesting nesting;
-  reader.ReadColumn(steps.size(), [&](size_t index, uint64_t code) {
-    steps[index].value = nesting.DecodeFragment(code);
-  });
-  fragments.by_position = StepFunction(std::move(steps));
+  AccumulateLengths(steps);
+  fragments.by_position = StepFunction::CompactSteps(steps);
   fragments.dearer_links = ReadDearerLinks(reader);
   return fragments;
 }
