@@ -1,0 +1,46 @@
+// The threads behind RunInParallel. An epoch runs about a hundred loops of 10 us to 1 ms, and
+// waking a thread takes tens of microseconds, so a thread spins briefly before it sleeps. It does
+// not spin while it competes for its core. See journal/parallel-forest.md.
+#pragma once
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+namespace spantree {
+
+// Returns whether `is_ready()` became true within about 100 us. A thread that has recently been
+// preempted calls it only once.
+bool SpinUntilReady(const std::function<bool()>& is_ready);
+
+class ComputePool {
+ public:
+  class Job {
+   public:
+    virtual ~Job() = default;
+    virtual void RunOnPoolThread() = 0;
+  };
+
+  // The threads inherit the caller's scheduling priority. They never end, so the pool must never be
+  // destroyed.
+  ComputePool(size_t thread_count, bool is_background);
+
+  // Runs `job` `run_count` times, each on the next free thread.
+  void PostJob(const std::shared_ptr<Job>& job, size_t run_count);
+
+ private:
+  std::unique_lock<std::mutex> LockQueue();
+  std::shared_ptr<Job> WaitForJob();
+
+  std::mutex mutex_;
+  std::deque<std::shared_ptr<Job>> queue_;
+  // The unclaimed elements of `queue_`, minus the sleeping threads.
+  alignas(64) std::atomic<int64_t> available_count_ = 0;
+  sem_t wakeups_ = {};
+};
+
+}  // namespace spantree
