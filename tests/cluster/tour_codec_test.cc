@@ -2,12 +2,16 @@
 
 #include <gtest/gtest.h>
 
+#include "graph/check.h"
+#include "graph/column_codec.h"
 #include "graph/random_splice.h"
+#include "graph/small_tasks.h"
 
 namespace spantree {
 namespace {
 
 TEST(TourCodecTest, SpliceRoundTrips) {
+  const SmallTasks small_tasks;
   std::mt19937_64 random(1);
   EXPECT_EQ(DecodeSplice(EncodeSplice(Splice())).piece_count(), 1);
   for (const uint32_t tour_length : {2U, 100U, 15'000'000U, UINT32_MAX}) {
@@ -20,14 +24,24 @@ TEST(TourCodecTest, SpliceRoundTrips) {
   }
 }
 
+TEST(TourCodecTest, RejectsSpliceWithRepeatedRank) {
+  ColumnWriter writer;
+  writer.WriteValue(2);
+  writer.WriteColumn(2, [](size_t index) { return index; });  // Both codes mean rank 0.
+  writer.WriteColumn(2, [](size_t) { return 5; });
+  EXPECT_THROW(DecodeSplice(std::move(writer).TakeBytes()), InvariantViolation);
+}
+
 // The fragment numbers are arbitrary rather than nested, so that every transition occurs.
 TEST(TourCodecTest, FragmentsRoundTrip) {
+  const SmallTasks small_tasks;
   std::mt19937_64 random(2);
   for (const uint32_t fragment_count : {1, 2, 5, 1000}) {
     Fragments fragments{.count = fragment_count, .tour_length = UINT32_MAX};
     const auto draw_fragment = [&] { return static_cast<uint32_t>(random() % fragment_count); };
     std::vector<StepFunction::Step> steps;
-    for (const uint32_t start : MakeRandomBoundaries(random, UINT32_MAX, 200)) {
+    for (const uint32_t start :
+         MakeRandomBoundaries(random, UINT32_MAX, 200 + 5 * fragment_count)) {
       steps.push_back({start, draw_fragment()});
       const Link link{.id = LinkId(random()),
                       .cost = Cost::FromKey(static_cast<int64_t>(random()))};

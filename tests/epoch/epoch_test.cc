@@ -6,6 +6,7 @@
 #include <set>
 
 #include "epoch/update_generator.h"
+#include "graph/small_tasks.h"
 #include "shard/link_store.h"
 
 namespace spantree {
@@ -206,6 +207,13 @@ TEST_P(EpochTest, MatchesKruskalAfterEveryEpoch) {
     EpochHarness(scenario, mode, 2 * seed + (mode == SearchMode::kLevels ? 1 : 0))
         .RunEpochs(scenario);
   }
+}
+
+TEST_P(EpochTest, MatchesKruskalOnSeveralThreads) {
+  auto [scenario, mode] = GetParam();
+  scenario.epoch_count /= 4;
+  const SmallTasks small_tasks(3, scenario.max_epoch_size / 50 + 1);
+  EpochHarness(scenario, mode, 1000).RunEpochs(scenario);
 }
 
 std::vector<Scenario> ListScenarios() {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "graph/check.h"
+#include "graph/column_codec.h"
 
 namespace spantree {
 namespace {
@@ -22,6 +23,18 @@ Delta MakeDelta() {
 TEST(DeltaTest, RoundTrips) {
   EXPECT_EQ(DecodeDelta(EncodeDelta(MakeDelta())), MakeDelta());
   EXPECT_EQ(DecodeDelta(EncodeDelta({})), Delta());
+}
+
+TEST(DeltaTest, ReadsTheUndividedListsOfVersion2) {
+  Delta expected = {.base_tour_hash = 7, .has_cuts = true};
+  ColumnWriter writer;
+  for (const uint64_t value : {7UL, 1UL, 3 * kColumnChunkSize}) writer.WriteValue(value);
+  writer.WriteColumn(3 * kColumnChunkSize, [&](size_t index) {
+    return expected.removed_links.emplace_back(MixBits(index)).value;
+  });
+  for (int empty_list = 0; empty_list < 5; ++empty_list) writer.WriteValue(0);
+  EXPECT_EQ(DecodeDelta('\2' + std::move(writer).TakeBytes()), expected);
+  EXPECT_EQ(DecodeDelta(EncodeDelta(expected)), expected);
 }
 
 TEST(DeltaTest, HasDocumentedSize) {

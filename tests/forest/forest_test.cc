@@ -160,6 +160,14 @@ TEST_F(ForestTest, RejectsDeltaThatYieldsNoTree) {
               ThrowsMessage<InvariantViolation>(HasSubstr("yields no tree")));
 }
 
+TEST_F(ForestTest, RejectsDeltaThatRemovesALinkTwice) {
+  PutPath(4);
+  const Delta delta = {.base_tour_hash = forest->GetView()->GetTourHash(),
+                       .removed_links = {LinkId(3), LinkId(3)}};
+  EXPECT_THAT([&] { forest->ApplyDelta(EncodeDelta(delta), Version(5)); },
+              ThrowsMessage<InvariantViolation>(HasSubstr("removed twice")));
+}
+
 TEST_F(ForestTest, RejectsCertificateWithWrongLabel) {
   PutPath(4);
   const EpochCuts cuts = FindCuts(*forest->GetView(), std::array{Update::MakeDelete(LinkId(3))});

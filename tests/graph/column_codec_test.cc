@@ -4,6 +4,7 @@
 
 #include "graph/check.h"
 #include "graph/link_codec.h"
+#include "graph/small_tasks.h"
 
 namespace spantree {
 namespace {
@@ -43,7 +44,9 @@ TEST(ColumnCodecTest, ColumnsRoundTrip) {
 
 TEST(ColumnCodecTest, ArbitraryLinksRoundTripAndTruncationIsRejected) {
   std::mt19937_64 random(2);
-  for (const size_t link_count : {0, 1, 2, 300}) {
+  const SmallTasks small_tasks;
+  for (const size_t link_count :
+       {0UL, 1UL, 2UL, kColumnChunkSize, kColumnChunkSize + 1, 3 * kColumnChunkSize}) {
     std::vector<Link> links;
     std::vector<LabelledLink> labelled_links;
     const auto draw_position = [&] { return TourPosition(static_cast<uint32_t>(random())); };
@@ -59,6 +62,16 @@ TEST(ColumnCodecTest, ArbitraryLinksRoundTripAndTruncationIsRejected) {
     EXPECT_EQ(DecodeList<Link>(encoded), links);
     if (link_count == 0) continue;
     EXPECT_THROW(DecodeList<Link>(encoded.substr(0, encoded.size() - 1)), InvariantViolation);
+  }
+}
+
+TEST(ColumnCodecTest, RejectsChunksWithWrongByteCounts) {
+  for (const uint64_t byte_count : {0UL, 3UL, 1000UL, 1UL << 63, ~0UL}) {
+    ColumnWriter writer;
+    writer.WriteValue(2 * kColumnChunkSize);
+    writer.WriteColumn(2, [&](size_t) { return byte_count; });
+    const std::string encoded = std::move(writer).TakeBytes() + std::string(2000, '\0');
+    EXPECT_THROW(DecodeList<LinkId>(encoded), InvariantViolation) << "byte_count=" << byte_count;
   }
 }
 
