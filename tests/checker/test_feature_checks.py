@@ -180,8 +180,13 @@ def test_every_promise_has_a_doctored_history():
         "bench_fresh",
         "bulk_visible",
         "failover",
+        "lost_log_refuses",
         "minority_refuses",
     }
     covered = {promise for promise, _, _ in CORE_CASES + DOCTORED_CASES} | timing_promises
-    # These two are observations of the local processes, not of the record.
-    assert set(MINIMUM_COUNTS) - covered == {"no_crash", "resize_completes"}
+    # These are observations of the local processes, not of the record.
+    assert set(MINIMUM_COUNTS) - covered == {
+        "no_crash",
+        "resize_completes",
+        "member_changes_complete",
+    }

@@ -24,6 +24,7 @@ from .history import FAULTS_FILE, History, read_history, write_faults
 from .local.cluster import BULK_IDLE_TIMEOUT_S, choose_bulk_flags, run_cluster
 from .local.commands import CommandRunner
 from .local.faults import DEFAULT_KINDS, INJECTIONS, FaultInjector
+from .local.member_changes import MemberChangeSchedule
 from .local.resizing import run_resize_schedule
 from .recording.client import LoadOptions
 from .recording.connections import parse_endpoint, set_credentials
@@ -102,6 +103,7 @@ def run_local(arguments: argparse.Namespace) -> int:
     arguments.read_token_file = directory / "security/read.token" if arguments.tls else None
     flags = [*security_flags, "--session-timeout", str(arguments.session_timeout)]
     flags += choose_bulk_flags(arguments.seed) if arguments.bulk else []
+    flags += ["--replacement-timeout", "2"] if arguments.member_changes else []
     with run_cluster(
         binary,
         directory / "cluster",
@@ -129,12 +131,15 @@ def run_local(arguments: argparse.Namespace) -> int:
         runner = CommandRunner(binary, directory, manifest)
         schedule = (arguments.fault_kinds, arguments.duration)
         injector = FaultInjector(cluster, arguments.seed)
+        member_schedule = MemberChangeSchedule(cluster, injector, arguments.seed)
         with (
             record_history(directory, manifest, make_load_options(arguments)),
             runner.run_commands() if arguments.commands else nullcontext(),
         ):
             injector.wait_before_faults()
-            if arguments.added_nodes:
+            if arguments.member_changes:
+                member_schedule.run_rounds(arguments.duration)
+            elif arguments.added_nodes:
                 has_settled = run_resize_schedule(cluster, injector, arguments.seed, *schedule)
             else:
                 injector.inject_faults(*schedule)
@@ -149,7 +154,9 @@ def run_local(arguments: argparse.Namespace) -> int:
         report.require_checks("backup_exact", "restore_skips_versions")
     exits = injector.unexpected_exits
     report.expect("no_crash", not exits, "nodes exited without a fault that explains it", *exits)
-    if arguments.added_nodes:
+    if arguments.member_changes:
+        member_schedule.report_results(report)
+    elif arguments.added_nodes:
         report.expect("resize_completes", has_settled, "the cluster did not settle at its new size")
     if arguments.bulk:
         run_count = cluster.count_bulk_runs()
@@ -193,8 +200,9 @@ def make_parser() -> argparse.ArgumentParser:
     local.set_defaults(feature_interval=0.15)
     add = local.add_argument
     add("--binary", type=Path, default=DEFAULT_BINARY, help="the spantree executable")
-    add("--nodes", type=int, default=7, help="at least 3")
+    add("--nodes", type=int, default=7, help="at least 3, including --added-nodes")
     add("--added-nodes", type=int, default=0, help="grow by this many nodes, then shrink back")
+    add("--member-changes", action="store_true", help="change log members while old disks return")
     add("--base-port", type=int, help="free ports unless given")
     add("--fault-kinds", nargs="+", choices=INJECTIONS, default=DEFAULT_KINDS)
     add("--tls", action="store_true", help="use mutual TLS, HTTPS and tokens")

@@ -18,7 +18,8 @@ IDS_PER_RECORD = 1 << 16
 JOIN_EVENT = "join"  # The nodes were first started.
 LEAVE_EVENT = "leave"  # Their removal was requested.
 FOREST_EVENT = "forest"  # They had serving forest replicas throughout the interval.
-EVENT_KINDS = (JOIN_EVENT, LEAVE_EVENT, FOREST_EVENT)
+ROLLBACK_EVENT = "rollback"  # At its end, their directories were replaced by copies from its start.
+EVENT_KINDS = (JOIN_EVENT, LEAVE_EVENT, FOREST_EVENT, ROLLBACK_EVENT)
 
 # Values of Operation.status besides HTTP status codes.
 NOT_SENT = -1

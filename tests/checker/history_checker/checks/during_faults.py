@@ -1,12 +1,13 @@
 """What a cluster must do, and must not do, while a fault of a particular kind lasts."""
 
-from ..history import FOREST_EVENT, NO_RESPONSE, Fault, History, Operation
+from ..history import FOREST_EVENT, NO_RESPONSE, ROLLBACK_EVENT, Fault, History, Operation
 from .periods import FAULT_START_MARGIN_S, Periods
 from .report import Report
 from .writes import Request
 
 NO_MAJORITY_FAULT = "partition_all"
 NO_EPOCH_FAULT = "pause_forests"
+LOST_LOG_FAULT = "lost_log"
 SINGLE_NODE_FAULTS = ("kill", "pause", "pause_long", "partition")
 # Each limit is twice the documented time.
 MINORITY_REFUSAL_LIMIT_S = 3.0
@@ -39,6 +40,25 @@ def check_minority_refusals(
             is_refused = attempt.status != 200 and attempt.end <= deadline
             message = f"expected a refusal within {MINORITY_REFUSAL_LIMIT_S} s"
             report.expect("minority_refuses", is_refused, message, fault, attempt)
+
+
+def check_lost_log(fault: Fault, attempts: list[Operation], report: Report) -> None:
+    """Every log member lacks entries that a reachable node has seen committed."""
+    report.require_checks("lost_log_refuses")
+    for attempt in attempts:
+        if attempt.end < fault.end:
+            message = "a log without its committed entries served a request"
+            report.expect("lost_log_refuses", attempt.status != 200, message, fault, attempt)
+
+
+def check_rollbacks(history: History, requests: list[Request], report: Report) -> None:
+    """A run with rollbacks is conclusive only if one of them discarded an acknowledged write."""
+    writes = [request.successes[0] for request in requests if request.successes]
+    if rollbacks := [event for event in history.events if event.kind == ROLLBACK_EVENT]:
+        count = sum(any(is_within(write, [event]) for write in writes) for event in rollbacks)
+        report.note_counts["old disks that lacked acknowledged writes"] = count
+        if count == 0:
+            report.inconclusive_reasons.append("no old disk lacked an acknowledged write")
 
 
 def check_withheld_acknowledgements(fault: Fault, requests: list[Request], report: Report) -> None:
@@ -95,6 +115,7 @@ def check_during_faults(
     history: History, requests: list[Request], periods: Periods, report: Report
 ) -> None:
     check_local_reads(history, periods, report)
+    check_rollbacks(history, requests, report)
     # Writes and linearizable reads.
     log_operations = [
         each
@@ -107,6 +128,8 @@ def check_during_faults(
         if fault.kind == NO_MAJORITY_FAULT:
             check_without_majority(fault, requests, report)
             check_minority_refusals(fault, attempts, periods, report)
+        elif fault.kind == LOST_LOG_FAULT:
+            check_lost_log(fault, attempts, report)
         elif fault.kind == NO_EPOCH_FAULT:
             check_withheld_acknowledgements(fault, requests, report)
         elif fault.kind in SINGLE_NODE_FAULTS and fault.end - start >= FAILOVER_LIMIT_S:

@@ -27,6 +27,7 @@ MINIMUM_COUNTS = {
     "requests_atomic": 500,
     "majority_required": 0,
     "minority_refuses": 0,
+    "lost_log_refuses": 0,
     "acknowledgements_withheld": 0,
     "failover": 0,
     "in_tree_exact": 500,
@@ -61,6 +62,7 @@ MINIMUM_COUNTS = {
     "quick_refusal": 200,
     "no_crash": 0,
     "resize_completes": 0,
+    "member_changes_complete": 0,
     "invalid_input_refused": 10,
     "valid_input_accepted": 500,
     "oversized_refused": 5,
@@ -75,6 +77,7 @@ MODE_MINIMUM_COUNTS = {
     "bench_fresh": 20,
     "bulk_visible": 50,
     "minority_refuses": 5,
+    "lost_log_refuses": 5,
 }
 
 

@@ -9,11 +9,12 @@ import os
 import random
 import re
 import select
+import shutil
 import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from itertools import pairwise
@@ -97,6 +98,20 @@ class Node:
             self.process.wait()
             self.process = None
 
+    def copy_data(self, destination: Path) -> None:
+        self.pause_process()
+        shutil.copytree(self.data_directory, destination)
+        self.send_signal(signal.SIGCONT)
+
+    def replace_data(self, source: Path | None) -> None:
+        """Kills the node, and fills its directory from `source`. None leaves it empty."""
+        self.kill_process()
+        shutil.rmtree(self.data_directory)
+        if source is None:
+            self.data_directory.mkdir()
+        else:
+            shutil.copytree(source, self.data_directory)
+
     def fetch_resource(self, target: str, method: str = "GET") -> bytes | None:
         """Returns the body, or None unless the status is 200."""
         connection = create_connection(self.endpoint, timeout_s=1)
@@ -143,16 +158,16 @@ class Cluster:
     def drop_removed_nodes(self) -> None:
         self.nodes = [node for node in self.nodes if not node.has_left()]
 
-    def fetch_json(self, target: str, method: str = "GET") -> Any:
-        """Returns the first successful response of any node, or an empty object."""
-        for node in self.nodes:
+    def fetch_json(self, target: str, method: str = "GET", nodes: Sequence[Node] = ()) -> Any:
+        """Returns the first successful response of `nodes` (default: all), or an empty object."""
+        for node in nodes or self.nodes:
             if body := node.fetch_resource(target, method):
                 return json.loads(body)
         return {}
 
-    def update_nodes(self) -> Any:
+    def update_nodes(self, source_nodes: Sequence[Node] = ()) -> Any:
         """Takes the ids and roles from the node table, which it returns."""
-        table = self.fetch_json("/v1/admin/nodes")
+        table = self.fetch_json("/v1/admin/nodes", nodes=source_nodes)
         for entry in table.get("nodes", []):
             node = next(each for each in self.all_nodes if each.endpoint == entry["http"])
             node.node_id, node.roles = entry["id"], entry["roles"]
@@ -223,7 +238,7 @@ def choose_flags(generator: random.Random, choices: dict[str, tuple[str, ...]]) 
     return [word for flag, values in choices.items() for word in (flag, generator.choice(values))]
 
 
-def choose_tuning_flags(seed: int) -> list[str]:
+def choose_tuning_flags(seed: int, explicit_flags: list[str]) -> list[str]:
     """Makes checkpoints, truncation and replica replacement happen within a short run."""
     generator = random.Random(seed)
     choices: dict[str, tuple[str, ...]] = {
@@ -234,7 +249,9 @@ def choose_tuning_flags(seed: int) -> list[str]:
         "--search": ("auto", "levels", "flat"),
         "--http-threads": ("2",),
     }
-    return choose_flags(generator, choices)
+    words = choose_flags(generator, choices)
+    pairs = zip(words[::2], words[1::2])
+    return [word for pair in pairs if pair[0] not in explicit_flags for word in pair]
 
 
 def choose_bulk_flags(seed: int) -> list[str]:
@@ -280,7 +297,7 @@ def run_cluster(
 ) -> Iterator[Cluster]:
     """Creates a cluster in `directory`, and its logs beside `directory`."""
     command = [str(binary), "cluster", "up", "--data-dir", str(directory)]
-    command += ["--nodes", str(node_count), *choose_tuning_flags(seed), *flags]
+    command += ["--nodes", str(node_count), *choose_tuning_flags(seed, flags), *flags]
     base_port = base_port or find_base_port(node_count + spare_count)
     command += ["--base-port", str(base_port)]
     print(*command, flush=True)

@@ -75,9 +75,12 @@ class FaultInjector:
         self._cluster.drop_removed_nodes()
         for node in self._cluster.nodes:
             if node.process is not None and not node.is_running() and not node.has_left():
-                status = node.process.returncode
-                self.unexpected_exits.append(f"exit status {status}; see {node.log_path}")
-                node.process = None
+                self.record_exit(node)
+
+    def record_exit(self, node: Node) -> None:
+        assert node.process is not None
+        self.unexpected_exits.append(f"exit status {node.process.returncode}; see {node.log_path}")
+        node.process = None
 
     def _repair_cluster(self) -> None:
         self._record_unexpected_exits()
@@ -92,7 +95,7 @@ class FaultInjector:
     def _wait_during_fault(self) -> None:
         time.sleep(self._generator.uniform(1.0, 3.0))
 
-    def _isolate_nodes(self, nodes: Iterable[Node], one_way: bool = False) -> None:
+    def isolate_nodes(self, nodes: Iterable[Node], one_way: bool = False) -> None:
         inside = {node.index for node in nodes}
         outside = set(range(len(self._cluster.all_nodes))) - inside
         directions = [product(inside, outside), product(outside, inside)]
@@ -112,19 +115,17 @@ class FaultInjector:
             node.shim.drop_unsynced_writes(self._generator)
 
     def _copy_data(self, node: Node) -> None:
-        node.pause_process()
-        shutil.copytree(node.data_directory, self._cluster.directory / "old-data")
-        node.send_signal(signal.SIGCONT)
+        node.copy_data(self._cluster.directory / "old-data")
 
     def _replace_data(self, node: Node) -> None:
         """Kills `node`, and gives it the last copy of its data, or no data if there is no copy."""
         node.kill_process()
         old_data = self._cluster.directory / "old-data"
-        if node.is_leaving and not old_data.exists():
-            return  # Once removed, it would join as a new node.
-        shutil.rmtree(node.data_directory)
-        old_data.mkdir(exist_ok=True)
-        old_data.rename(node.data_directory)
+        if old_data.exists():
+            node.replace_data(old_data)
+            shutil.rmtree(old_data)
+        elif not node.is_leaving:  # Once removed, it would join as a new node.
+            node.replace_data(None)
 
     def _inject_kill(self, node: Node) -> None:
         node.kill_process()
@@ -182,11 +183,11 @@ class FaultInjector:
         time.sleep(3)
 
     def _inject_partition(self, node: Node) -> None:
-        self._isolate_nodes([node])
+        self.isolate_nodes([node])
         self._wait_during_fault()
 
     def _inject_partition_one_way(self, node: Node) -> None:
-        self._isolate_nodes([node], one_way=True)
+        self.isolate_nodes([node], one_way=True)
         self._wait_during_fault()
 
     def _inject_partition_slow_clock(self, node: Node) -> None:
@@ -196,13 +197,13 @@ class FaultInjector:
             each for each in self._cluster.select_nodes("forest") if "log" not in each.roles
         ]
         node.shim.start_fault("slow_clock")
-        self._isolate_nodes([node, *forest_nodes[:1]])
+        self.isolate_nodes([node, *forest_nodes[:1]])
         time.sleep(3)
         node.shim.stop_fault("slow_clock")
 
     def _inject_partition_half(self, node: Node) -> None:
         others = [other for other in self._cluster.nodes if other is not node]
-        self._isolate_nodes([node, *self._generator.sample(others, max(0, len(others) // 2 - 1))])
+        self.isolate_nodes([node, *self._generator.sample(others, max(0, len(others) // 2 - 1))])
         self._wait_during_fault()
 
     def _inject_partition_all(self, _: Node) -> None:
@@ -230,11 +231,11 @@ class FaultInjector:
         node, *minority = self._generator.sample(followers, len(followers) // 2 + 1)
         if self._generator.random() < 0.7:
             self._copy_data(node)
-        self._isolate_nodes(minority)
+        self.isolate_nodes(minority)
         self._wait_during_fault()
         self._replace_data(node)
         log_nodes = self._cluster.select_nodes("log")
-        self._isolate_nodes(each for each in log_nodes if each not in (node, *minority))
+        self.isolate_nodes(each for each in log_nodes if each not in (node, *minority))
         node.start_process()
         time.sleep(4)
 
