@@ -44,6 +44,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [one-history](one-history.md): Timelines, witnesses and the census against a second history
 - [corruption-repair](corruption-repair.md): When a log member removes the records after corrupt bytes
 - [member-changes](member-changes.md): Adding and removing log members
+- [model-checking](model-checking.md): Exhaustive searches of elections and member changes under disk faults
 - [segment-format](segment-format.md): Distinguishing a torn tail from corruption
 - [synced-end](synced-end.md): Detecting a shortened log, and repairing beside the damaged one
 - [log-truncation](log-truncation.md): Truncation that stalled acknowledgements
