@@ -46,7 +46,7 @@ void Sequencer::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   } else if (proposal.has_delta()) {
     CommitDelta(caller, std::move(*proposal.mutable_delta()));
   } else if (proposal.has_catalog()) {
-    HandleCatalogRequest(caller, std::move(*proposal.mutable_catalog()));
+    HandleCatalogRequest(caller, proposal.catalog());
   } else {
     CreateSession(caller);
   }

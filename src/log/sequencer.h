@@ -55,7 +55,7 @@ class Sequencer {
   void CommitDelta(const Caller& caller, wire::DeltaRecord delta);
 
   // sequencer_catalog.cc
-  void HandleCatalogRequest(const Caller& caller, wire::CatalogRequest request);
+  void HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request);
   // Appends an entry with the new names among `lines`, if there are any and this is no dry run.
   std::optional<Error> AddSiteNames(std::string_view lines, bool is_dry_run = false);
 

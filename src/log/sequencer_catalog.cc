@@ -44,7 +44,7 @@ std::optional<Error> Sequencer::AddSiteNames(std::string_view lines, bool is_dry
   return std::nullopt;
 }
 
-void Sequencer::HandleCatalogRequest(const Caller& caller, wire::CatalogRequest request) {
+void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request) {
   const Catalog& catalog = UpdateTailState().catalog();
   wire::Message message;
   wire::CatalogReply& reply = *message.mutable_log()->mutable_catalog_reply();
