@@ -24,6 +24,7 @@ struct LogStatus {
   // Of each update outside a bulk run whose epoch this member committed as the leader: the log time
   // from its entry to that of the delta.
   LatencyHistogram<> epoch_lag;
+  Version min_slot_version;  // See LogState.
 };
 
 class LogService {

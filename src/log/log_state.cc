@@ -76,7 +76,9 @@ void LogState::Apply(const Entry& entry) {
                      header.version == last_header_.version + header.update_count,
                  "index={} version={} follows index={} version={}", header.index, header.version,
                  last_header_.index, last_header_.version);
+  if (header.bulk_role == BulkRole::kStart) first_bulk_version_ = last_header_.version + 1;
   if (header.kind == EntryKind::kDelta) {
+    if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
     last_delta_hash_ = header.payload_hash;
   } else if (header.session != SessionId()) {
     RecordWrite(header);

@@ -27,6 +27,8 @@ class LogState {
   uint64_t last_delta_hash() const { return last_delta_hash_; }
   Version truncated_version() const { return truncated_version_; }
   Epoch truncated_epoch() const { return truncated_epoch_; }
+  // A slot below this version has to reload, because an epoch covers a later bulk run.
+  Version min_slot_version() const { return min_slot_version_; }
   const wire::Restore& restore() const { return restore_; }
   Version GetRestoredVersion() const {
     return Version(restore_.base_version() + restore_.update_count());
@@ -52,6 +54,9 @@ class LogState {
   // A snapshot implies its own truncation point, and the entry that allowed it comes after it.
   Version truncated_version_;
   Epoch truncated_epoch_;
+  // A snapshot omits these: every slot has a checkpoint beyond the updates that it replaces.
+  Version first_bulk_version_;  // Of the latest run.
+  Version min_slot_version_;
 };
 
 }  // namespace spantree

@@ -78,6 +78,7 @@ LogStatus Replica::GetStatus() const {
   LogStatus status{"candidate", raft_.term(), raft_.commit_index(), disk_.byte_count(),
                    committed_.sessions().size()};
   status.epoch_lag = epoch_lag_;
+  status.min_slot_version = committed_.min_slot_version();
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();

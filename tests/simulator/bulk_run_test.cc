@@ -71,6 +71,26 @@ TEST(BulkRunTest, IsInvisibleUntilItEndsAndTakesOneEpoch) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, NodeIsNotReadyOnSlotReportsFromBeforeTheRun) {
+  BulkScenario scenario;
+  const auto check_readiness = [&] {
+    return GetErrorCode(scenario.Await<Version>([&](auto callback) {
+      scenario.client().CheckReadiness(kFirstShard, std::move(callback));
+    }));
+  };
+  scenario.StoreNewLinks(10);
+  ASSERT_EQ(check_readiness(), std::nullopt);
+  // The slots go on reporting that they serve until a cell tells them to reload.
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.cluster().has_work_reply() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.WaitUntilVisible(scenario.EndRun());
+  EXPECT_EQ(check_readiness(), wire::UNAVAILABLE);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.world().RunFor(5s);
+  EXPECT_EQ(check_readiness(), std::nullopt);
+}
+
 TEST(BulkRunTest, CellOfALargeClusterCommitsIfServingCandidatesDoNot) {
   ClusterConfig config = MakeBulkConfig();
   config.nodes = MakeSeparateRoles(3, 5, 4);

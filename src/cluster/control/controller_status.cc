@@ -24,11 +24,16 @@ auto& AddService(wire::StatusReply& status, Address address, std::string_view st
 
 Controller::Health Controller::ComputeHealth() const {
   Health health{rpc_.runtime().GetTime()};
+  // A slot's last report may be older than the bulk run that makes it reload.
+  const uint64_t min_slot_version = log_.GetStatus().min_slot_version.value;
   const auto check_replicas = [&](const wire::ReplicaSet& replicas, ServiceKind service,
                                   Slot slot) {
     int serving_count = 0;
     for (const NodeId node : replicas.nodes()) {
-      const bool is_replica_serving = reports_.IsServing({node, service}, slot);
+      const bool is_replica_serving =
+          reports_.IsServing({node, service}, slot) &&
+          (service != ServiceKind::kShard ||
+           reports_.FindReport({node, service}, slot)->version() >= min_slot_version);
       serving_count += is_replica_serving ? 1 : 0;
       health.is_serving.try_emplace({node, service}, true).first->second &= is_replica_serving;
     }

@@ -111,6 +111,7 @@ void SlotReplica::WriteCheckpointIfDue() {
 void SlotReplica::FillReport(wire::ReplicaReport& report) const {
   checkpointer_.FillClaim(report);
   report.set_is_serving(is_serving_);
+  if (store_) report.set_version(store_->version().value);
   report.set_memory_bytes((GetLinkCount() + stager_.EstimatePutCount()) * kMemoryBytesPerLink);
 }
 
