@@ -1,9 +1,8 @@
 #include "cli/node_process.h"
 
-#include <malloc.h>
 #include <sys/resource.h>
 
-#include "graph/parallel_for.h"
+#include "graph/malloc_arenas.h"
 #include "io/logging.h"
 #include "server/membership_loader.h"
 #include "server/signals.h"
@@ -36,12 +35,7 @@ void ConfigureProcess() {
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  // Each large epoch frees and reallocates the same temporary arrays. By default glibc returns them
-  // to the kernel in between (journal/large-epochs.md).
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 256 << 20);
-  // Each arena keeps its own peak, and one core has no lock contention to avoid.
-  if (GetCoreCount() == 1) mallopt(M_ARENA_MAX, 1);
+  ConfigureMalloc();
 }
 
 [[noreturn]] void ExitAfterRemoval(const RemovedError& error) {

@@ -1,6 +1,7 @@
 #include "cluster/forest_service.h"
 
 #include "cluster/topology/placement.h"
+#include "cluster/topology/sizing.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
 
@@ -181,6 +182,11 @@ void ForestService::HandleRunUpdatesRequest(const Caller& caller,
   *reply.mutable_cluster()->mutable_run_updates_reply() =
       replica.bulk_follower().GetRunUpdates(request, replica.history().last_version());
   rpc().Reply(caller, std::move(reply));
+}
+
+MemoryReserve ForestService::GetMemoryReserve() const {
+  if (!components_) return {};
+  return {2 * kArrayBytesPerSite * components_->replica.view()->GetSummary().site_count};
 }
 
 void ForestService::FillReport(wire::ServiceReport& report) {

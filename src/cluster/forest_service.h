@@ -37,6 +37,7 @@ class ForestService : public Member {
 
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& report) override;
+  MemoryReserve GetMemoryReserve() const override;
   void HandleReportReply(const wire::ReportReply& reply) override;
 
   // Recovers from, in order of preference: the local checkpoint, a peer's, or the shards.

@@ -19,9 +19,11 @@ void* AllocateBytes(size_t byte_count, Contents contents);
 void FreeBytes(void* bytes, size_t byte_count);
 // The bytes in use in large blocks, which malloc does not count.
 size_t GetMappedArrayBytes();
-// Returns the pages of freed blocks, and malloc's, to the kernel. They otherwise stay resident for
-// reuse, so later allocations become slower.
-void ReleaseFreeMemory();
+// The bytes of freed blocks that stay resident for reuse.
+size_t GetRetainedArrayBytes();
+// Returns malloc's free pages to the kernel, and those of freed blocks unless the large blocks need
+// them to grow to `peak_array_bytes`. Later allocations become slower.
+void ReleaseFreeMemory(size_t peak_array_bytes);
 
 // A move-only array whose elements start as zero bytes by default, without a pass to initialize
 // them.

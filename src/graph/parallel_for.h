@@ -7,7 +7,7 @@
 
 namespace spantree {
 
-// The cores that this process may run on.
+// The cores that this process may run on, or its control group's CPU quota if that is lower.
 size_t GetCoreCount();
 
 // Calls function(index) for each index below `task_count`, starting them in increasing order on at

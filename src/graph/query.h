@@ -57,6 +57,8 @@ struct TreeChange {
   std::vector<Link> removed;
   std::vector<Link> added;
   TotalCost total_cost;
+
+  friend bool operator==(const TreeChange&, const TreeChange&) = default;
 };
 
 }  // namespace spantree

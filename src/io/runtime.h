@@ -87,6 +87,11 @@ class Runtime {
   // second.
   virtual double GetMemoryUtilization() = 0;
   virtual uint64_t GetMemoryLimitBytes() const = 0;
+  // The node's memory use while all its services rebuild their large arrays, which for this service
+  // take `peak_array_bytes`. A result above `max_bytes` includes no memory that could be released.
+  virtual uint64_t MeasureRequiredMemory(uint64_t /*peak_array_bytes*/, uint64_t /*max_bytes*/) {
+    return GetMemoryUtilization() * GetMemoryLimitBytes();
+  }
   // For metrics only. Zero unless the runtime measures it.
   virtual ResourceUsage GetResourceUsage() { return {}; }
 };

@@ -9,4 +9,8 @@ uint64_t GetResidentBytes();
 // The machine's memory, or the limit of this process's control group if that is lower.
 uint64_t GetMemoryLimitBytes();
 
+// The resident memory once the large arrays have grown to `peak_array_bytes`, as in a rebuild. If
+// that exceeds `max_bytes`, free pages are released first, so they never make a node full.
+uint64_t MeasureRequiredBytes(uint64_t peak_array_bytes, uint64_t max_bytes);
+
 }  // namespace spantree

@@ -6,6 +6,8 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
+#include "graph/malloc_arenas.h"
+
 namespace spantree {
 
 TimePoint GetMonotonicTime() {
@@ -14,6 +16,7 @@ TimePoint GetMonotonicTime() {
 
 void Reactor::Start(const std::string& thread_name) {
   thread_ = std::thread([this, thread_name] {
+    RegisterMallocArena();
     pthread_setname_np(pthread_self(), thread_name.c_str());
     RunHandlers();
   });

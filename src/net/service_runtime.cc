@@ -113,6 +113,14 @@ double ServiceRuntime::GetMemoryUtilization() {
                            static_cast<double>(options_.memory_limit_bytes));
 }
 
+uint64_t ServiceRuntime::MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) {
+  peak_array_bytes_ = peak_array_bytes;
+  uint64_t total_peak_bytes = 0;
+  for (const auto& [kind, service] : local_services_)
+    total_peak_bytes += service->peak_array_bytes_;
+  return MeasureRequiredBytes(total_peak_bytes, max_bytes);
+}
+
 ResourceUsage ServiceRuntime::GetResourceUsage() {
   rusage usage = {};
   getrusage(RUSAGE_SELF, &usage);

@@ -42,6 +42,7 @@ class ServiceRuntime final : public Runtime {
   FileSystem& GetFileSystem() override { return *file_system_; }
   double GetMemoryUtilization() override;
   uint64_t GetMemoryLimitBytes() const override { return options_.memory_limit_bytes; }
+  uint64_t MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) override;
   ResourceUsage GetResourceUsage() override;
 
  private:
@@ -59,6 +60,7 @@ class ServiceRuntime final : public Runtime {
   std::array<WorkerThread, kLaneCount> lanes_;  // Indexed by Lane.
   std::map<Address, PeerChannel> channels_;
   std::atomic<size_t> posted_message_bytes_ = 0;
+  std::atomic<uint64_t> peak_array_bytes_ = 0;
   LocalEndpoint local_;
 };
 

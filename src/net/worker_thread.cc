@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "graph/malloc_arenas.h"
 #include "graph/thread_priority.h"
 
 namespace spantree {
@@ -28,6 +29,7 @@ void WorkerThread::Stop() {
 
 void WorkerThread::RunTasks() {
   pthread_setname_np(pthread_self(), name_.c_str());
+  RegisterMallocArena();
   if (is_background_) MoveThreadToBackground();
   while (true) {
     std::unique_lock lock(mutex_);

@@ -1,7 +1,6 @@
 // Exhausted resources refuse writes before they are stored, and only while they are exhausted.
 #include <gmock/gmock.h>
 
-#include "graph/large_array.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -41,22 +40,6 @@ TEST(BackpressureTest, FullMemoryRefusesPutsAndAcceptsDeletes) {
   scenario.GetMachine(3).SetMemoryUtilization(0.5);
   scenario.world().RunFor(1s);
   EXPECT_TRUE(scenario.WriteOnce(0, scenario.generator().DrawImport()));
-}
-
-TEST(BackpressureTest, FullShardReleasesFreePagesOnlyAfterLosingLinks) {
-  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
-  // A retained page keeps its contents, and the next array receives it.
-  const auto retains_free_page = [&] {
-    LargeArray<char>{kHugePageBytes}[0] = 1;
-    scenario.world().RunFor(1s);
-    return LargeArray<char>(kHugePageBytes, Contents::kArbitrary)[0] == 1;
-  };
-  scenario.GetMachine(2).SetMemoryUtilization(0.95);
-  EXPECT_TRUE(retains_free_page());
-  scenario.CheckAllLinks();
-  EXPECT_FALSE(retains_free_page());
-  scenario.GetMachine(2).SetMemoryUtilization(0.5);
-  EXPECT_TRUE(retains_free_page());
 }
 
 TEST(BackpressureTest, ExcessQueryBatchesAreRefusedInsteadOfDelayingEpochs) {

@@ -125,9 +125,13 @@ void Member::FillResourceState(wire::ServiceReport& report) const {
       runtime().GetFileSystem().GetFreeBytes() < options().log.min_free_disk_bytes ||
       (storage_failure_time_ &&
        runtime().GetTime() - *storage_failure_time_ < options().replacement_timeout / 2));
-  const double free_fraction = options().max_memory_utilization - runtime().GetMemoryUtilization();
-  report.set_is_memory_full(free_fraction < 0);
-  report.set_free_memory_bytes(std::max(free_fraction, 0.0) * runtime().GetMemoryLimitBytes());
+  const MemoryReserve reserve = GetMemoryReserve();
+  uint64_t max_bytes = options().max_memory_utilization * runtime().GetMemoryLimitBytes();
+  max_bytes -= std::min(max_bytes, reserve.staged_bytes);
+  const uint64_t required_bytes =
+      runtime().MeasureRequiredMemory(reserve.peak_array_bytes, max_bytes);
+  report.set_is_memory_full(required_bytes > max_bytes);
+  report.set_free_memory_bytes(max_bytes - std::min(max_bytes, required_bytes));
 }
 
 void Member::SendReport() {

@@ -26,6 +26,12 @@ void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metric
 wire::Message MakeBootProbe();
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader);
 
+// The memory that a service will need for the data that it has already accepted.
+struct MemoryReserve {
+  uint64_t peak_array_bytes = 0;  // Its large arrays during a rebuild.
+  uint64_t staged_bytes = 0;      // The growth when the puts of a bulk run are loaded.
+};
+
 class Member : public Service {
  public:
   void HandleMessage(Address sender, wire::Message message) override;
@@ -63,6 +69,7 @@ class Member : public Service {
 
   virtual void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) = 0;
   virtual void FillReport(wire::ServiceReport& report) = 0;
+  virtual MemoryReserve GetMemoryReserve() const { return {}; }
   // Called after each reply of the controller; placement() is already updated.
   virtual void HandleReportReply(const wire::ReportReply& reply) = 0;
 

@@ -5,7 +5,7 @@
 #include "cluster/codec/tour_codec.h"
 #include "cluster/member/stage_timer.h"
 #include "cluster/topology/placement.h"
-#include "graph/large_array.h"
+#include "cluster/topology/sizing.h"
 #include "graph/link_codec.h"
 
 namespace spantree {
@@ -144,24 +144,28 @@ void ShardService::SendResult(Address cell, wire::SlotResult result) {
   runtime().Send(cell, std::move(message));
 }
 
+// One slot at a time is rebuilt.
+MemoryReserve ShardService::GetMemoryReserve() const {
+  MemoryReserve reserve;
+  uint64_t max_link_count = 0;
+  for (const auto& [slot, replica] : replicas_) {
+    max_link_count = std::max(max_link_count, replica->GetLinkCount());
+    reserve.peak_array_bytes += replica->GetLinkCount() * kArrayBytesPerLink;
+    reserve.staged_bytes += replica->GetReservedMemoryBytes();
+  }
+  reserve.peak_array_bytes += max_link_count * kArrayBytesPerLink;
+  return reserve;
+}
+
 void ShardService::FillReport(wire::ServiceReport& report) {
   uint64_t link_count = 0;
-  uint64_t reserved_bytes = 0;
   std::optional<Version> min_version;
   for (const auto& [slot, replica] : replicas_) {
     replica->FillReport(*report.add_replicas());
     link_count += replica->GetLinkCount();
     const Version version = replica->store() != nullptr ? replica->store()->version() : Version(0);
     min_version = std::min(min_version.value_or(version), version);
-    reserved_bytes += replica->GetReservedMemoryBytes();
   }
-  // Freed pages stay resident, so the node would stay full after losing links. Near its peak link
-  // count they must count as used, because the next rebuild needs them.
-  peak_link_count_ = std::max(peak_link_count_, link_count);
-  if (report.is_memory_full() && link_count < peak_link_count_ * 9 / 10) ReleaseFreeMemory();
-  const uint64_t free_bytes = report.free_memory_bytes();
-  if (reserved_bytes > free_bytes) report.set_is_memory_full(true);
-  report.set_free_memory_bytes(free_bytes - std::min(free_bytes, reserved_bytes));
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "slots", replicas_.size());
   if (min_version) AddMetric(metrics, "version", min_version->value);

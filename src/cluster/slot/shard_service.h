@@ -16,6 +16,7 @@ class ShardService : public Member {
  private:
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& report) override;
+  MemoryReserve GetMemoryReserve() const override;
   void HandleReportReply(const wire::ReportReply& reply) override;
 
   void PollCell();
@@ -35,7 +36,6 @@ class ShardService : public Member {
   SpliceRun last_run_{wire::SpliceRun()};
   size_t last_result_bytes_ = 0;
   Duration mean_search_duration_{};
-  uint64_t peak_link_count_ = 0;
   uint64_t search_count_ = 0;
   uint64_t examined_count_ = 0;
   uint64_t received_message_count_ = 0;

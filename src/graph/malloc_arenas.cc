@@ -1,0 +1,65 @@
+#include "graph/malloc_arenas.h"
+
+#include <malloc.h>
+
+#include <cstdlib>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "graph/parallel_for.h"
+
+namespace spantree {
+namespace {
+
+constexpr int kTrimThresholdBytes = 256 << 20;
+// Only freeing a chunk of 64 KiB or more makes glibc consider trimming its arena.
+constexpr size_t kTrimmingChunkBytes = 96 << 10;
+
+struct ArenaRegistry {
+  std::mutex mutex;
+  std::vector<void*> chunks;  // One from each registered thread.
+};
+
+ArenaRegistry& GetArenaRegistry() {
+  // Never destroyed, because pool threads may run during static destruction.
+  static auto* const registry = new ArenaRegistry();
+  return *registry;
+}
+
+}  // namespace
+
+void ConfigureMalloc() {
+  // Each large epoch frees and reallocates the same temporary arrays. By default glibc returns them
+  // to the kernel in between (journal/large-epochs.md).
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, kTrimThresholdBytes);
+  // Each arena keeps its own peak, and one core has no lock contention to avoid.
+  if (GetCoreCount() == 1) mallopt(M_ARENA_MAX, 1);
+}
+
+void RegisterMallocArena() {
+  thread_local bool is_registered = false;
+  if (std::exchange(is_registered, true)) return;
+  ArenaRegistry& registry = GetArenaRegistry();
+  const std::scoped_lock lock(registry.mutex);
+  // A small chunk could come from the thread's cache, which also holds other arenas' chunks.
+  registry.chunks.push_back(std::malloc(kTrimmingChunkBytes));
+}
+
+// malloc_trim omits the top chunk, of up to 64 MiB, of each arena but the main one. Only a free in
+// that arena trims it, and realloc stays in the arena of its argument on any thread.
+void TrimMallocArenas() {
+  ArenaRegistry& registry = GetArenaRegistry();
+  const std::scoped_lock lock(registry.mutex);
+  mallopt(M_TRIM_THRESHOLD, 0);
+  for (void*& chunk : registry.chunks) {
+    for (const size_t byte_count : {kTrimmingChunkBytes, size_t{1}}) {
+      if (void* resized_chunk = std::realloc(chunk, byte_count)) chunk = resized_chunk;
+    }
+  }
+  mallopt(M_TRIM_THRESHOLD, kTrimThresholdBytes);
+  malloc_trim(0);
+}
+
+}  // namespace spantree
