@@ -45,7 +45,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Names"
         - {name: session, in: query, schema: {$ref: "#/components/schemas/Id"}}
-        - {name: sequence, in: query, schema: {type: integer, minimum: 1}}
+        - {name: sequence, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: bulk, in: query, schema: {enum: ["true", last, "false"]}}
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
         - {name: columns, in: query, schema: {type: string}}
@@ -67,7 +67,7 @@ paths:
               additionalProperties: false
               properties:
                 session: {$ref: "#/components/schemas/IdInput"}
-                sequence: {type: integer, minimum: 1}
+                sequence: {type: integer, format: int64, minimum: 1}
                 updates:
                   type: array
                   minItems: 1
@@ -268,8 +268,8 @@ paths:
       operationId: getNoOps
       summary: The deletes and reprices of absent links among up to 100,000 recent versions
       parameters:
-        - {name: first_version, in: query, required: true, example: 1, schema: {type: integer, minimum: 1}}
-        - {name: version, in: query, required: true, example: 4, schema: {type: integer, minimum: 1}}
+        - {name: first_version, in: query, required: true, example: 1, schema: {type: integer, format: int64, minimum: 1}}
+        - {name: version, in: query, required: true, example: 4, schema: {type: integer, format: int64, minimum: 1}}
       responses:
         "200":
           description: The range is inclusive
@@ -708,7 +708,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
   schemas:
-    Count: {type: integer, minimum: 0}
+    Count: {type: integer, format: int64, minimum: 0}
     Id: {type: string, pattern: "^[0-9]{1,20}$", description: An unsigned 64-bit integer}
     IdInput:
       oneOf:
@@ -841,7 +841,7 @@ components:
       properties:
         node: {$ref: "#/components/schemas/Count"}
         leader: {$ref: "#/components/schemas/Count"}
-        coordinator: {type: [integer, "null"]}
+        coordinator: {type: [integer, "null"], format: int64}
         available: {type: boolean, description: A forest replica and every slot are serving}
         healthy: {type: boolean, description: All replicas of all roles are serving}
         version: {$ref: "#/components/schemas/Count"}

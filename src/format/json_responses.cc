@@ -150,29 +150,45 @@ QueryResults ParseQueryResults(std::string_view json) {
 
 std::string FormatTreeChange(const TreeChange& change) {
   std::string output;
-  AppendText(output, R"({"from_version":)", change.from_version, R"(,"version":)", change.version,
-             R"(,"removed":)");
-  AppendJsonArray(change.removed, output, AppendLinkJson);
-  output += R"(,"added":)";
-  AppendJsonArray(change.added, output, AppendLinkJson);
-  output.append(R"(,"total_cost":")").append(change.total_cost.ToString()).append("\"}\n");
+  TreeChangeFormatter(change, std::nullopt).AppendPart(SIZE_MAX, output);
   return output;
 }
 
-std::string FormatTreeChangeSample(TreeChange change, size_t max_link_count) {
-  const std::string counts = fmt::format(R"("removed_count":{},"added_count":{},)",
-                                         change.removed.size(), change.added.size());
+TreeChangeFormatter::TreeChangeFormatter(const TreeChange& change,
+                                         std::optional<size_t> max_link_count)
+    : change_(change), prefix_("{") {
+  if (max_link_count) {
+    AppendText(prefix_, R"("removed_count":)", change.removed.size(), R"(,"added_count":)",
+               change.added.size(), ",");
+  }
+  AppendText(prefix_, R"("from_version":)", change.from_version, R"(,"version":)", change.version,
+             R"(,"removed":[)");
+  if (change.removed.size() + change.added.size() <= max_link_count.value_or(SIZE_MAX)) return;
   std::vector<LinkId> ids;
   std::ranges::transform(change.removed, std::back_inserter(ids), &Link::id);
   std::ranges::transform(change.added, std::back_inserter(ids), &Link::id);
-  if (ids.size() > max_link_count) {
-    const auto first_omitted = ids.begin() + static_cast<ptrdiff_t>(max_link_count);
-    std::ranges::nth_element(ids, first_omitted);
-    const auto is_omitted = [&](const Link& link) { return link.id >= *first_omitted; };
-    std::erase_if(change.removed, is_omitted);
-    std::erase_if(change.added, is_omitted);
+  const auto first_omitted = ids.begin() + static_cast<ptrdiff_t>(*max_link_count);
+  std::ranges::nth_element(ids, first_omitted);
+  first_omitted_id_ = *first_omitted;
+}
+
+bool TreeChangeFormatter::AppendPart(size_t max_bytes, std::string& output) {
+  output += std::exchange(prefix_, {});
+  for (;;) {
+    for (; !remaining_links_.empty(); remaining_links_ = remaining_links_.subspan(1)) {
+      if (output.size() >= max_bytes) return false;
+      const Link& link = remaining_links_.front();
+      if (first_omitted_id_ && link.id >= *first_omitted_id_) continue;
+      if (std::exchange(needs_comma_, true)) output += ',';
+      AppendLinkJson(link, output);
+    }
+    if (std::exchange(is_in_added_links_, true)) break;
+    output += R"(],"added":[)";
+    remaining_links_ = change_.added;
+    needs_comma_ = false;
   }
-  return FormatTreeChange(change).insert(1, counts);
+  output.append(R"(],"total_cost":")").append(change_.total_cost.ToString()).append("\"}\n");
+  return true;
 }
 
 Result<TreeChange> ParseWatchLine(std::string_view json) {

@@ -2,6 +2,7 @@
 // fields and throws an exception derived from std::exception for a malformed body.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -27,9 +28,26 @@ std::string FormatBatchResults(const QueryResults& results);
 QueryResults ParseQueryResults(std::string_view json);
 
 std::string FormatTreeChange(const TreeChange& change);
-// Adds the counts, and lists at most `max_link_count` links: those with the lowest ids, so that a
-// repriced link is in both lists or in neither.
-std::string FormatTreeChangeSample(TreeChange change, size_t max_link_count);
+
+// The same line in parts, so that a large one is never in memory as a whole.
+class TreeChangeFormatter {
+ public:
+  // With `max_link_count` it adds the counts, and lists at most that many links: those with the
+  // lowest ids, so that a repriced link is in both lists or in neither. `change` must outlive it.
+  TreeChangeFormatter(const TreeChange& change, std::optional<size_t> max_link_count);
+
+  // Stops between two links once `output` has `max_bytes`. Returns true at the end of the line.
+  bool AppendPart(size_t max_bytes, std::string& output);
+
+ private:
+  const TreeChange& change_;
+  std::optional<LinkId> first_omitted_id_;
+  std::string prefix_;  // Precedes the first part.
+  std::span<const Link> remaining_links_ = change_.removed;
+  bool is_in_added_links_ = false;
+  bool needs_comma_ = false;
+};
+
 // A line of a watch is a change or the final error.
 Result<TreeChange> ParseWatchLine(std::string_view json);
 

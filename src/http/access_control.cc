@@ -25,12 +25,25 @@ bool IsAllowedHost(const HttpServerOptions& options, std::string_view authority)
                              [&](const std::string& allowed) { return iequals(name, allowed); });
 }
 
-bool IsCrossOrigin(Access required, const AccessHeaders& headers) {
-  // The scheme may differ behind a proxy.
-  if (!headers.origin.empty()) return !headers.origin.ends_with("://" + std::string(headers.host));
-  // Elements such as <script> send no Origin. A link to the console has to work.
-  return required != Access::kPublic &&
-         (headers.sec_fetch_site == "cross-site" || headers.sec_fetch_site == "same-site");
+// A proxy may change the scheme, and by default nginx also replaces Host.
+bool IsOwnOrigin(const HttpServerOptions& options, const AccessHeaders& headers) {
+  const size_t scheme_end = headers.origin.find("://");
+  if (scheme_end == std::string_view::npos) return false;
+  const std::string_view authority = headers.origin.substr(scheme_end + 3);
+  if (authority == headers.host) return true;
+  if (!headers.sec_fetch_site.empty()) return headers.sec_fetch_site == "same-origin";
+  // Browsers omit Sec-Fetch-Site over plain HTTP. Another origin's page can add a header only after
+  // a preflight request, which is always refused.
+  return !headers.x_requested_with.empty() && (options.tokens || IsAllowedHost(options, authority));
+}
+
+bool IsCrossOrigin(const HttpServerOptions& options, Access required,
+                   const AccessHeaders& headers) {
+  // A link to the console has to work, and so do its module scripts, whose requests have an Origin.
+  if (required == Access::kPublic) return false;
+  if (!headers.origin.empty()) return !IsOwnOrigin(options, headers);
+  // Elements such as <script> send no Origin.
+  return headers.sec_fetch_site == "cross-site" || headers.sec_fetch_site == "same-site";
 }
 
 std::optional<Error> CheckToken(const TokenTable& tokens, Access required,
@@ -59,8 +72,10 @@ std::optional<Error> CheckAccess(const HttpServerOptions& options, Access requir
                  fmt::format("Host {} is not a known name of this node; add it with --allowed-host",
                              QuoteValue(headers.host))};
   }
-  if (IsCrossOrigin(required, headers)) {
-    return Error{wire::FORBIDDEN, "cross-origin requests from web pages are refused"};
+  if (IsCrossOrigin(options, required, headers)) {
+    return Error{wire::FORBIDDEN,
+                 "cross-origin requests from web pages are refused; behind a proxy, forward the "
+                 "Host header or add its name with --allowed-host"};
   }
   if (!options.tokens || required == Access::kPublic) return std::nullopt;
   return CheckToken(*options.tokens.GetValue(), required, headers.authorization);

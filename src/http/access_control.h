@@ -11,6 +11,7 @@ struct AccessHeaders {
   std::string_view host;
   std::string_view origin;
   std::string_view sec_fetch_site;
+  std::string_view x_requested_with;
   std::string_view authorization;
 };
 

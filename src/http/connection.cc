@@ -5,6 +5,8 @@
 #include <boost/beast/http/read.hpp>
 
 #include "format/fields.h"
+#include "graph/malloc_arenas.h"
+#include "graph/thread_priority.h"
 #include "http/access_control.h"
 
 namespace spantree {
@@ -18,7 +20,7 @@ using boost::system::error_code;
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr size_t kHeaderReadBytes = 4 << 10;
 constexpr size_t kBodyReadBytes = 64 << 10;
-// Only an idempotent request, which is safe to refuse after it has run, has such a response.
+// A smaller response fits into the socket's buffers.
 constexpr size_t kMinRefusableResponseBytes = 64 << 10;
 // Connections above the limit that get an error response. Further ones are closed at once.
 constexpr size_t kMaxExcessConnections = 64;
@@ -27,10 +29,6 @@ constexpr auto kLingerTimeout = std::chrono::seconds(2);
 bool IsMalformedRequest(error_code error) {
   return error.category() == make_error_code(http::error::bad_method).category() &&
          error != http::error::end_of_stream;
-}
-
-std::string_view GetRouteMethod(const http::request_header<>& header) {
-  return header.method() == http::verb::head ? "GET" : header.method_string();
 }
 
 Error DescribeLimit(size_t limit, std::string_view unit) {
@@ -73,15 +71,42 @@ void Connection::Start() {
 }
 
 std::optional<Error> Connection::ReserveBytes(size_t byte_count) {
+  if (is_excess_reader_ && byte_count >= kMinRefusableResponseBytes) return DescribeReaderLimit();
   const size_t limit = context_.options.max_buffered_bytes;
   // A result of any size has to succeed on an idle node.
-  if (result_reservation_.TryResize(std::min(byte_count, limit / 2))) return std::nullopt;
+  if (result_reservation_->TryResize(std::min(byte_count, limit / 2))) return std::nullopt;
   return DescribeLimit(limit, "buffered bytes");
 }
 
 std::optional<Error> Connection::ReserveStream() {
+  if (is_excess_reader_) return DescribeReaderLimit();
   if (stream_reservation_.TryResize(1)) return std::nullopt;
   return DescribeLimit(context_.options.max_streams, "watches and exports");
+}
+
+void Connection::StartReservations(RequestClass request_class) {
+  request_class_ = request_class;
+  const auto index = static_cast<size_t>(request_class);
+  for (std::optional<Reservation>* reservation : {&body_reservation_, &result_reservation_}) {
+    reservation->emplace(context_.counters.buffered_bytes[index],
+                         client_gauges_->buffered_bytes[index],
+                         context_.options.max_buffered_bytes);
+  }
+  is_excess_reader_ = !reader_reservation_.TryResize(request_class == RequestClass::kWrite ? 0 : 1);
+  keep_alive_ = keep_alive_ && !is_excess_reader_;
+}
+
+Error Connection::DescribeReaderLimit() const {
+  return DescribeLimit(max_reader_connections_, "connections of readers");
+}
+
+void Connection::PostBulkWork(Task task) {
+  asio::post(context_.bulk_pools[static_cast<size_t>(request_class_)],
+             [task = std::move(task), is_stream = request_class_ == RequestClass::kStream] {
+               RegisterMallocArena();
+               if (is_stream && !GetBackgroundThreadFlag()) MoveThreadToBackground();
+               task();
+             });
 }
 
 std::optional<Error> Connection::CheckRunning() const {
@@ -129,8 +154,8 @@ Awaitable<> Connection::ServeRequests() {
   }
   while (is_open) {
     is_open = co_await ServeRequest();
-    body_reservation_.TryResize(0);
-    result_reservation_.TryResize(0);
+    body_reservation_.reset();
+    result_reservation_.reset();
     stream_reservation_.TryResize(0);
     active_request_.reset();
     deadline_ = Clock::now() + context_.options.idle_timeout;
@@ -175,7 +200,7 @@ Awaitable<bool> Connection::ServeRequest() {
   if (!parser.is_done()) error = co_await ReadBody(parser);
   if (IsMalformedRequest(error)) co_return co_await RejectRequest(DescribeReadError(error));
   if (error) co_return false;
-  body_reservation_.TryResize(message.body().size());
+  body_reservation_->TryResize(message.body().size());
 
   deadline_ = Clock::time_point::max();
   std::optional<Response> response = co_await RunHandler(message, std::move(*target));
@@ -187,7 +212,7 @@ HandlerResult Connection::RunHandler(Parser::value_type& message, RequestTarget 
                   std::move(message.body())};
   const Clock::time_point start_time = Clock::now();
   try {
-    auto response = co_await RouteRequest(*this, GetRouteMethod(message), request);
+    auto response = co_await RouteRequest(*this, message.method_string(), request);
     if (response && request.route_index) {
       context_.counters.request_durations[*request.route_index].RecordDuration(
           std::chrono::ceil<Duration>(Clock::now() - start_time));
@@ -221,8 +246,9 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
   const http::request_header<>& header = parser.get();
   RequestTarget target(header.target());
   const AccessHeaders access_headers{header[http::field::host], header[http::field::origin],
-                                     header["Sec-Fetch-Site"], header[http::field::authorization]};
-  const Access access = GetRequiredAccess(GetRouteMethod(header), target);
+                                     header["Sec-Fetch-Site"], header["X-Requested-With"],
+                                     header[http::field::authorization]};
+  const auto [access, request_class] = GetRoutePolicy(header.method_string(), target);
   if (const auto error = CheckAccess(options, access, access_headers)) return *error;
   authorization_ = access_headers.authorization;
   // Beast ignores other encodings, and would parse the body as the next request.
@@ -230,10 +256,11 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
     throw InputError(fmt::format("Transfer-Encoding {} is not supported; expected chunked",
                                  QuoteValue(header[http::field::transfer_encoding])));
   }
+  StartReservations(request_class);
   if (parser.is_done()) return target;
   // Otherwise a client without a token could occupy the buffers.
   if (access == Access::kPublic) return Error{wire::INVALID_ARGUMENT, "this path takes no body"};
-  if (!body_reservation_.TryResize(parser.content_length().value_or(options.max_body_bytes))) {
+  if (!body_reservation_->TryResize(parser.content_length().value_or(options.max_body_bytes))) {
     return DescribeLimit(options.max_buffered_bytes, "buffered bytes");
   }
   return target;
@@ -242,7 +269,9 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
 }
 
 Awaitable<error_code> Connection::ReadBody(Parser& parser) {
-  if (boost::iequals(parser.get()[http::field::expect], "100-continue")) {
+  // An HTTP/1.0 client would take it for the final response.
+  if (parser.get().version() >= 11 &&
+      boost::iequals(parser.get()[http::field::expect], "100-continue")) {
     const std::array<std::string_view, 3> buffers = {"HTTP/1.1 100 Continue\r\n\r\n"};
     co_await WriteBuffers(buffers);
   }
@@ -273,7 +302,9 @@ Awaitable<bool> Connection::FinishRequest(std::optional<Response> response) {
   }
   keep_alive_ = keep_alive_ && !context_.is_draining;
   if (!response) co_return keep_alive_;
-  if (response->body.size() >= kMinRefusableResponseBytes) {
+  // A write has taken effect, so it cannot be refused any more.
+  if (request_class_ != RequestClass::kWrite &&
+      response->body.size() >= kMinRefusableResponseBytes) {
     if (const auto error = ReserveBytes(response->body.size()))
       response = MakeErrorResponse(*error);
   }

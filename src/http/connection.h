@@ -39,11 +39,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<bool> WriteChunk(std::string_view data);
   Awaitable<> FinishStream();
   bool IsPeerConnected();
+  void SetResetOnClose(bool sends_reset);
 
   // Calls `method` of the Api on its thread, with `arguments` and a callback for the result.
   template <class Value, class Method, class... Arguments>
   Awaitable<Result<Value>> CallApi(Method method, Arguments... arguments) {
-    auto call = std::bind_front(method, &context_.api, std::move(arguments)...);
+    auto call = std::bind_front(std::move(method), &context_.api, std::move(arguments)...);
     return event_loop_.AwaitCallback<Value>(
         [this, call = std::move(call)](Callback<Value> callback) mutable {
           context_.post_to_api([call = std::move(call), callback = std::move(callback)]() mutable {
@@ -52,7 +53,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
         });
   }
 
-  // Returns work(), or its InputError as INVALID_ARGUMENT. If `is_bulk`, it runs on the bulk pool.
+  // Returns work(), or its InputError as INVALID_ARGUMENT. If `is_bulk`, it runs on a bulk pool.
   // It may capture by reference: the pool stops before a coroutine is destroyed.
   template <class Value, class Work>
   Awaitable<Result<Value>> RunWork(bool is_bulk, Work work) {
@@ -65,8 +66,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     };
     if (!is_bulk) co_return run();
     auto start = [&](Callback<Value> callback) {
-      boost::asio::post(context_.bulk_pool,
-                        [&run, callback = std::move(callback)] { callback(run()); });
+      PostBulkWork([&run, callback = std::move(callback)] { callback(run()); });
     };
     co_return co_await event_loop_.AwaitCallback<Value>(start, /*has_timeout=*/false);
   }
@@ -76,6 +76,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   using Clock = std::chrono::steady_clock;
   using Parser = boost::beast::http::request_parser<boost::beast::http::string_body>;
+
+  void PostBulkWork(Task task);
+  void StartReservations(RequestClass request_class);
+  Error DescribeReaderLimit() const;
 
   Awaitable<> ServeRequests();
   // These return whether the connection can serve another request.
@@ -95,7 +99,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<bool> WriteBuffers(std::array<std::string_view, 3> buffers);
   void FormatHeader(const Response& response, std::optional<size_t> content_length);
   void WatchDeadline();
-  void SetResetOnClose(bool sends_reset);
   void CloseSocket();
 
   ServerContext& context_;
@@ -104,6 +107,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Reservation connection_reservation_{context_.counters.connection_count,
                                       client_gauges_->connection_count,
                                       context_.options.max_connections};
+  // Readers leave a quarter of the connections to writers.
+  const size_t max_reader_connections_ =
+      context_.options.max_connections - context_.options.max_connections / 4;
+  Reservation reader_reservation_{context_.counters.reader_connection_count,
+                                  client_gauges_->reader_connection_count, max_reader_connections_};
   std::optional<ScopedCount> excess_connection_;
   SocketStream stream_;
   boost::beast::flat_buffer read_buffer_;
@@ -113,10 +121,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point deadline_ = Clock::time_point::max();
 
   // Of the current request.
-  Reservation body_reservation_{context_.counters.buffered_bytes, client_gauges_->buffered_bytes,
-                                context_.options.max_buffered_bytes};
-  Reservation result_reservation_{context_.counters.buffered_bytes, client_gauges_->buffered_bytes,
-                                  context_.options.max_buffered_bytes};
+  RequestClass request_class_ = RequestClass::kQuery;
+  // Above the readers' limit. It gets only a small response, after which the connection closes.
+  bool is_excess_reader_ = false;
+  std::optional<Reservation> body_reservation_;
+  std::optional<Reservation> result_reservation_;
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;

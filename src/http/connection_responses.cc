@@ -50,9 +50,11 @@ Awaitable<bool> Connection::StartStream(std::string_view content_type, Version v
     // Only a reset marks the body as truncated. The kernel also sends it if the process dies.
     SetResetOnClose(is_streaming_);
   }
-  FormatHeader({.content_type = content_type,
-                .extra_headers = fmt::format("Spantree-Version: {}\r\n", version)},
-               std::nullopt);
+  // Without X-Accel-Buffering, nginx holds a line back until its buffer is full.
+  FormatHeader(
+      {.content_type = content_type,
+       .extra_headers = fmt::format("Spantree-Version: {}\r\nX-Accel-Buffering: no\r\n", version)},
+      std::nullopt);
   const std::array<std::string_view, 3> buffers = {header_text_};
   const bool is_written = co_await WriteBuffers(buffers);
   co_return (is_written && is_streaming_);

@@ -12,6 +12,7 @@
 #include <optional>
 #include <thread>
 
+#include "graph/malloc_arenas.h"
 #include "io/result.h"
 #include "io/runtime.h"
 
@@ -25,7 +26,11 @@ inline constexpr auto kAwaitTuple = boost::asio::as_tuple(boost::asio::use_await
 
 class EventLoop {
  public:
-  EventLoop() : thread_([this] { io_context_.run(); }) {}
+  EventLoop()
+      : thread_([this] {
+          RegisterMallocArena();
+          io_context_.run();
+        }) {}
   // Destroys the suspended coroutines.
   ~EventLoop() { Stop(); }
 

@@ -25,8 +25,10 @@ struct HttpServerOptions {
   size_t max_connections = std::min<size_t>(4096, GetDescriptorLimit() / 2);
   size_t max_streams = 256;
   size_t max_body_bytes = 32 << 20;
-  // The bodies, results and responses of all requests in progress.
+  // The bodies, results and responses of the requests in progress, per RequestClass.
   size_t max_buffered_bytes = 256 << 20;
+  // The tree changes that watches are sending; more than a forest replica's default history.
+  size_t max_change_bytes = 128 << 20;
   // Between two requests.
   Duration idle_timeout = std::chrono::seconds(60);
   // For a header that has begun; for the first one and the TLS handshake, since the connection.

@@ -29,8 +29,10 @@ class HttpServer::Listener {
   ~Listener() {
     accepting_loop_.Stop();
     for (EventLoop& event_loop : event_loops_) event_loop.Stop();
-    context_.bulk_pool.stop();
-    context_.bulk_pool.join();
+    for (boost::asio::thread_pool& pool : context_.bulk_pools) {
+      pool.stop();
+      pool.join();
+    }
   }
 
   uint16_t port() const { return port_; }

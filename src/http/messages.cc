@@ -98,10 +98,11 @@ Error ConvertToPublicError(Error error) {
 
 Response MakeErrorResponse(const Error& error) {
   const Error public_error = ConvertToPublicError(error);
-  return {
-      .body = FormatError(public_error),
-      .status = GetHttpStatus(public_error.code),
-      .extra_headers = error.code == wire::UNAUTHENTICATED ? "WWW-Authenticate: Bearer\r\n" : ""};
+  Response response{.body = FormatError(public_error), .status = GetHttpStatus(public_error.code)};
+  if (response.status == 401) response.extra_headers = "WWW-Authenticate: Bearer\r\n";
+  if (response.status == 429 || response.status == 503)
+    response.extra_headers = "Retry-After: 1\r\n";
+  return response;
 }
 
 }  // namespace spantree

@@ -95,10 +95,11 @@ class MetricsWriter {
   std::map<std::string, std::string> families_;
 };
 
-void AddHttpMetrics(const HttpCounters& counters, MetricsWriter& writer) {
+void AddHttpMetrics(const HttpCounters& counters, uint64_t change_bytes, MetricsWriter& writer) {
+  uint64_t buffered_bytes = change_bytes;
+  for (const auto& byte_count : counters.buffered_bytes) buffered_bytes += byte_count;
   writer.AddSample("http_connections", "Open client connections.", counters.connection_count);
-  writer.AddSample("http_buffered_bytes", "Memory of the requests in progress.",
-                   counters.buffered_bytes);
+  writer.AddSample("http_buffered_bytes", "Memory of the requests in progress.", buffered_bytes);
   writer.AddSample("http_acknowledged_updates_total", "Updates that this node has acknowledged.",
                    counters.acknowledged_update_count);
   constexpr std::string_view kQueryHelp = "Queries, answered on the HTTP thread or forwarded.";
@@ -166,10 +167,11 @@ void AddClusterMetrics(const ClusterStatus& status, MetricsWriter& writer) {
 
 }  // namespace
 
-std::string FormatMetrics(const HttpCounters& counters, const TlsContext& tls,
-                          const NodeStatus& node, const ClusterStatus* cluster) {
+std::string FormatMetrics(const HttpCounters& counters, uint64_t change_bytes,
+                          const TlsContext& tls, const NodeStatus& node,
+                          const ClusterStatus* cluster) {
   MetricsWriter writer;
-  AddHttpMetrics(counters, writer);
+  AddHttpMetrics(counters, change_bytes, writer);
   writer.AddSample(
       "node_certificate_remaining_seconds",
       "Time until this node's certificate or an issuer of it expires; infinite without TLS.",

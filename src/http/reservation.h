@@ -1,15 +1,22 @@
 // Accounts for the resources that docs/limits.md bounds, per node and per client IP address.
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <cstddef>
 #include <cstdint>
 
 namespace spantree {
 
+// Each class has its own buffered bytes and threads, so that it cannot block another.
+enum class RequestClass : uint8_t { kWrite, kQuery, kStream };
+inline constexpr size_t kRequestClassCount = 3;
+
 struct ResourceGauges {
   std::atomic<uint64_t> connection_count = 0;
+  std::atomic<uint64_t> reader_connection_count = 0;  // Their latest request is not a write.
   std::atomic<uint64_t> stream_count = 0;
-  std::atomic<uint64_t> buffered_bytes = 0;
+  std::array<std::atomic<uint64_t>, kRequestClassCount> buffered_bytes{};
 };
 
 // Holds an amount of one resource until it is destroyed.

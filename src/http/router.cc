@@ -85,12 +85,24 @@ std::optional<std::string_view> MatchPath(std::string_view pattern, std::string_
   return path.substr(begin, end - begin);
 }
 
+// HAProxy checks health with OPTIONS by default.
+bool AcceptsMethod(const Route& route, std::string_view method) {
+  const bool is_like_get =
+      method == "HEAD" || (method == "OPTIONS" && route.access == Access::kPublic);
+  return route.method == (is_like_get ? "GET" : method);
+}
+
+RequestClass ClassifyRoute(const Route& route) {
+  if (route.handle == HandleExport || route.handle == HandleWatch) return RequestClass::kStream;
+  return route.access == Access::kWrite ? RequestClass::kWrite : RequestClass::kQuery;
+}
+
 // Returns a route with another method only if the path has none with `method`.
 const Route* FindRoute(std::string_view method, std::string_view path) {
   const Route* other_route = nullptr;
   for (const Route& route : kRoutes) {
     if (!MatchPath(route.path, path)) continue;
-    if (method == route.method) return &route;
+    if (AcceptsMethod(route, method)) return &route;
     if (other_route == nullptr) other_route = &route;
   }
   return other_route;
@@ -118,9 +130,9 @@ Response DescribeWrongMethod(const Route& route, std::string_view method) {
 
 HandlerResult ReturnResponse(Response response) { co_return response; }
 
-Access GetRequiredAccess(std::string_view method, const RequestTarget& target) {
+RoutePolicy GetRoutePolicy(std::string_view method, const RequestTarget& target) {
   const Route* route = FindRoute(method, target.path());
-  return route != nullptr ? route->access : Access::kRead;
+  return route != nullptr ? RoutePolicy{route->access, ClassifyRoute(*route)} : RoutePolicy();
 }
 
 std::vector<RouteName> ListRoutes() {
@@ -133,7 +145,7 @@ std::vector<RouteName> ListRoutes() {
 HandlerResult RouteRequest(Connection& connection, std::string_view method, Request& request) {
   const Route* route = FindRoute(method, request.target.path());
   if (route == nullptr) return ReturnResponse(DescribeUnknownPath(request.target.path()));
-  if (method != route->method) return ReturnResponse(DescribeWrongMethod(*route, method));
+  if (!AcceptsMethod(*route, method)) return ReturnResponse(DescribeWrongMethod(*route, method));
   request.route_index = route - kRoutes.data();
   request.target.CheckParameters(route->parameter_names);
   request.path_argument = *MatchPath(route->path, request.target.path());

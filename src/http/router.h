@@ -3,6 +3,7 @@
 
 #include "http/event_loop.h"
 #include "http/messages.h"
+#include "http/reservation.h"
 #include "security/access.h"
 
 namespace spantree {
@@ -16,8 +17,13 @@ using HandlerResult = Awaitable<std::optional<Response>>;
 // For a handler that is not a coroutine itself.
 HandlerResult ReturnResponse(Response response);
 
-// Of the route that RouteRequest selects; kRead if there is none.
-Access GetRequiredAccess(std::string_view method, const RequestTarget& target);
+struct RoutePolicy {
+  Access access = Access::kRead;
+  RequestClass request_class = RequestClass::kQuery;
+};
+
+// Of the route that RouteRequest selects; the default if there is none.
+RoutePolicy GetRoutePolicy(std::string_view method, const RequestTarget& target);
 
 HandlerResult RouteRequest(Connection& connection, std::string_view method, Request& request);
 

@@ -5,6 +5,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <utility>
 
+#include "http/change_cache.h"
 #include "http/http_counters.h"
 #include "http/http_options.h"
 
@@ -17,8 +18,15 @@ struct ServerContext {
   LocalQueryFunction try_answer_locally;
   HttpCounters counters;
   std::atomic<bool> is_draining = false;
-  // Parses and encodes large messages, so that small requests do not wait behind them.
-  boost::asio::thread_pool bulk_pool{options.thread_count};
+  // Used on the Api's thread, whose callbacks may outlive the server.
+  std::shared_ptr<ChangeCache> change_cache =
+      std::make_shared<ChangeCache>(options.max_change_bytes);
+  // They parse and encode large messages, so that small requests do not wait behind them. Indexed
+  // by RequestClass. The streams' threads also bound the load that streams put on the event loops.
+  std::array<boost::asio::thread_pool, kRequestClassCount> bulk_pools = {
+      boost::asio::thread_pool(options.thread_count),
+      boost::asio::thread_pool(options.thread_count),
+      boost::asio::thread_pool((options.thread_count + 1) / 2)};
 };
 
 }  // namespace spantree

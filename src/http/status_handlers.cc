@@ -77,8 +77,8 @@ HandlerResult HandleMetrics(Connection& connection, Request&) {
   const auto node = co_await connection.CallApi<NodeStatus>(&Api::GetNodeStatus);
   if (!node) co_return MakeErrorResponse(node.error());
   const ServerContext& context = connection.context();
-  co_return Response{.body = FormatMetrics(context.counters, context.options.tls, *node,
-                                           status ? &*status : nullptr),
+  co_return Response{.body = FormatMetrics(context.counters, context.change_cache->GetByteCount(),
+                                           context.options.tls, *node, status ? &*status : nullptr),
                      .content_type = "text/plain; version=0.0.4"};
 }
 

@@ -6,37 +6,36 @@
 namespace spantree {
 namespace {
 
-using Changes = std::vector<TreeChange>;
-
-constexpr size_t kMinBulkLinkCount = 2048;
+// Formatting fewer links takes less time than passing them to another thread.
+constexpr size_t kMinBulkLinkCount = 128;
 // A Link and its text.
 constexpr size_t kBytesPerLink = 160;
+// The text that a watch holds while it waits for its client.
+constexpr size_t kWatchChunkBytes = 128 << 10;
 constexpr auto kWatchRetryInterval = std::chrono::milliseconds(100);
 
-size_t CountLinks(const Changes& changes) {
+size_t CountLinks(const SharedChanges& changes) {
   size_t link_count = 0;
-  for (const TreeChange& change : changes) {
-    link_count += change.added.size() + change.removed.size();
+  for (const SharedChange& change : changes) {
+    link_count += change->added.size() + change->removed.size();
   }
   return link_count;
 }
 
-Awaitable<Result<Changes>> ReadChanges(Connection& connection, Version from_version) {
-  connection.ReserveBytes(0);
-  Result<Changes> changes = co_await connection.CallApi<Changes>(&Api::ReadChanges, from_version);
-  const size_t link_count = changes ? CountLinks(*changes) + changes->size() : 0;
-  if (const auto error = connection.ReserveBytes(link_count * kBytesPerLink)) co_return *error;
-  co_return changes;
+Awaitable<Result<SharedChanges>> ReadChanges(Connection& connection, Version from_version) {
+  return connection.CallApi<SharedChanges>(
+      std::bind_front(&ChangeCache::ReadChanges, connection.context().change_cache), from_version);
 }
 
-Awaitable<Result<Changes>> ReadChangesWithRetries(Connection& connection, Version from_version) {
+Awaitable<Result<SharedChanges>> ReadChangesWithRetries(Connection& connection,
+                                                        Version from_version) {
   boost::asio::steady_timer timer(co_await boost::asio::this_coro::executor);
   const auto deadline =
       std::chrono::steady_clock::now() + connection.context().options.watch_retry_timeout;
   for (;;) {
     if (const auto error = connection.CheckRunning()) co_return *error;
     if (const auto error = connection.RecheckToken()) co_return *error;
-    Result<Changes> changes = co_await ReadChanges(connection, from_version);
+    Result<SharedChanges> changes = co_await ReadChanges(connection, from_version);
     if (changes) co_return changes;
     const wire::ErrorCode code = ConvertToPublicError(changes.error()).code;
     timer.expires_after(kWatchRetryInterval);
@@ -58,17 +57,39 @@ Awaitable<Result<Version>> FindStartVersion(Connection& connection, const Reques
   co_return results->version;
 }
 
-Awaitable<Result<std::string>> FormatChanges(Connection& connection, const Changes& changes,
-                                             std::optional<size_t> max_link_count) {
-  return connection.RunWork<std::string>(
-      CountLinks(changes) >= kMinBulkLinkCount, [&changes, max_link_count] {
-        std::string lines;
-        for (const TreeChange& change : changes) {
-          lines += max_link_count ? FormatTreeChangeSample(change, *max_link_count)
-                                  : FormatTreeChange(change);
-        }
-        return lines;
-      });
+// Returns whether the stream is still open, or an error that occurred between two lines.
+Awaitable<Result<bool>> WriteChanges(Connection& connection, const SharedChanges& changes,
+                                     std::optional<size_t> max_link_count, bool inserts_names) {
+  // Bounds the time for which a slow client keeps `changes` in memory.
+  const auto deadline =
+      std::chrono::steady_clock::now() + connection.context().options.chunk_timeout;
+  const bool is_bulk = CountLinks(changes) + changes.size() >= kMinBulkLinkCount;
+  size_t index = 0;
+  std::optional<TreeChangeFormatter> formatter;
+  const auto format_chunk = [&] {
+    std::string text;
+    if (is_bulk) text.reserve(kWatchChunkBytes + kWatchChunkBytes / 64);
+    while (index < changes.size() && text.size() < kWatchChunkBytes) {
+      if (!formatter) formatter.emplace(*changes[index], max_link_count);
+      if (!formatter->AppendPart(kWatchChunkBytes, text)) break;
+      formatter.reset();
+      ++index;
+    }
+    return text;
+  };
+  while (index < changes.size()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      connection.SetResetOnClose(true);
+      co_return false;
+    }
+    const bool is_inside_line = formatter.has_value();
+    Result<std::string> text = co_await connection.RunWork<std::string>(is_bulk, format_chunk);
+    if (inserts_names) text = co_await InsertStoredNames(connection, std::move(*text));
+    if (!text) co_return is_inside_line ? Result<bool>(false) : text.error();
+    const bool is_written = co_await connection.WriteChunk(*text);
+    if (!is_written) co_return false;
+  }
+  co_return true;
 }
 
 }  // namespace
@@ -78,8 +99,12 @@ HandlerResult HandleExport(Connection& connection, Request& request) {
   const auto min_version = request.target.FindUnsigned<Version>("min_version");
   auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
   if (!page) co_return MakeErrorResponse(page.error());
+  // No later page is larger.
+  if (const auto error = connection.ReserveBytes(page->links.size() * kBytesPerLink)) {
+    co_return MakeErrorResponse(*error);
+  }
 
-  bool is_open = co_await connection.StartStream("text/csv", page->version);
+  bool is_open = co_await connection.StartStream("text/csv; charset=utf-8", page->version);
   std::string text(kGraphCsvHeader);
   while (is_open && page) {
     std::vector<SiteId> named_sites;
@@ -108,27 +133,25 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
   const Result<Version> start_version = co_await FindStartVersion(connection, request.target);
   if (!start_version) co_return MakeErrorResponse(start_version.error());
   Version version = *start_version;
-  Result<Changes> changes = co_await ReadChanges(connection, version);
+  Result<SharedChanges> changes = co_await ReadChanges(connection, version);
   if (!changes) co_return MakeErrorResponse(changes.error());
 
   bool is_open = co_await connection.StartStream("application/x-ndjson", version);
   while (is_open && changes) {
-    Result<std::string> lines = co_await FormatChanges(connection, *changes, max_link_count);
-    if (request.target.GetFlag("names")) lines = co_await InsertStoredNames(connection, *lines);
-    if (!lines) {
-      changes = lines.error();
-      break;
-    }
     if (!changes->empty()) {
-      version = changes->back().version;
+      const Result<bool> outcome = co_await WriteChanges(connection, *changes, max_link_count,
+                                                         request.target.GetFlag("names"));
+      if (!outcome) {
+        changes = outcome.error();
+        break;
+      }
+      is_open = *outcome;
+      version = changes->back()->version;
+      changes->clear();
     } else if (has_heartbeat) {
-      *lines = "\n";
+      is_open = co_await connection.WriteChunk("\n");
     }
-    is_open = co_await connection.WriteChunk(*lines);
     is_open = is_open && connection.IsPeerConnected();
-    // The next read releases their reservation.
-    changes->clear();
-    std::string().swap(*lines);
     if (is_open) changes = co_await ReadChangesWithRetries(connection, version);
   }
   if (is_open) {

@@ -92,5 +92,29 @@ TEST(JsonTest, ResponsesRoundTrip) {
             wire::HISTORY_TRUNCATED);
 }
 
+TEST(TreeChangeFormatterTest, PartsOfAnySizeFormTheSameLine) {
+  const TreeChange change{
+      Version(1), Version(2), {{LinkId(3)}, {LinkId(1)}}, {{LinkId(4)}, {LinkId(1)}, {LinkId(2)}}};
+  for (const std::optional<size_t> max_link_count : {std::optional<size_t>(), {3}, {0}}) {
+    TreeChange expected = change;
+    const auto is_omitted = [&](const Link& link) {
+      return link.id.value >= max_link_count.value_or(5);
+    };
+    std::erase_if(expected.removed, is_omitted);
+    std::erase_if(expected.added, is_omitted);
+    for (size_t max_bytes = 1; max_bytes < 400; ++max_bytes) {
+      TreeChangeFormatter formatter(change, max_link_count);
+      std::string line;
+      for (bool is_complete = false; !is_complete;) {
+        std::string part;
+        is_complete = formatter.AppendPart(max_bytes, part);
+        ASSERT_LT(part.size(), max_bytes + 100);
+        line += part;
+      }
+      ASSERT_TRUE(*ParseWatchLine(line) == expected) << line;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace spantree

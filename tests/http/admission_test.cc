@@ -1,9 +1,11 @@
 // Access control, the limits of docs/limits.md, and draining.
 #include <gmock/gmock.h>
 
+#include <latch>
 #include <list>
 #include <thread>
 
+#include "format/json_responses.h"
 #include "http/fake_api.h"
 #include "http/raw_connection.h"
 
@@ -27,6 +29,17 @@ std::string AnnounceBody(RawConnection& connection, size_t byte_count,
 std::string GetStatusCode(const HttpServer& server, std::string_view request_line,
                           std::string_view headers) {
   return RawConnection(server).Call(request_line, "", headers).substr(0, 3);
+}
+
+// Each has received the start of its response, and reads nothing.
+std::list<RawConnection> StallReaders(const HttpServer& server, size_t reader_count,
+                                      std::string_view request_line) {
+  std::list<RawConnection> readers;
+  while (readers.size() < reader_count) {
+    readers.emplace_back(server).SendRequest(request_line);
+    readers.back().WaitUntilReadable();
+  }
+  return readers;
 }
 
 class AdmissionTest : public testing::Test {
@@ -86,6 +99,11 @@ TEST_F(AdmissionTest, RefusesOtherOriginsAndUnknownDomainNames) {
       {"Host: localhost:80\r\nOrigin: http://localhost:81", "403"},
       {"Host: localhost:80\r\nOrigin: http://a.localhost:80", "403"},
       {"Host: localhost:80\r\nOrigin: null", "403"},
+      {"Host: node\r\nOrigin: https://proxy.example.org\r\nSec-Fetch-Site: same-origin", "200"},
+      {"Host: node\r\nOrigin: http://db.example.com\r\nX-Requested-With: fetch", "200"},
+      {"Host: node\r\nOrigin: http://db.example.com", "403"},
+      {"Host: node\r\nOrigin: http://example.org\r\nX-Requested-With: fetch", "403"},
+      {"Host: node\r\nOrigin: http://b\r\nX-Requested-With: a\r\nSec-Fetch-Site: same-site", "403"},
       {"Host: localhost:80\r\nSec-Fetch-Site: cross-site", "403"},
       {"Host: localhost:80\r\nSec-Fetch-Site: same-site", "403"},
       {"Host: example.org:80\r\nOrigin: http://example.org:80", "403"},
@@ -97,6 +115,9 @@ TEST_F(AdmissionTest, RefusesOtherOriginsAndUnknownDomainNames) {
     }
   }
   EXPECT_EQ(GetStatusCode(*server, "GET /healthz", "Sec-Fetch-Site: cross-site\r\n"), "200");
+  EXPECT_EQ(
+      GetStatusCode(*server, "GET /console/main.js", "Host: node\r\nOrigin: http://proxy\r\n"),
+      "200");
 }
 
 TEST_F(AdmissionTest, LimitsAHeaderThatArrivesFieldByField) {
@@ -194,16 +215,93 @@ TEST_F(AdmissionTest, ClosesAConnectionWithAnIncompleteHeader) {
 
 TEST_F(AdmissionTest, LimitsStreamsAndTheirMemory) {
   AddLargeChange();
-  const auto server = api.StartServer({.max_streams = 2, .max_buffered_bytes = 1 << 20});
+  const auto server =
+      api.StartServer({.max_streams = 3, .max_change_bytes = 1 << 20, .watch_retry_timeout = 1h});
   RawConnection blocked(*server), idle(*server), refused(*server);
-  blocked.SendRequest("GET /v1/watch?from_version=0");
-  blocked.WaitUntilReadable();
-  EXPECT_THAT(idle.Call("GET /v1/watch?from_version=0"), HasSubstr("1048576 buffered bytes"));
   idle.SendRequest("GET /v1/watch?from_version=1");
   idle.WaitUntilReadable();
+  blocked.SendRequest("GET /v1/watch?from_version=0");
+  blocked.WaitUntilReadable();
+  EXPECT_THAT(refused.Call("GET /v1/watch?from_version=0"), HasSubstr("1048576 bytes of changes"));
+
+  const auto full_server = api.StartServer({.max_streams = 2});
+  const std::list<RawConnection> watchers =
+      StallReaders(*full_server, 2, "GET /v1/watch?from_version=0");
   for (const char* line : {"GET /v1/watch", "GET /v1/tree/links"}) {
-    EXPECT_THAT(refused.Call(line), AllOf(StartsWith("429"), HasSubstr("2 watches and exports")));
+    EXPECT_THAT(RawConnection(*full_server).Call(line),
+                AllOf(StartsWith("429"), HasSubstr("2 watches and exports")));
   }
+}
+
+TEST_F(AdmissionTest, StalledWatchersShareOneCopyOfAChangeAndReceiveAllOfIt) {
+  AddLargeChange();
+  const auto server = api.StartServer();
+  std::list<RawConnection> watchers = StallReaders(*server, 20, "GET /v1/watch?from_version=0");
+  EXPECT_THAT(RawConnection(*server).Call("GET /metrics"),
+              testing::ContainsRegex("buffered_bytes 800[0-9]{4}\n"));
+  api.FailCalls("ReadChanges", wire::HISTORY_TRUNCATED);
+  const std::string expected = "200 " + FormatTreeChange(api.GetState().changes[0]) +
+                               FormatError({wire::HISTORY_TRUNCATED, "injected"});
+  EXPECT_TRUE(watchers.front().Receive() == expected);
+  EXPECT_TRUE(watchers.back().Receive() == expected);
+}
+
+TEST_F(AdmissionTest, ReadersThatExhaustTheirBytesLeaveThoseOfWriters) {
+  api.Modify([](FakeApi::State& state) {
+    state.links_per_page = SIZE_MAX;
+    const SiteId site(UINT64_MAX);
+    for (LinkId id(1); id <= LinkId(250'000); id = id + 1) state.links[id] = {id, site, site};
+  });
+  const auto server = api.StartServer({.max_buffered_bytes = 400});
+  const std::list<RawConnection> exporters = StallReaders(*server, 1, "GET /v1/tree/links");
+  EXPECT_THAT(RawConnection(*server).Call("GET /v1/tree/links").substr(0, 200),
+              HasSubstr("400 buffered bytes"));
+  RawConnection reader(*server), refused_reader(*server), writer(*server);
+  EXPECT_EQ(AnnounceBody(reader, 300, "POST /v1/queries"), "100 ");
+  EXPECT_THAT(AnnounceBody(refused_reader, 1, "POST /v1/queries"), StartsWith("429"));
+  EXPECT_EQ(AnnounceBody(writer, 300), "100 ");
+}
+
+TEST_F(AdmissionTest, ReadersLeaveConnectionsToWriters) {
+  // One address may have 12 connections, 9 of them for reading.
+  const auto server = api.StartServer({.max_connections = 16});
+  const std::list<RawConnection> readers = StallReaders(*server, 9, "GET /v1/tree");
+  RawConnection excess_reader(*server), excess_watcher(*server), writer(*server);
+  EXPECT_THAT(excess_reader.Call("GET /v1/tree"), StartsWith("200"));
+  ASSERT_EQ(excess_reader.GetHeader("Connection"), "close");
+  EXPECT_THAT(excess_watcher.Call("GET /v1/watch"), HasSubstr("12 connections of readers"));
+  EXPECT_EQ(excess_watcher.Receive(), "end of stream");
+  EXPECT_THAT(writer.Call("POST /v1/updates", kUpdate), StartsWith("200"));
+  EXPECT_EQ(writer.GetHeader("Connection"), "keep-alive");
+}
+
+TEST_F(AdmissionTest, LargeWriteDoesNotWaitForTheThreadsOfQueries) {
+  std::latch query_started(1), write_finished(1);
+  const auto server = api.StartServer({}, [&](std::span<const Query>, Version) {
+    query_started.count_down();
+    write_finished.wait();
+    return QueryResults();
+  });
+  std::string json = R"({"queries":[{"type":"total"})";
+  std::string csv(kUpdate);
+  for (int index = 0; index < 10'000; ++index) {
+    json += R"(,{"type":"total"})";
+    csv += "delete,1\n";
+  }
+  RawConnection reader(*server);
+  reader.SendRequest("POST /v1/queries?min_version=0", json + "]}");
+  query_started.wait();
+  EXPECT_THAT(RawConnection(*server).Call("POST /v1/updates", csv), StartsWith("200"));
+  write_finished.count_down();
+  EXPECT_THAT(reader.Receive(), StartsWith("200"));
+}
+
+TEST_F(AdmissionTest, StoredNamesAreNotRefusedForTheSizeOfTheirResponse) {
+  std::string json = R"({"sites":[{"name":"Aachen"})";
+  for (int index = 0; index < 2'000; ++index)
+    json += fmt::format(R"(,{{"name":"site-{}"}})", index);
+  const auto server = api.StartServer({.max_buffered_bytes = 2 * json.size()});
+  EXPECT_EQ(RawConnection(*server).Call("POST /v1/sites/add", json + "]}").substr(0, 3), "200");
 }
 
 TEST_F(AdmissionTest, DisconnectsAReaderThatStalls) {

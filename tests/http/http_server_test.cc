@@ -47,6 +47,7 @@ TEST_F(HttpServerTest, ServesTheDocumentedShapes) {
             "\n");
   EXPECT_EQ(Call("GET /v1/tree/links"), fmt::format("200 {}", kGraph));
   EXPECT_EQ(connection.GetHeader("Spantree-Version"), "4");
+  EXPECT_EQ(connection.GetHeader("Content-Type"), "text/csv; charset=utf-8");
   EXPECT_THAT(Call("GET /v1/status"), HasSubstr(R"("leader":1,"coordinator":null)"));
   EXPECT_EQ(Call("GET /healthz"), "200 {\"ready\":true,\"version\":4}\n");
 }
@@ -112,6 +113,7 @@ TEST_F(HttpServerTest, MapsErrorCodesToStatuses) {
   for (const auto& [code, status] : statuses) {
     api.FailCalls("Write", code);
     EXPECT_THAT(Call("POST /v1/updates", kGraph), StartsWith(status));
+    EXPECT_EQ(connection.GetHeader("Retry-After"), status == "429" || status == "503" ? "1" : "");
   }
   api.FailCalls("AnswerQueries", wire::TIMEOUT);
   EXPECT_THAT(Call("GET /v1/tree"), StartsWith(R"(503 {"error":{"code":"unavailable")"));
@@ -151,6 +153,22 @@ TEST_F(HttpServerTest, SupportsExpectChunksAndPipelining) {
   EXPECT_THAT(connection.Receive(), HasSubstr("first_version"));
   EXPECT_THAT(connection.Receive(), HasSubstr(R"("version":3)"));
   EXPECT_EQ(connection.Receive(), "end of stream");
+}
+
+TEST_F(HttpServerTest, Http10GetsNoInterimResponse) {
+  connection.Send(fmt::format(
+      "POST /v1/updates HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n{}",
+      kGraph.size(), kGraph));
+  EXPECT_THAT(connection.Receive(), StartsWith("200"));
+}
+
+TEST_F(HttpServerTest, OptionsReportsHealthAndGrantsNoPreflight) {
+  EXPECT_THAT(Call("OPTIONS /healthz"), StartsWith("200"));
+  api.FailCalls("CheckReadiness", wire::UNAVAILABLE);
+  EXPECT_THAT(Call("OPTIONS /healthz"), StartsWith("503"));
+  EXPECT_THAT(Call("OPTIONS /v1/tree"), StartsWith("405"));
+  EXPECT_THAT(connection.Call("OPTIONS /v1/updates", "", "Host: a\r\nOrigin: http://b\r\n"),
+              StartsWith("403"));
 }
 
 TEST_F(HttpServerTest, ParsesAChunkedBodyThatArrivesByteByByte) {

@@ -25,7 +25,7 @@ async function sendRequest(path, parameters, createSignal, body) {
     const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
       method: body ? "POST" : "GET",
       body: JSON.stringify(body),
-      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      headers: { "X-Requested-With": "fetch", ...(token && { Authorization: `Bearer ${token}` }) },
       cache: "no-store",
       signal: createSignal(),
     }).catch(() => Promise.reject(new Error("the node does not respond")));
