@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "graph/malloc_arenas.h"
 #include "graph/thread_priority.h"
 
 namespace spantree {
@@ -50,6 +51,7 @@ ComputePool::ComputePool(size_t thread_count, bool is_background) {
   sem_init(&wakeups_, /*pshared=*/0, /*value=*/0);
   for (size_t index = 0; index < thread_count; ++index) {
     std::thread([this, is_background] {
+      RegisterMallocArena();
       GetBackgroundThreadFlag() = is_background;  // For nested loops.
       while (true) WaitForJob()->RunOnPoolThread();
     }).detach();
