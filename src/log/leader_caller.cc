@@ -62,8 +62,10 @@ void LeaderCaller::HandleHint(NodeId sender, const wire::LeaderHint& hint) {
   if (!IsLogMember(members_, sender) && leader_ != sender) return;
   const bool is_from_leader = hint.term() != 0 && hint.leader() == sender;
   const bool was_silent = !leader_ || GetTime() - last_contact_time_ > kMaxSilenceBeforeWrite;
-  // Terms restart when all log members are replaced, so a live leader outranks a silent one.
-  const bool is_new_leader = hint.term() > term_ || (is_from_leader && was_silent);
+  // Terms restart when all log members are replaced, so a live leader outranks a silent one. After
+  // a forced recovery, another node can also lead the same term.
+  const bool reuses_term = hint.term() == term_ && leader_ != sender;
+  const bool is_new_leader = hint.term() > term_ || (is_from_leader && (was_silent || reuses_term));
   if (is_new_leader) {
     leader_ = hint.leader();
     term_ = hint.term();
