@@ -72,9 +72,10 @@ std::string HistoryGuard::DescribeWait(const Raft& raft) const {
                        authority_.DescribeNodes(ListLogMembers(raft.GetMembers())), obstacle);
   };
   const FailedPreVote& pre_vote = raft.failed_pre_vote();
-  if (pre_vote.is_unanimous) {
-    return describe_obstacle(obstacle_.value_or(
-        fmt::format("too many of its disks are empty or damaged: {}", kLostEntriesRemedy)));
+  if (pre_vote.has_recovery_quorum && obstacle_) return describe_obstacle(*obstacle_);
+  if (pre_vote.is_unanimous && !pre_vote.has_recovery_quorum) {
+    return describe_obstacle(
+        fmt::format("too many of its disks are empty or damaged: {}", kLostEntriesRemedy));
   }
   if (pre_vote.silent_voters.empty()) return "";
   // Former members do not answer.

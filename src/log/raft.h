@@ -34,6 +34,7 @@ struct RecoveryReview {
 struct FailedPreVote {
   std::vector<NodeId> silent_voters;
   bool is_unanimous = false;
+  bool has_recovery_quorum = false;
 };
 
 struct RaftConfig {

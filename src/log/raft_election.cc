@@ -60,6 +60,7 @@ void Raft::AdvanceElectionTimer() {
 void Raft::RecordFailedPreVote() {
   failed_pre_vote_ = {.is_unanimous = role_ == RaftRole::kPreCandidate};
   if (role_ != RaftRole::kPreCandidate) return;
+  failed_pre_vote_.has_recovery_quorum = HasRecoveryQuorum();
   for (const NodeId voter : GetMembers().voters()) {
     const auto vote = votes_.find(voter);
     if (vote == votes_.end()) failed_pre_vote_.silent_voters.push_back(voter);
