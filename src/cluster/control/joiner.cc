@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/history/census.h"
 #include "io/logging.h"
 
 namespace spantree {
@@ -114,6 +115,10 @@ void Joiner::HandleReply(Contact& contact, const Result<wire::Message>& result) 
 
   const wire::NodeInfo* entry = FindNodeByAddress(reply.placement(), request_.node().address());
   if (entry == nullptr) return;
+  // Emptying is the remedy for a superseded node, so it must not return to that history while it
+  // can hear another. The revisions of their maps are not comparable.
+  if (reply.history().has_superseded_by() && (membership_ || GetUptime() < kListeningDuration))
+    return;
   if (!membership_) rpc_.runtime().Schedule(kNewerMapTimeout, [this] { Finish(*membership_); });
   if (!membership_ || reply.placement().revision() > membership_->placement.revision()) {
     // A map that is newer than this boot is current, and the node has had no disk to lose.

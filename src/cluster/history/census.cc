@@ -7,7 +7,6 @@
 namespace spantree {
 namespace {
 
-constexpr Duration kListeningDuration = 3 * kNoticeInterval;
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxDescribedNodeCount = 16;
 

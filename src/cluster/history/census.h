@@ -17,6 +17,7 @@ namespace spantree {
 
 // Of the notices to the founding seeds and to all past and present log members.
 inline constexpr Duration kNoticeInterval = std::chrono::milliseconds(500);
+inline constexpr Duration kListeningDuration = 3 * kNoticeInterval;
 
 // Returns how many confirmed nodes must answer unless all `node_count` nodes do.
 size_t GetCensusQuorum(size_t node_count, size_t voter_count);
