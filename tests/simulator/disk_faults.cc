@@ -29,7 +29,7 @@ bool FaultInjector::FillDisk(NodeId node) {
 bool FaultInjector::FailSync(NodeId node) {
   nodes_with_disk_errors_.insert(node);
   Disk& disk = cluster_.GetMachine(node).disk();
-  const bool is_damage = random_.DrawBool() && fault_model_.TryBeginDamage(
+  const bool is_damage = random_.DrawBool() && fault_model_.TryBeginLatentDamage(
                                                    node, GetServiceKinds(cluster_.config(), node));
   disk.FailNextSync(is_damage ? SyncFailure::kDataStillCached : SyncFailure::kDataDropped);
   ScheduleUndo([this, node, &disk, is_damage] {
@@ -39,27 +39,54 @@ bool FaultInjector::FailSync(NodeId node) {
   return true;
 }
 
-bool FaultInjector::EraseDisk(NodeId node) {
-  const std::vector<ServiceKind> services = BeginDamage(node);
-  if (services.empty()) return false;
-  ReplaceDirectories(node, services, {});
-  ScheduleEndOfDamage(node);
-  return true;
-}
+bool FaultInjector::EraseDisk(NodeId node) { return TryRestoreImage(node, {}); }
 
 bool FaultInjector::RollBackDisk(NodeId node) {
   ScheduleUndo([this, node, image = cluster_.GetMachine(node).disk().TakeSnapshot()] {
-    const std::vector<ServiceKind> services = BeginDamage(node);
-    if (services.empty()) return;
-    ++cluster_.counters()["fault.old_disk.restored"];
-    ReplaceDirectories(node, services, image);
-    ScheduleEndOfDamage(node);
+    if (TryRestoreImage(node, image)) ++cluster_.counters()["fault.old_disk.restored"];
   });
   return true;
 }
 
+// The copy can predate member changes, and the nodes that have joined since.
+bool FaultInjector::RestoreEarlierCopy(NodeId node) {
+  const std::vector<DiskImage>& copies = disk_copies_[node];
+  return !copies.empty() && TryRestoreImage(node, random_.DrawElement(copies));
+}
+
+void FaultInjector::CopyDisksPeriodically() {
+  if (is_stopped_) return;
+  for (NodeId node = 0; node < cluster_.GetNodeCount(); ++node) {
+    disk_copies_[node].push_back(cluster_.GetMachine(node).disk().TakeSnapshot());
+  }
+  world_.Schedule(random_.DrawDuration(2000ms, 15'000ms), [this] { CopyDisksPeriodically(); });
+}
+
+bool FaultInjector::TryRestoreImage(NodeId node, const DiskImage& image) {
+  const std::vector<ServiceKind> services = BeginDamage(
+      node, [&](auto kinds) { return fault_model_.TryBeginRollback(node, kinds, image); });
+  if (services.empty()) return false;
+  ReplaceDirectories(node, services, image);
+  ScheduleEndOfDamage(node);
+  return true;
+}
+
+bool FaultInjector::ShortenLogFile(NodeId node) {
+  DiskImage image = cluster_.GetMachine(node).disk().TakeSnapshot();
+  DirectoryImage& files = image[ServiceKind::kLog];
+  const std::vector services = {ServiceKind::kLog};
+  if (files.empty() || !fault_model_.TryBeginDamage(node, services)) return false;
+  const auto [name, content] = random_.DrawElement(files);
+  files[name].resize(random_.DrawBetween(0, content.size()));
+  if (random_.DrawBool(0.3)) files.erase(name);
+  ReplaceDirectories(node, services, std::move(image));
+  ScheduleEndOfDamage(node);
+  return true;
+}
+
 bool FaultInjector::FlipBit(NodeId node) {
-  const std::vector<ServiceKind> services = BeginDamage(node);
+  const std::vector<ServiceKind> services =
+      BeginDamage(node, [&](auto kinds) { return fault_model_.TryBeginLatentDamage(node, kinds); });
   if (services.empty()) return false;
   nodes_with_disk_errors_.insert(node);
   for (const ServiceKind service : services)
@@ -102,11 +129,12 @@ bool FaultInjector::FormMajorityWithOldDisk(NodeId node) {
   return true;
 }
 
-std::vector<ServiceKind> FaultInjector::BeginDamage(NodeId node) {
+std::vector<ServiceKind> FaultInjector::BeginDamage(
+    NodeId node, const std::function<bool(std::span<const ServiceKind>)>& try_begin) {
   std::vector<ServiceKind> services = GetServiceKinds(cluster_.config(), node);
-  if (random_.DrawBool() && fault_model_.TryBeginDamage(node, services)) return services;
+  if (random_.DrawBool() && try_begin(services)) return services;
   services = {random_.DrawElement(services)};
-  if (services[0] == ServiceKind::kGateway || !fault_model_.TryBeginDamage(node, services)) {
+  if (!try_begin(services)) {
     return {};
   }
   return services;

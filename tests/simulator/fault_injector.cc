@@ -21,6 +21,7 @@ void FaultInjector::MonitorMachine(NodeId node) {
 void FaultInjector::Start() {
   const std::initializer_list<FaultKind> all_kinds = {
       {"crash", &FaultInjector::CrashNode},
+      {"long_outage", &FaultInjector::StopUntilReplaced},
       {"pause", &FaultInjector::PauseNode},
       {"power_loss", &FaultInjector::CutPower},
       {"power_loss_between_file_operations", &FaultInjector::CutPowerBetweenFileOperations},
@@ -38,6 +39,8 @@ void FaultInjector::Start() {
       {"failed_sync", &FaultInjector::FailSync},
       {"empty_disk", &FaultInjector::EraseDisk},
       {"old_disk", &FaultInjector::RollBackDisk},
+      {"earlier_disk_copy", &FaultInjector::RestoreEarlierCopy},
+      {"shortened_log_file", &FaultInjector::ShortenLogFile},
       {"bit_flip", &FaultInjector::FlipBit},
       {"all_forests_lost", &FaultInjector::EraseAllForests},
       {"majority_with_old_disk", &FaultInjector::FormMajorityWithOldDisk},
@@ -48,6 +51,7 @@ void FaultInjector::Start() {
     if (random_.DrawBool(enable_probability)) enabled_kinds_.push_back(kind);
   }
   max_fault_interval_ = random_.DrawElement({500ms, 1500ms, 3000ms, 5000ms});
+  CopyDisksPeriodically();
   ScheduleNextFault();
 }
 

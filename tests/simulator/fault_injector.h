@@ -32,6 +32,7 @@ class FaultInjector {
 
   // process_faults.cc
   bool CrashNode(NodeId node);
+  bool StopUntilReplaced(NodeId node);
   bool PauseNode(NodeId node);
   bool CutPower(NodeId node);
   bool CutPowerBetweenFileOperations(NodeId node);
@@ -55,11 +56,16 @@ class FaultInjector {
   bool FailSync(NodeId node);
   bool EraseDisk(NodeId node);
   bool RollBackDisk(NodeId node);
+  bool RestoreEarlierCopy(NodeId node);
   bool FlipBit(NodeId node);
+  bool ShortenLogFile(NodeId node);
   bool EraseAllForests(NodeId node);
   bool FormMajorityWithOldDisk(NodeId node);
   // Begins the damage of all directories of `node`, or of one. Returns those that may be damaged.
-  std::vector<ServiceKind> BeginDamage(NodeId node);
+  std::vector<ServiceKind> BeginDamage(
+      NodeId node, const std::function<bool(std::span<const ServiceKind>)>& try_begin);
+  bool TryRestoreImage(NodeId node, const DiskImage& image);
+  void CopyDisksPeriodically();
   // Stops `node`, and takes the directories of `services` from `image`.
   void ReplaceDirectories(NodeId node, std::span<const ServiceKind> services, DiskImage image);
   void ScheduleEndOfDamage(NodeId node);
@@ -77,6 +83,7 @@ class FaultInjector {
   bool have_faults_ended_ = false;
   uint64_t next_step_id_ = 0;
   std::map<uint64_t, Task> pending_steps_;
+  std::map<NodeId, std::vector<DiskImage>> disk_copies_;
   std::set<NodeId> nodes_with_disk_errors_;  // Only these may terminate with an IoError.
 };
 

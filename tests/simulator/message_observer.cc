@@ -52,18 +52,26 @@ void MessageObserver::ObserveEntry(const wire::LogEntry& entry) {
 }
 
 void MessageObserver::ObservePlacement(const wire::Placement& placement) {
-  if (placement.revision() > placement_revision_) {
+  if (placement.revision() > placement_revision_ ||
+      (min_replica_count_ == 0 && placement.slots_size() > 0)) {
     placement_revision_ = placement.revision();
-    has_reduced_slot_ = false;
+    min_replica_count_ = SIZE_MAX;
     for (const wire::ReplicaSet& replicas : placement.slots()) {
       // There is one slot per shard node.
       SPANTREE_CHECK(replicas.nodes_size() >= std::min(2, placement.slots_size()),
                      "a slot has replica_count={} at revision={}", replicas.nodes_size(),
                      placement.revision());
-      has_reduced_slot_ |= replicas.nodes_size() == 2;
+      min_replica_count_ = std::min<size_t>(min_replica_count_, replicas.nodes_size());
     }
   }
-  if (has_reduced_slot_) last_reduced_version_ = last_version_;
+  if (min_replica_count_ > 0) last_versions_[min_replica_count_] = last_version_;
+}
+
+size_t MessageObserver::GetMinReplicaCountSince(Version version) const {
+  for (const auto& [replica_count, last_version] : last_versions_) {
+    if (last_version >= version) return replica_count;
+  }
+  return std::max<size_t>(min_replica_count_, 1);
 }
 
 }  // namespace spantree::sim

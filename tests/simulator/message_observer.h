@@ -20,8 +20,8 @@ class MessageObserver {
   void ObservePlacement(const wire::Placement& placement);
 
   uint64_t placement_revision() const { return placement_revision_; }
-  // The last version up to which a slot has had only two replicas, if any has.
-  std::optional<Version> last_reduced_version() const { return last_reduced_version_; }
+  // Returns the fewest replicas that any slot has had from `version` on.
+  size_t GetMinReplicaCountSince(Version version) const;
   // The newest list that a leader has sent, committed or not.
   const wire::LogMembers& log_members() const { return log_members_; }
 
@@ -31,8 +31,8 @@ class MessageObserver {
 
   wire::LogMembers log_members_;
   uint64_t placement_revision_ = 0;
-  bool has_reduced_slot_ = false;
-  std::optional<Version> last_reduced_version_;
+  size_t min_replica_count_ = 0;             // In the newest placement; 0 before the first.
+  std::map<size_t, Version> last_versions_;  // By the values that min_replica_count_ has had.
   // A forest that is being recomputed reads single slots, and skips to the end of the log.
   std::set<uint64_t> slot_request_ids_;
   std::set<uint64_t> skipping_request_ids_;

@@ -10,6 +10,14 @@ bool FaultInjector::CrashNode(NodeId node) {
   return true;
 }
 
+bool FaultInjector::StopUntilReplaced(NodeId node) {
+  Machine& machine = cluster_.GetMachine(node);
+  machine.CutPower();
+  ScheduleStep(cluster_.config().options.replacement_timeout + 4 * DrawFaultDuration(),
+               [&machine] { machine.Start(); });
+  return true;
+}
+
 bool FaultInjector::PauseNode(NodeId node) {
   Machine& machine = cluster_.GetMachine(node);
   machine.Pause();

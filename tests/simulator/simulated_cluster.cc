@@ -24,14 +24,15 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
 NodeId SimulatedCluster::DrawNode() {
   while (true) {
     const auto node = static_cast<NodeId>(random().DrawBelow(GetNodeCount()));
-    if (FindNode(placement_, node)) return node;
+    if (FindNode(placement_, node) && !unchecked_nodes_.contains(node)) return node;
   }
 }
 
 const wire::Placement& SimulatedCluster::GetPlacement() {
-  for (const std::unique_ptr<Node>& node : nodes_) {
-    const auto placement = node ? node->map().GetPlacement() : nullptr;
-    if (placement && placement->revision() > placement_.revision()) placement_ = *placement;
+  for (NodeId node = 0; node < GetNodeCount(); ++node) {
+    if (!nodes_[node] || unchecked_nodes_.contains(node)) continue;
+    const auto placement = nodes_[node]->map().GetPlacement();
+    if (placement->revision() > placement_.revision()) placement_ = *placement;
   }
   return placement_;
 }
@@ -39,20 +40,9 @@ const wire::Placement& SimulatedCluster::GetPlacement() {
 NodeId SimulatedCluster::StartNewNode(std::optional<NodeRoles> fixed_roles) {
   const NodeId node = GetNodeCount();
   SPANTREE_CHECK(!IsNodeJoining(), "node={} is still joining", node);
-  const auto restart_as_member = [this, node](const Result<Membership>& membership) {
-    SPANTREE_CHECK(membership && membership->node == node, "node={} got no id or another", node);
-    world_.Schedule({}, [this, node, roles = GetRoles(*FindNode(membership->placement, node))] {
-      GetMachine(node).Crash();
-      config_.nodes.push_back(roles);
-      nodes_.emplace_back();
-      GetMachine(node).Start();
-    });
-  };
   const auto create_service = [=, this](Runtime& runtime) -> std::unique_ptr<Service> {
     if (node < GetNodeCount()) return CreateService(runtime);
-    if (runtime.GetAddress().service != ServiceKind::kGateway) return nullptr;
-    return std::make_unique<Joiner>(runtime, CreateIdentity(node, fixed_roles, node - 1),
-                                    Duration(), restart_as_member);
+    return CreateJoiner(runtime, CreateIdentity(node, fixed_roles, node - 1));
   };
   world_.AddMachine(kServiceKinds, create_service).Start();
   return node;
@@ -62,9 +52,10 @@ void SimulatedCluster::StopRemovedNodes() {
   world_.Schedule(kCallPollInterval, [this] { StopRemovedNodes(); });
   if (std::cmp_equal(GetPlacement().nodes_size(), placement_.next_node_id())) return;
   for (NodeId node = 0; node < GetNodeCount(); ++node) {
-    if (GetMachine(node).IsUp() && !FindNode(*nodes_[node]->map().GetPlacement(), node)) {
-      GetMachine(node).Crash();
-    }
+    if (!GetMachine(node).IsUp()) continue;
+    const bool is_listed = nodes_[node] ? FindNode(*nodes_[node]->map().GetPlacement(), node)
+                                        : FindNode(placement_, node);
+    if (!is_listed) GetMachine(node).Crash();
   }
 }
 
@@ -72,29 +63,90 @@ void SimulatedCluster::StartAllNodes() {
   for (NodeId node = 0; node < GetNodeCount(); ++node) GetMachine(node).Start();
 }
 
+void SimulatedCluster::SetUncheckedNodes(std::set<NodeId> nodes) {
+  for (const NodeId node : std::exchange(unchecked_nodes_, std::move(nodes))) {
+    if (!GetMachine(node).IsUp()) nodes_[node].reset();
+  }
+}
+
+void SimulatedCluster::StartWithForcedRecovery(NodeId node) {
+  config_.options.log.force_recovery = true;
+  GetMachine(node).Start();
+  config_.options.log.force_recovery = false;
+}
+
 std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
   const auto [node, kind] = runtime.GetAddress();
-  const bool is_first_service = kind == *kServiceKinds.begin();
-  if (is_first_service) {
-    // Without a stored map the node starts with the one that a seed would return.
-    Disk& disk = GetMachine(node).disk();
-    const bool is_founder = GetMachine(node).incarnation() == 0;
-    Membership membership =
-        ReadMembership(*disk.OpenDirectory(ServiceKind::kGateway))
-            .value_or(Membership{node, GetPlacement(), {}, is_founder, is_founder});
-    for (const ServiceKind each :
-         {ServiceKind::kGateway, ServiceKind::kForest, ServiceKind::kShard}) {
-      MergeStoredHistories(*disk.OpenDirectory(each), membership);
+  const NodeId last_seed = std::min<NodeId>(GetNodeCount(), kMaxSeedCount) - 1;
+  const wire::JoinRequest identity = CreateIdentity(node, {}, last_seed);
+  if (kind == *kServiceKinds.begin()) {
+    GetPlacement();  // The previous boot may have had the only copy of the newest map.
+    nodes_[node].reset();
+    std::optional<Membership> membership = LoadMembership(node);
+    if (!FindNode(membership ? membership->placement : placement_, node)) {
+      throw IoError(kRemovalReason);
     }
-    const NodeId last_seed = std::min<NodeId>(GetNodeCount(), kMaxSeedCount) - 1;
-    nodes_[node] = std::make_unique<Node>(config_.options, CreateIdentity(node, {}, last_seed),
-                                          std::move(membership));
+    if (membership) {
+      nodes_[node] = std::make_unique<Node>(config_.options, identity, std::move(*membership));
+    }
   }
-  if (!FindNode(*nodes_[node]->map().GetPlacement(), node)) throw IoError(kRemovalReason);
-  return nodes_[node]->CreateService(runtime);
+  return nodes_[node] ? nodes_[node]->CreateService(runtime) : CreateJoiner(runtime, identity);
+}
+
+std::unique_ptr<Service> SimulatedCluster::CreateJoiner(Runtime& runtime,
+                                                        wire::JoinRequest identity) {
+  if (runtime.GetAddress().service != ServiceKind::kGateway) return nullptr;
+  const NodeId node = runtime.GetAddress().node;
+  const uint64_t incarnation = GetMachine(node).incarnation();
+  const auto handle_result = [this, node, incarnation](const Result<Membership>& membership) {
+    SPANTREE_CHECK(membership && membership->node == node, "node={} got no id or another", node);
+    world_.Schedule({}, [this, node, incarnation, membership] {
+      if (GetMachine(node).incarnation() == incarnation) RestartAsMember(*membership);
+    });
+  };
+  return std::make_unique<Joiner>(runtime, std::move(identity), Duration(), handle_result);
+}
+
+void SimulatedCluster::RestartAsMember(const Membership& membership) {
+  Trace("node {} has the map of revision={} from a seed", membership.node,
+        membership.placement.revision());
+  GetMachine(membership.node).Crash();
+  if (membership.node == GetNodeCount()) {
+    config_.nodes.push_back(GetRoles(*FindNode(membership.placement, membership.node)));
+    nodes_.emplace_back();
+  }
+  join_result_ = membership;
+  GetMachine(membership.node).Start();
+}
+
+std::optional<Membership> SimulatedCluster::LoadMembership(NodeId node) {
+  Disk& disk = GetMachine(node).disk();
+  const std::unique_ptr<FileSystem> directory = disk.OpenDirectory(ServiceKind::kGateway);
+  std::optional<Membership> membership = std::exchange(join_result_, std::nullopt);
+  if (GetMachine(node).incarnation() == 0) {
+    membership = {node, CreatePlacement(config_), {}, /*is_confirmed=*/true, /*is_founder=*/true};
+  }
+  if (membership && membership->is_confirmed) WriteMembership(*directory, *membership);
+  if (!membership) membership = ReadMembership(*directory);
+  if (!membership) return std::nullopt;
+  for (const ServiceKind kind :
+       {ServiceKind::kGateway, ServiceKind::kForest, ServiceKind::kShard}) {
+    MergeStoredHistories(*disk.OpenDirectory(kind), *membership);
+  }
+  return membership;
+}
+
+// An id is the index of its machine, so a removed machine cannot join again.
+bool SimulatedCluster::IsJoinOfRemovedNode(const wire::Message& message) {
+  const wire::MembershipMessage& body = message.cluster().membership();
+  if (!body.has_join_request() || body.join_request().has_cluster_id()) return false;
+  const NodeId node = body.join_request().node().address().port();
+  return node < GetPlacement().next_node_id() && !FindNode(placement_, node);
 }
 
 Verdict SimulatedCluster::InspectMessage(const Envelope& envelope) {
+  if (IsJoinOfRemovedNode(envelope.message)) return Verdict::kDrop;
+  if (unchecked_nodes_.contains(envelope.sender.node)) return Verdict::kDeliver;
   if (envelope.message.cluster().has_label_request()) last_slot_load_time_ = world().GetTime();
   if (const NodeId sender = envelope.sender.node; sender < nodes_.size() && nodes_[sender]) {
     observer_.ObservePlacement(*nodes_[sender]->map().GetPlacement());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "cluster/node.h"
@@ -33,9 +34,13 @@ class SimulatedCluster {
   Duration last_slot_load_time() const { return last_slot_load_time_; }
   Machine& GetMachine(NodeId node) { return world_.GetMachine(node); }
   NodeId GetNodeCount() const { return static_cast<NodeId>(nodes_.size()); }
-  // Never a node that has been removed.
+  // Never a node that has been removed, or is unchecked.
   NodeId DrawNode();
   void StartAllNodes();
+  // As with --force-log-recovery, for one start. `node` must be down.
+  void StartWithForcedRecovery(NodeId node);
+  // For nodes that run another history than the model: their maps and messages are not observed.
+  void SetUncheckedNodes(std::set<NodeId> nodes);
 
   // The newest map that any node has had.
   const wire::Placement& GetPlacement();
@@ -75,8 +80,13 @@ class SimulatedCluster {
   };
 
   std::unique_ptr<Service> CreateService(Runtime& runtime);
+  std::unique_ptr<Service> CreateJoiner(Runtime& runtime, wire::JoinRequest identity);
+  void RestartAsMember(const Membership& membership);
+  // As the server's LoadMembership. Returns nullopt if the node must ask its seeds.
+  std::optional<Membership> LoadMembership(NodeId node);
   // Like the server process, a node exits once it learns that it has been removed.
   void StopRemovedNodes();
+  bool IsJoinOfRemovedNode(const wire::Message& message);
   Verdict InspectMessage(const Envelope& envelope);
   void CompleteCall(PendingCall& call, Task notify_caller);
   void MonitorCall(std::shared_ptr<PendingCall> call);
@@ -84,7 +94,10 @@ class SimulatedCluster {
 
   ClusterConfig config_;
   wire::Placement placement_ = CreatePlacement(config_);
-  std::vector<std::unique_ptr<Node>> nodes_;  // Outlive the services in `world_`.
+  // They outlive the services in `world_`. Null while the machine runs a Joiner.
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::optional<Membership> join_result_;  // During RestartAsMember.
+  std::set<NodeId> unchecked_nodes_;
   World world_;
   Counters counters_;
   MessageObserver observer_;
@@ -108,8 +121,10 @@ void SimulatedCluster::Call(NodeId node, std::function<void(Node&, Callback<Valu
     callback(Error{wire::OUTCOME_UNKNOWN, "connection reset"});
   };
   MonitorCall(call);
-  machine.Execute(
-      [this, node, start = std::move(start), respond] { start(*nodes_[node], respond); });
+  machine.Execute([this, node, start = std::move(start), respond] {
+    if (!nodes_[node]) return respond(Error{wire::UNAVAILABLE, "the node has not joined"});
+    start(*nodes_[node], respond);
+  });
 }
 
 }  // namespace spantree::sim

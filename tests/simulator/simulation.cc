@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include "simulator/fault_injector.h"
+#include "simulator/old_disk_simulation.h"
 #include "simulator/resizer.h"
 #include "simulator/test_bed.h"
 
@@ -83,6 +84,7 @@ void TraceConfig(const SimulatedCluster& cluster) {
 void RunPhases(TestBed& bed, SimulationMode mode) {
   Random& random = bed.cluster().random();
   DrawHardware(bed.cluster());
+  if (mode.returns_old_disks) return OldDiskSimulation(bed).RunPhases();
   WorkloadOptions options = DrawWorkloadOptions(random);
   if (mode.has_bulk_writes) {
     options.bulk_probability = random.DrawElement({0.5, 0.9, 0.97});
@@ -125,6 +127,13 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
   // Some small clusters behave like large ones, and some relay only their reports.
   if (seed % 5 == 0) config.options.max_direct_node_count = 0;
   if (seed % 10 == 1) config.options.max_direct_node_count = config.nodes.size();
+  if (mode.returns_old_disks) {
+    config.nodes = ChooseRoles(random.DrawElement({1, 2, 3, 3, 4, 5, 5, 5, 6, 6, 9}));
+    config.has_fixed_roles = false;
+    config.options.replacement_timeout = random.DrawElement({2500ms, 4000ms});
+    // Beyond the fault model, any one node must be heard. In a large cluster few send notices.
+    config.options.max_direct_node_count = ClusterOptions().max_direct_node_count;
+  }
   TestBed bed(random.DrawBits(), std::move(config));
   if (is_verbose) bed.cluster().EnableTracing();
   TraceConfig(bed.cluster());

@@ -8,6 +8,7 @@ namespace spantree::sim {
 struct SimulationMode {
   bool has_bulk_writes = false;
   bool resizes_cluster = false;
+  bool returns_old_disks = false;
 };
 
 struct SimulationResult {

@@ -52,12 +52,14 @@ Result<TreeSnapshot> TestBed::Export(NodeId node, std::optional<Version> min_ver
       [&](auto callback) { client_.Export(node, min_version, std::move(callback)); });
 }
 
-Result<wire::NodeList> TestBed::Administer(const wire::AdminRequest& request) {
+Result<wire::NodeList> TestBed::Administer(const wire::AdminRequest& request,
+                                           std::optional<NodeId> gateway) {
   const auto start = [request](Node& node, Callback<wire::NodeList> callback) {
     node.GetApi().AdministerNodes(request, std::move(callback));
   };
   return Await<wire::NodeList>([&](auto callback) {
-    cluster_.Call<wire::NodeList>(DrawUnpausedNode(), start, std::move(callback));
+    cluster_.Call<wire::NodeList>(gateway ? *gateway : DrawUnpausedNode(), start,
+                                  std::move(callback));
   });
 }
 

@@ -39,7 +39,8 @@ class TestBed {
   // One attempt each.
   Result<VersionRange> Write(NodeId node, RequestId id);
   Result<TreeSnapshot> Export(NodeId node, std::optional<Version> min_version = {});
-  Result<wire::NodeList> Administer(const wire::AdminRequest& request);
+  Result<wire::NodeList> Administer(const wire::AdminRequest& request,
+                                    std::optional<NodeId> gateway = {});
   // Waits until the node has joined.
   NodeId AddNode(std::optional<NodeRoles> fixed_roles = {});
   // These retry at random nodes until they succeed. `updates` must be idempotent.

@@ -1,0 +1,168 @@
+// Two histories grow on the sides of a partition, which no protocol can prevent, and then meet. The
+// model follows the one that must prevail.
+#include "simulator/old_disk_simulation.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using Request = wire::AdminRequest;
+
+// From the end of a partition until every node has stored the other side's evidence.
+constexpr Duration kMaxDetectionDelay = 3000ms;
+
+}  // namespace
+
+// The first nodes hand their roles to new ones, and then all restart from their first copies.
+void OldDiskSimulation::RunFork() {
+  const NodeSet old_nodes = GetListedNodes();
+  NodeSet new_nodes;
+  for (uint64_t count = random_.DrawBetween(3, 4); count > 0; --count) {
+    new_nodes.insert(bed_.AddNode());
+  }
+  bed_.WaitUntilSettled();
+  NodeSet leaving_nodes = old_nodes;
+  if (random_.DrawBool()) leaving_nodes.erase(random_.DrawElement(old_nodes));
+  SPANTREE_CHECK(
+      TryChangeNodes(random_.DrawElement({Request::DRAIN, Request::REMOVE}), leaving_nodes),
+      "a healthy cluster refuses to release node_count={}", leaving_nodes.size());
+  bed_.WaitUntilSettled();
+  WaitUntilMapIsStable();
+
+  BeginIncident("fork");
+  IsolateUncheckedNodes(old_nodes);
+  workload_.Start();
+  for (const NodeId node : old_nodes) ReplaceDisk(node, copies_.front().disks.at(node));
+  world_.RunFor(world_.network().options().max_delay + 10ms);
+  StartInRandomOrder(old_nodes);
+  for (int attempt = 0; unchecked_write_count_ == 0; ++attempt) {
+    SPANTREE_CHECK(attempt < 5, "node_count={} old copies form no history", old_nodes.size());
+    ExtendUncheckedHistory(old_nodes);
+  }
+  if (random_.DrawBool(0.3)) RaiseUncheckedMapRevision(random_.DrawElement(old_nodes));
+  if (random_.DrawBool(0.3)) {
+    StopNodes(new_nodes);
+    StartInRandomOrder(new_nodes);
+  }
+
+  bed_.client().HealNetwork();
+  world_.RunFor(kMaxDetectionDelay);
+  if (random_.DrawBool()) {
+    // The evidence must survive a power loss.
+    IsolateUncheckedNodes(old_nodes);
+    StopNodes(old_nodes);
+    StartInRandomOrder(old_nodes);
+  }
+  for (const NodeId node : old_nodes) CheckRefusalAsSuperseded(node);
+  bed_.client().HealNetwork();
+
+  for (const NodeId node : old_nodes) {
+    ReplaceDisk(node, {});
+    StartInRandomOrder({node});
+  }
+  cluster_.SetUncheckedNodes({});
+}
+
+// A minority of the voters forces a recovery, together with emptied ones. The other nodes have
+// continued the former history, and return with it.
+void OldDiskSimulation::RunForcedRecovery() {
+  const NodeSet running_nodes = GetRunningNodes();
+  NodeSet absent_voters = GetVoters();
+  const size_t quorum_size = absent_voters.size() / 2 + 1;
+  std::erase_if(absent_voters, [&](NodeId node) { return !running_nodes.contains(node); });
+  NodeSet surviving_nodes = DrawSlotHolders();
+  const auto survives = [&](NodeId node) { return surviving_nodes.contains(node); };
+  if (std::ranges::none_of(absent_voters, survives)) {
+    surviving_nodes.insert(random_.DrawElement(absent_voters));
+  }
+  const NodeId forcing_node = *std::ranges::find_if(absent_voters, survives);
+  size_t present_voter_count = std::erase_if(absent_voters, survives);
+  if (present_voter_count >= quorum_size) return RunOutage();
+  NodeSet absent_nodes = running_nodes;
+  std::erase_if(absent_nodes, survives);
+
+  BeginIncident("forced_recovery");
+  world_.RunFor(700ms);
+  IsolateUncheckedNodes(absent_nodes);
+  ExtendUncheckedHistory(absent_nodes);
+  NodeSet emptied_voters;
+  for (; present_voter_count < quorum_size; ++present_voter_count) {
+    const NodeId voter = absent_voters.extract(random_.DrawElement(absent_voters)).value();
+    ReplaceDisk(voter, {});
+    emptied_voters.insert(absent_nodes.extract(voter));
+  }
+  const NodeSet stopped_nodes = DrawSubset(absent_nodes, random_.DrawElement({0.0, 0.5, 1.0}));
+  StopNodes(stopped_nodes);
+  std::erase_if(absent_nodes, [&](NodeId node) { return stopped_nodes.contains(node); });
+  bed_.client().HealNetwork();
+  IsolateUncheckedNodes(absent_nodes);
+  world_.RunFor(world_.network().options().max_delay + 10ms);
+  StartInRandomOrder(emptied_voters);
+  StopNodes({forcing_node});
+  cluster_.StartWithForcedRecovery(forcing_node);
+  CommitRandomRequests();
+
+  workload_.Start();
+  world_.RunFor(random_.DrawDuration({}, 6000ms));
+  bed_.client().HealNetwork();
+  world_.RunFor(kMaxDetectionDelay);
+  cluster_.SetUncheckedNodes({});
+  StartInRandomOrder(GetListedNodes());
+}
+
+void OldDiskSimulation::IsolateUncheckedNodes(const NodeSet& nodes) {
+  cluster_.Trace("isolated and unchecked nodes: {}", fmt::join(nodes, ","));
+  cluster_.SetUncheckedNodes(nodes);
+  world_.Isolate({nodes.begin(), nodes.end()});
+}
+
+Result<VersionRange> OldDiskSimulation::WriteUnchecked(NodeId node) {
+  const std::vector<Update> updates = generator_.DrawImport();
+  const WriteRequest request{.update_count = static_cast<uint32_t>(updates.size()),
+                             .encoded_updates = EncodeUpdates(updates)};
+  return bed_.Await<VersionRange>([&](Callback<VersionRange> callback) {
+    cluster_.Call<VersionRange>(
+        node,
+        [request](Node& target, auto respond) {
+          target.GetApi().Write(request, std::move(respond));
+        },
+        std::move(callback));
+  });
+}
+
+void OldDiskSimulation::ExtendUncheckedHistory(const NodeSet& nodes) {
+  const Duration end_time = world_.GetTime() + random_.DrawDuration(5000ms, 10'000ms);
+  while (world_.GetTime() < end_time) {
+    if (WriteUnchecked(random_.DrawElement(nodes))) ++unchecked_write_count_;
+    world_.RunFor(random_.DrawDuration({}, 600ms));
+  }
+  if (unchecked_write_count_ == 0) return;
+  cluster_.counters()[fmt::format("incident.{}.diverged_write", incident_name_)] =
+      unchecked_write_count_;
+}
+
+// Changes the roles of `node` until the revision of its map exceeds that of the checked one.
+void OldDiskSimulation::RaiseUncheckedMapRevision(NodeId node) {
+  wire::NodeInfo all_roles;
+  SetRoles(all_roles, {.log = true, .forest = true, .shard = true});
+  for (uint64_t count = cluster_.GetPlacement().revision() + 5; count > 0; --count) {
+    Request request;
+    request.set_action(Request::SET_ROLES);
+    request.add_nodes(node);
+    if (count % 2 == 0) request.set_role_mask(all_roles.role_mask());
+    bed_.Administer(request, node);
+  }
+}
+
+void OldDiskSimulation::CheckRefusalAsSuperseded(NodeId node) {
+  const Result<VersionRange> write = WriteUnchecked(node);
+  SPANTREE_CHECK(!write && write.error().message.find("superseded") != std::string::npos,
+                 "node={} of a superseded history answers a write with: {}", node,
+                 write ? "success" : write.error().message);
+  const Result<QueryResults> read = bed_.Await<QueryResults>([&](auto callback) {
+    bed_.client().AnswerQueries(node, {TotalQuery()}, Version(0), std::move(callback));
+  });
+  SPANTREE_CHECK(!read, "node={} of a superseded history answers a read", node);
+}
+
+}  // namespace spantree::sim

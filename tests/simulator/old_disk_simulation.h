@@ -1,0 +1,79 @@
+// A random run in which old and empty disks return after the cluster has changed. The steps are
+// sequential, because a second history needs a longer chain of events than overlapping faults form.
+//
+// It first replaces, adds and removes nodes, and copies all disks between those steps. One of three
+// incidents follows. Each ends with the documented remedy, if one is needed, and a full recovery.
+#pragma once
+
+#include <set>
+
+#include "simulator/test_bed.h"
+
+namespace spantree::sim {
+
+class OldDiskSimulation {
+ public:
+  explicit OldDiskSimulation(TestBed& bed);
+
+  // The message of an InvariantViolation starts with the name of the incident.
+  void RunPhases();
+
+ private:
+  using NodeSet = std::set<NodeId>;
+  using DiskImages = std::map<NodeId, DiskImage>;
+
+  struct ClusterCopy {
+    wire::Placement placement;
+    DiskImages disks;
+  };
+
+  // old_disk_simulation.cc
+  void RunRandomIncident();
+  void BeginIncident(std::string_view name);
+  void ChangeClusterRandomly();
+  void ReplaceVoter();
+  bool TryChangeNodes(wire::AdminRequest::Action action, const NodeSet& nodes);
+  void CopyAllDisks();
+  // Afterwards no replica is moving, and each running one has a checkpoint that the log continues.
+  void WaitUntilMapIsStable();
+  void CommitRandomRequests();
+  NodeSet GetVoters();
+  NodeSet GetListedNodes();
+  NodeSet GetRunningNodes();  // Without those that have been removed.
+  NodeSet DrawSubset(const NodeSet& nodes, double probability);
+  // Returns running nodes that together hold every slot, if possible without `avoided_nodes`.
+  NodeSet DrawSlotHolders(const NodeSet& avoided_nodes = {});
+  void StopNodes(const NodeSet& nodes);
+  void ReplaceDisk(NodeId node, const DiskImage& image);
+  void StartInRandomOrder(NodeSet nodes);
+
+  // outage_incident.cc
+  void RunOutage();
+  DiskImages DrawIndependentReplacements();
+  DiskImages DrawFormerVoterReplacements();
+  bool IsWithinFaultModel(const DiskImages& replacements, const NodeSet& informed_nodes);
+  void RestoreDisksIfLogWaits(NodeId informed_node, const DiskImages& current_disks);
+
+  // fork_incidents.cc
+  void RunFork();
+  void RunForcedRecovery();
+  void IsolateUncheckedNodes(const NodeSet& nodes);
+  // These bypass the model.
+  Result<VersionRange> WriteUnchecked(NodeId node);
+  void ExtendUncheckedHistory(const NodeSet& nodes);
+  void RaiseUncheckedMapRevision(NodeId node);
+  void CheckRefusalAsSuperseded(NodeId node);
+
+  TestBed& bed_;
+  SimulatedCluster& cluster_;
+  World& world_;
+  Random& random_;
+  const WorkloadOptions workload_options_;
+  GraphGenerator generator_;
+  Workload workload_;
+  std::vector<ClusterCopy> copies_;
+  std::string incident_name_ = "preparation";
+  size_t unchecked_write_count_ = 0;  // Of acknowledged requests.
+};
+
+}  // namespace spantree::sim
