@@ -53,7 +53,21 @@ has acknowledged. So only the history that provably lost committed entries stops
 - A stored flag for "confirmed" was planned. Not storing a seed's map until a leader confirms it needs no flag, also for the files of
   0.1.0, and keeps a removed id from ever reaching the disk.
 
+- The gate first waited only for the previous list. [The model](model-checking.md) then lost a write with one old disk: a deposed leader
+  recovered with a list that its successor had overwritten. The gate now also waits for an entry of the leader's term.
+
+The independent check found three more faults beyond the fault model:
+
+| Fault | Fix |
+|---|---|
+| A log that was rolled back before the upgrade reused versions, since checkpoints of 0.1.0 have no history. | The census compares their versions. |
+| A node with a fork's `gateway` and the real `log` took the real member revision into the fork's history. The tie stopped the real cluster. | The revision is recorded only after a leader's reply, which has passed the fence. |
+| A node that got SIGTERM directly after a write had not stored its evidence. | It does so before it exits. |
+
 ## Left open
+
+A forced recovery always wins, also over a log that was only cut off. Letting a newer member list win instead would make any node that returns
+with such a list stop a cluster that was recovered on purpose.
 
 `--force-log-recovery` still reuses versions, so a `min_version` from the lost part is accepted once the new history reaches it. A restore skips
 versions, but replicas take a difference of versions for a count of updates everywhere except at the base version.

@@ -108,6 +108,7 @@ void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
   if (signal_number == SIGTERM && server.HandOverLog()) {
     WriteLogLine(Severity::kInfo, address, "handed over the log");
   }
+  server.StoreEvidence();
   // Everything acknowledged is durable, so there is no reason to wait for background work.
   std::_Exit(EXIT_SUCCESS);
 } catch (const RemovedError& error) {

@@ -12,7 +12,10 @@ namespace {
 NodeContext CreateContext(const ClusterOptions& options, wire::JoinRequest identity,
                           Membership membership) {
   membership.history.set_cluster_id(membership.placement.cluster_id());
-  return {options, std::move(identity), membership.is_founder,
+  return {options,
+          std::move(identity),
+          membership.is_founder,
+          membership.checkpoint_version,
           ClusterMap(std::move(membership.placement)),
           Witness(std::move(membership.history), membership.is_confirmed)};
 }
@@ -49,7 +52,13 @@ std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t 
   }
   auto gateway = std::make_unique<Gateway>(runtime, context_, *published_view_);
   api_ = gateway.get();
+  membership_store_ = &gateway->membership_store();
   return gateway;
+}
+
+bool Node::StoreEvidence(uint64_t commit_index) const {
+  membership_store_->StoreChanges();
+  return membership_store_->GetStoredIndex() < commit_index;
 }
 
 bool Node::TransferLeadership() const { return log_->TransferLeadership(); }

@@ -11,6 +11,7 @@
 namespace spantree {
 
 class LogRoleStarter;
+class MembershipStore;
 class PublishedView;
 
 // Must outlive the services that it creates.
@@ -29,6 +30,8 @@ class Node {
   // Call it on the log's thread, until it returns false: this node then does not lead, or has no
   // successor.
   bool TransferLeadership() const;
+  // Call it on the gateway's thread, until it returns false: `commit_index` is then stored.
+  bool StoreEvidence(uint64_t commit_index) const;
 
   // Thread-safe. Answers at once if this node has a caught-up forest replica at `min_version` or
   // later; otherwise the caller uses Api::AnswerQueries.
@@ -45,6 +48,7 @@ class Node {
   NodeContext context_;
   std::unique_ptr<PublishedView> published_view_;
   Api* api_ = nullptr;
+  MembershipStore* membership_store_ = nullptr;
   LogRoleStarter* log_ = nullptr;
 };
 

@@ -5,9 +5,9 @@
 namespace spantree {
 namespace {
 
-constexpr std::string_view kLostEntriesRemedy =
-    "start the log members with their current data directories. If those are lost, restore a "
-    "backup, or accept the loss of acknowledged writes with --force-log-recovery";
+constexpr std::string_view kSilentMembersRemedy =
+    "start them, with an empty data directory if the disk is lost. If they run, check the network "
+    "and their /healthz. Only if a minority is gone for good, see --force-log-recovery";
 
 std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::History& evidence) {
   if (ContainsHistory(log.GetHistory(log.GetLastIndex()), evidence)) return std::nullopt;
@@ -19,7 +19,10 @@ std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::Hi
 
 LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement) {
   if (placement.revision() > 0 && placement.cluster_id() != witness_.cluster_id()) {
-    return LogValidity::kDiverged;
+    throw IoError(
+        fmt::format("the directory log is of cluster {:016x}, but this node is in cluster {:016x}; "
+                    "restore the right files, or empty the data directory",
+                    placement.cluster_id(), witness_.cluster_id()));
   }
   const RaftLog& log = raft.log();
   const LogPosition committed = log.GetHeader(raft.commit_index()).GetPosition();
@@ -51,10 +54,8 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
 std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers& members) const {
   const wire::LogMembers known = authority_.GetKnownMembers();
   if (members.revision() >= known.revision()) return std::nullopt;
-  return fmt::format(
-      "its member list is obsolete: start the current members, {}, with their current data "
-      "directories. If those are lost, restore a backup or see --force-log-recovery",
-      authority_.DescribeNodes(ListLogMembers(known)));
+  return fmt::format("its member list is obsolete; the current members are {}: {}",
+                     authority_.DescribeNodes(ListLogMembers(known)), kLostEntriesRemedy);
 }
 
 RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
@@ -81,10 +82,10 @@ std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   // Former members do not answer.
   if (const auto obstacle = FindNewerMembers(raft.GetMembers()))
     return describe_obstacle(*obstacle);
-  return fmt::format(
-      "the log waits for its members {}: start them, with an empty data directory if the disk is "
-      "lost, or repair the network. If they cannot return, see --force-log-recovery",
-      authority_.DescribeNodes(pre_vote.silent_voters));
+  const std::optional<ForeignClaim> claim = witness_.GetForeignClaim();
+  return fmt::format("the log waits for its members {}: {}",
+                     authority_.DescribeNodes(pre_vote.silent_voters),
+                     claim ? claim->description : std::string(kSilentMembersRemedy));
 }
 
 }  // namespace spantree

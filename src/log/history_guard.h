@@ -19,7 +19,8 @@ class HistoryGuard {
       : witness_(witness), authority_(authority) {}
 
   // Call it before each input to `raft`, and before any use of a new commit. `placement` is the
-  // log's own. Discards the uncommitted entries that the Witness contradicts.
+  // log's own. Discards the uncommitted entries that the Witness contradicts. Throws IoError for
+  // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
   // As RaftConfig::review_recovery.
   RecoveryReview ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt);

@@ -55,6 +55,7 @@ void LeaderCaller::UpdateMembers(const wire::LogMembers& members) {
 
 void LeaderCaller::HandleHint(NodeId sender, const wire::LeaderHint& hint) {
   UpdateMembers(hint.members());
+  hint_time_ = GetTime();
   if (!hint.wait_reason().empty()) {
     wait_reason_ = hint.wait_reason();
     wait_reason_time_ = GetTime();
@@ -166,13 +167,24 @@ void LeaderCaller::HandleTick() {
   for (auto& [call_id, error] : failures) CompleteCall(call_id, std::move(error));
 }
 
+std::string LeaderCaller::DescribeMissingLeader(TimePoint start_time) const {
+  std::string text =
+      fmt::format("no log leader was reachable for {} ms", kNoLeaderTimeout.count() / 1000);
+  if (wait_reason_time_ >= start_time) {
+    text += "; " + wait_reason_;
+  } else if (hint_time_ < start_time) {
+    text += fmt::format(
+        "; the log members, nodes {}, do not answer: start them. If they run, check the network "
+        "and their /healthz",
+        fmt::join(members_.voters(), ", "));
+  }
+  return text;
+}
+
 std::optional<Error> LeaderCaller::CheckDeadlines(const OpenCall& call) const {
   const TimePoint now = GetTime();
   if (now - std::max(call.start_time, last_contact_time_) >= kNoLeaderTimeout) {
-    return Error{
-        wire::UNAVAILABLE,
-        fmt::format("no log leader was reachable for {} ms{}", kNoLeaderTimeout.count() / 1000,
-                    wait_reason_time_ >= call.start_time ? "; " + wait_reason_ : "")};
+    return Error{wire::UNAVAILABLE, DescribeMissingLeader(call.start_time)};
   }
   if (now - call.start_time >= kLeaderCallTimeout) {
     return Error{wire::UNAVAILABLE,

@@ -57,6 +57,7 @@ class LeaderCaller {
   void CompleteCall(uint64_t call_id, Result<wire::Message> result);
   void ScheduleTick();
   void HandleTick();
+  std::string DescribeMissingLeader(TimePoint start_time) const;
   std::optional<Error> CheckDeadlines(const OpenCall& call) const;
 
   Rpc& rpc_;
@@ -68,6 +69,7 @@ class LeaderCaller {
   TimePoint last_contact_time_;  // When a leader last answered as the leader.
   TimePoint next_query_time_;
   std::string wait_reason_;  // The last one that a member has given.
+  TimePoint hint_time_ = TimePoint::min();
   TimePoint wait_reason_time_ = TimePoint::min();
   std::map<uint64_t, OpenCall> calls_;  // In call order, which resending preserves.
   uint64_t last_call_id_ = 0;

@@ -129,7 +129,7 @@ class Raft {
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
   // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
-  // effect until the last list is witnessed, and this leader has committed in its term.
+  // effect until the last list and an entry of this term are committed and witnessed.
   void ChangeMembers(const std::set<NodeId>& target);
   // It has no effect unless `successor` is a voter that keeps up, nor within 2 s of a failed one.
   void TransferLeadership(NodeId successor);

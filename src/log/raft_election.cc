@@ -266,7 +266,7 @@ bool Raft::HasRecoveryQuorum() const {
 }
 
 RecoveryReview Raft::ReviewRecovery() const {
-  RecoveryAttempt attempt{.term = term()};
+  RecoveryAttempt attempt{.last_version = log_.GetLastHeader().version.value, .term = term()};
   for (const auto& [voter, vote] : votes_) {
     attempt.boots_hash = MixBits(attempt.boots_hash + vote.boot_nonce);
   }

@@ -38,11 +38,10 @@ bool Raft::IsRemovedSince(uint64_t revision) const {
 
 // Until the leader has committed in its term, another change of the same list, by an earlier
 // leader, can still win an election, and the majorities of the two results need not intersect.
-// Until the last list is witnessed, old disks can still hold a recovery election with its
-// predecessor, which is safe only while the current list is adjacent to that.
+// Old disks forget commits, so that commit and the one of the last list must also be witnessed.
 bool Raft::CanChangeMembers() const {
   const LogIndex index = std::min(commit_index_, witnessed_index_);
-  return HasCommittedInTerm() && index >= log_.GetSnapshotIndex() &&
+  return index >= log_.GetSnapshotIndex() && log_.GetHeader(index).term == term() &&
          log_.GetMembers(index).revision() == GetMembers().revision();
 }
 

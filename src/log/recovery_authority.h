@@ -10,10 +10,16 @@
 
 namespace spantree {
 
+inline constexpr std::string_view kLostEntriesRemedy =
+    "start the log members with their current data directories. If those are lost, restore a "
+    "backup into a new cluster, or accept the loss of acknowledged writes with "
+    "--force-log-recovery";
+
 // A recovery election for which all voters have granted their pre-vote.
 struct RecoveryAttempt {
-  uint64_t boots_hash = 0;  // Of the voters' boot nonces.
-  uint64_t term = 0;        // The candidate's.
+  uint64_t boots_hash = 0;    // Of the voters' boot nonces.
+  uint64_t last_version = 0;  // In the candidate's log.
+  uint64_t term = 0;          // The candidate's.
 };
 
 class RecoveryAuthority {

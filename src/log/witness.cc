@@ -35,10 +35,10 @@ std::optional<Error> Witness::GetRefusal() const {
   return Error{
       wire::UNAVAILABLE,
       fmt::format("this node's history (timeline {:016x}, log index {}) is superseded: it lacks "
-                  "entries of another (timeline {:016x}, log index {}). If the other still has its "
-                  "log, save this node's data directory, empty it and restart the node. To "
-                  "continue this history without those entries, restart one of its log members "
-                  "with --force-log-recovery",
+                  "entries of another (timeline {:016x}, log index {}). If the log members of the "
+                  "other are intact and not superseded too, save this node's data directory, empty "
+                  "it and restart the node. To continue this history without those entries, "
+                  "restart one of its log members with --force-log-recovery",
                   GetLastTimeline(history_).id(), history_.last_position().index(),
                   GetLastTimeline(other).id(), other.last_position().index())};
 }

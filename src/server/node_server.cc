@@ -17,8 +17,8 @@ namespace {
 
 constexpr Duration kLockTimeout = std::chrono::seconds(3);
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
-constexpr Duration kHandoverTimeout = std::chrono::seconds(1);
-constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kExitStepTimeout = std::chrono::seconds(1);
+constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
 // The successor may need this node's vote, and clients its redirects.
 constexpr Duration kElectionTime = std::chrono::milliseconds(100);
 constexpr size_t kMaxHttpThreadCount = 8;
@@ -30,6 +30,23 @@ auto CallOnServiceThread(NodeRuntime& runtime, ServiceKind kind, Function functi
   auto future = promise->get_future();
   runtime.Post(kind, [promise, function] { promise->set_value(function()); });
   return future;
+}
+
+enum class PollResult : uint8_t { kNotPending, kCompleted, kTimedOut };
+
+// Calls `is_pending` on the thread of the service `kind` until it returns false.
+PollResult PollWhilePending(NodeRuntime& runtime, ServiceKind kind,
+                            const std::function<bool()>& is_pending) {
+  const auto deadline = std::chrono::steady_clock::now() + kExitStepTimeout;
+  PollResult result = PollResult::kNotPending;
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::future<bool> future = CallOnServiceThread(runtime, kind, is_pending);
+    if (future.wait_for(kExitStepTimeout) == std::future_status::ready && !future.get())
+      return result;
+    result = PollResult::kCompleted;
+    std::this_thread::sleep_for(kExitPollInterval);
+  }
+  return PollResult::kTimedOut;
 }
 
 FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
@@ -73,8 +90,15 @@ NodeRoles GetMemberRoles(const wire::Placement& placement, NodeId node) {
       node));
 }
 
-Membership CompleteMembership(Membership membership, const std::filesystem::path& data_directory) {
+Membership CompleteMembership(Membership membership, const NodeServerOptions& options) {
+  const std::filesystem::path& data_directory = options.runtime.data_directory;
   GetMemberRoles(membership.placement, membership.node);  // No service starts on a removed node.
+  const wire::PeerAddress& address = FindNode(membership.placement, membership.node)->address();
+  if (!IsSameAddress(address, options.identity.node().address())) {
+    throw InputError(fmt::format(
+        "{}/gateway is that of node {} at {}; restore this node's own, or empty the data directory",
+        data_directory.native(), membership.node, FormatAddress(address)));
+  }
   for (const ServiceKind kind :
        {ServiceKind::kGateway, ServiceKind::kForest, ServiceKind::kShard}) {
     MergeStoredHistories(*OpenPosixFileSystem(data_directory / GetServiceName(kind)), membership);
@@ -121,8 +145,7 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
       membership_(LoadMembership(GetRuntimeOptions(options, credentials_),
                                  GetJoiningHttpOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
-      node_(options.cluster, identity_,
-            CompleteMembership(membership_, options.runtime.data_directory)),
+      node_(options.cluster, identity_, CompleteMembership(membership_, options)),
       runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
@@ -142,19 +165,19 @@ NodeRoles NodeServer::GetCurrentRoles() const {
 void NodeServer::PrepareForExit() { http_server_.Drain(kDrainTimeout); }
 
 bool NodeServer::HandOverLog() {
-  const auto transfer_leadership = [this] {
-    std::future<bool> is_pending = CallOnServiceThread(
-        runtime_, ServiceKind::kLog, [this] { return node_.TransferLeadership(); });
-    return is_pending.wait_for(kHandoverTimeout) == std::future_status::timeout || is_pending.get();
-  };
-  const auto deadline = std::chrono::steady_clock::now() + kHandoverTimeout;
-  if (!transfer_leadership()) return false;
-  do {
-    if (std::chrono::steady_clock::now() >= deadline) return false;
-    std::this_thread::sleep_for(kHandoverPollInterval);
-  } while (transfer_leadership());
+  const auto transfer_leadership = [this] { return node_.TransferLeadership(); };
+  if (PollWhilePending(runtime_, ServiceKind::kLog, transfer_leadership) !=
+      PollResult::kCompleted) {
+    return false;
+  }
   std::this_thread::sleep_for(kElectionTime);
   return true;
+}
+
+void NodeServer::StoreEvidence() {
+  const uint64_t commit_index = node_.witness().GetHistory().last_position().index();
+  PollWhilePending(runtime_, ServiceKind::kGateway,
+                   [this, commit_index] { return node_.StoreEvidence(commit_index); });
 }
 
 Api& NodeServer::WaitForApi() {

@@ -42,6 +42,8 @@ class NodeServer {
   // Spares the cluster an election timeout. Returns true if this node led the log and no longer
   // does.
   bool HandOverLog();
+  // Stores what the node has heard of the log, within a bounded time.
+  void StoreEvidence();
 
  private:
   Api& WaitForApi();

@@ -60,6 +60,8 @@ def test_isolated_old_disk_stops_at_the_first_contact_and_keeps_the_evidence(nod
     assert status.returncode == 1
     assert f"waits for its members node 0 ({nodes.get_address(0)}): start" in status.stderr
 
+    wait_for_refusal(nodes.get_url(1), "/healthz", "waits for its members node 0")
+
     for index in range(3):
         nodes.kill_node(index)
     nodes.start_node(0, [0])
@@ -138,3 +140,32 @@ def test_node_of_a_former_cluster_stops_if_a_running_one_lists_its_address(nodes
     nodes.start_node(0, [0])
     assert_refuses_all_requests(nodes.get_url(0), "belongs to another cluster")
     assert nodes.read_total_cost(1) == "2"
+
+
+def test_clean_stop_stores_the_evidence_against_a_rolled_back_log(nodes):
+    nodes.start_node(0, [0], *FOUNDING_FLAGS)
+    nodes.found_cluster(0)
+    put_link(nodes.get_url(0), "1")
+    nodes.kill_node(0)
+    log_directory = nodes.directory / "0/log"
+    old_log = shutil.copytree(log_directory, nodes.directory / "copy")
+    nodes.start_node(0, [0])
+    put_link(nodes.get_url(0), "2")
+    nodes.processes[0].terminate()
+    assert nodes.processes[0].wait(TIMEOUT_S) == 0
+
+    shutil.rmtree(log_directory)
+    old_log.rename(log_directory)
+    nodes.start_node(0, [0])
+    wait_for_refusal(nodes.get_url(0), "/v1/tree", "the members' log lacks it")
+
+
+def test_gateway_directory_of_another_node_is_refused(start_cluster):
+    cluster = start_cluster(2, "--roles", "log,forest+shard")
+    cluster.kill_node(0)
+    wait_for_refusal(cluster.endpoints[1], "/v1/status", "the log members, nodes 0, do not answer")
+    cluster.kill_node(1)
+    source, target = (cluster.directory / f"node-{node}/gateway" for node in (1, 0))
+    shutil.copytree(source, target, dirs_exist_ok=True)
+    result = run_command(*cluster.nodes[0]["command"][1:])
+    assert result.returncode == 1 and "gateway is that of node 1" in result.stderr

@@ -57,6 +57,21 @@ TEST(MemberChangeTest, LeaderChangesNothingBeforeItHasCommittedInItsTerm) {
   EXPECT_TRUE(group.Elect(kA, {kA, kD, kE}));
 }
 
+// A deposed leader may hold a list that this term has overwritten, and no witness would refuse it.
+TEST(MemberChangeTest, LeaderChangesNothingBeforeAnEntryOfItsTermIsWitnessed) {
+  RaftGroup group = StartGroup(4);
+  StartChange(group, {kA, kB, kD}, {kA, kB, kC, kD});
+  const LogIndex last_index = group.GetRaft(kB).log().GetLastIndex();
+  group.GetRaft(kB).SetWitnessedIndex(last_index);
+  ASSERT_TRUE(group.Elect(kB, {kB, kC, kD}));
+  group.RunTicks({kB, kC, kD}, 20);
+  EXPECT_THAT(GetVoters(group, kB), ElementsAre(kA, kB, kC, kD));
+
+  group.GetRaft(kB).SetWitnessedIndex(last_index + 1);
+  group.RunTicks({kB, kC, kD}, 20);
+  EXPECT_THAT(GetVoters(group, kB), ElementsAre(kA, kB, kD));
+}
+
 TEST(MemberChangeTest, NextStepWaitsForTheCommitAndAnUncommittedStepIsReverted) {
   RaftGroup group = StartGroup(3, 2);
   StartChange(group, {kA, kB, kC, kD, kE}, {kA, kB, kC});

@@ -2,6 +2,8 @@
 // write.
 #include <gmock/gmock.h>
 
+#include "cluster/control/membership_file.h"
+#include "io/checkpoint_file.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -144,6 +146,23 @@ TEST(OneHistoryTest, LogThatIsBehindAnotherNodeWaitsForItsDisks) {
     scenario.StartNodes({0});
     scenario.CheckFinalState();
   }
+}
+
+// As after an upgrade from release 0.1.0, no file has a timeline.
+TEST(OneHistoryTest, CheckpointWithoutAHistoryIsEvidenceOfItsVersion) {
+  TestBed test_bed(1, MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
+  SimulatedCluster& cluster = test_bed.cluster();
+  for (const NodeId node : {0, 1, 2}) {
+    WriteMembership(*cluster.GetMachine(node).disk().OpenDirectory(ServiceKind::kGateway),
+                    {node, cluster.GetPlacement()});
+  }
+  WriteCheckpoint(*cluster.GetMachine(2).disk().OpenDirectory(ServiceKind::kShard),
+                  "slot-0.checkpoint", {.version = Version(7)}, [](const BlockSink&) {});
+  test_bed.Start();
+  test_bed.world().RunFor(5s);
+  const Result<TreeSnapshot> tree = test_bed.Export(1);
+  ASSERT_FALSE(tree);
+  EXPECT_THAT(tree.error().message, HasSubstr("a node has a checkpoint of version 7"));
 }
 
 TEST(OneHistoryTest, RestartNeedsMostNodesButNotAll) {

@@ -38,6 +38,8 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
 void MembershipAgent::RecordReportReply() {
   map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
   report_reply_time_ = member_.runtime().GetTime();
+  // Without a leader of this history, the map could be from the files of another.
+  context_.witness.RecordMembersRevision(member_.placement().log_members().revision());
   store_.ConfirmWitness();
 }
 
@@ -155,6 +157,9 @@ void MembershipAgent::HandleCensusRequest(const Caller& caller,
   wire::Message message;
   wire::CensusReply& reply = *AddMembership(message).mutable_census_reply();
   reply.set_is_confirmed(context_.witness.is_confirmed());
+  if (context_.witness.GetHistory().timelines().empty()) {
+    reply.set_checkpoint_version(context_.checkpoint_version.value);
+  }
   const auto placement = context_.map.GetPlacement();
   if (request.placement_revision() < placement->revision()) *reply.mutable_placement() = *placement;
   member_.rpc().Reply(caller, std::move(message));

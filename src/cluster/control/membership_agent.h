@@ -16,7 +16,7 @@ class MembershipAgent {
 
   void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
   void RecordReportReply();
-  const MembershipStore& store() const { return store_; }
+  MembershipStore& store() { return store_; }
 
  private:
   void RunPeriodicTasks();

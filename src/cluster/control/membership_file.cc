@@ -44,6 +44,10 @@ void MergeStoredHistories(FileSystem& file_system, Membership& membership) {
     if (name != kHistoryFileName && !name.ends_with(".checkpoint")) continue;
     try {
       const CheckpointReader reader(file_system.OpenFile(name), name);
+      if (reader.history().timelines().empty()) {
+        membership.checkpoint_version =
+            std::max(membership.checkpoint_version, reader.header().version);
+      }
       if (reader.history().cluster_id() != membership.placement.cluster_id()) continue;
       // An older file must be extended to this node's own history, not to the one that supersedes
       // it.

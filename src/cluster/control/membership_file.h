@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "graph/ids.h"
 #include "io/runtime.h"
 
 namespace spantree {
@@ -12,8 +13,9 @@ struct Membership {
   NodeId node = 0;
   wire::Placement placement;
   wire::History history;
-  bool is_confirmed = false;  // As in Witness.
-  bool is_founder = false;    // As in NodeContext.
+  bool is_confirmed = false;   // As in Witness.
+  bool is_founder = false;     // As in NodeContext.
+  Version checkpoint_version;  // The same.
 };
 
 // All of these block.

@@ -7,9 +7,8 @@ namespace spantree {
 
 void MembershipStore::StoreChanges() {
   if (is_storing_) return;
-  Witness& witness = context_.witness;
+  const Witness& witness = context_.witness;
   const auto placement = witness.is_confirmed() ? context_.map.GetPlacement() : nullptr;
-  if (placement) witness.RecordMembersRevision(placement->log_members().revision());
   const uint64_t generation = witness.generation();
   const wire::History history = witness.GetHistory();
   const bool has_new_map = placement != stored_placement_;

@@ -17,6 +17,7 @@ class MembershipStore {
   void StoreChanges();
   // Call it after each reply of the controller.
   void ConfirmWitness();
+  uint64_t GetStoredIndex() const { return stored_history_.last_position().index(); }
   bool HasStoredMap() const { return stored_placement_ != nullptr; }
   void FillReport(wire::ServiceReport& report) const;
 

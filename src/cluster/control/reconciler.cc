@@ -9,6 +9,7 @@
 namespace spantree {
 namespace {
 
+constexpr Duration kBlockedChangeWarningInterval = std::chrono::seconds(10);
 constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
@@ -78,6 +79,21 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
       !std::ranges::equal(log_members, GetFinalVoters(log_.GetMembers()))) {
     log_.ChangeMembers(log_members);
   }
+  if (!std::ranges::equal(log_members, log_.GetMembers().voters()) &&
+      witnessed.commit_index() < status.commit_index) {
+    ReportBlockedChange(placement, witnessed.commit_index());
+  }
+}
+
+void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index) {
+  const TimePoint now = rpc_.runtime().GetTime();
+  if (now < next_blocked_check_time_) return;
+  next_blocked_check_time_ = now + kBlockedChangeWarningInterval;
+  if (std::exchange(last_witnessed_index_, witnessed_index) != witnessed_index) return;
+  LogWarning(
+      rpc_.runtime(),
+      "a change of the log members needs a majority of all nodes; start or remove the nodes {}",
+      fmt::join(witnesses_.ListLaggingNodes(placement, witnessed_index), ", "));
 }
 
 // A node that has only the log role sends no reports, and a learner is not an active member.

@@ -32,6 +32,7 @@ class Reconciler {
     bool is_responding = false;
   };
 
+  void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
   void ProbeLogNodes(const wire::Placement& placement, const LogStatus& status);
   ClusterHealth GetHealth(const wire::Placement& placement) const;
   void HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request);
@@ -47,6 +48,8 @@ class Reconciler {
   std::map<AddressKey, wire::JoinRequest> join_requests_;
   CellRanking cell_ranking_;
   WitnessTable witnesses_;
+  std::optional<uint64_t> last_witnessed_index_;  // At the last check for a blocked member change.
+  TimePoint next_blocked_check_time_ = TimePoint::min();
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };

@@ -308,7 +308,13 @@ void Gateway::CheckReadiness(Callback<Version> callback) {
   if (!starting_services_.empty()) {
     const ServiceKind kind = starting_services_.front();
     return ProbeService({node(), kind}, [this, kind, callback](bool is_known) {
-      if (!is_known) return callback(MakeCatchUpError(GetServiceName(kind), node()));
+      if (!is_known) {
+        // Without a leader, the error of the status says what the log waits for.
+        return FetchStatus(StatusDetail::kNode,
+                           MapResult<ClusterStatus>(callback, [this, kind](const ClusterStatus&) {
+                             return MakeCatchUpError(GetServiceName(kind), node());
+                           }));
+      }
       std::erase(starting_services_, kind);
       CheckReadiness(callback);
     });

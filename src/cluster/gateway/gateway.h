@@ -43,6 +43,8 @@ class Gateway : public Member, public Api {
   void GetEndpoints(Callback<ClusterEndpoints> callback) override;
   void CheckReadiness(Callback<Version> callback) override;
 
+  MembershipStore& membership_store() { return membership_.store(); }
+
  private:
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& report) override;

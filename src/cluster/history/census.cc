@@ -33,6 +33,10 @@ std::optional<std::string> Census::FindObstacle(const RecoveryAttempt& attempt) 
     return fmt::format("it first listens {} ms for nodes that know a later history",
                        kListeningDuration.count() / 1000);
   }
+  if (attempt.last_version < round_->checkpoint_version) {
+    return fmt::format("a node has a checkpoint of version {}, but the members' log ends at {}: {}",
+                       round_->checkpoint_version, attempt.last_version, kLostEntriesRemedy);
+  }
   if (auto obstacle = FindMissingNodes(*placement, placement->next_node_id())) return obstacle;
   return FindMissingNodes(*placement, GetEstablishedIdLimit(*placement));
 }
@@ -52,6 +56,8 @@ void Census::SendRequests(const wire::Placement& placement) {
                 const wire::CensusReply& reply = message->cluster().membership().census_reply();
                 context_.map.Update(rpc_.runtime(), reply.placement());
                 round_->is_confirmed[id] |= reply.is_confirmed();
+                round_->checkpoint_version =
+                    std::max(round_->checkpoint_version, reply.checkpoint_version());
               }));
   }
 }
@@ -76,7 +82,8 @@ std::optional<std::string> Census::FindMissingNodes(const wire::Placement& place
   if (confirmed_count >= quorum) return std::nullopt;
   return fmt::format(
       "it waits for {} of {} to confirm that its history is current: start them, with an empty "
-      "data directory if the disk is lost. If they cannot return, see --force-log-recovery",
+      "data directory if the disk is lost. Only if they are gone for good, see "
+      "--force-log-recovery",
       std::min(quorum - confirmed_count, silent_nodes.size()), DescribeNodes(silent_nodes));
 }
 

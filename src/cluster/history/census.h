@@ -38,6 +38,7 @@ class Census : public RecoveryAuthority {
     uint64_t boots_hash = 0;
     bool is_first_election = false;
     std::map<NodeId, bool> is_confirmed;  // Of the nodes that have answered.
+    uint64_t checkpoint_version = 0;      // The highest in an answer.
     TimePoint next_request_time;
     Lifetime lifetime;
   };

@@ -22,4 +22,15 @@ wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement
   return result;
 }
 
+std::vector<NodeId> WitnessTable::ListLaggingNodes(const wire::Placement& placement,
+                                                   uint64_t commit_index) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, evidence] : evidence_) {
+    if (node < GetEstablishedIdLimit(placement) && evidence.commit_index() <= commit_index) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 }  // namespace spantree

@@ -18,6 +18,9 @@ class WitnessTable {
   }
   // Returns what a majority of the established nodes has stored. Forgets the removed nodes.
   wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement);
+  // Returns the established nodes that have stored nothing beyond `commit_index`.
+  std::vector<NodeId> ListLaggingNodes(const wire::Placement& placement,
+                                       uint64_t commit_index) const;
 
  private:
   std::map<NodeId, wire::StoredEvidence> evidence_;

@@ -30,6 +30,8 @@ struct NodeContext {
   const ClusterOptions options;
   const wire::JoinRequest identity;  // What the command line says about this node and its cluster.
   const bool is_founder;             // This process was waiting when the cluster was founded.
+  // The highest on disk at the start. It is the only evidence in the files of release 0.1.0.
+  const Version checkpoint_version;
   ClusterMap map;
   Witness witness;
   NodeStatusStore status;
