@@ -88,6 +88,9 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [credential-reload](credential-reload.md): Reloading on SIGHUP, and intermediate CAs
 - [tls](tls.md): TLS, certificates and tokens, and their cost
 - [limits-and-fuzzing](limits-and-fuzzing.md): What one client could exhaust; fuzzing
+- [bounded-tables](bounded-tables.md): Sessions, jobs and site names that clients used up
+- [readers-and-writers](readers-and-writers.md): Slow readers, and proxies
+- [memory-full](memory-full.md): What counts as used memory
 - [operator-tools](operator-tools.md): Metrics, configuration and packaging
 - [web-console](web-console.md): The console at high rates and with many nodes
 

@@ -193,6 +193,8 @@ void ForestService::FillReport(wire::ServiceReport& report) {
   if (!checkpointer_) return;
   checkpointer_->FillClaim(*report.add_replicas());
   if (!components_) return;
+  // Otherwise a slow or abandoned export would make the cluster refuse puts.
+  if (report.is_memory_full()) components_->read_server.ExpireSupersededExports();
   components_->replica.FillReport(report);
   components_->cell.FillReport(report);
   components_->coordinator.FillReport(report);

@@ -33,6 +33,7 @@ class ForestView {
   uint64_t GetTourHash() const { return header_.tour_hash; }
   TreeSummary GetSummary() const { return header_.summary; }
   uint32_t GetTourLength() const { return spantree::GetTourLength(header_.summary.site_count); }
+  bool SharesBaseWith(const ForestView& other) const { return tree_.base == other.tree_.base; }
 
   QueryResults AnswerQueries(std::span<const Query> queries) const;
   // The position of an unknown site is 0.

@@ -42,6 +42,32 @@ TEST(BackpressureTest, FullMemoryRefusesPutsAndAcceptsDeletes) {
   EXPECT_TRUE(scenario.WriteOnce(0, scenario.generator().DrawImport()));
 }
 
+TEST(BackpressureTest, ExportOfASupersededBaseEndsOnlyWhenMemoryIsFull) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
+  config.options.links_per_export_page = 1;
+  Scenario scenario(std::move(config));
+  const auto read_page = [&](std::optional<ExportCursor> cursor) {
+    return scenario.Await<ExportPage>([&](const Callback<ExportPage>& callback) {
+      const auto call_api = [cursor](Node& node, const auto& respond) {
+        cursor ? node.GetApi().ContinueExport(*cursor, respond)
+               : node.GetApi().StartExport(std::nullopt, respond);
+      };
+      scenario.cluster().Call<ExportPage>(0, call_api, callback);
+    });
+  };
+  const std::optional<ExportCursor> old_cursor = read_page(std::nullopt)->next;
+  scenario.CommitRandomRequests(200);  // Their changes outnumber the sites, which forces a rebuild.
+  scenario.world().RunFor(10s);
+  const std::optional<ExportCursor> current_cursor = read_page(std::nullopt)->next;
+  ASSERT_TRUE(old_cursor && current_cursor);
+  EXPECT_TRUE(read_page(old_cursor));
+
+  scenario.GetMachine(1).SetMemoryUtilization(0.95);
+  scenario.world().RunFor(1s);
+  EXPECT_EQ(GetErrorCode(read_page(old_cursor)), wire::UNAVAILABLE);
+  EXPECT_TRUE(read_page(current_cursor));
+}
+
 TEST(BackpressureTest, ExcessQueryBatchesAreRefusedInsteadOfDelayingEpochs) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
   const Version version = scenario.ReadTree().version;

@@ -169,6 +169,12 @@ Result<wire::ClusterMessage> ForestReadServer::GetExportPage(
   return answer;
 }
 
+void ForestReadServer::ExpireSupersededExports() {
+  std::erase_if(exports_, [&](const auto& entry) {
+    return !entry.second.view->SharesBaseWith(*replica_.view());
+  });
+}
+
 void ForestReadServer::ExpireExports(Duration idle_timeout) {
   std::erase_if(exports_, [&](const auto& entry) {
     return member_.runtime().GetTime() - entry.second.use_time > idle_timeout;

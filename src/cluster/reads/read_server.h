@@ -18,6 +18,8 @@ class ForestReadServer {
   void HandleRequest(const Caller& caller, wire::ForestRequest request);
   // Answers the waiting reads that the replica has reached.
   void HandleProgress();
+  // Ends the exports that keep a superseded base of the forest in memory.
+  void ExpireSupersededExports();
 
  private:
   struct WaitingRead {
