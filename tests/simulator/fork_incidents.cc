@@ -35,10 +35,7 @@ void OldDiskSimulation::RunFork() {
   for (const NodeId node : old_nodes) ReplaceDisk(node, copies_.front().disks.at(node));
   world_.RunFor(world_.network().options().max_delay + 10ms);
   StartInRandomOrder(old_nodes);
-  for (int attempt = 0; unchecked_write_count_ == 0; ++attempt) {
-    SPANTREE_CHECK(attempt < 5, "node_count={} old copies form no history", old_nodes.size());
-    ExtendUncheckedHistory(old_nodes);
-  }
+  WaitUntilUncheckedWriteSucceeds(old_nodes);
   if (random_.DrawBool(0.3)) RaiseUncheckedMapRevision(random_.DrawElement(old_nodes));
   if (random_.DrawBool(0.3)) {
     StopNodes(new_nodes);
@@ -54,6 +51,10 @@ void OldDiskSimulation::RunFork() {
     StartInRandomOrder(old_nodes);
   }
   for (const NodeId node : old_nodes) CheckRefusalAsSuperseded(node);
+  if (random_.DrawBool(0.2)) {
+    StopNodes(new_nodes);
+    return ForceSupersededHistory(old_nodes);
+  }
   bed_.client().HealNetwork();
 
   for (const NodeId node : old_nodes) {
@@ -61,6 +62,15 @@ void OldDiskSimulation::RunFork() {
     StartInRandomOrder({node});
   }
   cluster_.SetUncheckedNodes({});
+}
+
+// The remedy if the other history has no log left.
+void OldDiskSimulation::ForceSupersededHistory(const NodeSet& nodes) {
+  BeginIncident("fork.forced");
+  is_checked_history_replaced_ = true;
+  StopNodes(nodes);
+  for (const NodeId node : nodes) cluster_.StartWithForcedRecovery(node);
+  WaitUntilUncheckedWriteSucceeds(nodes);
 }
 
 // A minority of the voters forces a recovery, together with emptied ones. The other nodes have
@@ -105,7 +115,12 @@ void OldDiskSimulation::RunForcedRecovery() {
   workload_.Start();
   world_.RunFor(random_.DrawDuration({}, 6000ms));
   bed_.client().HealNetwork();
+  // Some nodes lose power while they rename their files.
+  for (const NodeId node : DrawSubset(absent_nodes, 0.3)) {
+    cluster_.GetMachine(node).disk().LosePowerAfter(random_.DrawBelow(40));
+  }
   world_.RunFor(kMaxDetectionDelay);
+  for (const NodeId node : absent_nodes) cluster_.GetMachine(node).disk().CancelScheduledFaults();
   cluster_.SetUncheckedNodes({});
   StartInRandomOrder(GetListedNodes());
 }
@@ -139,6 +154,16 @@ void OldDiskSimulation::ExtendUncheckedHistory(const NodeSet& nodes) {
   if (unchecked_write_count_ == 0) return;
   cluster_.counters()[fmt::format("incident.{}.diverged_write", incident_name_)] =
       unchecked_write_count_;
+}
+
+void OldDiskSimulation::WaitUntilUncheckedWriteSucceeds(const NodeSet& nodes) {
+  const Duration deadline = world_.GetTime() + kProgressTimeout;
+  unchecked_write_count_ = 0;
+  while (unchecked_write_count_ == 0) {
+    SPANTREE_CHECK(world_.GetTime() < deadline, "the unchecked nodes {} acknowledge no write",
+                   fmt::join(nodes, ","));
+    ExtendUncheckedHistory(nodes);
+  }
 }
 
 // Changes the roles of `node` until the revision of its map exceeds that of the checked one.

@@ -29,6 +29,7 @@ void OldDiskSimulation::RunPhases() try {
   WaitUntilMapIsStable();
   CopyAllDisks();
   RunRandomIncident();
+  if (is_checked_history_replaced_) return;
   network.duplication_probability = 0;
   bed_.WaitUntilSettled();
   bed_.CheckRecovery(workload_);

@@ -56,11 +56,13 @@ class OldDiskSimulation {
 
   // fork_incidents.cc
   void RunFork();
+  void ForceSupersededHistory(const NodeSet& nodes);
   void RunForcedRecovery();
   void IsolateUncheckedNodes(const NodeSet& nodes);
   // These bypass the model.
   Result<VersionRange> WriteUnchecked(NodeId node);
   void ExtendUncheckedHistory(const NodeSet& nodes);
+  void WaitUntilUncheckedWriteSucceeds(const NodeSet& nodes);
   void RaiseUncheckedMapRevision(NodeId node);
   void CheckRefusalAsSuperseded(NodeId node);
 
@@ -73,6 +75,7 @@ class OldDiskSimulation {
   Workload workload_;
   std::vector<ClusterCopy> copies_;
   std::string incident_name_ = "preparation";
+  bool is_checked_history_replaced_ = false;
   size_t unchecked_write_count_ = 0;  // Of acknowledged requests.
 };
 

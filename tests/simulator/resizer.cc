@@ -54,12 +54,14 @@ void Resizer::ChangeNodes(Request::Action action) {
     SetRoles(node, *roles);
     request.set_role_mask(node.role_mask());
   }
+  ++open_request_count_;
   cluster_.Call<wire::NodeList>(
       cluster_.DrawNode(),
       [request](Node& node, auto respond) {
         node.GetApi().AdministerNodes(request, std::move(respond));
       },
       [this, request](const Result<wire::NodeList>& list) {
+        --open_request_count_;
         const std::string name = fmt::format("resize.{}.{}", Request::Action_Name(request.action()),
                                              list ? "ok" : wire::ErrorCode_Name(list.error().code));
         cluster_.Trace("RESIZE: {} for nodes {}", name, fmt::join(request.nodes(), ","));

@@ -15,6 +15,7 @@ class Resizer {
 
   void Start();
   void Stop() { is_stopped_ = true; }
+  bool IsIdle() const { return open_request_count_ == 0 && !cluster_.IsNodeJoining(); }
 
  private:
   void ScheduleNextChange();
@@ -29,6 +30,7 @@ class Resizer {
   Duration max_interval_{};
   double addition_probability_ = 0;
   double fixed_roles_probability_ = 0;
+  size_t open_request_count_ = 0;
   bool is_stopped_ = false;
 };
 

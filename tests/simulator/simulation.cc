@@ -107,7 +107,7 @@ void RunPhases(TestBed& bed, SimulationMode mode) {
   resizer.Stop();
   injector.Stop();
   if (mode.resizes_cluster) {
-    bed.WaitUntil("the new node has joined", [&] { return !bed.cluster().IsNodeJoining(); });
+    bed.WaitUntil("the last join and node changes have ended", [&] { return resizer.IsIdle(); });
     bed.WaitUntilSettled();
   }
   bed.CheckRecovery(workload);
