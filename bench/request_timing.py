@@ -9,6 +9,10 @@ from collections.abc import Callable
 from typing import Any
 
 
+class RetryableError(SystemExit):
+    """The response has the status 429, 503 or 504."""
+
+
 def print_header() -> None:
     print(f"{'':<24}{'rows':>10}{'runs':>6}{'median ms':>12}{'max ms':>12}{'rows/s':>12}")
 
@@ -36,5 +40,16 @@ def send_request(
     text = response.read()
     duration_s = time.perf_counter() - start_time
     if response.status != 200:
-        raise SystemExit(f"error: {target} returned status {response.status}: {text!r}")
+        error_type = RetryableError if response.status in (429, 503, 504) else SystemExit
+        raise error_type(f"error: {target} returned status {response.status}: {text!r}")
     return duration_s, json.loads(text)
+
+
+def try_request(
+    connection: http.client.HTTPConnection, target: str, body: bytes | None = None
+) -> Any:
+    """Returns the decoded response, or None if the status asks for a retry."""
+    try:
+        return send_request(connection, target, body)[1]
+    except RetryableError:
+        return None

@@ -27,7 +27,7 @@ ForestService::Components::Components(ForestService& service, std::unique_ptr<Fo
       relay(service, replica),
       cell(service, replica, [this] { coordinator.HandleCoverage(); }),
       coordinator(service, replica, cell, relay),
-      read_server(service, replica),
+      read_server(service, replica, service.published_view_),
       slot_query_relay(service, replica, [this] { cell.AdvanceIdleShards(); }) {}
 
 ForestService::ForestService(Runtime& runtime, NodeContext& context, PublishedView& published_view)

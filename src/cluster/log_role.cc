@@ -24,12 +24,9 @@ std::vector<Address> GetLogClients(const wire::Placement& placement,
   return clients;
 }
 
-// A write is acknowledged before its epoch only if the next epoch can take the whole backlog.
 LogOptions GetLogOptions(const ClusterOptions& options, const NodeRoles& roles) {
   LogOptions log = options.log;
   if (roles.shard || roles.forest) log.checkpoint_bytes_per_bulk_put = 3 * sizeof(Link);
-  log.max_fresh_backlog_updates =
-      std::min(log.max_fresh_backlog_updates, options.max_epoch_updates);
   log.min_backlog_limit_updates = options.min_backlog_limit_epochs * options.max_epoch_updates;
   return log;
 }

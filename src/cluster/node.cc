@@ -64,8 +64,8 @@ bool Node::StoreEvidence(uint64_t commit_index) const {
 bool Node::TransferLeadership() const { return log_->TransferLeadership(); }
 
 std::optional<QueryResults> Node::TryAnswerQueries(std::span<const Query> queries,
-                                                   Version min_version) const {
-  return TryAnswerLocally(*published_view_, queries, min_version);
+                                                   Version min_version, TimePoint now) const {
+  return TryAnswerLocally(*published_view_, queries, min_version, now);
 }
 
 }  // namespace spantree

@@ -33,10 +33,10 @@ class Node {
   // Call it on the gateway's thread, until it returns false: `commit_index` is then stored.
   bool StoreEvidence(uint64_t commit_index) const;
 
-  // Thread-safe. Answers at once if this node has a caught-up forest replica at `min_version` or
-  // later; otherwise the caller uses Api::AnswerQueries.
-  std::optional<QueryResults> TryAnswerQueries(std::span<const Query> queries,
-                                               Version min_version) const;
+  // Thread-safe. Answers at once if this node has a fresh forest replica at `min_version` or
+  // later; otherwise the caller uses Api::AnswerQueries. `now` is on the clock of the runtimes.
+  std::optional<QueryResults> TryAnswerQueries(std::span<const Query> queries, Version min_version,
+                                               TimePoint now) const;
 
   const ClusterMap& map() const { return context_.map; }
   const Witness& witness() const { return context_.witness; }

@@ -49,6 +49,12 @@ enum class Lane : uint8_t {
 };
 inline constexpr size_t kLaneCount = 5;
 
+// The units of work whose duration the simulator models.
+enum class Computation : uint8_t {
+  kCutSearch,   // The search of one slot for the replacement of one cut link.
+  kTreeChange,  // The addition or removal of one link by a forest replica.
+};
+
 // The messages of one service to and from other nodes.
 struct NetworkCounters {
   uint64_t sent_bytes = 0;
@@ -81,6 +87,9 @@ class Runtime {
   // Runs `work` on another thread, then `done` on the service's thread. An exception that leaves
   // `work`, like one that leaves any callback, terminates the node.
   virtual void RunInBackground(Lane lane, Task work, Task done) = 0;
+  // The calling thread, which may be a lane, has done `count` units of `computation`. The simulator
+  // keeps that thread busy for their duration.
+  virtual void RecordComputation(Computation /*computation*/, uint64_t /*count*/) {}
 
   virtual FileSystem& GetFileSystem() = 0;
   // The fraction in [0, 1] of the node's memory limit that is in use. Callable a few times a

@@ -24,8 +24,7 @@ class BulkAdmission {
   BulkRole AdmitEntry(const EntryHeader& entry, BulkRole requested_role, Duration log_time);
 
   bool IsRunOpen() const;
-  // True if the latest run ends at or after `version`. If the last epoch ends at `version`, the
-  // next one may then take seconds.
+  // True if the latest run ends at or after `version`.
   bool HasRunAtOrAfter(Version version) const { return run_ && run_->end_version >= version; }
   // No leader has acknowledged a version above the result.
   Version GetAcknowledgementBound() const;

@@ -14,10 +14,10 @@ struct LogOptions {
   // epochs (log/backlog_limit.h) between these bounds, of which the upper one takes precedence.
   uint64_t min_backlog_limit_updates = 1'000'000;
   uint64_t max_backlog_updates = 4'000'000;
-  // A write is acknowledged before its epoch commits only if at most this many updates, its own
-  // included, await their epoch, and the oldest of them is at most `max_fresh_backlog_age` old.
-  uint64_t max_fresh_backlog_updates = 50'000;
-  Duration max_fresh_backlog_age = std::chrono::milliseconds(500);
+  // Acknowledges a write at its own commit, which saves it the duration of one to two epochs. Off
+  // because nothing then bounds the time until it is visible. It is for tests of a log without a
+  // forest. See journal/acknowledgement-rule.md.
+  bool acknowledges_before_epoch = false;
   // A bulk run ends at this size, or earlier if it would fill the leader's disk.
   uint64_t max_bulk_run_updates = 1'000'000'000;
   // The disk space that each put of a run leaves free, for checkpoints that share the log's disk.

@@ -39,17 +39,19 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
   bounds_.push_back({caller, round});
 }
 
-void ReplyQueue::SendFinalReplies(const LogState& committed, Duration log_time) {
+void ReplyQueue::SendFinalReplies(const LogState& committed) {
   const EntryHeader& header = committed.last_header();
   if (header.term != raft_.term()) return;
   for (; !replies_.empty() && replies_.front().index <= header.index; replies_.pop_front()) {
     rpc_.Reply(replies_.front().caller, std::move(replies_.front().reply));
   }
 
-  const Version version = writes_.empty() ? Version() : GetAcknowledgeableVersion(header, log_time);
+  // An acknowledgement promises visibility within 2 s, and one update can make an epoch take
+  // longer.
+  const Version version =
+      options_.acknowledges_before_epoch ? header.version : header.epoch_version;
   for (; !writes_.empty() && writes_.begin()->first <= version; writes_.erase(writes_.begin())) {
     const auto& [last_version, write] = *writes_.begin();
-    acknowledged_version_ = std::max(acknowledged_version_, last_version);
     rpc_.Reply(write.caller, MakeWriteReply({write.first_version, last_version}));
   }
 
@@ -57,23 +59,9 @@ void ReplyQueue::SendFinalReplies(const LogState& committed, Duration log_time) 
   for (; !bounds_.empty() && bounds_.front().round <= round; bounds_.pop_front()) {
     wire::Message message;
     wire::LogBounds& bounds = *message.mutable_log()->mutable_bounds() = committed.GetBounds();
-    bounds.set_observable_version(std::max(acknowledged_version_, header.epoch_version).value);
+    bounds.set_observable_version(std::max(inherited_version_, version).value);
     rpc_.Reply(bounds_.front().caller, std::move(message));
   }
-}
-
-// An acknowledgement promises visibility within 2 s. Beyond the last epoch, only a short backlog
-// in a pipeline that is moving justifies that.
-Version ReplyQueue::GetAcknowledgeableVersion(const EntryHeader& committed,
-                                              Duration log_time) const {
-  const Version covered_version = committed.epoch_version;
-  if (committed.version == covered_version) return covered_version;
-  if (bulk_admission_.HasRunAtOrAfter(covered_version)) return covered_version;
-  const RaftLog& log = raft_.log();
-  const EntryHeader& oldest = log.GetHeader(log.FindFirstIndexAfter(covered_version));
-  if (log_time - oldest.log_time > options_.max_fresh_backlog_age) return covered_version;
-  return covered_version +
-         std::min(committed.version - covered_version, options_.max_fresh_backlog_updates);
 }
 
 void ReplyQueue::DropExpiredWrites() {

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "io/rpc.h"
-#include "log/bulk_admission.h"
 #include "log/log_options.h"
 #include "log/log_state.h"
 #include "log/raft.h"
@@ -14,25 +13,22 @@ namespace spantree {
 
 class ReplyQueue {
  public:
-  ReplyQueue(Rpc& rpc, const Raft& raft, const LogOptions& options,
-             const BulkAdmission& bulk_admission)
-      : rpc_(rpc),
-        raft_(raft),
-        options_(options),
-        bulk_admission_(bulk_admission),
-        acknowledged_version_(bulk_admission.GetAcknowledgementBound()) {}
+  // No earlier leader has acknowledged a version above `inherited_version`. One that ran release
+  // 0.1.0 may have acknowledged writes that no epoch covers.
+  ReplyQueue(Rpc& rpc, const Raft& raft, const LogOptions& options, Version inherited_version)
+      : rpc_(rpc), raft_(raft), options_(options), inherited_version_(inherited_version) {}
 
   bool IsFull() const;
   // Sends `reply` once the last entry of the log is committed.
   void ReplyAfterCommit(const Caller& caller, wire::Message reply);
-  // Acknowledges a write once it is committed and will be visible in time.
+  // Acknowledges a write once an epoch that covers it is committed.
   void AcknowledgeWrite(const Caller& caller, VersionRange versions);
   // Tells a write of a bulk run its versions once it is committed. That is no acknowledgement.
   void ConfirmBulkWrite(const Caller& caller, VersionRange versions);
   // Sends the committed bounds once the confirmation round `round` is complete.
   void ReplyWithBounds(const Caller& caller, uint64_t round);
 
-  void SendFinalReplies(const LogState& committed, Duration log_time);
+  void SendFinalReplies(const LogState& committed);
   // Forgets the writes whose clients have stopped waiting.
   void DropExpiredWrites();
   // For the end of the term.
@@ -54,13 +50,10 @@ class ReplyQueue {
     uint64_t round = 0;
   };
 
-  Version GetAcknowledgeableVersion(const EntryHeader& committed, Duration log_time) const;
-
   Rpc& rpc_;
   const Raft& raft_;
   const LogOptions& options_;
-  const BulkAdmission& bulk_admission_;
-  Version acknowledged_version_;  // An earlier leader may have acknowledged any inherited write.
+  const Version inherited_version_;
   std::deque<PendingReply> replies_;
   std::multimap<Version, PendingWrite> writes_;  // By last version.
   std::deque<PendingBounds> bounds_;

@@ -32,7 +32,7 @@ Sequencer::Sequencer(Rpc& rpc, Raft& raft, const LogState& committed, const LogO
       log_time_origin_(rpc.runtime().GetTime() - raft.log().GetLastHeader().log_time),
       tail_(committed),
       bulk_admission_(raft.log(), committed, options, rpc.runtime().GetFileSystem()),
-      replies_(rpc, raft, options, bulk_admission_) {}
+      replies_(rpc, raft, options, bulk_admission_.GetAcknowledgementBound()) {}
 
 void Sequencer::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (replies_.IsFull()) {

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "log/backlog_limit.h"
+#include "log/bulk_admission.h"
 #include "log/reply_queue.h"
 
 namespace spantree {
@@ -28,7 +29,7 @@ class Sequencer {
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
 
   void HandleTick();
-  void SendFinalReplies() { replies_.SendFinalReplies(committed_, GetLogTime()); }
+  void SendFinalReplies() { replies_.SendFinalReplies(committed_); }
   // Answers every open request at the end of the term.
   void RedirectAll(const wire::LeaderHint& hint);
 

@@ -10,6 +10,7 @@
 #include "io/logging.h"
 #include "io/posix_file_system.h"
 #include "net/memory_usage.h"
+#include "net/reactor.h"
 #include "server/data_directory.h"
 
 namespace spantree {
@@ -152,7 +153,7 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
           GetHttpOptions(options, credentials_, membership_.node), WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
-            return node_.TryAnswerQueries(queries, min_version);
+            return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());
           }) {
   SetComputeThreadCount(options.compute_thread_count > 0 ? options.compute_thread_count
                                                          : GetCoreCount());

@@ -64,9 +64,7 @@ WriteRequest MakeSessionWrite(SessionId session, uint64_t sequence, uint32_t upd
   return request;
 }
 
-LogOptions MakeOptionsWithoutEpochs() {
-  return {.max_fresh_backlog_updates = 1'000'000, .max_fresh_backlog_age = std::chrono::hours(1)};
-}
+LogOptions MakeOptionsWithoutEpochs() { return {.acknowledges_before_epoch = true}; }
 
 void throw_exception_from_error(const Error& error, const boost::source_location&) {
   throw std::runtime_error(fmt::format("{}: {}", wire::ErrorCode_Name(error.code), error.message));

@@ -149,29 +149,20 @@ TEST_F(LogServiceTest, PutRefusalAdmitsDeletesAndRetries) {
 
 class FreshnessTest : public testing::Test {
  protected:
-  // Checks that `request` is committed but is acknowledged only with the epoch that covers it.
-  void CheckAcknowledgementWaitsForEpoch(const WriteRequest& request, uint64_t version) {
-    const Future<VersionRange> write = cluster.StartWrite(request);
-    cluster.world().RunFor(300ms);
-    EXPECT_EQ(cluster.ReadBounds().value().last_version, Version(version));
-    EXPECT_FALSE(write->has_value());
-    ASSERT_TRUE(cluster.CommitDelta(1, version));
-    EXPECT_EQ(cluster.WaitForResult(write).value().last, Version(version));
-  }
-
-  LogCluster cluster{3, {.max_backlog_updates = 1000, .max_fresh_backlog_updates = 100}};
+  LogCluster cluster{3, {.max_backlog_updates = 1000}};
 };
 
-TEST_F(FreshnessTest, AcknowledgementIsWithheldWhileTheBacklogIsOld) {
-  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
-  cluster.world().RunFor(1s);
-  CheckAcknowledgementWaitsForEpoch(MakeWrite(2), 2);
-  cluster.world().RunFor(1s);
-  EXPECT_TRUE(cluster.Write(MakeWrite(3)));
-}
+TEST_F(FreshnessTest, WriteIsAcknowledgedWithTheEpochThatCoversIt) {
+  const Future<VersionRange> first_write = cluster.StartWrite(MakeWrite(1));
+  const Future<VersionRange> second_write = cluster.StartWrite(MakeWrite(2));
+  cluster.world().RunFor(300ms);
+  EXPECT_EQ(cluster.ReadBounds().value().last_version, Version(2));
+  EXPECT_FALSE(first_write->has_value());
 
-TEST_F(FreshnessTest, AcknowledgementOfALargeRequestIsWithheld) {
-  CheckAcknowledgementWaitsForEpoch(MakeWrite(1, 101), 101);
+  ASSERT_TRUE(cluster.CommitDelta(1, 1));
+  EXPECT_EQ(cluster.WaitForResult(first_write).value(), MakeRange(1, 1));
+  EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(1));
+  EXPECT_FALSE(second_write->has_value());
 }
 
 TEST_F(FreshnessTest, WriteBeyondTheBacklogLimitIsRefusedBeforeItIsStored) {

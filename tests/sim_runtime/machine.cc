@@ -14,13 +14,16 @@ class Machine::ServiceRuntime final : public Runtime {
       : machine_(machine), kind_(kind), file_system_(machine.disk_.OpenDirectory(kind)) {}
 
   Address GetAddress() const override { return {machine_.id_, kind_}; }
-  TimePoint GetTime() const override { return machine_.GetTime(); }
+  TimePoint GetTime() const override { return machine_.GetTime() + GetBusyDuration(); }
   uint64_t GetRandom() override { return machine_.random_.DrawBits(); }
 
   void Send(Address destination, wire::Message message) override {
     if (machine_.HasLostPower()) return;
     if (destination.node >= kFirstAliasId) destination.node = aliases_.at(destination.node);
-    machine_.network_.Send({GetAddress(), destination, std::move(message)});
+    Envelope envelope{GetAddress(), destination, std::move(message)};
+    if (GetBusyDuration() == Duration::zero()) return machine_.network_.Send(std::move(envelope));
+    machine_.ExecuteAfter(GetBusyDuration(),
+                          [this, envelope] { machine_.network_.Send(envelope); });
   }
 
   // The port of an address is the index of its machine.
@@ -32,13 +35,31 @@ class Machine::ServiceRuntime final : public Runtime {
     // Two more microseconds compensate for rounding, so no timer fires early.
     const bool has_drift = machine_.clock_rate_ != 1 && delay > Duration::zero();
     if (has_drift) delay = Duration(std::llround((delay.count() + 2) / machine_.clock_rate_));
-    machine_.ExecuteAfter(delay, std::move(task));
+    machine_.ExecuteAfter(
+        delay, [this, task = std::move(task)]() mutable { RunWhenIdle(std::move(task)); });
   }
 
   void RunInBackground(Lane lane, Task work, Task done) override {
     JobQueue& jobs = lanes_[static_cast<size_t>(lane)];
     jobs.push_back({std::move(work), std::move(done)});
     if (jobs.size() == 1) ScheduleFirstJob(jobs);
+  }
+
+  void RecordComputation(Computation computation, uint64_t count) override {
+    const Duration cost = machine_.computation_costs_[computation] * static_cast<int64_t>(count);
+    if (job_duration_) {
+      *job_duration_ += cost;
+    } else {
+      idle_time_ = machine_.events_.now() + GetBusyDuration() + cost;
+    }
+  }
+
+  bool IsBusy() const { return !queued_tasks_.empty() || GetBusyDuration() > Duration::zero(); }
+
+  void RunWhenIdle(Task task) {
+    if (!IsBusy()) return task();
+    queued_tasks_.push_back(std::move(task));
+    if (queued_tasks_.size() == 1) ScheduleFirstTask();
   }
 
   FileSystem& GetFileSystem() override { return *file_system_; }
@@ -56,12 +77,27 @@ class Machine::ServiceRuntime final : public Runtime {
     return machine_.random_.DrawDuration(Duration(1), machine_.max_background_delay_);
   }
 
-  // The work is atomic. The lane stays occupied for as long as its disk operations take.
+  Duration GetBusyDuration() const {
+    return std::max(idle_time_ - machine_.events_.now(), Duration::zero());
+  }
+
+  void ScheduleFirstTask() {
+    machine_.ExecuteAfter(GetBusyDuration(), [this] {
+      queued_tasks_.front()();
+      queued_tasks_.pop_front();
+      if (!queued_tasks_.empty()) ScheduleFirstTask();
+    });
+  }
+
+  // The work is atomic. The lane stays occupied for as long as its disk operations and its
+  // computation take.
   void ScheduleFirstJob(JobQueue& jobs) {
     machine_.ExecuteAfter(DrawDelay(), [this, &jobs] {
       const Duration previous_busy_time = machine_.disk_.busy_time();
+      job_duration_ = Duration::zero();
       std::exchange(jobs.front().work, nullptr)();
-      const Duration busy_time = machine_.disk_.busy_time() - previous_busy_time;
+      const Duration busy_time = machine_.disk_.busy_time() - previous_busy_time +
+                                 *std::exchange(job_duration_, std::nullopt);
       machine_.ExecuteAfter(busy_time, [this, &jobs] { FinishFirstJob(jobs); });
     });
   }
@@ -74,7 +110,7 @@ class Machine::ServiceRuntime final : public Runtime {
     machine_.ExecuteAfter(DrawDelay(), [this] {
       const Task done = std::move(completions_.front());
       completions_.pop_front();
-      if (done) done();
+      if (done) RunWhenIdle(done);
     });
   }
 
@@ -84,6 +120,9 @@ class Machine::ServiceRuntime final : public Runtime {
   std::unique_ptr<FileSystem> file_system_;
   std::array<JobQueue, kLaneCount> lanes_;
   std::deque<Task> completions_;
+  Duration idle_time_{};  // The true time at which the service's thread ends its computation.
+  std::deque<Task> queued_tasks_;
+  std::optional<Duration> job_duration_;  // Present during the work of a lane.
 };
 
 Machine::Machine(NodeId id, EventQueue& events, Network& network, uint64_t seed,
@@ -123,8 +162,8 @@ void Machine::Start() {
   power_loss_count_at_start_ = disk_.power_loss_count();
   RunCallback([this] {
     for (const ServiceKind kind : service_kinds_) {
-      runtimes_.push_back(std::make_unique<ServiceRuntime>(*this, kind));
-      services_[kind] = factory_(*runtimes_.back());
+      runtimes_[kind] = std::make_unique<ServiceRuntime>(*this, kind);
+      services_[kind] = factory_(*runtimes_[kind]);
     }
   });
 }
@@ -162,7 +201,12 @@ void Machine::Deliver(Envelope& envelope) {
   }
   Service* service = FindService(envelope.destination.service);
   if (service == nullptr) return;
-  RunCallback([&] { service->HandleMessage(envelope.sender, std::move(envelope.message)); });
+  ServiceRuntime& runtime = *runtimes_.at(envelope.destination.service);
+  RunCallback([&] {
+    runtime.RunWhenIdle([service, envelope = std::move(envelope)]() mutable {
+      service->HandleMessage(envelope.sender, std::move(envelope.message));
+    });
+  });
 }
 
 Service* Machine::FindService(ServiceKind kind) const {

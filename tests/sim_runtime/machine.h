@@ -59,6 +59,11 @@ class Machine {
   void SetMemoryUtilization(double utilization) { memory_utilization_ = utilization; }
   // Background work waits up to this long before it runs, and again before `done`.
   void SetMaxBackgroundDelay(Duration delay) { max_background_delay_ = delay; }
+  // One unit of `computation` keeps its thread busy for `cost`, which is 0 by default. A busy
+  // service handles no message or timer, and its later messages are sent when it has finished.
+  void SetComputationCost(Computation computation, Duration cost) {
+    computation_costs_[computation] = cost;
+  }
 
  private:
   class ServiceRuntime;
@@ -84,6 +89,7 @@ class Machine {
   double clock_rate_ = 1;
   double memory_utilization_ = 0.1;
   Duration max_background_delay_{500};
+  std::map<Computation, Duration> computation_costs_;
 
   Duration start_time_{};
   uint64_t incarnation_ = 0;
@@ -93,7 +99,7 @@ class Machine {
   std::string termination_reason_;
   Task termination_handler_;
   std::deque<Task> paused_tasks_;
-  std::vector<std::unique_ptr<ServiceRuntime>> runtimes_;
+  std::map<ServiceKind, std::unique_ptr<ServiceRuntime>> runtimes_;
   std::map<ServiceKind, std::unique_ptr<Service>> services_;
 };
 

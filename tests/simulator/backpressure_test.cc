@@ -93,9 +93,7 @@ TEST(BackpressureTest, ExcessQueryBatchesAreRefusedInsteadOfDelayingEpochs) {
 }
 
 TEST(BackpressureTest, LinearizableReadDoesNotWaitForUnacknowledgedBacklog) {
-  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
-  config.options.log.max_fresh_backlog_updates = 10;
-  Scenario scenario(config);
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
   const Version version = scenario.ReadTree().version;
   scenario.GetMachine(2).Pause();
   ASSERT_EQ(GetErrorCode(scenario.WriteOnce(0, scenario.generator().DrawImport())),

@@ -78,7 +78,9 @@ void CheckedClient::AnswerQueries(NodeId node, const std::vector<Query>& queries
       BeginRead(min_version ? "min_version_read" : "linearizable_read", node, min_version);
   const auto start = [this, node, queries, min_version](Node& target,
                                                         Callback<QueryResults> respond) {
-    auto results = min_version ? target.TryAnswerQueries(queries, *min_version) : std::nullopt;
+    auto results = min_version ? target.TryAnswerQueries(queries, *min_version,
+                                                         cluster_.GetMachine(node).GetTime())
+                               : std::nullopt;
     if (!results) return target.GetApi().AnswerQueries(queries, min_version, std::move(respond));
     CheckLocalAnswer(node, results->version);
     respond(std::move(*results));

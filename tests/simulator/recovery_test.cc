@@ -197,8 +197,9 @@ TEST(RecoveryTest, PeerCheckpointAheadOfTheLogIsNotLoaded) {
   EXPECT_EQ(GetErrorCode(scenario.Await<QueryResults>([&](const Callback<QueryResults>& callback) {
               scenario.cluster().Call<QueryResults>(
                   1,
-                  [lost_version](Node& node, const auto& respond) {
-                    const auto results = node.TryAnswerQueries({}, lost_version);
+                  [&](Node& node, const auto& respond) {
+                    const auto results =
+                        node.TryAnswerQueries({}, lost_version, scenario.GetMachine(1).GetTime());
                     results ? respond(*results) : respond(Error{wire::UNAVAILABLE});
                   },
                   callback);

@@ -35,7 +35,6 @@ ClusterOptions DrawClusterOptions(Random& random) {
   options.log.segment_bytes = random.DrawElement({512, 4096, 65'536});
   options.log.max_backlog_updates = random.DrawElement({20, 300, 1'000'000});
   options.log.min_free_disk_bytes = random.DrawElement({32'768, 262'144});
-  options.log.max_fresh_backlog_updates = random.DrawElement({5, 50'000});
   options.search_mode =
       random.DrawElement({SearchMode::kAutomatic, SearchMode::kFlatScan, SearchMode::kLevels});
   options.max_epoch_updates = random.DrawElement({1, 30, 200'000});

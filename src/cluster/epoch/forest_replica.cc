@@ -128,7 +128,9 @@ void ForestReplica::PublishEpoch(const AppliedDelta& applied) {
   history_.SetSpliceRetention(label_request_time_ &&
                               publication_time_ - *label_request_time_ < kSpliceRetentionTimeout);
   history_.AddEpoch(*view_, &applied.splice, applied.change);
-  tree_change_count_ += applied.change.removed.size() + applied.change.added.size();
+  const size_t change_count = applied.change.removed.size() + applied.change.added.size();
+  member_.runtime().RecordComputation(Computation::kTreeChange, change_count);
+  tree_change_count_ += change_count;
 }
 
 void ForestReplica::RecordLabelRequest() { label_request_time_ = member_.runtime().GetTime(); }
@@ -230,8 +232,7 @@ bool ForestReplica::HasLogContact() const {
 }
 
 bool ForestReplica::CanAnswerReads() const {
-  return has_caught_up_ && !(is_behind_ && HasLogContact()) &&
-         view_->GetVersion() >= restored_version();
+  return has_caught_up_ && view_->GetVersion() >= restored_version();
 }
 
 bool ForestReplica::IsCurrent() const { return has_caught_up_ && !is_behind_ && HasLogContact(); }

@@ -35,7 +35,7 @@ class ForestReplica {
   std::optional<NodeId> last_coordinator() const { return last_coordinator_; }
   Duration apply_duration() const { return apply_duration_; }
 
-  // Caught up since start-up, and not far behind a reachable log. It stays true in a partition.
+  // Caught up since start-up. A read also needs a lease (PublishedView).
   bool CanAnswerReads() const;
   // No read is answered at a lower version.
   const LogBounds& start_bounds() const { return start_bounds_; }

@@ -58,12 +58,13 @@ std::vector<NodeId> ForestRouter::ListForests() const {
 std::optional<NodeId> ForestRouter::ChooseForest(const std::vector<NodeId>& excluded_nodes) const {
   const TimePoint now = member_.runtime().GetTime();
   // In a partition no other replica is reachable, so this one is first despite any penalty.
-  const bool has_serving_replica = published_view_.GetView() != nullptr;
+  // Without a read lease it is last, because its thread may be too busy to refuse.
+  const bool has_serving_replica = published_view_.GetView(now) != nullptr;
   const auto get_penalty = [&](NodeId node) {
     const auto failure = failure_times_.find(node);
-    return std::tuple(!has_serving_replica || node != member_.node(),
+    return std::tuple((node == member_.node()) != has_serving_replica,
                       failure != failure_times_.end() && now - failure->second < kFailurePenalty,
-                      !member_.IsForestServing(node), node != member_.node());
+                      !member_.IsForestServing(node));
   };
   std::optional<NodeId> best;
   for (const NodeId node : ListForests()) {

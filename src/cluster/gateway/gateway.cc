@@ -73,14 +73,15 @@ Result<Version> GetReadiness(const ClusterStatus& status, NodeId node) {
 }  // namespace
 
 std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view,
-                                             std::span<const Query> queries, Version min_version) {
-  const std::shared_ptr<const ForestView> view = published_view.GetView();
+                                             std::span<const Query> queries, Version min_version,
+                                             TimePoint now) {
+  const std::shared_ptr<const ForestView> view = published_view.GetView(now);
   if (!view || view->GetVersion() < min_version) return std::nullopt;
   if (published_view.PrecedesRestore(min_version)) return std::nullopt;
   return view->AnswerQueries(queries);
 }
 
-Gateway::Gateway(Runtime& runtime, NodeContext& context, const PublishedView& published_view)
+Gateway::Gateway(Runtime& runtime, NodeContext& context, PublishedView& published_view)
     : Member(runtime, context),
       published_view_(published_view),
       status_(context.status),
@@ -90,6 +91,7 @@ Gateway::Gateway(Runtime& runtime, NodeContext& context, const PublishedView& pu
       hubs_(*this, [this] { HandleSilentHub(); }),
       report_relay_(*this, context.map, hubs_),
       log_forwarder_(rpc()),
+      read_lease_renewer_(*this, published_view),
       starting_services_(kServiceKinds) {
   std::erase(starting_services_, ServiceKind::kGateway);
   rpc().SetForwarderChooser(std::bind_front(&Gateway::ChooseForwarder, this));
@@ -207,7 +209,7 @@ void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> m
   ResolveMinVersion(min_version, [this, queries = std::move(queries),
                                   callback = std::move(callback)](const Result<Version>& version) {
     if (!version) return callback(version.error());
-    if (auto results = TryAnswerLocally(published_view_, queries, *version)) {
+    if (auto results = TryAnswerLocally(published_view_, queries, *version, runtime().GetTime())) {
       return callback(std::move(*results));
     }
     wire::ForestRequest request;

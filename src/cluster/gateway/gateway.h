@@ -7,19 +7,21 @@
 #include "cluster/gateway/api.h"
 #include "cluster/gateway/forest_router.h"
 #include "cluster/gateway/log_forwarder.h"
+#include "cluster/gateway/read_lease_renewer.h"
 #include "cluster/gateway/silence_detector.h"
 #include "cluster/member/published_view.h"
 #include "graph/site_names.h"
 
 namespace spantree {
 
-// Answers from this node's own forest replica, if it has one at `min_version`. Thread-safe.
+// Answers from this node's own forest replica, if it has a fresh one at `min_version`. Thread-safe.
 std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view,
-                                             std::span<const Query> queries, Version min_version);
+                                             std::span<const Query> queries, Version min_version,
+                                             TimePoint now);
 
 class Gateway : public Member, public Api {
  public:
-  Gateway(Runtime& runtime, NodeContext& context, const PublishedView& published_view);
+  Gateway(Runtime& runtime, NodeContext& context, PublishedView& published_view);
 
   void FoundCluster(uint32_t request_id, Callback<uint64_t> callback) override;
   void AdministerNodes(const wire::AdminRequest& request,
@@ -75,6 +77,7 @@ class Gateway : public Member, public Api {
   HubSelector hubs_;
   ReportRelay report_relay_;
   LogForwarder log_forwarder_;
+  ReadLeaseRenewer read_lease_renewer_;
   TimePoint client_call_deadline_ = TimePoint::min();
   // The services of this node that the leader may still know only from their previous boot.
   std::vector<ServiceKind> starting_services_;

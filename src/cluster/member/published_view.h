@@ -3,30 +3,32 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "forest/forest_view.h"
+#include "io/runtime.h"
 #include "log/witness.h"
 
 namespace spantree {
 
-// Passes the latest view from the forest service to the HTTP threads. Null while this node may not
-// answer reads. Thread-safe.
+// A view at `min_version` or later may answer reads before `expiry_time`.
+struct ReadLease {
+  Version min_version;
+  TimePoint expiry_time;
+};
+
+// The view from which this node answers reads. The forest service sets it and the gateway supplies
+// its leases, so it expires even while both threads are busy. Thread-safe.
 class PublishedView {
  public:
   explicit PublishedView(const Witness& witness) : witness_(witness) {}
 
-  std::shared_ptr<const ForestView> GetView() const {
-    const std::scoped_lock lock(mutex_);
-    return generation_ == witness_.generation() ? view_ : nullptr;
-  }
-
+  // Returns null unless a view is set and has a lease at `now`.
+  std::shared_ptr<const ForestView> GetView(TimePoint now) const;
   // The following views are withdrawn as soon as the Witness leaves `generation`.
   void StartGeneration(uint64_t generation) { generation_ = generation; }
-
-  void SetView(std::shared_ptr<const ForestView> view) {
-    const std::scoped_lock lock(mutex_);
-    view_.swap(view);  // The previous view is released after the lock.
-  }
+  void SetView(std::shared_ptr<const ForestView> view);
+  void AddLease(ReadLease lease, TimePoint now);
 
   // Call it before SetView.
   void SetBaseVersion(Version base_version) { base_version_ = base_version; }
@@ -36,11 +38,15 @@ class PublishedView {
   }
 
  private:
+  void UpdateExpiryTime();
+
   const Witness& witness_;
   std::atomic<uint64_t> generation_ = 0;
   std::atomic<Version> base_version_;
   mutable std::mutex mutex_;
   std::shared_ptr<const ForestView> view_;
+  TimePoint expiry_time_ = TimePoint::min();  // The latest of the leases that `view_` satisfies.
+  std::vector<ReadLease> leases_;
 };
 
 }  // namespace spantree

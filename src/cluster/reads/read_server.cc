@@ -118,7 +118,7 @@ std::optional<Error> ForestReadServer::CheckReplica(const wire::ForestRequest& r
   if (replica_.view()->GetVersion() < replica_.restored_version()) {
     return MakeRestoreError(replica_.view()->GetVersion(), replica_.restored_version());
   }
-  if (!replica_.CanAnswerReads()) {
+  if (!published_view_.GetView(member_.runtime().GetTime())) {
     return Error{wire::UNAVAILABLE,
                  fmt::format("the forest replica on node {} is catching up", member_.node())};
   }

@@ -4,14 +4,19 @@
 #include <map>
 #include <memory>
 
+#include "cluster/member/published_view.h"
 #include "cluster/reads/analysis_server.h"
 
 namespace spantree {
 
 class ForestReadServer {
  public:
-  ForestReadServer(Member& member, const ForestReplica& replica)
-      : member_(member), replica_(replica), analysis_server_(member, replica) {}
+  ForestReadServer(Member& member, const ForestReplica& replica,
+                   const PublishedView& published_view)
+      : member_(member),
+        replica_(replica),
+        published_view_(published_view),
+        analysis_server_(member, replica) {}
 
   AnalysisServer& analysis_server() { return analysis_server_; }
 
@@ -44,6 +49,7 @@ class ForestReadServer {
 
   Member& member_;
   const ForestReplica& replica_;
+  const PublishedView& published_view_;
   AnalysisServer analysis_server_;
   std::multimap<Version, WaitingRead> waiting_reads_;  // By min_version.
   uint64_t waiting_bytes_ = 0;

@@ -73,6 +73,7 @@ SearchResult SlotReplica::Search(std::string_view encoded_updates, Version versi
                                  const Fragments& fragments, const ChangedLinksSink& sink) {
   attempt_updates_ = DecodeUpdates(encoded_updates);
   attempt_version_ = version;
+  member_.runtime().RecordComputation(Computation::kCutSearch, fragments.count - 1);
   return store_->links().Search(attempt_updates_, fragments, member_.options().search_mode, sink);
 }
 

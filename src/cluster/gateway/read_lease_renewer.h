@@ -1,0 +1,25 @@
+// Keeps this node's forest replica from answering without an update that was acknowledged 2 s ago.
+//
+// A read index covers every write that was acknowledged before its request was sent. A view at that
+// version is therefore fresh for 2 s from the request, by the local clock alone. This runs in the
+// gateway, because a busy forest thread cannot tell that it is behind. See journal/read-leases.md.
+#pragma once
+
+#include "cluster/member/member.h"
+#include "cluster/member/published_view.h"
+
+namespace spantree {
+
+class ReadLeaseRenewer {
+ public:
+  ReadLeaseRenewer(Member& member, PublishedView& published_view);
+
+ private:
+  // Repeats itself periodically.
+  void RequestLease();
+
+  Member& member_;
+  PublishedView& published_view_;
+};
+
+}  // namespace spantree
