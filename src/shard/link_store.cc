@@ -245,6 +245,13 @@ std::shared_ptr<const LinkSnapshot> LinkStore::TakeSnapshot() {
   return snapshot;
 }
 
+SearchSnapshot LinkStore::TakeSearchSnapshot() const {
+  return [tiers = tiers_](std::span<const Update> updates, const Fragments& fragments) {
+    return SearchCuts(tiers, NetChanges(tiers, updates), fragments, SearchMode::kAutomatic)
+        .certificate;
+  };
+}
+
 std::vector<Link> LinkStore::FindLinks(std::span<const LinkId> ids) const {
   std::vector<uint64_t> hashes(ids.size());
   std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);

@@ -43,6 +43,11 @@ class LinkSnapshot {
   virtual void WriteBlocks(size_t links_per_block, const BlockSink& sink) const = 0;
 };
 
+// Returns the certificate that LinkStore::Search would have returned when the snapshot was taken.
+// Call it on any thread, but copy and destroy it on the store's (Tier::RelabelLinks).
+using SearchSnapshot =
+    std::function<std::vector<CrossingLink>(std::span<const Update>, const Fragments&)>;
+
 class LinkStore {
  public:
   LinkStore();
@@ -71,6 +76,8 @@ class LinkStore {
   std::optional<BackgroundJob> StartCompaction();
   // Takes a few milliseconds at most.
   std::shared_ptr<const LinkSnapshot> TakeSnapshot();
+  // Copies one bit per link. While the result exists, the next relabelling also copies the labels.
+  SearchSnapshot TakeSearchSnapshot() const;
   // Whether a job is replacing all tiers. A snapshot taken then keeps the old links in memory.
   bool IsRebuilding() const { return is_rebuilding_; }
 

@@ -60,6 +60,99 @@ TEST(AnalysisTest, AnswersWithoutOneCellAndOneShard) {
   ExpectAnswersDuringUpdates(scenario);
 }
 
+// Makes one slot's search for `query` take `duration`.
+void SetSearchDuration(Scenario& scenario, const LinksQuery& query, Duration duration) {
+  for (NodeId node = kFirstShard; node < kFirstShard + kShardCount; ++node) {
+    scenario.GetMachine(node).SetComputationCost(Computation::kCutSearch,
+                                                 duration / std::ssize(query.link_ids));
+  }
+}
+
+TEST(AnalysisTest, RepeatedTolerancesFinishWithoutDelayingEpochs) {
+  Scenario scenario(MakeConfig(), /*seed=*/1, {.site_count = 500, .link_count = 1000});
+  const LinksQuery query = MakeTreeToleranceQuery(scenario);
+  SetSearchDuration(scenario, query, 400ms);
+  std::array<int, 6> answer_counts{};
+  const std::function<void(NodeId)> repeat_query = [&](NodeId node) {
+    scenario.client().AnswerAnalysis(node, query, std::nullopt,
+                                     [&, node](const Result<AnalysisResult>& result) {
+                                       EXPECT_EQ(GetErrorCode(result), std::nullopt);
+                                       ++answer_counts[node];
+                                       repeat_query(node);
+                                     });
+  };
+  for (NodeId node = 0; node < answer_counts.size(); ++node) repeat_query(node);
+
+  Duration max_write_latency{};
+  for (const Duration end_time = scenario.world().GetTime() + 6s;
+       scenario.world().GetTime() < end_time;) {
+    const Duration send_time = scenario.world().GetTime();
+    scenario.CommitRandomRequests(1);
+    max_write_latency = std::max(max_write_latency, scenario.world().GetTime() - send_time);
+  }
+  EXPECT_LT(max_write_latency / 1ms, 100);
+  EXPECT_GE(std::ranges::min(answer_counts), 2);
+}
+
+// Runs `inject_fault` 100 ms after the first search task, which it gets as its second argument.
+void ExpectAnswerDespiteFault(const std::function<void(Scenario&, const Envelope&)>& inject_fault) {
+  Scenario scenario(MakeConfig());
+  const LinksQuery query = MakeTreeToleranceQuery(scenario);
+  SetSearchDuration(scenario, query, 400ms);
+  bool has_injected_fault = false;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (envelope.message.cluster().slot_task().is_search() &&
+        !std::exchange(has_injected_fault, true)) {
+      scenario.world().Schedule(100ms, [&, envelope] { inject_fault(scenario, envelope); });
+    }
+    return Verdict::kDeliver;
+  });
+  EXPECT_EQ(GetErrorCode(AwaitAnswer(scenario, query)), std::nullopt);
+  EXPECT_TRUE(has_injected_fault);
+}
+
+TEST(AnalysisTest, AnswersAlthoughAShardStopsDuringItsSearch) {
+  ExpectAnswerDespiteFault([](Scenario& scenario, const Envelope& task) {
+    scenario.GetMachine(task.destination.node).CutPower();
+  });
+}
+
+TEST(AnalysisTest, AnswersAlthoughAShardLosesItsSnapshot) {
+  ExpectAnswerDespiteFault([](Scenario& scenario, const Envelope& task) {
+    scenario.RestartWithEmptyDisk(task.destination.node);
+  });
+}
+
+TEST(AnalysisTest, AnswersAlthoughACellStopsDuringTheSearch) {
+  ExpectAnswerDespiteFault([](Scenario& scenario, const Envelope& task) {
+    scenario.GetMachine(task.sender.node).CutPower();
+  });
+}
+
+TEST(AnalysisTest, AnswersAlthoughTheOriginStopsDuringTheSearch) {
+  ExpectAnswerDespiteFault([](Scenario& scenario, const Envelope& task) {
+    scenario.GetMachine(task.message.cluster().slot_task().origin()).CutPower();
+  });
+}
+
+TEST(AnalysisTest, SearchMayTakeUpToTheRoundTimeout) {
+  Scenario scenario(MakeConfig());
+  const LinksQuery query = MakeTreeToleranceQuery(scenario);
+  SetSearchDuration(scenario, query, 4500ms);
+  EXPECT_EQ(GetErrorCode(AwaitAnswer(scenario, query)), std::nullopt);
+  SetSearchDuration(scenario, query, 5500ms);
+  EXPECT_EQ(GetErrorCode(AwaitAnswer(scenario, query)), wire::UNAVAILABLE);
+}
+
+TEST(AnalysisTest, IsolatedNodeRefusesBeforeTheRoundTimeout) {
+  Scenario scenario(MakeConfig());
+  const LinksQuery query = MakeTreeToleranceQuery(scenario);
+  scenario.client().Isolate({0});
+  const Duration start_time = scenario.world().GetTime();
+  EXPECT_EQ(GetErrorCode(AwaitAnswer(scenario, query)), wire::UNAVAILABLE);
+  EXPECT_LT(scenario.world().GetTime() - start_time, 3s);
+}
+
 TEST(AnalysisTest, RefusesToleranceWithoutEverySlot) {
   Scenario scenario(MakeConfig());
   LinksQuery query = MakeTreeToleranceQuery(scenario);
@@ -82,7 +175,7 @@ TEST(AnalysisTest, SendsNoMessageAfterTheAnswer) {
   ASSERT_TRUE(AwaitAnswer(scenario, MakeTreeToleranceQuery(scenario)));
   scenario.world().RunFor(20ms);
   scenario.CommitRandomRequests(10);
-  EXPECT_EQ(task_count, kShardCount);
+  EXPECT_EQ(task_count, 2 * kShardCount);  // One for each phase.
 }
 
 TEST(AnalysisTest, NoOpsNeedOneReplicaOfEachSlotThatHasNotRestarted) {

@@ -33,12 +33,13 @@ SlotQueryPlan::SlotQueryPlan(const wire::SlotQuery& query, std::shared_ptr<const
 
 void MergeSlotQueryResults(const wire::SlotQueryResult& source, wire::SlotQueryResult& target) {
   auto certificate = DecodeArray<CrossingLink>(target.certificate() + source.certificate());
-  const uint64_t microseconds = std::max(target.shard_microseconds(), source.shard_microseconds());
+  const uint64_t microseconds =
+      std::max(target.foreground_microseconds(), source.foreground_microseconds());
   target.MergeFrom(source);
   UnionFind groups(target.fragment_count());
   KeepSpanningForest(certificate, groups);
   target.set_certificate(EncodeArray(certificate));
-  target.set_shard_microseconds(microseconds);
+  target.set_foreground_microseconds(microseconds);
 }
 
 void SendSlotQueryResult(Runtime& runtime, NodeId forest, wire::SlotQueryResult result) {

@@ -3,7 +3,8 @@
 // A slot replica holds only its latest epoch, so no party can choose the epoch of the answer.
 // Instead the cells repeat the query at each epoch, every result names its epoch, and the origin
 // answers at the first epoch for which it has its own view and a result of every slot that it
-// needs.
+// needs. In that first phase the slots only look up links, and take a snapshot if links are cut. In
+// a second phase, one replica of each slot searches its snapshot of the chosen epoch on a lane.
 #pragma once
 
 #include <map>
@@ -13,7 +14,13 @@
 
 namespace spantree {
 
-inline constexpr Duration kSlotQueryTimeout = std::chrono::seconds(1);
+// The limits on a query's wait for its round, on the first phase, and on the whole round.
+inline constexpr Duration kSlotQueueTimeout = std::chrono::seconds(3);
+inline constexpr Duration kSlotLookupTimeout = std::chrono::seconds(1);
+inline constexpr Duration kSlotRoundTimeout = std::chrono::seconds(5);
+// Each party drops its state of a query after this long without a message about it. It exceeds the
+// time for which an epoch occupies a service thread.
+inline constexpr Duration kSlotContactTimeout = std::chrono::seconds(2);
 
 // Equal for a forest and a slot replica exactly if both are at the same committed epoch.
 std::string EncodeEpochId(Epoch epoch, Version version, uint64_t tour_hash);

@@ -13,14 +13,20 @@ namespace {
 constexpr Duration kReadTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kReplicaTimeout = kMaxReadWait + std::chrono::milliseconds(150);
 constexpr Duration kRoundDelay = std::chrono::milliseconds(50);
+constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds(300);
 // A replica that failed a read is tried last for this long.
 constexpr Duration kFailurePenalty = std::chrono::seconds(2);
 constexpr size_t kLargeClusterForestCount = 3;
 
 // A batch of 100,000 queries gets about a second more.
 Duration GetBatchAllowance(const wire::ForestRequest& request) {
-  if (request.has_analysis()) return kSlotQueryTimeout;
+  if (request.has_analysis()) return kSlotLookupTimeout;
   return Duration(request.queries().size() / 2);
+}
+
+Duration GetAttemptTimeout(const wire::ForestRequest& request) {
+  return kReplicaTimeout + (request.has_analysis() ? kSlotQueueTimeout + kSlotRoundTimeout
+                                                   : GetBatchAllowance(request));
 }
 
 // True if a second round over the replicas cannot help, or would only add to their overload.
@@ -88,9 +94,18 @@ void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
   read->tried_nodes.push_back(*node);
   const AttemptKey attempt(*node, ++attempt_count_);
   open_attempts_.emplace(attempt, read);
-  silence_detector_.ExpectMessage(*node);
-  ReadAt(*node, read->request, kReplicaTimeout + GetBatchAllowance(read->request),
+  MonitorAttempt(attempt);
+  ReadAt(*node, read->request, GetAttemptTimeout(read->request),
          std::bind_front(&ForestRouter::HandleReply, this, read, attempt));
+}
+
+// An analysis can take seconds, so its replica's node is checked repeatedly.
+void ForestRouter::MonitorAttempt(AttemptKey attempt) {
+  const auto entry = open_attempts_.find(attempt);
+  if (entry == open_attempts_.end()) return;
+  silence_detector_.ExpectMessage(attempt.first);
+  if (!entry->second->request.has_analysis()) return;
+  member_.runtime().Schedule(kLivenessCheckInterval, [this, attempt] { MonitorAttempt(attempt); });
 }
 
 void ForestRouter::HandleReply(const std::shared_ptr<PendingRead>& read, AttemptKey attempt,
@@ -113,7 +128,9 @@ void ForestRouter::RerouteReads(NodeId node) {
   const std::vector attempts(open_attempts_.lower_bound({node, 0}),
                              open_attempts_.upper_bound({node, UINT64_MAX}));
   for (const auto& [attempt, read] : attempts) {
-    if (!ChooseForest(read->tried_nodes)) continue;
+    if (member_.runtime().GetTime() < read->deadline && !ChooseForest(read->tried_nodes)) continue;
+    if (!read->error)
+      read->error = Error{wire::UNAVAILABLE, fmt::format("node {} does not respond", node)};
     open_attempts_.erase(attempt);
     TryNextForest(read);
   }

@@ -12,7 +12,8 @@ namespace {
 constexpr size_t kMaxForegroundPathLinkCount = 256;
 constexpr size_t kMaxPendingPathCount = 8;
 constexpr size_t kMaxWaitingQueryCount = 512;
-// The pause after a round, as a multiple of the shards' time, which leaves most of it to epochs.
+// The pause after a round, as a multiple of its time on the service threads, which leaves most of
+// their time to epochs.
 constexpr int kPauseFactor = 4;
 constexpr Duration kMaxPause = std::chrono::milliseconds(500);
 
@@ -53,7 +54,7 @@ void AnalysisServer::HandleRequest(const Caller& caller, const wire::AnalysisReq
   }
   if (waiting_queries_.size() >= kMaxWaitingQueryCount) return RefuseAsOverloaded(caller);
   waiting_queries_.push_back(
-      {caller, std::move(query), member_.runtime().GetTime() + kSlotQueryTimeout});
+      {caller, std::move(query), member_.runtime().GetTime() + kSlotQueueTimeout});
   StartRound();
 }
 
@@ -143,6 +144,7 @@ wire::SlotQuery AnalysisServer::TakeNoOpsQueries() {
 }
 
 void AnalysisServer::FinishRound(const Result<SlotQueryOutcome>& outcome) {
+  const TimePoint start_time = member_.runtime().GetTime();
   round_.reset();
   if (!outcome) {
     for (const PendingQuery& pending : round_queries_) {
@@ -155,10 +157,12 @@ void AnalysisServer::FinishRound(const Result<SlotQueryOutcome>& outcome) {
   }
   round_queries_.clear();
   if (outcome) late_slots_ = outcome->late_slots;
-  const Duration shard_duration =
-      outcome ? Duration(outcome->result.shard_microseconds()) : kSlotQueryTimeout;
+  const Duration foreground_duration = outcome
+                                           ? Duration(outcome->result.foreground_microseconds()) +
+                                                 (member_.runtime().GetTime() - start_time)
+                                           : kMaxPause;
   is_pausing_ = true;
-  member_.runtime().Schedule(std::min(kPauseFactor * shard_duration, kMaxPause),
+  member_.runtime().Schedule(std::min(kPauseFactor * foreground_duration, kMaxPause),
                              lifetime_.Guard([this] {
                                is_pausing_ = false;
                                StartRound();

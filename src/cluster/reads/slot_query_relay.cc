@@ -1,6 +1,7 @@
 #include "cluster/reads/slot_query_relay.h"
 
 #include "cluster/codec/tour_codec.h"
+#include "cluster/member/stage_timer.h"
 
 namespace spantree {
 namespace {
@@ -27,8 +28,10 @@ void SlotQueryRelay::HandleQuery(NodeId origin, wire::SlotQuery query) {
   if (!is_known) active = {};
   active.query = std::move(query);
   query_times_[origin] = member_.runtime().GetTime();
-  active.deadline = query_times_[origin] + kSlotQueryTimeout;
-  SendTasks(origin, active);
+  active.deadline = query_times_[origin] + kSlotContactTimeout;
+  ExpirePeers(poll_times_, query_times_[origin]);
+  if (!active.query.searches().empty()) return SendSearchTasks(origin, active);
+  SendLookupTasks(origin, active);
   advance_shards_();
 }
 
@@ -36,25 +39,25 @@ void SlotQueryRelay::HandleProgress() {
   std::erase_if(queries_, [this](const auto& entry) {
     return entry.second.deadline < member_.runtime().GetTime();
   });
+  bool has_lookup = false;
   for (auto& [origin, active] : queries_) {
-    if (active.epoch_id != GetEpochId(active.query, *replica_.view())) SendTasks(origin, active);
+    if (!active.query.searches().empty()) continue;
+    has_lookup = true;
+    if (active.epoch_id != GetEpochId(active.query, *replica_.view()))
+      SendLookupTasks(origin, active);
   }
   // Deferred, because an attempt that starts now advances the shards without another round trip.
-  if (!queries_.empty()) member_.runtime().Schedule(Duration(0), lifetime_.Guard(advance_shards_));
+  if (has_lookup) member_.runtime().Schedule(Duration(0), lifetime_.Guard(advance_shards_));
 }
 
-void SlotQueryRelay::SendTasks(NodeId origin, ActiveQuery& active) {
+void SlotQueryRelay::SendLookupTasks(NodeId origin, ActiveQuery& active) {
   const wire::SlotQuery& query = active.query;
   active.epoch_id = GetEpochId(query, *replica_.view());
-  active.awaited_slot_count = 0;
-  ExpirePeers(poll_times_, member_.runtime().GetTime());
   if (poll_times_.empty()) return;
 
+  const StageTimer timer(member_.runtime(), active.planning_duration);
   const SlotQueryPlan plan(query, replica_.view(), member_.slot_count());
   wire::SlotTask common;
-  common.set_origin(origin);
-  common.set_query_id(query.id());
-  common.set_epoch_id(active.epoch_id);
   common.set_first_version(query.first_version());
   common.set_last_version(query.last_version());
   const EpochCuts& cuts = plan.analysis.cuts();
@@ -65,12 +68,32 @@ void SlotQueryRelay::SendTasks(NodeId origin, ActiveQuery& active) {
     for (const NodeId shard : member_.placement().slots(static_cast<int>(slot)).nodes()) {
       if (poll_times_.contains(shard)) {
         *tasks.try_emplace(shard, common).first->second.add_slots() = slot_task;
-        ++active.awaited_slot_count;
       }
       if (!std::ranges::binary_search(query.hedged_slots(), slot)) break;
     }
   }
-  for (auto& [shard, task] : tasks) {
+  SendTasks(origin, active, std::move(tasks));
+}
+
+void SlotQueryRelay::SendSearchTasks(NodeId origin, ActiveQuery& active) {
+  active.epoch_id = active.query.search_epoch_id();
+  std::map<NodeId, wire::SlotTask> tasks;
+  for (const wire::SlotQuery::Search& search : active.query.searches()) {
+    if (!poll_times_.contains(search.node())) continue;
+    tasks[search.node()].set_is_search(true);
+    tasks[search.node()].add_slots()->set_slot(search.slot());
+  }
+  SendTasks(origin, active, std::move(tasks));
+}
+
+void SlotQueryRelay::SendTasks(NodeId origin, ActiveQuery& active,
+                               std::map<NodeId, wire::SlotTask> tasks_by_shard) {
+  active.awaited_slot_count = 0;
+  for (auto& [shard, task] : tasks_by_shard) {
+    active.awaited_slot_count += task.slots_size();
+    task.set_origin(origin);
+    task.set_query_id(active.query.id());
+    task.set_epoch_id(active.epoch_id);
     wire::Message message;
     *message.mutable_cluster()->mutable_slot_task() = std::move(task);
     member_.runtime().Send({shard, ServiceKind::kShard}, std::move(message));
@@ -101,7 +124,9 @@ void SlotQueryRelay::ForwardResult(NodeId origin) {
   wire::SlotQueryResult result = *std::exchange(entry->second.unsent_result, std::nullopt);
   // An origin pauses in proportion to this time, so all origins together keep to one share.
   ExpirePeers(query_times_, member_.runtime().GetTime());
-  result.set_shard_microseconds(result.shard_microseconds() * query_times_.size());
+  result.set_foreground_microseconds(
+      (result.foreground_microseconds() + entry->second.planning_duration.count()) *
+      query_times_.size());
   SendSlotQueryResult(member_.runtime(), origin, std::move(result));
 }
 

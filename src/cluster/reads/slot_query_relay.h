@@ -1,5 +1,5 @@
-// A cell's part in slot queries: it passes each active query to the shards that poll it, once per
-// epoch, and merges their results. An origin has at most one active query.
+// A cell's part in slot queries: it passes each active query to the shards that poll it, in the
+// first phase once per epoch, and merges their results. An origin has at most one active query.
 #pragma once
 
 #include "cluster/codec/slot_query.h"
@@ -25,10 +25,14 @@ class SlotQueryRelay {
     TimePoint deadline;
     std::string epoch_id;  // Of the last tasks.
     int awaited_slot_count = 0;
+    Duration planning_duration{};
     std::optional<wire::SlotQueryResult> unsent_result;
   };
 
-  void SendTasks(NodeId origin, ActiveQuery& active);
+  void SendLookupTasks(NodeId origin, ActiveQuery& active);
+  void SendSearchTasks(NodeId origin, ActiveQuery& active);
+  void SendTasks(NodeId origin, ActiveQuery& active,
+                 std::map<NodeId, wire::SlotTask> tasks_by_shard);
   void ForwardResult(NodeId origin);
 
   Member& member_;

@@ -1,5 +1,6 @@
 // The origin's part in one slot query: it sends the query to the cells until the results of one
-// epoch cover the slots that the answer needs. Destroying it stops it.
+// epoch cover the slots that the answer needs, and then requests the searches of that epoch.
+// Destroying it stops it.
 #pragma once
 
 #include <deque>
@@ -32,13 +33,18 @@ class SlotQueryRound {
   void HandleProgress();
 
  private:
+  void StartLookups();
   void SendQuery(const wire::SlotQuery& query);
   // Sends the query, then again after `delay`, twice that, and so on.
   void RepeatQuery(Duration delay);
   void HedgeMissingSlots(Duration delay);
-  void HandleTimeout();
+  void HandleLookupTimeout();
   // Unless `is_final`, a slot whose no-ops start too late awaits its other replicas.
   std::optional<SlotQueryOutcome> FindOutcome(const std::string& epoch_id, bool is_final) const;
+  void CompleteLookups(SlotQueryOutcome outcome);
+  // Repeats itself, which recovers lost messages and shows that each searching replica is alive.
+  void RequestSearches();
+  void HandleSearchResult(const wire::SlotQueryResult& result);
   void CompleteQuery(Result<SlotQueryOutcome> outcome);
 
   Member& member_;
@@ -48,6 +54,10 @@ class SlotQueryRound {
   std::set<NodeId> recipients_;
   std::deque<std::pair<std::string, SlotQueryPlan>> plans_;  // By epoch_id, oldest first.
   std::map<std::string, wire::SlotQueryResult> results_;     // By epoch_id.
+  // Present in the second phase. Its certificate covers the finished searches.
+  std::optional<SlotQueryOutcome> outcome_;
+  std::map<Slot, TimePoint> search_contact_times_;  // Of the unfinished searches.
+  Lifetime phase_lifetime_;
   Lifetime lifetime_;
 };
 

@@ -101,7 +101,7 @@ void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
     if (slot_work.has_attempt_updates()) SearchSlot(cell, work, slot_work, fragments);
   }
   last_run_ = std::move(run);
-  slot_query_worker_.RunTasks();
+  slot_query_worker_.RunLookups();
 }
 
 void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
@@ -158,6 +158,7 @@ MemoryReserve ShardService::GetMemoryReserve() const {
 }
 
 void ShardService::FillReport(wire::ServiceReport& report) {
+  slot_query_worker_.ExpireQueries();
   uint64_t link_count = 0;
   std::optional<Version> min_version;
   for (const auto& [slot, replica] : replicas_) {
