@@ -12,6 +12,9 @@ MUTATE_SCRIPT = CHECKER_DIRECTORY.parent / "mutations" / "mutate.py"
 # The flags of `local` that trigger each bug, which keeps the runs short.
 FLAGS = {
     "acknowledge_before_fsync": "--fault-kinds power_loss_all",
+    "acknowledge_before_epoch": (
+        "--fault-kinds pause_forests --cluster-flags=--roles=log:3,forest:1,shard:3"
+    ),
     "bulk_run_skips_record": "--fault-kinds pause --bulk",
     "checkpoint_without_fsync": "--fault-kinds power_loss_all",
     "commit_without_majority": "--fault-kinds partition partition_slow_clock",
@@ -24,9 +27,6 @@ FLAGS = {
     "no_deduplication": "--fault-kinds kill",
     "no_ops_before_checkpoint": "--fault-kinds kill_pair --nodes 4",
     "no_read_index": "--fault-kinds partition_slow_clock",
-    "old_backlog_is_acknowledged": (
-        "--fault-kinds pause_forests --cluster-flags=--roles=log:3,forest:1,shard:3"
-    ),
     "origin_not_checked": "--fault-kinds kill",
     "restore_skips_updates": "--fault-kinds kill --commands",
     "resumed_job_keeps_old_session": "--fault-kinds kill",

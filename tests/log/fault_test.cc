@@ -138,7 +138,7 @@ TEST_F(FaultTest, BitFlipFoundWhileRunningIsRepairedFromPeers) {
 }
 
 TEST(SingleMemberFaultTest, CorruptLogServesOnlyAfterForcedRecovery) {
-  LogCluster cluster(1);
+  LogCluster cluster(1, MakeOptionsWithoutEpochs());
   ASSERT_TRUE(cluster.Write(MakeWrite(1)));
   cluster.GetMachine(0).disk().FlipBit(ServiceKind::kLog, GetSegmentName(1), 30);
   cluster.RestartAll();

@@ -169,7 +169,9 @@ TEST_F(FreshnessTest, WriteBeyondTheBacklogLimitIsRefusedBeforeItIsStored) {
   EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(1, 1001))), wire::OUTCOME_UNKNOWN);
   EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(1))), wire::OVERLOADED);
   ASSERT_TRUE(cluster.CommitDelta(1, 1001));
-  EXPECT_EQ(cluster.Write(MakeWrite(1)).value(), MakeRange(1002, 1002));
+  const Future<VersionRange> write = cluster.StartWrite(MakeWrite(1));
+  ASSERT_TRUE(cluster.CommitDelta(2, 1002));
+  EXPECT_EQ(cluster.WaitForResult(write).value(), MakeRange(1002, 1002));
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ class RandomHistory {
     if (model_.DrawBelow(10) == 0) ReplaceSnapshot();
   }
 
-  // Checks that the previous snapshot still has the links of its own epoch.
+  // Checks that the previous snapshots still have the links and labels of their own epoch.
   void ReplaceSnapshot() {
     if (snapshot_) {
       EXPECT_EQ(ReadSnapshot(*snapshot_, 1 + model_.DrawSize(1000)), snapshot_links_);
@@ -65,6 +65,15 @@ class RandomHistory {
     snapshot_ = store_.TakeSnapshot();
     snapshot_links_ = model_.GetLinks();
     EXPECT_EQ(store_.GetLinkCount(), snapshot_links_.size());
+
+    if (check_search_snapshot_) check_search_snapshot_();
+    const std::vector<Update> updates =
+        model_.MakeUpdates(model_.DrawSize(scenario_.max_update_count));
+    const Fragments fragments = model_.MakeFragments(model_.DrawSize(scenario_.max_boundary_count));
+    check_search_snapshot_ = [updates, fragments, search = store_.TakeSearchSnapshot(),
+                              expected = model_.Search(updates, fragments).certificate] {
+      EXPECT_EQ(search(updates, fragments), expected);
+    };
   }
 
   // An idle store must stop asking for compaction.
@@ -122,6 +131,7 @@ class RandomHistory {
   std::future<void> job_result_;
   std::shared_ptr<const LinkSnapshot> snapshot_;
   std::vector<Link> snapshot_links_;
+  std::function<void()> check_search_snapshot_;
   size_t compaction_count_ = 0;
   size_t certificate_link_count_ = 0;
   LinkStore store_;  // Last, so that a running job outlives it.

@@ -32,6 +32,7 @@ class Machine::ServiceRuntime final : public Runtime {
   }
 
   void Schedule(Duration delay, Task task) override {
+    delay += GetBusyDuration();
     // Two more microseconds compensate for rounding, so no timer fires early.
     const bool has_drift = machine_.clock_rate_ != 1 && delay > Duration::zero();
     if (has_drift) delay = Duration(std::llround((delay.count() + 2) / machine_.clock_rate_));

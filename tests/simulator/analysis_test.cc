@@ -15,9 +15,10 @@ constexpr NodeId kShardCount = 6;
 
 ClusterConfig MakeConfig() { return MakeScenarioConfig(MakeSeparateRoles(1, 4, kShardCount)); }
 
-Result<AnalysisResult> AwaitAnswer(Scenario& scenario, const AnalysisQuery& query) {
+Result<AnalysisResult> AwaitAnswer(Scenario& scenario, const AnalysisQuery& query,
+                                   std::optional<Version> min_version = {}) {
   return scenario.Await<AnalysisResult>([&](auto callback) {
-    scenario.client().AnswerAnalysis(0, query, std::nullopt, std::move(callback));
+    scenario.client().AnswerAnalysis(0, query, min_version, std::move(callback));
   });
 }
 
@@ -149,7 +150,7 @@ TEST(AnalysisTest, IsolatedNodeRefusesBeforeTheRoundTimeout) {
   const LinksQuery query = MakeTreeToleranceQuery(scenario);
   scenario.client().Isolate({0});
   const Duration start_time = scenario.world().GetTime();
-  EXPECT_EQ(GetErrorCode(AwaitAnswer(scenario, query)), wire::UNAVAILABLE);
+  EXPECT_EQ(GetErrorCode(AwaitAnswer(scenario, query, Version(0))), wire::UNAVAILABLE);
   EXPECT_LT(scenario.world().GetTime() - start_time, 3s);
 }
 

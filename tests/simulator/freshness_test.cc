@@ -75,10 +75,13 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FreshnessTest, testing::Values(1, 2, 3));
 
 TEST_P(FreshnessTest, WriteIsFreshAlthoughItsEpochIsFarSlowerThanTheEarlierOnes) {
   scenario.CommitRandomRequests(10);
-  SetCostOnAllNodes(Computation::kCutSearch, 3s);
+  scenario.world().RunFor(50ms);  // The secondary replicas finish their searches.
+  // The epoch also cuts the virtual link of the path's first site.
+  SetCostOnAllNodes(Computation::kCutSearch, 1500ms);
   StartCut();
   ReadAtAllNodesFor(6s);
-  EXPECT_EQ(write_latencies.size(), 1);
+  ASSERT_EQ(write_latencies.size(), 1);
+  EXPECT_GT(write_latencies.front(), 3s);
 }
 
 TEST_P(FreshnessTest, SlowReplicaDoesNotAnswerUntilItHasCaughtUp) {

@@ -24,9 +24,10 @@ Duration GetBatchAllowance(const wire::ForestRequest& request) {
   return Duration(request.queries().size() / 2);
 }
 
-Duration GetAttemptTimeout(const wire::ForestRequest& request) {
-  return kReplicaTimeout + (request.has_analysis() ? kSlotQueueTimeout + kSlotRoundTimeout
-                                                   : GetBatchAllowance(request));
+// A second attempt would repeat the searches for a tolerance, so the first gets all the time.
+Duration GetAttemptTimeout(const wire::ForestRequest& request, Duration elapsed_time) {
+  return kReplicaTimeout + (request.analysis().needs_tolerance() ? kSlotRoundTimeout - elapsed_time
+                                                                 : GetBatchAllowance(request));
 }
 
 // True if a second round over the replicas cannot help, or would only add to their overload.
@@ -38,10 +39,14 @@ bool EndsAfterOneRound(const wire::ForestRequest& request, const Error& error) {
 }  // namespace
 
 void ForestRouter::Read(wire::ForestRequest request, Callback<ForestReply> callback) {
-  const TimePoint deadline =
-      member_.runtime().GetTime() + kReadTimeout + GetBatchAllowance(request);
+  const TimePoint now = member_.runtime().GetTime();
+  const TimePoint deadline = now + kReadTimeout + GetBatchAllowance(request);
   TryNextForest(std::make_shared<PendingRead>(
-      PendingRead{std::move(request), std::move(callback), deadline}));
+      PendingRead{std::move(request), std::move(callback), now, deadline}));
+}
+
+void ForestRouter::MonitorPreferredForest() {
+  if (const std::optional<NodeId> node = ChooseForest({})) silence_detector_.ExpectMessage(*node);
 }
 
 std::vector<NodeId> ForestRouter::ListForests() const {
@@ -95,16 +100,17 @@ void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
   const AttemptKey attempt(*node, ++attempt_count_);
   open_attempts_.emplace(attempt, read);
   MonitorAttempt(attempt);
-  ReadAt(*node, read->request, GetAttemptTimeout(read->request),
+  ReadAt(*node, read->request,
+         GetAttemptTimeout(read->request, member_.runtime().GetTime() - read->start_time),
          std::bind_front(&ForestRouter::HandleReply, this, read, attempt));
 }
 
-// An analysis can take seconds, so its replica's node is checked repeatedly.
+// A tolerance can take seconds, so its replica's node is checked repeatedly.
 void ForestRouter::MonitorAttempt(AttemptKey attempt) {
   const auto entry = open_attempts_.find(attempt);
   if (entry == open_attempts_.end()) return;
   silence_detector_.ExpectMessage(attempt.first);
-  if (!entry->second->request.has_analysis()) return;
+  if (!entry->second->request.analysis().needs_tolerance()) return;
   member_.runtime().Schedule(kLivenessCheckInterval, [this, attempt] { MonitorAttempt(attempt); });
 }
 

@@ -27,6 +27,8 @@ class ForestRouter {
   // Tries only `node`, once.
   void ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,
               Callback<ForestReply> callback);
+  // Checks that the node which would get the next read is alive.
+  void MonitorPreferredForest();
   // Sends the reads that wait for `node` to the next replica too. The first answer wins.
   void RerouteReads(NodeId node);
 
@@ -34,7 +36,8 @@ class ForestRouter {
   struct PendingRead {
     wire::ForestRequest request;
     Callback<ForestReply> callback;  // Null once the read is complete.
-    TimePoint deadline;
+    TimePoint start_time;
+    TimePoint deadline;               // For the start of an attempt.
     std::vector<NodeId> tried_nodes;  // In the current round.
     std::optional<Error> error;       // The most informative so far.
   };

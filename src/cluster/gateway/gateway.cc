@@ -192,7 +192,11 @@ void Gateway::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogRe
 
 void Gateway::Write(WriteRequest request, Callback<VersionRange> callback) {
   if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
-  if (request.bulk_role == BulkRole::kNone) RecordClientCall();
+  if (request.bulk_role == BulkRole::kNone) {
+    RecordClientCall();
+    // A failed node that delays this write's epoch would otherwise delay the next read as well.
+    router_.MonitorPreferredForest();
+  }
   log().Write(std::move(request), std::move(callback));
 }
 

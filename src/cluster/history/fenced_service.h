@@ -40,6 +40,9 @@ class FencedService : public Service, private Runtime {
   void RunInBackground(Lane lane, Task work, Task done) override {
     runtime_.RunInBackground(lane, std::move(work), GuardTask(std::move(done)));
   }
+  void RecordComputation(Computation computation, uint64_t count) override {
+    runtime_.RecordComputation(computation, count);
+  }
   Address GetAddress() const override { return runtime_.GetAddress(); }
   TimePoint GetTime() const override { return runtime_.GetTime(); }
   uint64_t GetRandom() override { return runtime_.GetRandom(); }
