@@ -2,6 +2,8 @@
 // has room, so a backlog takes no memory and is sent in larger requests.
 #pragma once
 
+#include <deque>
+
 #include "bench/worker.h"
 #include "workload/workload.h"
 
@@ -20,14 +22,15 @@ class Writer : public Worker {
 
  private:
   Duration SendDueOperations(Duration now) override;
-  void SendRequest(uint32_t update_count);
+  bool CanSendRequest(uint64_t backlog_count, Duration now) const;
+  void SendRequest(uint32_t update_count, Duration now);
 
   const BatchOptions batch_options_;
   const std::unique_ptr<workload::UpdateStream> stream_;
   WriterLog& log_;
   std::vector<Update> updates_;
   uint64_t sent_count_ = 0;
-  size_t pending_request_count_ = 0;
+  std::deque<Duration> pending_send_times_;
 };
 
 }  // namespace spantree::bench
