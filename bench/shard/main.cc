@@ -29,6 +29,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--sites", trace_options.workload.site_count);
   app.add_option("--seed", trace_options.workload.seed);
   app.add_option("--slots", trace_options.slot_count)->check(CLI::PositiveNumber);
+  app.add_option("--traced-slots", trace_options.traced_slot_count)->check(CLI::PositiveNumber);
+  app.add_option("--untraced-link-percent", trace_options.untraced_link_percent,
+                 "The share of the other slots' non-tree links to load");
   app.add_option("--epochs", trace_options.epoch_count);
   app.add_option("--updates-per-epoch", trace_options.updates_per_epoch);
   app.add_option("--burst-updates-per-epoch", trace_options.burst_updates_per_epoch);

@@ -11,16 +11,18 @@
 
 namespace spantree {
 
+inline double ReadClockMs(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1e3 + time.tv_nsec * 1e-6;
+}
+
 // With one thread its CPU time, which other processes on the machine disturb less than wall time.
 double MeasureMs(const auto& function) {
-  const auto get_time_ms = [] {
-    timespec time{};
-    clock_gettime(GetComputeThreadCount() == 1 ? CLOCK_THREAD_CPUTIME_ID : CLOCK_MONOTONIC, &time);
-    return time.tv_sec * 1e3 + time.tv_nsec * 1e-6;
-  };
-  const double start_ms = get_time_ms();
+  const clockid_t clock = GetComputeThreadCount() == 1 ? CLOCK_THREAD_CPUTIME_ID : CLOCK_MONOTONIC;
+  const double start_ms = ReadClockMs(clock);
   function();
-  return get_time_ms() - start_ms;
+  return ReadClockMs(clock) - start_ms;
 }
 
 inline void PrintDistribution(std::string_view name, std::vector<double> values) {

@@ -47,6 +47,7 @@ class NodeReplay {
       LinkStore& store = stores_[slot];
       const LabelledUpdates& batch = epoch.slots[slot];
       SearchResult result;
+      const double start_cpu_ms = ReadClockMs(CLOCK_PROCESS_CPUTIME_ID);
       search_ms_.push_back(MeasureMs([&] {
         if (!is_searched) return;
         result = store.Search(batch.updates, epoch.fragments, options_.mode);
@@ -58,6 +59,7 @@ class NodeReplay {
         store.ApplySplice(epoch.splice);
         store.ApplyUpdates(batch.updates, batch.labels);
       }));
+      total_cpu_ms_.push_back(ReadClockMs(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_ms);
       total_ms_.push_back(search_ms_.back() + apply_ms_.back());
       examined_percent_.push_back(100.0 * result.examined_count / store.GetLinkCount());
       tier_counts_.push_back(store.GetTierCount());
@@ -75,6 +77,7 @@ class NodeReplay {
     PrintDistribution("bytes per link", bytes_per_link_);
     fmt::print("  background ms per store and epoch {:.3f}\n",
                std::reduce(run_ms_.begin(), run_ms_.end()) / total_ms_.size());
+    PrintDistribution("total CPU ms", total_cpu_ms_);
     PrintDistribution("total ms", total_ms_);
   }
 
@@ -105,6 +108,7 @@ class NodeReplay {
   std::vector<double> search_ms_;
   std::vector<double> apply_ms_;
   std::vector<double> total_ms_;
+  std::vector<double> total_cpu_ms_;  // Of all threads.
   std::vector<double> examined_percent_;
   std::vector<double> tier_counts_;
   std::vector<double> run_ms_;

@@ -26,11 +26,15 @@ void ComputeLabels(const ForestView& view, LabelledUpdates& batch) {
   batch.labels = view.GetPositions(sites);
 }
 
-std::vector<LabelledUpdates> MakeInitialBlocks(const workload::SyntheticGraph& graph,
+std::vector<LabelledUpdates> MakeInitialBlocks(const workload::Workload& workload,
                                                const ForestView& view, size_t store_index,
                                                const TraceOptions& options) {
+  const workload::SyntheticGraph& graph = workload.graph();
+  std::vector<bool> is_required(graph.link_count(), store_index < options.traced_slot_count);
+  for (const uint32_t index : workload.initial_tree()) is_required[index] = true;
   std::vector<LabelledUpdates> blocks(1);
   for (uint64_t index = 0; index < graph.link_count(); ++index) {
+    if (!is_required[index] && MixBits(index) % 100 >= options.untraced_link_percent) continue;
     if (GetStoreIndex(graph.GetLinkId(index), options) != store_index) continue;
     if (blocks.back().updates.size() == kLinksPerBlock) blocks.emplace_back();
     blocks.back().updates.push_back(Update::MakePut(graph.GetLink(index)));
@@ -99,7 +103,7 @@ SingleCutTrace RecordSingleCuts(const TraceOptions& options) {
   const workload::Workload workload(options.workload);
   const auto forest = BuildInitialForest(workload);
   const auto view = forest->GetView();
-  SingleCutTrace trace{MakeInitialBlocks(workload.graph(), *view, 0, options)};
+  SingleCutTrace trace{MakeInitialBlocks(workload, *view, 0, options)};
   const auto stream = workload.CreateUpdateStream();
   while (trace.attempts.size() < options.epoch_count) {
     const std::vector<Update> updates = {stream->DrawUpdate()};
@@ -112,7 +116,6 @@ SingleCutTrace RecordSingleCuts(const TraceOptions& options) {
 
 Trace RecordTrace(const TraceOptions& options) {
   const workload::Workload workload(options.workload);
-  const workload::SyntheticGraph& graph = workload.graph();
   const auto forest = BuildInitialForest(workload);
 
   Trace trace;
@@ -121,7 +124,7 @@ Trace RecordTrace(const TraceOptions& options) {
       std::min(options.slot_count, options.traced_slot_count + kSharedStoreCount));
   const auto view = forest->GetView();
   RunInParallel(stores.size(), options.workload.thread_count, [&](size_t slot) {
-    std::vector<LabelledUpdates> blocks = MakeInitialBlocks(graph, *view, slot, options);
+    std::vector<LabelledUpdates> blocks = MakeInitialBlocks(workload, *view, slot, options);
     for (const LabelledUpdates& block : blocks)
       stores[slot].ApplyUpdates(block.updates, block.labels);
     if (slot < options.traced_slot_count) trace.initial_blocks[slot] = std::move(blocks);

@@ -34,6 +34,8 @@ struct TraceOptions {
   workload::WorkloadOptions workload;
   uint32_t slot_count = 16;
   uint32_t traced_slot_count = 3;
+  // The share of the other slots' non-tree links that is loaded. A lower one saves memory.
+  uint32_t untraced_link_percent = 100;
   size_t epoch_count = 3000;
   size_t updates_per_epoch = 500;
   size_t burst_updates_per_epoch = 0;
