@@ -43,6 +43,7 @@ class NodeReplay {
 
   void RunEpoch(const TracedEpoch& epoch) {
     const bool is_searched = ++epoch_count_ % options_.search_interval == 0;
+    const auto splice = std::make_shared<const Splice>(epoch.splice);
     for (size_t slot = 0; slot < stores_.size(); ++slot) {
       LinkStore& store = stores_[slot];
       const LabelledUpdates& batch = epoch.slots[slot];
@@ -56,7 +57,7 @@ class NodeReplay {
           !is_searched || HashCertificate(result.certificate) == epoch.certificate_hashes[slot],
           "epoch={} slot={}", epoch_count_, slot);
       apply_ms_.push_back(MeasureMs([&] {
-        store.ApplySplice(epoch.splice);
+        store.ApplySplice(splice);
         store.ApplyUpdates(batch.updates, batch.labels);
       }));
       total_cpu_ms_.push_back(ReadClockMs(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_ms);

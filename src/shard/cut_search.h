@@ -1,26 +1,19 @@
-// A slot's certificate (docs/algorithm.md). The search changes no tier. At worst it takes one pass
-// over the links and a sort of the crossing ones.
+// A slot's certificate (docs/algorithm.md), by the position index or else by the full scan.
 #pragma once
 
-#include "graph/fragments.h"
+#include "shard/cut_search_result.h"
 #include "shard/net_changes.h"
-#include "shard/search_mode.h"
+#include "shard/search_policy.h"
 
 namespace spantree {
 
-struct CutSearchResult {
-  std::vector<CrossingLink> certificate;
-  uint64_t examined_count = 0;
-  // An estimate of the time that a single tier in current coordinates would have saved.
-  uint64_t overhead_ns = 0;
-};
+// Returns nullopt if the full scan is needed.
+std::optional<CutSearchResult> TrySearchWithoutFullScan(std::span<const Tier> tiers,
+                                                        const NetChanges& attempt,
+                                                        const Fragments& fragments, SearchMode mode,
+                                                        SearchPolicy& policy);
 
-// Returns the minimum spanning forest over `fragments` of the live links of `tiers` that `attempt`
-// leaves unchanged or makes dearer.
-//
-// This is Kruskal's algorithm with lazily generated input. Runs are scanned in the order of their
-// lightest links, and before each scan all candidates lighter than that link are decided. A scan
-// then reports only links between the resulting groups of fragments.
+// Changes no tier.
 CutSearchResult SearchCuts(std::span<const Tier> tiers, const NetChanges& attempt,
                            const Fragments& fragments, SearchMode mode);
 

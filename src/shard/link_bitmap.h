@@ -10,15 +10,12 @@ namespace spantree {
 // One bit for each link of a segment.
 class LinkBitmap {
  public:
-  static constexpr size_t kWordBits = 64;
-
   LinkBitmap() = default;
   // All bits are set.
   explicit LinkBitmap(size_t size) : words_((size + kWordBits - 1) / kWordBits, UINT64_MAX) {
     if (size % kWordBits != 0) words_.back() = (uint64_t{1} << (size % kWordBits)) - 1;
   }
 
-  size_t GetWordCount() const { return words_.size(); }
   bool IsSet(size_t index) const { return (words_[index / kWordBits] >> (index % kWordBits)) & 1; }
   void ClearBit(size_t index) {
     words_[index / kWordBits] &= ~(uint64_t{1} << (index % kWordBits));
@@ -28,27 +25,40 @@ class LinkBitmap {
     for (size_t word = 0; word < words_.size(); ++word) words_[word] &= ~other.words_[word];
   }
 
-  size_t CountSetBits(size_t begin_word, size_t end_word) const {
+  // Of the indexes [begin, end).
+  size_t CountSetBits(size_t begin, size_t end) const {
     size_t count = 0;
-    for (size_t word = begin_word; word < end_word; ++word) count += std::popcount(words_[word]);
+    for (size_t word = begin / kWordBits; word * kWordBits < end; ++word) {
+      count += std::popcount(GetMaskedWord(word, begin, end));
+    }
     return count;
   }
 
-  // Calls `visit(index)` for each set bit, in increasing order.
+  // Calls `visit(index)` for each set bit in [begin, end), in increasing order.
   template <class Visit>
-  void VisitSetBits(size_t begin_word, size_t end_word, Visit visit) const {
-    for (size_t word = begin_word; word < end_word; ++word) {
-      for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
+  void VisitSetBits(size_t begin, size_t end, Visit visit) const {
+    for (size_t word = begin / kWordBits; word * kWordBits < end; ++word) {
+      for (uint64_t bits = GetMaskedWord(word, begin, end); bits != 0; bits &= bits - 1) {
         visit(word * kWordBits + std::countr_zero(bits));
       }
     }
   }
   template <class Visit>
   void VisitSetBits(Visit visit) const {
-    VisitSetBits(0, words_.size(), visit);
+    VisitSetBits(0, words_.size() * kWordBits, visit);
   }
 
  private:
+  static constexpr size_t kWordBits = 64;
+
+  // Clears the bits whose indexes are outside [begin, end).
+  uint64_t GetMaskedWord(size_t word, size_t begin, size_t end) const {
+    uint64_t bits = words_[word];
+    if (word == begin / kWordBits) bits &= UINT64_MAX << (begin % kWordBits);
+    if (word == end / kWordBits) bits &= ~(UINT64_MAX << (end % kWordBits));
+    return bits;
+  }
+
   std::vector<uint64_t> words_;
 };
 

@@ -4,8 +4,9 @@
 #include "graph/check.h"
 #include "graph/parallel_for.h"
 #include "shard/cut_search.h"
+#include "shard/full_scan.h"
 #include "shard/merge_policy.h"
-#include "shard/segment_builder.h"
+#include "shard/tier_merge.h"
 
 namespace spantree {
 namespace {
@@ -72,54 +73,58 @@ Segment BuildChangedSegment(std::span<const Tier> tiers, std::span<const NetChan
   for (const NetChange& change : changes) {
     if (change.after && NeedsRewrite(change)) stored_changes.push_back(&change);
   }
-  LargeArray<Label> labels(stored_changes.size(), Contents::kArbitrary);
-  LargeArray<Link> links(stored_changes.size(), Contents::kArbitrary);
+  std::vector<SegmentEntry> entries(stored_changes.size());
   RunRangesInParallel(stored_changes.size(), kChangesPerTask, [&](size_t begin, size_t end) {
     for (size_t index = begin; index < end; ++index) {
-      labels[index] = GetCurrentLabel(tiers, *stored_changes[index], put_labels);
-      links[index] = *stored_changes[index]->after;
+      const NetChange& change = *stored_changes[index];
+      entries[index] = {&*change.after, GetCurrentLabel(tiers, change, put_labels)};
     }
   });
-  const LinkBitmap is_live(links.size());
-  return BuildSegment(std::array{LinkSource{links, &is_live}}, std::move(labels));
+  return SortIntoSegment(entries);
 }
 
 }  // namespace
 
 struct LinkStore::Compaction {
-  size_t first_index;
+  CompactionPlan plan;
   std::vector<Tier> inputs;
-  std::optional<Tier> merged;
+  std::vector<Tier> outputs;
 };
 
 LinkStore::LinkStore() = default;
 LinkStore::~LinkStore() = default;
 
-void LinkStore::ApplySplice(const Splice& splice) {
+void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
   if (tiers_.empty()) return;
-  relabel_policy_.RecordSplice(splice.piece_count(), GetLinkCount());
-  if (splice.piece_count() == 1) return;
-  if (!relabel_policy_.IsEager()) MergeInForeground();
-  tiers_.emplace_back(splice, Segment());
-  // A replica that does not search, because another one does, relabels less often.
-  if (std::exchange(has_searched_since_splice_, false) || !CanDeferRelabelling(tiers_))
-    RelabelIfEager();
+  policy_.RecordSplice(splice->piece_count(), GetLinkCount());
+  if (splice->piece_count() == 1) return;
+  MergeInForeground();
+  tiers_.emplace_back(std::move(splice), Segment());
+  if (IsRelabellingOverdue(tiers_)) RelabelInForeground([&] { RelabelTiers(tiers_); });
 }
 
-void LinkStore::RelabelIfEager() {
-  if (!relabel_policy_.IsEager() || CountPendingPieces(tiers_) == 0 || !NeedsRebuild(tiers_))
-    return;
+void LinkStore::RelabelInForeground(const std::function<void()>& relabel_tiers) {
   if (pinned_tier_count_ > 0) {
     // Even without a later splice, the job's result must lose its own, as the pinned tiers do.
-    if (splices_since_pinning_.empty()) splices_since_pinning_.emplace_back();
+    if (splices_since_pinning_.empty()) splices_since_pinning_.push_back(GetIdentitySplice());
     for (const Tier& tier : std::span(tiers_).subspan(pinned_tier_count_)) {
-      if (tier.splice().piece_count() > 1) splices_since_pinning_.push_back(tier.splice());
+      if (tier.splice().piece_count() > 1) splices_since_pinning_.push_back(tier.shared_splice());
     }
   }
-  RelabelTiers(tiers_);
-  const auto is_empty = [](const Tier& tier) { return tier.GetStoredCount() == 0; };
+  relabel_tiers();
+  RemoveEmptyTiers();
+}
+
+void LinkStore::RemoveEmptyTiers() {
+  const auto is_empty = [](const Tier& tier) {
+    return tier.GetStoredCount() == 0 && tier.splice().piece_count() == 1;
+  };
   const auto first_removable = tiers_.begin() + std::max<size_t>(pinned_tier_count_, 1);
   tiers_.erase(std::remove_if(first_removable, tiers_.end(), is_empty), tiers_.end());
+}
+
+bool LinkStore::MaintainsPositionIndex() const {
+  return !policy_.IsEager() || tiers_.front().segment().position_index;
 }
 
 std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
@@ -137,16 +142,17 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
   if (tiers_.size() > pinned_tier_count_ && tiers_.back().GetStoredCount() == 0) {
     tiers_.back().SetSegment(std::move(segment));
   } else {
-    tiers_.emplace_back(Splice(), std::move(segment));
+    tiers_.emplace_back(GetIdentitySplice(), std::move(segment));
   }
-  MergeInForeground();
+  // After the search, a merge has no splice to compose.
+  if (!policy_.IsRelabelledBySearch() || tiers_.back().splice().piece_count() == 1)
+    MergeInForeground();
+  if (MaintainsPositionIndex()) tiers_.back().IndexPositions();
   return net_changes.no_op_indexes();
 }
 
 SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments& fragments,
                                SearchMode mode, const ChangedLinksSink& sink) {
-  has_searched_since_splice_ = true;
-  if (fragments.count > 1) RelabelIfEager();
   const NetChanges attempt(tiers_, updates);
   std::vector<Link> changed_links;
   for (const NetChange& change : attempt.changes()) {
@@ -156,9 +162,26 @@ SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments&
     }
   }
   if (sink) sink(std::exchange(changed_links, {}));
-  CutSearchResult cuts = SearchCuts(tiers_, attempt, fragments, mode);
+  CutSearchResult cuts = FindCertificate(attempt, fragments, mode);
   search_overhead_ns_ += cuts.overhead_ns;
   return {std::move(cuts.certificate), std::move(changed_links), cuts.examined_count};
+}
+
+CutSearchResult LinkStore::FindCertificate(const NetChanges& attempt, const Fragments& fragments,
+                                           SearchMode mode) {
+  if (auto result = TrySearchWithoutFullScan(tiers_, attempt, fragments, mode, policy_)) {
+    return std::move(*result);
+  }
+  policy_.RecordFullScan();
+  if (!policy_.IsEager() || CountPendingPieces(tiers_) == 0)
+    return ScanAllLinks(tiers_, attempt, fragments);
+  CutSearchResult result;
+  RelabelInForeground([&] {
+    RelabelTiers(tiers_, [&](LabelOutputs outputs) {
+      result = ScanAllLinks(tiers_, attempt, fragments, outputs);
+    });
+  });
+  return result;
 }
 
 std::vector<LabelledLink> LinkStore::LabelCertificate(
@@ -187,56 +210,69 @@ void LinkStore::MergeInForeground() {
   const auto first_index = SelectForegroundMerge(tiers_, pinned_tier_count_);
   if (!first_index) return;
   Tier merged = MergeTiers(std::span(tiers_).subspan(*first_index), *first_index == 0);
-  if (!relabel_policy_.IsEager() &&
-      merged.splice().piece_count() <= kMaxForegroundInversePieceCount) {
-    merged.ComputeInverse(GetOccupancyBelow(tiers_, *first_index).get());
+  if (MaintainsPositionIndex()) {
+    merged.IndexPositions();
+    if (merged.splice().piece_count() <= kMaxForegroundInversePieceCount) {
+      merged.ComputeInverse(GetOccupancyBelow(tiers_, *first_index).get());
+    }
   }
-  ReplaceTiers(*first_index, tiers_.size(), std::move(merged));
+  ReplaceTiers(*first_index, tiers_.size(), {&merged, 1});
 }
 
-void LinkStore::ReplaceTiers(size_t begin, size_t end, Tier merged) {
-  tiers_[begin] = std::move(merged);
-  tiers_.erase(tiers_.begin() + begin + 1, tiers_.begin() + end);
-  if (begin == 0) search_overhead_ns_ = 0;
+void LinkStore::ReplaceTiers(size_t begin, size_t end, std::span<Tier> replacements) {
+  tiers_.insert(tiers_.erase(tiers_.begin() + begin, tiers_.begin() + end),
+                std::move_iterator(replacements.begin()), std::move_iterator(replacements.end()));
 }
 
 std::optional<BackgroundJob> LinkStore::StartCompaction() {
   if (pinned_tier_count_ > 0) return std::nullopt;
-  const auto first_index =
-      SelectBackgroundMerge(tiers_, {.search_overhead_ns = search_overhead_ns_,
-                                     .is_relabelling = relabel_policy_.IsEager(),
-                                     .has_snapshot = !last_snapshot_.expired()});
-  if (!first_index) return std::nullopt;
+  const auto plan =
+      SelectCompaction(tiers_, {.search_overhead_ns = search_overhead_ns_,
+                                .is_eager = policy_.IsEager(),
+                                .is_relabelled_by_search = policy_.IsRelabelledBySearch(),
+                                .has_snapshot = !last_snapshot_.expired()});
+  if (!plan) return std::nullopt;
+  const size_t first_index = plan->first_index;
   pinned_tier_count_ = tiers_.size();
-  is_rebuilding_ = *first_index == 0;
+  is_rebuilding_ = plan->kind == CompactionPlan::Kind::kMerge && first_index == 0;
   const auto compaction = std::make_shared<Compaction>(
-      Compaction{*first_index, {tiers_.begin() + *first_index, tiers_.end()}, std::nullopt});
-  const auto run = [compaction, occupancy = GetOccupancyBelow(tiers_, *first_index),
-                    is_eager = relabel_policy_.IsEager()] {
-    compaction->merged = MergeTiers(compaction->inputs, compaction->first_index == 0);
-    if (!is_eager) compaction->merged->ComputeInverse(occupancy.get());
+      Compaction{*plan, {tiers_.begin() + first_index, tiers_.end()}, {}});
+  const auto run = [compaction, occupancy = GetOccupancyBelow(tiers_, first_index),
+                    is_indexed = first_index == 0 ? !policy_.IsEager() : MaintainsPositionIndex()] {
+    auto& [plan, inputs, outputs] = *compaction;
+    if (plan.kind == CompactionPlan::Kind::kMerge) {
+      outputs.push_back(MergeTiers(inputs, plan.first_index == 0));
+      if (is_indexed) outputs.front().ComputeInverse(occupancy.get());
+    } else {
+      RelabelTiers(outputs = inputs);
+    }
+    if (is_indexed) std::ranges::for_each(outputs, &Tier::IndexPositions);
   };
-  return BackgroundJob{run, [this, compaction] { FinishCompaction(*compaction); }};
+  return BackgroundJob{run, [this, compaction] { FinishCompaction(std::move(*compaction)); }};
 }
 
-void LinkStore::FinishCompaction(Compaction& compaction) {
-  SPANTREE_CHECK(compaction.merged, "finish was called before run, first_index={}",
-                 compaction.first_index);
-  const std::vector<Tier> inputs = std::move(compaction.inputs);
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    ReplayRemovals(inputs[index], tiers_[compaction.first_index + index], *compaction.merged);
-  }
-  if (!splices_since_pinning_.empty()) {
-    Splice to_current;
-    for (const Splice& splice : std::exchange(splices_since_pinning_, {})) {
-      to_current = ComposeSplices(to_current, splice);
+void LinkStore::FinishCompaction(Compaction compaction) {
+  auto& [plan, inputs, outputs] = compaction;
+  SPANTREE_CHECK(!outputs.empty(), "finish was called before run, first_index={}",
+                 plan.first_index);
+  const auto later_splices = std::exchange(splices_since_pinning_, {});
+  if (plan.kind == CompactionPlan::Kind::kMerge) {
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      ReplayRemovals(inputs[index], tiers_[plan.first_index + index], outputs.front());
     }
-    compaction.merged->RelabelLinks(
-        LabelTranslator(to_current, compaction.merged->GetStoredCount()));
+    // A bottom tier leaves these splices pending. Any other must reach the tiers below it.
+    for (const auto& splice : later_splices) outputs.emplace_back(splice, Segment());
+    if (plan.first_index > 0 && !later_splices.empty()) RelabelTiers(outputs);
+    ReplaceTiers(plan.first_index, pinned_tier_count_, outputs);
+  } else if (later_splices.empty()) {  // Otherwise the pinned tiers are ahead of the job's.
+    for (size_t index = 0; index < outputs.size(); ++index) {
+      tiers_[index].SetRelabelledSegment(outputs[index].segment());
+    }
   }
-  ReplaceTiers(compaction.first_index, pinned_tier_count_, std::move(*compaction.merged));
+  if (plan.first_index == 0) search_overhead_ns_ = 0;
   pinned_tier_count_ = 0;
   is_rebuilding_ = false;
+  RemoveEmptyTiers();
 }
 
 std::shared_ptr<const LinkSnapshot> LinkStore::TakeSnapshot() {

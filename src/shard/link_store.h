@@ -15,12 +15,13 @@
 #include "graph/labelled_link.h"
 #include "graph/splice.h"
 #include "graph/update.h"
-#include "shard/relabel_policy.h"
-#include "shard/search_mode.h"
+#include "shard/search_policy.h"
 
 namespace spantree {
 
+class NetChanges;
 class Tier;
+struct CutSearchResult;
 
 struct SearchResult {
   // The minimum spanning forest over the fragments of the links whose Change is kNone or kDearer,
@@ -55,8 +56,9 @@ class LinkStore {
   LinkStore& operator=(const LinkStore&) = delete;
   ~LinkStore();
 
-  // Moves all labels to the next epoch.
-  void ApplySplice(const Splice& splice);
+  // Moves all labels to the next epoch. The next search or a background job translates them.
+  void ApplySplice(std::shared_ptr<const Splice> splice);
+  void ApplySplice(const Splice& splice) { ApplySplice(std::make_shared<const Splice>(splice)); }
   // Applies committed updates in order. `labels` has the current positions of site_a and site_b for
   // each put. A label may be arbitrary if the link is a self-loop, or if it is replaced or deleted
   // before the next Search. Returns the indexes of the deletes and reprices of absent links.
@@ -89,22 +91,26 @@ class LinkStore {
  private:
   struct Compaction;
 
-  void RelabelIfEager();
+  CutSearchResult FindCertificate(const NetChanges& attempt, const Fragments& fragments,
+                                  SearchMode mode);
+  bool MaintainsPositionIndex() const;
+  // `relabel_tiers` must call RelabelTiers on all tiers.
+  void RelabelInForeground(const std::function<void()>& relabel_tiers);
+  void RemoveEmptyTiers();
   void MergeInForeground();
-  void ReplaceTiers(size_t begin, size_t end, Tier merged);
-  void FinishCompaction(Compaction& compaction);
+  void ReplaceTiers(size_t begin, size_t end, std::span<Tier> replacements);
+  void FinishCompaction(Compaction compaction);
 
   std::vector<Tier> tiers_;
   // The tiers below this index keep their indexes and segments until the running job finishes. It
   // is 0 if no job is running.
   size_t pinned_tier_count_ = 0;
   // The splices that relabelling has applied to the pinned tiers, but not to the job's copies.
-  std::vector<Splice> splices_since_pinning_;
+  std::vector<std::shared_ptr<const Splice>> splices_since_pinning_;
   bool is_rebuilding_ = false;
   std::weak_ptr<const LinkSnapshot> last_snapshot_;
   uint64_t search_overhead_ns_ = 0;
-  RelabelPolicy relabel_policy_;
-  bool has_searched_since_splice_ = false;
+  SearchPolicy policy_;
 };
 
 }  // namespace spantree

@@ -5,7 +5,7 @@ namespace {
 
 // The weight of a tier is proportional to the time that merging it takes.
 constexpr uint64_t kWeightPerLink = 2;
-constexpr uint64_t kMergeNsPerWeight = 20;
+constexpr uint64_t kIndexNsPerLink = 25;
 
 // A tier is merged when it weighs at most this many times the tiers above it.
 constexpr uint64_t kTierRatio = 3;
@@ -17,8 +17,11 @@ constexpr uint64_t kMinLiveLinksPerDeadLink = 24;
 constexpr uint64_t kOverdueFactor = 3;
 // The time to map a large fragment to the bottom tier is proportional to the pieces above it.
 constexpr uint64_t kMinLinksPerPiece = 16;
+// Without a position index, composing splices costs less than relabelling up to this ratio.
 constexpr uint64_t kMinLinksPerDeferredPiece = 8;
-constexpr uint64_t kMinDeferredSpliceCount = 4;
+// Relabelling is overdue beyond both of these limits.
+constexpr uint64_t kMinLinksPerOverduePiece = 2;
+constexpr uint64_t kMaxPendingSpliceCount = 3;
 // A foreground merge may weigh a few times as much as the latest epoch, within these limits.
 constexpr uint64_t kForegroundRatio = 12;
 constexpr uint64_t kMinForegroundLimit = 1 << 14;
@@ -26,26 +29,25 @@ constexpr uint64_t kMaxForegroundLimit = 1 << 16;
 // The fallback merges only this many tiers or more, which keeps bulk loading near-linear.
 constexpr size_t kMinFallbackTierCount = 12;
 
-uint64_t GetWeight(const Tier& tier) {
-  return kWeightPerLink * tier.live_count() + tier.splice().piece_count();
-}
+uint64_t GetLinkWeight(const Tier& tier) { return kWeightPerLink * tier.live_count(); }
+uint64_t GetWeight(const Tier& tier) { return GetLinkWeight(tier) + tier.splice().piece_count(); }
 
 // Returns the lowest index from `first_index` on, other than the top, that satisfies
 // `is_due(index, weight, weight_above)`.
 template <class IsDue>
 std::optional<size_t> FindLowestDueTier(std::span<const Tier> tiers, size_t first_index,
-                                        IsDue is_due) {
+                                        uint64_t (*get_weight)(const Tier&), IsDue is_due) {
   std::optional<size_t> lowest_index;
   uint64_t weight_above = 0;
   for (size_t index = tiers.size(); index-- > first_index;) {
-    const uint64_t weight = GetWeight(tiers[index]);
+    const uint64_t weight = get_weight(tiers[index]);
     if (index + 1 < tiers.size() && is_due(index, weight, weight_above)) lowest_index = index;
     weight_above += weight;
   }
   return lowest_index;
 }
 
-bool IsRebuildDue(std::span<const Tier> tiers, const RebuildConditions& conditions) {
+bool IsRebuildDue(std::span<const Tier> tiers, const CompactionConditions& conditions) {
   uint64_t live_count = 0;
   uint64_t dead_count = 0;
   for (const Tier& tier : tiers) {
@@ -55,13 +57,20 @@ bool IsRebuildDue(std::span<const Tier> tiers, const RebuildConditions& conditio
   const uint64_t factor = conditions.has_snapshot ? kOverdueFactor : 1;
   const uint64_t bottom_count = tiers.front().live_count();
   if (kMinLiveLinksPerDeadLink * dead_count > factor * live_count) return true;
-  if (kBottomTierRatio * (live_count - bottom_count) > factor * bottom_count) return true;
-  if (conditions.is_relabelling) return false;
-  // Ski rental: rebuild once the searches have lost as much time as rebuilding takes.
-  const uint64_t rebuild_ns = kMergeNsPerWeight * kWeightPerLink * live_count;
-  if (tiers.size() > 1 && conditions.search_overhead_ns >= factor * rebuild_ns) return true;
-  if (!conditions.has_snapshot) return NeedsRebuild(tiers);
-  return kMinLinksPerPiece * CountPendingPieces(tiers) > factor * bottom_count;
+  return kBottomTierRatio * (live_count - bottom_count) > factor * bottom_count;
+}
+
+bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& conditions) {
+  const uint64_t piece_count = CountPendingPieces(tiers);
+  const uint64_t link_count = CountStoredLinks(tiers);
+  if (conditions.is_eager) {
+    return !conditions.is_relabelled_by_search &&
+           kMinLinksPerDeferredPiece * piece_count > link_count;
+  }
+  // Ski rental: index again once the searches have lost as much time as that takes.
+  return (piece_count > 0 && conditions.search_overhead_ns >= kIndexNsPerLink * link_count) ||
+         kMinLinksPerPiece * piece_count > link_count ||
+         std::ranges::any_of(tiers, &Tier::LacksPositionIndex);
 }
 
 }  // namespace
@@ -70,11 +79,12 @@ std::optional<size_t> SelectForegroundMerge(std::span<const Tier> tiers, size_t 
   if (tiers.empty()) return std::nullopt;
   const uint64_t weight_limit = std::clamp(kForegroundRatio * GetWeight(tiers.back()),
                                            kMinForegroundLimit, kMaxForegroundLimit);
-  return FindLowestDueTier(tiers, first_index, [&](size_t index, uint64_t weight, uint64_t above) {
-    if (tiers.size() - index >= kMinFallbackTierCount && 2 * weight <= above) return true;
-    // Even a tiny store leaves its bottom tier to the background, so that tests run that path.
-    return index > 0 && weight <= kTierRatio * above && weight + above <= weight_limit;
-  });
+  return FindLowestDueTier(
+      tiers, first_index, GetWeight, [&](size_t index, uint64_t weight, uint64_t above) {
+        if (tiers.size() - index >= kMinFallbackTierCount && 2 * weight <= above) return true;
+        // Even a tiny store leaves its bottom tier to the background, so that tests run that path.
+        return index > 0 && weight <= kTierRatio * above && weight + above <= weight_limit;
+      });
 }
 
 uint64_t CountPendingPieces(std::span<const Tier> tiers) {
@@ -83,27 +93,26 @@ uint64_t CountPendingPieces(std::span<const Tier> tiers) {
   return piece_count;
 }
 
-bool CanDeferRelabelling(std::span<const Tier> tiers) {
-  const uint64_t link_count = tiers.front().live_count();
-  return kMinLinksPerDeferredPiece * CountPendingPieces(tiers) <= link_count &&
-         kMinDeferredSpliceCount * kMinLinksPerDeferredPiece *
-                 tiers.back().splice().piece_count() <=
-             link_count;
+bool IsRelabellingOverdue(std::span<const Tier> tiers) {
+  const uint64_t splice_count = std::ranges::count_if(
+      tiers, [](const Tier& tier) { return tier.splice().piece_count() > 1; });
+  return splice_count > kMaxPendingSpliceCount &&
+         kMinLinksPerOverduePiece * CountPendingPieces(tiers) > CountStoredLinks(tiers);
 }
 
-bool NeedsRebuild(std::span<const Tier> tiers) {
-  const Tier& bottom = tiers.front();
-  if (bottom.GetStoredCount() > 0 && !bottom.segment().position_index) return true;
-  return kMinLinksPerPiece * CountPendingPieces(tiers) > bottom.live_count();
-}
-
-std::optional<size_t> SelectBackgroundMerge(std::span<const Tier> tiers,
-                                            const RebuildConditions& conditions) {
+std::optional<CompactionPlan> SelectCompaction(std::span<const Tier> tiers,
+                                               const CompactionConditions& conditions) {
+  using enum CompactionPlan::Kind;
   if (tiers.empty()) return std::nullopt;
-  if (IsRebuildDue(tiers, conditions)) return 0;
-  return FindLowestDueTier(tiers, 1, [&](size_t, uint64_t weight, uint64_t above) {
-    return weight <= kTierRatio * above && weight + above > kMinForegroundLimit;
-  });
+  if (IsRebuildDue(tiers, conditions)) return CompactionPlan{kMerge};
+  if (IsRelabellingDue(tiers, conditions)) return CompactionPlan{kRelabel};
+  const auto first_index = FindLowestDueTier(
+      tiers, 1, conditions.is_relabelled_by_search ? GetLinkWeight : GetWeight,
+      [&](size_t, uint64_t weight, uint64_t above) {
+        return weight <= kTierRatio * above && weight + above > kMinForegroundLimit;
+      });
+  if (!first_index) return std::nullopt;
+  return CompactionPlan{kMerge, *first_index};
 }
 
 }  // namespace spantree

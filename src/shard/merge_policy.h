@@ -1,5 +1,5 @@
-// Decides which tiers to merge. A merge always includes the top tier, so it is named by the index
-// of its lowest tier. All decisions are functions of sizes: none reads a clock.
+// Decides which tiers to merge or relabel. A merge always includes the top tier, so it is named by
+// the index of its lowest tier. All decisions are functions of sizes: none reads a clock.
 #pragma once
 
 #include <optional>
@@ -15,23 +15,32 @@ std::optional<size_t> SelectForegroundMerge(std::span<const Tier> tiers, size_t 
 // The pieces of all splices above the bottom tier.
 uint64_t CountPendingPieces(std::span<const Tier> tiers);
 
-// Whether composing the pending splices costs less than relabelling, and little memory.
-bool CanDeferRelabelling(std::span<const Tier> tiers);
+// Whether the pending splices would delay a search too long, because no job has applied them.
+bool IsRelabellingOverdue(std::span<const Tier> tiers);
 
-// Whether the bottom tier has no position index, or too many splice pieces above it.
-bool NeedsRebuild(std::span<const Tier> tiers);
-
-// What decides, besides the sizes of the tiers, whether the bottom tier is rebuilt.
-struct RebuildConditions {
-  // The estimated time that searches have lost to outdated coordinates since the last rebuild.
+// What decides, besides the sizes of the tiers, which job runs.
+struct CompactionConditions {
+  // The estimated time that searches have lost to outdated coordinates since the last relabelling.
   uint64_t search_overhead_ns = 0;
   // The next splice would drop a new position index, so none is built for its own sake.
-  bool is_relabelling = false;
+  bool is_eager = false;
+  // The next search is expected to apply the pending splices.
+  bool is_relabelled_by_search = false;
   // A snapshot would keep the replaced links in memory, so only an overdue rebuild starts.
   bool has_snapshot = false;
 };
 
-std::optional<size_t> SelectBackgroundMerge(std::span<const Tier> tiers,
-                                            const RebuildConditions& conditions);
+struct CompactionPlan {
+  enum class Kind : uint8_t {
+    kMerge,    // Replaces the tiers with one. From index 0, this is a rebuild.
+    kRelabel,  // Moves all tiers to current coordinates, without copying their links.
+  };
+
+  Kind kind;
+  size_t first_index = 0;
+};
+
+std::optional<CompactionPlan> SelectCompaction(std::span<const Tier> tiers,
+                                               const CompactionConditions& conditions);
 
 }  // namespace spantree

@@ -27,18 +27,15 @@ RunClassifier::RunClassifier(std::span<const Sample> samples, size_t link_count)
   // At least 2 bits, so that kClassCount classes cover all 32-bit spans.
   first_class_bits_ = std::bit_width((kLinksPerFirstClassSpan * max_position / link_count) | 2);
 
-  std::array<std::vector<PackedKey>, kClassCount> class_keys;
-  for (const Sample& sample : samples)
-    class_keys[GetSpanClass(sample.label)].push_back(PackKey(sample.key));
+  std::array<std::vector<uint32_t>, kClassCount> link_indexes;
+  for (const Sample& sample : samples) {
+    link_indexes[GetSpanClass(sample.label)].push_back(sample.link_index);
+  }
   for (size_t span_class = 0; span_class < kClassCount; ++span_class) {
-    std::vector<PackedKey>& keys = class_keys[span_class];
-    boundaries_[span_class].fill(PackKey({Cost::FromKey(INT64_MIN), LinkId(0)}));
-    for (size_t depth = 0; depth < kLevelRatios.size() && keys.size() >= kMinDividedSampleCount;
-         ++depth) {
-      const size_t rank = keys.size() / kLevelRatios[depth];
-      std::ranges::nth_element(keys, keys.begin() + rank);
-      boundaries_[span_class][depth] = keys[rank];
-      keys.resize(rank);
+    size_t rank = link_indexes[span_class].size();
+    for (size_t depth = 0; depth < kLevelRatios.size() && rank >= kMinDividedSampleCount; ++depth) {
+      rank /= kLevelRatios[depth];
+      boundaries_[span_class][depth] = link_indexes[span_class][rank];
     }
   }
 }

@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "graph/packed_key.h"
 #include "shard/label.h"
 
 namespace spantree {
@@ -24,7 +23,7 @@ class RunClassifier {
   static constexpr size_t kRunCount = kClassCount * kLevelCount;
 
   struct Sample {
-    LinkKey key;
+    uint32_t link_index;  // Increases with the key.
     Label label;
   };
 
@@ -36,11 +35,11 @@ class RunClassifier {
   static bool IsInFirstClass(size_t run_index) { return run_index >= kRunCount - kLevelCount; }
 
   // Returns a number below kRunCount. Longer classes come first.
-  uint32_t GetRunIndex(LinkKey key, Label label) const {
+  uint32_t GetRunIndex(uint32_t link_index, Label label) const {
     const size_t span_class = GetSpanClass(label);
     size_t depth = 0;
 #pragma GCC unroll 8
-    for (const PackedKey boundary : boundaries_[span_class]) depth += PackKey(key) < boundary;
+    for (const uint32_t boundary : boundaries_[span_class]) depth += link_index < boundary;
     return (kClassCount - 1 - span_class) * kLevelCount + depth;
   }
 
@@ -53,8 +52,8 @@ class RunClassifier {
   }
 
   int first_class_bits_;
-  // Decreasing in each class. Unused ones are the lowest possible key.
-  std::array<std::array<PackedKey, kLevelCount - 1>, kClassCount> boundaries_;
+  // Link indexes, decreasing in each class. Unused ones are 0.
+  std::array<std::array<uint32_t, kLevelCount - 1>, kClassCount> boundaries_{};
 };
 
 }  // namespace spantree

@@ -4,8 +4,8 @@
 
 #include "graph/step_function.h"
 #include "graph/union_find.h"
-#include "shard/segment.h"
-#include "shard/step_table.h"
+#include "shard/label_mapper.h"
+#include "shard/position_index.h"
 
 namespace spantree {
 
@@ -14,7 +14,7 @@ namespace spantree {
 class RunScanner {
  public:
   struct Match {
-    uint32_t link_index;
+    uint32_t entry_index;
     uint32_t fragment_a;
     uint32_t fragment_b;
   };
@@ -24,8 +24,6 @@ class RunScanner {
   RunScanner(const RunScanner&) = delete;
   RunScanner& operator=(const RunScanner&) = delete;
 
-  // Announces links that only ScanAll can scan.
-  void ExpectFlatScan(size_t link_count) { flat_link_count_ += link_count; }
   // Merges adjacent intervals of one group. `union_count` is the number of unions in `groups`.
   void CoalesceIntervals(size_t union_count);
   size_t GetIntervalCount() const { return intervals_.size(); }
@@ -34,13 +32,13 @@ class RunScanner {
   // Both scans append the same links to `matches`, dead ones included.
 
   // Tests every link of `run`.
-  void ScanAll(const Segment& segment, const Run& run, size_t union_count,
+  void ScanAll(const PositionIndex& position_index, const Run& run, size_t union_count,
                std::vector<Match>& matches);
   // Tests only the links that can leave an interval of a group other than `skipped_group`: those
   // that start within max_span of its end, or end within max_span of its start. The intervals must
   // have been coalesced since the last union. Returns false, without matches, if that would be more
   // than `max_link_count` links.
-  bool ScanBoundaries(const Segment& segment, const Run& run, uint32_t skipped_group,
+  bool ScanBoundaries(const PositionIndex& position_index, const Run& run, uint32_t skipped_group,
                       uint64_t max_link_count, std::vector<Match>& matches);
 
  private:
@@ -57,18 +55,16 @@ class RunScanner {
 
   // A link that may have one position in a window, and the other outside it.
   struct Exit {
-    uint32_t link_index;
+    uint32_t entry_index;
     uint32_t window_index;  // Only in the result of FindBackwardCandidates.
   };
 
   bool IsBetweenGroups(const Match& match);
-  void FindMatches(const Label* labels, size_t begin, size_t end,
-                   std::vector<Match>& matches) const;
-  void FindWindows(const Segment& segment, const Run& run, uint32_t skipped_group);
-  std::span<const Exit> FindForwardExits(const Segment& segment);
-  Exit* FindBackwardCandidates(const Segment& segment, const Run& run);
-  std::span<const Exit> FindBackwardExits(const Segment& segment, const Run& run);
-  Match GetMatch(const Segment& segment, uint32_t link_index) const;
+  void FindWindows(const PositionIndex& position_index, const Run& run, uint32_t skipped_group);
+  std::span<const Exit> FindForwardExits(const PositionIndex& position_index);
+  Exit* FindBackwardCandidates(const PositionIndex& position_index, const Run& run);
+  std::span<const Exit> FindBackwardExits(const PositionIndex& position_index, const Run& run);
+  Match GetMatch(const PositionIndex& position_index, uint32_t entry_index) const;
 
   StepFunction fragments_;
   UnionFind& groups_;
@@ -76,9 +72,10 @@ class RunScanner {
 
   // For ScanAll.
   size_t flat_link_count_ = 0;
-  std::optional<StepTable> table_;
-  std::vector<uint32_t> step_groups_;  // As of step_union_count_ unions.
-  size_t step_union_count_ = 0;
+  std::optional<LabelMapper> mapper_;
+  size_t mapper_link_count_ = 0;  // flat_link_count_ when `mapper_` was created.
+  std::vector<uint32_t> roots_;   // By fragment, as of root_union_count_ unions.
+  size_t root_union_count_ = 0;
 
   // For ScanBoundaries.
   std::vector<StepFunction::Step> intervals_;  // Position -> group, as of the last coalescing.

@@ -4,11 +4,12 @@
 
 namespace spantree {
 
-// How the cut search reads a run of links. All modes return the same certificate.
+// How the cut search reads the links. All modes return the same certificate.
 enum class SearchMode : uint8_t {
-  kAutomatic,  // Whichever of the other two is estimated to be faster, for each run.
+  kAutomatic,  // kLevels until it has cost as much as kFlatScan would.
   kFlatScan,   // Every link.
-  kLevels,     // Only the links near the boundaries of all groups but the largest.
+  kLevels,     // Only the links near the boundaries of all groups but the largest, if there is a
+               // position index.
 };
 
 }  // namespace spantree

@@ -1,11 +1,11 @@
 #include "shard/tier.h"
 
 #include "graph/check.h"
-#include "shard/segment_builder.h"
+#include "graph/parallel_for.h"
 
 namespace spantree {
 
-Tier::Tier(Splice splice, Segment segment) : splice_(std::make_shared<Splice>(std::move(splice))) {
+Tier::Tier(std::shared_ptr<const Splice> splice, Segment segment) : splice_(std::move(splice)) {
   SetSegment(std::move(segment));
 }
 
@@ -20,18 +20,16 @@ void Tier::SetSegment(Segment segment) {
   is_live_ = LinkBitmap(live_count_);
 }
 
-void Tier::RelabelLinks(const LabelTranslator& translator) {
-  if (splice_->piece_count() > 1) splice_ = std::make_shared<Splice>();
+void Tier::IndexPositions() {
+  if (!LacksPositionIndex()) return;
+  segment_.position_index = std::make_shared<PositionIndex>(
+      BuildPositionIndex(segment_.links(), *segment_.labels, is_live_));
+}
+
+void Tier::SetRelabelledSegment(Segment segment) {
+  splice_ = GetIdentitySplice();
   inverse_.reset();
-  if (translator.IsIdentity()) return;
-  segment_.position_index.reset();
-  // Tiers are copied and their copies destroyed on the owner's thread, so the count is exact.
-  const bool is_shared = segment_.labels.use_count() > 1;
-  const auto input = segment_.labels;
-  if (is_shared) {
-    segment_.labels = std::make_shared<LargeArray<Label>>(input->size(), Contents::kArbitrary);
-  }
-  translator.TranslateLabels(*input, segment_.labels->data());
+  segment_ = std::move(segment);
 }
 
 void Tier::RemoveLink(uint32_t link_index) {
@@ -40,62 +38,70 @@ void Tier::RemoveLink(uint32_t link_index) {
   --live_count_;
 }
 
-void RelabelTiers(std::span<Tier> tiers) {
-  Splice to_top;
+size_t CountStoredLinks(std::span<const Tier> tiers) {
+  size_t link_count = 0;
+  for (const Tier& tier : tiers) link_count += tier.GetStoredCount();
+  return link_count;
+}
+
+TierMappers CreateMappers(std::span<const Tier> tiers, const StepFunction& fragments) {
+  TierMappers mappers(tiers.size());
+  std::shared_ptr<const Splice> to_top = GetIdentitySplice();
   for (size_t end = tiers.size(); end > 0;) {
+    if (end < tiers.size()) {
+      to_top = to_top->piece_count() == 1
+                   ? tiers[end].shared_splice()
+                   : std::make_shared<const Splice>(ComposeSplices(tiers[end].splice(), *to_top));
+    }
     // The tiers [begin, end) have the same coordinates.
     size_t begin = end - 1;
     size_t label_count = tiers[begin].GetStoredCount();
     while (begin > 0 && tiers[begin].splice().piece_count() == 1) {
       label_count += tiers[--begin].GetStoredCount();
     }
-    Splice below_to_top = ComposeSplices(tiers[begin].splice(), to_top);
-    const LabelTranslator translator(to_top, label_count);
-    for (; end > begin; --end) tiers[end - 1].RelabelLinks(translator);
-    to_top = std::move(below_to_top);
+    const auto mapper = std::make_shared<const LabelMapper>(to_top, fragments, label_count);
+    while (end > begin) mappers[--end] = mapper;
   }
+  return mappers;
 }
 
-Tier MergeTiers(std::span<const Tier> tiers, bool is_bottom) {
-  std::vector<LinkSource> sources;
-  size_t link_count = 0;
-  for (const Tier& tier : tiers) {
-    sources.push_back({tier.segment().links(), &tier.is_live()});
-    link_count += tier.live_count();
-  }
-
-  // From the top down, so that each label is translated once, by one composed splice.
-  LargeArray<Label> labels(link_count, Contents::kArbitrary);
-  Splice to_top;
-  size_t begin = link_count;
-  for (size_t tier_index = tiers.size(); tier_index-- > 0;) {
-    const Tier& tier = tiers[tier_index];
-    begin -= tier.live_count();
-    Label* output = labels.data() + begin;
-    const Label* input = tier.segment().labels->data();
-    const std::span<Label> tier_labels(output, tier.live_count());
-    tier.is_live().VisitSetBits([&](size_t index) { *output++ = input[index]; });
-    if (to_top.piece_count() > 1) {
-      LabelTranslator(to_top, tier_labels.size()).TranslateLabels(tier_labels, tier_labels.data());
+void RelabelTiers(std::span<Tier> tiers) {
+  constexpr size_t kLabelsPerTask = 1 << 15;
+  RelabelTiers(tiers, [&](LabelOutputs outputs) {
+    const TierMappers mappers = CreateMappers(tiers);
+    for (size_t index = 0; index < tiers.size(); ++index) {
+      if (outputs[index] == nullptr) continue;
+      const std::span<const Label> labels = *tiers[index].segment().labels;
+      RunRangesInParallel(labels.size(), kLabelsPerTask, [&](size_t begin, size_t end) {
+        mappers[index]->TranslateLabels(labels.subspan(begin, end - begin), outputs[index] + begin);
+      });
     }
-    if (is_bottom && tier_index == 0) {
-      to_top = Splice();
-    } else {
-      to_top = ComposeSplices(tier.splice(), to_top);
-    }
-  }
-  return {std::move(to_top), BuildSegment(sources, std::move(labels))};
+  });
 }
 
-void ReplayRemovals(const Tier& before, const Tier& after, Tier& merged) {
-  if (before.live_count() == after.live_count()) return;
-  LinkBitmap is_removed = before.is_live();
-  is_removed.ClearBits(after.is_live());
-  std::vector<LinkId> ids;
-  is_removed.VisitSetBits([&](size_t index) { ids.push_back(before.segment().links()[index].id); });
-  std::vector<uint64_t> hashes(ids.size());
-  std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
-  merged.FindLinks(ids, hashes, [&](size_t, uint32_t index) { merged.RemoveLink(index); });
+void RelabelTiers(std::span<Tier> tiers, const std::function<void(LabelOutputs)>& write_labels) {
+  std::vector<Segment> segments;
+  std::vector<Label*> outputs(tiers.size());
+  size_t moved_count = 0;
+  for (size_t index = 0; index < tiers.size(); ++index) {
+    if (tiers[index].splice().piece_count() > 1) moved_count = index;
+  }
+  for (size_t index = 0; index < tiers.size(); ++index) {
+    // Another thread reads the labels only while a copy exists that the owner's thread destroys.
+    const bool is_shared = tiers[index].segment().labels.use_count() > 1;
+    Segment& segment = segments.emplace_back(tiers[index].segment());
+    if (index >= moved_count) continue;
+    segment.position_index.reset();
+    if (is_shared) {
+      segment.labels =
+          std::make_shared<LargeArray<Label>>(segment.labels->size(), Contents::kArbitrary);
+    }
+    outputs[index] = segment.labels->data();
+  }
+  write_labels(outputs);
+  for (size_t index = 0; index < tiers.size(); ++index) {
+    tiers[index].SetRelabelledSegment(std::move(segments[index]));
+  }
 }
 
 }  // namespace spantree

@@ -7,21 +7,23 @@
 // another thread.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "graph/splice.h"
 #include "shard/inverse_splice.h"
+#include "shard/label_mapper.h"
 #include "shard/link_bitmap.h"
 #include "shard/segment.h"
-#include "shard/step_table.h"
 
 namespace spantree {
 
 class Tier {
  public:
-  Tier(Splice splice, Segment segment);
+  Tier(std::shared_ptr<const Splice> splice, Segment segment);
 
   const Splice& splice() const { return *splice_; }
+  const std::shared_ptr<const Splice>& shared_splice() const { return splice_; }
   // Null until ComputeInverse is called.
   const InverseSplice* inverse() const { return inverse_.get(); }
   const Segment& segment() const { return segment_; }
@@ -34,9 +36,12 @@ class Tier {
   void ComputeInverse(const Occupancy* occupancy);
   // The tier must have no links yet.
   void SetSegment(Segment segment);
-  // Moves the labels to other coordinates, which all lower tiers must move to as well: the tier's
-  // splice becomes the identity. Drops the position index, unless `translator` is the identity.
-  void RelabelLinks(const LabelTranslator& translator);
+  // Does nothing if the tier has a position index, or no live link.
+  void IndexPositions();
+  bool LacksPositionIndex() const { return live_count_ > 0 && !segment_.position_index; }
+  // `segment` has the same links in other coordinates, which all lower tiers must move to as well:
+  // the tier's splice becomes the identity.
+  void SetRelabelledSegment(Segment segment);
   // The link must be live.
   void RemoveLink(uint32_t link_index);
 
@@ -53,15 +58,22 @@ class Tier {
   size_t live_count_ = 0;
 };
 
-// Returns one tier that can replace the consecutive `tiers`, with their live links in the
-// coordinates of the last. If `is_bottom`, no tier is below them and their splices are dropped.
-Tier MergeTiers(std::span<const Tier> tiers, bool is_bottom);
+size_t CountStoredLinks(std::span<const Tier> tiers);
 
-// Moves the labels of `tiers` to the coordinates of the last, in O(links).
+// By tier: a mapper from its coordinates to those of the last of `tiers`, in which `fragments` is.
+using TierMappers = std::vector<std::shared_ptr<const LabelMapper>>;
+TierMappers CreateMappers(std::span<const Tier> tiers,
+                          const StepFunction& fragments = GetIdentitySplice()->offsets());
+
+// By tier: the array for its labels in the coordinates of the last tier, which may be the tier's
+// own array, or null if they are in those coordinates already.
+using LabelOutputs = std::span<Label* const>;
+
+// Moves the labels of `tiers` to the coordinates of the last, in O(links), and drops the position
+// indexes of those that move.
 void RelabelTiers(std::span<Tier> tiers);
-
-// Removes from `merged` the links that are live in `before` but not in its later state `after`.
-void ReplayRemovals(const Tier& before, const Tier& after, Tier& merged);
+// The same, but `write_labels` translates the labels, from the still unchanged `tiers`.
+void RelabelTiers(std::span<Tier> tiers, const std::function<void(LabelOutputs)>& write_labels);
 
 template <class Visit>
 void Tier::FindLinks(std::span<const LinkId> ids, std::span<const uint64_t> hashes,

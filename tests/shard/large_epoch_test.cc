@@ -1,6 +1,8 @@
 // Eager relabelling, and stores that are large enough for several threads.
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "graph/parallel_for.h"
 #include "shard/link_store_model.h"
 
@@ -73,6 +75,44 @@ TEST_F(LargeEpochTest, MergeResultDropsTheDeferredSplicesThatASearchApplied) {
   CompareSearch(300);
   job->run();
   job->finish();
+  CompareSearch(300);
+}
+
+TEST_F(LargeEpochTest, StandbyLeavesRelabellingToAJobThatKeepsLaterRemovals) {
+  const std::vector<Update> puts = model.MakeUpdates(5000, 100);
+  model.ApplyUpdates(puts, store);
+  model.ApplyRandomSplice(kLargePieceCount, store);
+  EXPECT_EQ(store.GetTierCount(), 2);
+  const auto job = store.StartCompaction();
+  ASSERT_TRUE(job && !store.IsRebuilding());
+  job->run();
+  for (const Update& put : std::span(puts).first(100)) {
+    model.ApplyUpdates({Update::MakeDelete(put.link.id)}, store);
+  }
+  job->finish();
+  EXPECT_EQ(store.GetTierCount(), 1);
+  CompareSearch(3000);
+}
+
+TEST_F(LargeEpochTest, StandbySearchesWhileItsRelabellingJobRuns) {
+  model.ApplyUpdates(model.MakeUpdates(5000, 100), store);
+  model.ApplyRandomSplice(kLargePieceCount, store);
+  const auto job = store.StartCompaction();
+  ASSERT_TRUE(job && !store.IsRebuilding());
+  std::future<void> result = std::async(std::launch::async, job->run);
+  model.ApplyRandomSplice(kLargePieceCount, store);
+  CompareSearch(300);
+  result.get();
+  job->finish();
+  CompareSearch(300);
+}
+
+TEST_F(LargeEpochTest, StandbyWithoutJobsKeepsAtMostThreeLargeSplicesPending) {
+  model.ApplyUpdates(model.MakeUpdates(5000, 100), store);
+  for (int epoch = 0; epoch < 10; ++epoch) {
+    model.ApplyRandomSplice(50'000, store);
+    EXPECT_EQ(store.GetTierCount(), 1 + (epoch + 1) % 4);
+  }
   CompareSearch(300);
 }
 

@@ -68,6 +68,18 @@ class LinkStoreModel {
     return fragments;
   }
 
+  // Their ids are from link_id_count on, so they belong to other slots.
+  void AddDearerLinks(size_t link_count, Fragments& fragments) {
+    for (size_t index = 0; index < link_count; ++index) {
+      const Link link = {
+          .id = LinkId(options_.link_id_count + index),
+          .cost = Cost::FromKey(static_cast<int64_t>(DrawBelow(options_.cost_count)))};
+      fragments.dearer_links.push_back({link, static_cast<uint32_t>(DrawBelow(fragments.count)),
+                                        static_cast<uint32_t>(DrawBelow(fragments.count))});
+    }
+    std::ranges::sort(fragments.dearer_links, IsLighter, &CrossingLink::link);
+  }
+
   void ApplyRandomSplice(size_t piece_count, LinkStore& store) {
     const Splice splice = MakeRandomSplice(random_, options_.tour_length, piece_count);
     for (TourPosition& position : positions_) position = splice.Translate(position);
@@ -101,9 +113,13 @@ class LinkStoreModel {
         result.changed_links.push_back(link);
       }
     }
+    for (const CrossingLink& dearer : fragments.dearer_links)
+      candidates[GetKey(dearer.link)] = dearer;
     UnionFind groups(fragments.count);
     for (const auto& [key, link] : candidates) {
-      if (groups.Unite(link.fragment_a, link.fragment_b)) result.certificate.push_back(link);
+      if (groups.Unite(link.fragment_a, link.fragment_b) && key.id.value < options_.link_id_count) {
+        result.certificate.push_back(link);
+      }
     }
     return result;
   }

@@ -7,7 +7,9 @@ namespace spantree {
 
 SpliceRun::SpliceRun(const wire::SpliceRun& run)
     : epoch(run.epoch()), version(run.version()), tour_hash(run.tour_hash()) {
-  for (const std::string& encoded : run.splices()) splices.push_back(DecodeSplice(encoded));
+  for (const std::string& encoded : run.splices()) {
+    splices.push_back(std::make_shared<const Splice>(DecodeSplice(encoded)));
+  }
 }
 
 void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> updates,
@@ -16,7 +18,7 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
   SPANTREE_CHECK(splice_count <= run.splices.size() && version <= run.version,
                  "splice_count={} available={} version={} committed_version={}", splice_count,
                  run.splices.size(), version, run.version);
-  for (const Splice& splice : std::span(run.splices).last(splice_count)) links_.ApplySplice(splice);
+  for (const auto& splice : std::span(run.splices).last(splice_count)) links_.ApplySplice(splice);
   if (!label_epoch_) no_ops_ = NoOpLog(version);  // The version of the checkpoint.
   no_ops_.AddBatch(version_, version,
                    links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
@@ -29,8 +31,10 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
 void LabelledStore::StartCompactionIfDue() {
   std::optional<BackgroundJob> job = links_.StartCompaction();
   if (!job) return;
+  // A rebuild of one slot must not delay the relabelling of another.
+  const Lane lane = links_.IsRebuilding() ? Lane::kCompute : Lane::kSecondCompute;
   // Tiers added during the job are merged next, even if no further epoch arrives.
-  runtime_.RunInBackground(Lane::kCompute, std::move(job->run),
+  runtime_.RunInBackground(lane, std::move(job->run),
                            lifetime_.Guard([this, finish = std::move(job->finish)] {
                              finish();
                              StartCompactionIfDue();

@@ -19,7 +19,7 @@ struct SpliceRun {
   Epoch epoch;
   Version version;
   uint64_t tour_hash;
-  std::vector<Splice> splices;
+  std::vector<std::shared_ptr<const Splice>> splices;
 };
 
 // A link store with the version of its links and the epoch of its labels. While a replica loads,

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+
+#include "graph/large_vector.h"
+#include "shard/label.h"
+#include "shard/step_bucket.h"
+
+namespace spantree {
+
+// The fragments of a link's two sites.
+struct FragmentPair {
+  uint32_t fragment_a;
+  uint32_t fragment_b;
+};
+
+const std::shared_ptr<const Splice>& GetIdentitySplice();
+
+// Translates labels by a splice and finds the fragments of the results, with one lookup per
+// position in a table of the composition. Immutable.
+//
+// Labels in key order have random positions, so cache misses limit the speed. The table therefore
+// has one cache line for each bucket, an aligned range of positions, with the bucket's longest
+// steps. The few positions in other steps are looked up in the two functions' own indexes.
+class LabelMapper {
+ public:
+  // So large that the cache misses of the positions that the table lacks overlap too.
+  static constexpr size_t kBatchSize = 2048;
+
+  // `fragments` is in the target coordinates of `splice`, and must outlive the mapper. There is no
+  // table if `label_count` labels would not repay it.
+  LabelMapper(std::shared_ptr<const Splice> splice, const StepFunction& fragments,
+              size_t label_count);
+  LabelMapper(const LabelMapper&) = delete;
+  LabelMapper& operator=(const LabelMapper&) = delete;
+
+  const Splice& splice() const { return *splice_; }
+
+  // Writes one element to both outputs for each of at most kBatchSize `labels`. `translated` may be
+  // labels.data().
+  void MapBatch(std::span<const Label> labels, Label* translated, FragmentPair* fragments) const;
+  // Takes any number of `labels`.
+  void TranslateLabels(std::span<const Label> labels, Label* translated) const;
+
+  // Calls `visit(index, fragment pair)`, in order, for each of labels[begin, end) whose fragments
+  // have different `groups`. `visit` may change `groups`; a batch sees their earlier values. Unless
+  // `translated` is null, it receives the translation of each label at the label's index.
+  template <class Visit>
+  void VisitCrossingLinks(const Label* labels, Label* translated, size_t begin, size_t end,
+                          const uint32_t* groups, Visit visit) const {
+    std::array<Label, kBatchSize> unused_labels;
+    std::array<FragmentPair, kBatchSize> pairs;
+    for (; begin < end; begin += kBatchSize) {
+      const size_t count = std::min(kBatchSize, end - begin);
+      MapBatch({labels + begin, count},
+               translated != nullptr ? translated + begin : unused_labels.data(), pairs.data());
+      // A bitmap needs neither a branch nor a store address that depends on the data.
+      for (size_t first = 0; first < count; first += 64) {
+        uint64_t bits = 0;
+        const size_t word_end = std::min(first + 64, count);
+#pragma GCC unroll 4
+        for (size_t index = word_end; index > first; --index) {
+          const auto [fragment_a, fragment_b] = pairs[index - 1];
+          bits = 2 * bits + (groups[fragment_a] != groups[fragment_b]);
+        }
+        for (; bits != 0; bits &= bits - 1) {
+          const size_t index = first + std::countr_zero(bits);
+          visit(begin + index, pairs[index]);
+        }
+      }
+    }
+  }
+
+ private:
+  void FillBuckets(uint32_t first_position, uint32_t last_position);
+  // Leaves the positions that the table lacks untranslated, writes their indexes to `missed`, and
+  // returns their number.
+  size_t MapByTable(std::span<const uint32_t> positions, uint32_t* translated, uint32_t* fragments,
+                    uint32_t* missed) const;
+
+  std::shared_ptr<const Splice> splice_;
+  const StepFunction& fragments_;
+  UninitializedVector<std::byte> bucket_storage_;
+  // Aligned to cache lines, and empty if there is no table. The last also has all later positions.
+  std::span<StepBucket> buckets_;
+  int bucket_shift_ = 0;
+};
+
+}  // namespace spantree

@@ -1,0 +1,42 @@
+#include "shard/search_policy.h"
+
+#include "graph/parallel_for.h"
+#include "shard/index_search.h"
+
+namespace spantree {
+namespace {
+
+constexpr uint64_t kWindowSize = 4;
+constexpr double kMaxLazyCostFactor = 16;
+constexpr double kLazyCostDecayPerEpoch = 0.995;
+// Estimates from bench/shard.
+constexpr uint64_t kFullScanSetupNs = 50'000;
+constexpr uint64_t kFullScanNsPerLink = 4;
+// What a splice piece costs a lazy store, in merges, searches and indexing.
+constexpr uint64_t kLazyNsPerPiece = 1000;
+
+uint64_t EstimateFullScanNs(uint64_t link_count) {
+  return kFullScanSetupNs + kFullScanNsPerLink * link_count / GetComputeThreadCount();
+}
+
+}  // namespace
+
+void SearchPolicy::RecordSplice(uint64_t piece_count, uint64_t link_count) {
+  mean_piece_count_ = ((kWindowSize - 1) * mean_piece_count_ + piece_count) / kWindowSize;
+  lazy_cost_factor_ = std::max(1.0, kLazyCostDecayPerEpoch * lazy_cost_factor_);
+  const uint64_t threshold = EstimateFullScanNs(link_count) / (lazy_cost_factor_ * kLazyNsPerPiece);
+  is_eager_ = mean_piece_count_ > (is_eager_ ? threshold / 2 : threshold);
+  if (piece_count > 1) ++splices_since_scan_;
+}
+
+void SearchPolicy::RecordAbandonedIndexSearch() {
+  lazy_cost_factor_ = std::min(2 * lazy_cost_factor_, kMaxLazyCostFactor);
+}
+
+uint64_t GetIndexBudgetNs(SearchMode mode, uint64_t link_count) {
+  if (mode == SearchMode::kLevels) return kUnlimitedBudget;
+  if (mode == SearchMode::kFlatScan) return 0;
+  return EstimateFullScanNs(link_count);
+}
+
+}  // namespace spantree

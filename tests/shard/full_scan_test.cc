@@ -1,0 +1,91 @@
+#include <gtest/gtest.h>
+
+#include "graph/parallel_for.h"
+#include "shard/cut_search.h"
+#include "shard/index_search.h"
+#include "shard/link_store_model.h"
+
+namespace spantree {
+namespace {
+
+// The parameter is the number of distinct costs.
+class FullScanTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  FullScanTest() { SetMaxGrainSizeForTesting(8); }
+  ~FullScanTest() override {
+    SetComputeThreadCount(1);
+    SetMaxGrainSizeForTesting(SIZE_MAX);
+  }
+};
+
+TEST_P(FullScanTest, MatchesTheModelOnAnyThreadCount) {
+  LinkStoreModel model(
+      {.site_count = 1500, .tour_length = 4501, .link_id_count = 6000, .cost_count = GetParam()},
+      GetParam());
+  LinkStore store;
+  model.ApplyUpdates(model.MakeUpdates(6000, 100), store);
+  for (int epoch = 0; epoch < 60; ++epoch) {
+    const std::vector<Update> updates = model.MakeUpdates(model.DrawSize(2000));
+    Fragments fragments = model.MakeFragments(2 + model.DrawSize(2000));
+    model.AddDearerLinks(model.DrawSize(fragments.count), fragments);
+    const SearchResult expected = model.Search(updates, fragments);
+    std::optional<uint64_t> examined_count;
+    // The first search also relabels, if the splice was large.
+    for (const size_t thread_count : {4, 2, 1}) {
+      SetComputeThreadCount(thread_count);
+      const SearchResult actual = store.Search(updates, fragments, SearchMode::kFlatScan);
+      ASSERT_EQ(actual.certificate, expected.certificate) << "epoch=" << epoch;
+      ASSERT_EQ(actual.examined_count, examined_count.value_or(actual.examined_count));
+      examined_count = actual.examined_count;
+    }
+    SetComputeThreadCount(3);
+    model.ApplyRandomSplice(model.DrawSize(2000), store);
+    model.ApplyUpdates(updates, store);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(CostCounts, FullScanTest, testing::Values(1, 8, 1 << 20));
+
+// Each region has its own price range and two fragments, which all its links join. A cost level
+// then has many links between groups.
+TEST(IndexBudgetTest, PriceRegionsAbandonTheIndexAndMakeSmallSplicesEager) {
+  constexpr uint32_t kRegionCount = 64;
+  constexpr uint32_t kFragmentSize = 1000;
+  constexpr uint32_t kLinkCount = 20'000;
+  std::vector<Link> links(kLinkCount);
+  std::vector<SegmentEntry> entries;
+  for (uint32_t id = 0; id < kLinkCount; ++id) {
+    const uint32_t region = id % kRegionCount;
+    const TourPosition position(2 * region * kFragmentSize + id / kRegionCount);
+    links[id] = {LinkId(id), SiteId(0), SiteId(1), Cost::FromKey(region)};
+    entries.push_back({&links[id], {position, position + kFragmentSize}});
+  }
+  std::array tiers = {Tier(GetIdentitySplice(), SortIntoSegment(entries))};
+  tiers[0].IndexPositions();
+  std::vector<StepFunction::Step> steps(size_t{2} * kRegionCount);
+  for (uint32_t index = 0; index < steps.size(); ++index)
+    steps[index] = {index * kFragmentSize, index};
+  const Fragments fragments = {StepFunction(steps), 2 * kRegionCount,
+                               2 * kRegionCount * kFragmentSize};
+  const NetChanges attempt(tiers, {});
+  ASSERT_TRUE(
+      CanSearchIndex(tiers, fragments, GetIndexBudgetNs(SearchMode::kAutomatic, kLinkCount)));
+  EXPECT_EQ(SearchCuts(tiers, attempt, fragments, SearchMode::kAutomatic).certificate.size(),
+            kRegionCount);
+
+  SearchPolicy searching_policy;
+  SearchPolicy standby_policy;
+  for (int epoch = 0; epoch < 10; ++epoch) {
+    EXPECT_FALSE(TrySearchWithoutFullScan(tiers, attempt, fragments, SearchMode::kAutomatic,
+                                          searching_policy));
+    searching_policy.RecordSplice(50, kLinkCount);
+    standby_policy.RecordSplice(50, kLinkCount);
+  }
+  EXPECT_TRUE(searching_policy.IsEager());
+  EXPECT_FALSE(standby_policy.IsEager());
+  for (int epoch = 0; epoch < 1000; ++epoch) searching_policy.RecordSplice(50, kLinkCount);
+  EXPECT_FALSE(searching_policy.IsEager());
+}
+
+}  // namespace
+}  // namespace spantree
