@@ -99,7 +99,7 @@ class Comparison {
   }
 
   void CompareBaseIndexes() {
-    LayeredTree tree = forest_->GetView()->tree();
+    LayeredTree tree = forest_->GetView()->GetIndexedTree();
     tree.RebuildBase();
     const BaseNodes& nodes = tree.base->nodes();
     KruskalOrderIndex(nodes).CountBytes();  // Spares both builds the faults of fresh pages.

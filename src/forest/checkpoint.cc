@@ -56,7 +56,7 @@ ForestHeader ReadHeader(const BlockSource& source) {
 void ForestView::WriteBlocks(const BlockSink& sink) const {
   sink(AsBytes(std::array{HeaderRecord{.header = header_}}));
   BlockWriter writer(sink);
-  tree_.Scan(writer);
+  lookup_tree().Scan(writer);
 }
 
 ForestView ForestView::ReadBlocks(const BlockSource& source) {

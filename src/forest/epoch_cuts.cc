@@ -133,8 +133,8 @@ std::vector<CrossingLink> SortDearerLinks(std::span<const TreeLink> dearer_links
 }  // namespace
 
 EpochCuts FindCuts(const ForestView& forest, std::span<const Update> updates) {
-  ChangedTreeLinks changed = FindChangedTreeLinks(forest.tree(), updates);
-  CutVirtualLinks(forest.tree(), changed.cut_links);
+  ChangedTreeLinks changed = FindChangedTreeLinks(forest.lookup_tree(), updates);
+  CutVirtualLinks(forest.lookup_tree(), changed.cut_links);
   EpochCuts cuts = {.links = std::move(changed.cut_links),
                     .cheaper_links = ChangeTable<TreeLink>(std::move(changed.cheaper_links))};
   Fragments& fragments = cuts.fragments;

@@ -43,8 +43,9 @@ QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
       sites.push_back(path_max->site_b);
     }
   }
-  const std::vector<LinkLocation> links = tree_.LocateLinks(link_ids);
-  const std::vector<PathMaxResult> maxima = FindPathMaxima(tree_, sites);
+  const std::vector<LinkLocation> links = lookup_tree().LocateLinks(link_ids);
+  const std::vector<PathMaxResult> maxima =
+      FindPathMaxima(sites.empty() ? lookup_tree() : GetIndexedTree(), sites);
 
   QueryResults answers = {.version = header_.version};
   answers.results.reserve(queries.size());
@@ -63,12 +64,12 @@ QueryResults ForestView::AnswerQueries(std::span<const Query> queries) const {
 }
 
 std::vector<TourPosition> ForestView::GetPositions(std::span<const SiteId> sites) const {
-  return tree_.FindPositions(sites);
+  return lookup_tree().FindPositions(sites);
 }
 
 std::optional<uint64_t> ForestView::ReadLinks(uint64_t cursor, size_t max_link_count,
                                               std::vector<Link>& output) const {
-  return tree_.ReadLinks(cursor, max_link_count, output);
+  return lookup_tree().ReadLinks(cursor, max_link_count, output);
 }
 
 }  // namespace spantree

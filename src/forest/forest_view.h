@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "forest/layered_tree.h"
+#include "forest/lazy_tree.h"
 #include "graph/background.h"
 #include "graph/query.h"
 
@@ -20,12 +20,16 @@ struct ForestHeader {
 
 class ForestView {
  public:
+  ForestView(const ForestHeader& header, LazyTree tree) : header_(header), tree_(std::move(tree)) {}
   ForestView(const ForestHeader& header, LayeredTree tree)
       : header_(header), tree_(std::move(tree)) {}
 
-  // For use within src/forest.
+  // For use within src/forest. A LinkLocation is valid only in the tree that returned it.
   const ForestHeader& header() const { return header_; }
-  const LayeredTree& tree() const { return tree_; }
+  const LayeredTree& lookup_tree() const { return tree_.lookup_tree(); }
+  // Builds the path index of the last delta, or waits for the thread that does. Path queries,
+  // ClassifyLinks and PlanDelta call it.
+  const LayeredTree& GetIndexedTree() const { return tree_.GetIndexedTree(); }
 
   Epoch GetEpoch() const { return header_.epoch; }
   Version GetVersion() const { return header_.version; }
@@ -33,7 +37,9 @@ class ForestView {
   uint64_t GetTourHash() const { return header_.tour_hash; }
   TreeSummary GetSummary() const { return header_.summary; }
   uint32_t GetTourLength() const { return spantree::GetTourLength(header_.summary.site_count); }
-  bool SharesBaseWith(const ForestView& other) const { return tree_.base == other.tree_.base; }
+  bool SharesBaseWith(const ForestView& other) const {
+    return lookup_tree().base == other.lookup_tree().base;
+  }
 
   QueryResults AnswerQueries(std::span<const Query> queries) const;
   // The position of an unknown site is 0.
@@ -49,7 +55,7 @@ class ForestView {
 
  private:
   ForestHeader header_;
-  LayeredTree tree_;
+  LazyTree tree_;
 };
 
 }  // namespace spantree

@@ -137,7 +137,7 @@ LargeVector<Terminal> Layer::ReduceTerminals(std::span<const Terminal> terminals
             .push_back({group, is_leaf ? step : steps[step].value, position, node});
       });
   for (const std::span part : {std::span(located), std::span(in_leaves)}) {
-    change_.inverse_splice.TranslateAll(
+    change_->inverse_splice.TranslateAll(
         part.size(), [&](size_t index) -> auto& { return part[index].lower_position; });
   }
   const auto get_sort_key = [](const LocatedTerminal& terminal) { return GetSortKey(terminal); };

@@ -30,10 +30,10 @@ LinkAnalysis::LinkAnalysis(std::shared_ptr<const ForestView> forest,
     : forest_(std::move(forest)) {
   std::vector<TreeLinkId> ids(link_ids.size());
   std::ranges::transform(link_ids, ids.begin(), [](LinkId id) { return TreeLinkId{id}; });
-  const std::vector<LinkLocation> locations = forest_->tree().LocateLinks(ids);
+  const std::vector<LinkLocation> locations = forest_->lookup_tree().LocateLinks(ids);
   for (size_t index = 0; index < ids.size(); ++index) {
     if (locations[index].IsPresent()) {
-      tree_links_.push_back(forest_->tree().GetLink(locations[index]));
+      tree_links_.push_back(forest_->lookup_tree().GetLink(locations[index]));
     } else {
       non_tree_link_ids_.push_back(link_ids[index]);
     }

@@ -46,8 +46,9 @@ enum class Lane : uint8_t {
   kCompute,        // Compaction, at a lower scheduling priority.
   kSecondCompute,  // Short compactions during a long one, at the same lower priority.
   kQuery,          // Large query batches, at the same lower priority.
+  kIndex,          // The path index of the last epoch, at the priority of the service.
 };
-inline constexpr size_t kLaneCount = 5;
+inline constexpr size_t kLaneCount = 6;
 
 // The units of work whose duration the simulator models.
 enum class Computation : uint8_t {

@@ -29,10 +29,12 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
       random_engine_(CreateRandomEngine()),
       boot_id_(random_engine_()),
       file_system_(OpenPosixFileSystem(options.data_directory / GetServiceName(kind))),
-      lanes_{CreateLane(kind, "urgent"), CreateLane(kind, "bulk"),
+      lanes_{CreateLane(kind, "urgent"),
+             CreateLane(kind, "bulk"),
              CreateLane(kind, "compute", /*is_background=*/true),
              CreateLane(kind, "compute2", /*is_background=*/true),
-             CreateLane(kind, "query", /*is_background=*/true)},
+             CreateLane(kind, "query", /*is_background=*/true),
+             CreateLane(kind, "index")},
       local_{{options.node, kind}, options.tls} {
   reactor_.Post([this, create_service] {
     local_.service = create_service(*this);

@@ -53,7 +53,8 @@ Outcome RunEpochs(size_t thread_count) {
     for (const Link& link : links) queries.emplace_back(PathMaxQuery{link.site_a, link.site_b});
     std::ranges::copy(forest.GetView()->AnswerQueries(queries).results,
                       std::back_inserter(answers));
-    for (const TourPosition position : FindEndPositions(forest.GetView()->tree(), links)) {
+    for (const TourPosition position :
+         FindEndPositions(forest.GetView()->GetIndexedTree(), links)) {
       position_hash = MixBits(position_hash + position.value);
     }
   }

@@ -53,7 +53,9 @@ TEST(EpochProtocolTest, IdleReplicaPublishesItsRebuiltBaseAndFreesTheOldOne) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
   const auto get_tree = [&] {
     const auto read_tree = [&](Node& node, const Callback<LayeredTree>& callback) {
-      callback(node.published_view().GetView(scenario.GetMachine(kFirstForest).GetTime())->tree());
+      callback(node.published_view()
+                   .GetView(scenario.GetMachine(kFirstForest).GetTime())
+                   ->GetIndexedTree());
     };
     return *scenario.Await<LayeredTree>([&](auto callback) {
       scenario.cluster().Call<LayeredTree>(kFirstForest, read_tree, std::move(callback));

@@ -33,11 +33,19 @@ ForestReplica::ForestReplica(Member& member, Checkpointer& checkpointer,
       checkpointer_(checkpointer),
       start_bounds_(start_bounds),
       listener_(std::move(listener)),
-      forest_(std::move(forest)),
-      view_(forest_->GetView()),
+      view_(forest->GetView()),
       history_(*view_, member.options().history_bytes),
       bulk_follower_(member) {
+  ReplaceForest(std::move(forest));
   ReadLog(view_->GetEpoch());
+}
+
+void ForestReplica::ReplaceForest(std::unique_ptr<Forest> forest) {
+  forest_.emplace(member_.runtime(), std::move(forest), [this] {
+    // The old view would keep a replaced base in memory.
+    if (!prepared_) view_ = forest_->GetView();
+  });
+  view_ = forest_->GetView();
 }
 
 // Every cell is on the critical path, but under load the leader cannot feed many.
@@ -109,13 +117,10 @@ void ForestReplica::ApplyDelta(const DeltaRecord& delta) {
     }
     ++discarded_count_;
     prepared_.reset();
-    forest_lifetime_.Renew();
-    forest_ = std::make_unique<Forest>(view_);
+    ReplaceForest(std::make_unique<Forest>(view_));
   }
   if (delta.payload == kTourResetDelta) {
-    forest_lifetime_.Renew();
-    forest_ = Forest::Build(GetTreeLinks(*view_), delta.epoch, delta.version);
-    view_ = forest_->GetView();
+    ReplaceForest(Forest::Build(GetTreeLinks(*view_), delta.epoch, delta.version));
     return history_.AddEpoch(*view_, nullptr, {});
   }
   PublishEpoch(forest_->ApplyDelta(delta.payload, delta.version));
@@ -176,9 +181,7 @@ void ForestReplica::ConfirmPreparedDelta(NodeId coordinator, const wire::EpochRe
 void ForestReplica::ApplyBulkDelta(const DeltaRecord& delta) {
   last_coordinator_ = delta.coordinator;
   prepared_.reset();
-  forest_lifetime_.Renew();
-  forest_ = bulk_follower_.TakeForest(delta);
-  view_ = forest_->GetView();
+  ReplaceForest(bulk_follower_.TakeForest(delta));
   history_ = EpochHistory(*view_, member_.options().history_bytes);
   checkpointer_.MakeDue();
   ++bulk_epoch_count_;
@@ -208,16 +211,7 @@ void ForestReplica::TrackLag(Epoch last_epoch) {
 void ForestReplica::StartCompactionIfDue() {
   const bool is_idle = member_.runtime().GetTime() - publication_time_ > kIdleCompactionDelay &&
                        bulk_follower_.GetSiteCount() == 0;
-  const Lane lane = forest_->IsRebuilding() ? Lane::kSecondCompute : Lane::kCompute;
-  std::optional<BackgroundJob> job = forest_->StartCompaction(is_idle);
-  if (!job) return;
-  auto install_result = [this, finish = std::move(job->finish)] {
-    finish();
-    // The same epoch with fewer layers. The old view would also keep a replaced base in memory.
-    if (!prepared_) view_ = forest_->GetView();
-  };
-  member_.runtime().RunInBackground(lane, std::move(job->run),
-                                    forest_lifetime_.Guard(std::move(install_result)));
+  forest_->StartCompactionIfDue(is_idle);
 }
 
 void ForestReplica::WriteCheckpointIfDue() {

@@ -5,8 +5,8 @@
 
 #include "cluster/bulk/bulk_follower.h"
 #include "cluster/epoch/epoch_history.h"
+#include "cluster/epoch/maintained_forest.h"
 #include "cluster/member/checkpointer.h"
-#include "forest/forest.h"
 
 namespace spantree {
 
@@ -71,6 +71,7 @@ class ForestReplica {
     AppliedDelta applied;
   };
 
+  void ReplaceForest(std::unique_ptr<Forest> forest);
   bool PrefersLeader() const;
   void ReadLog(Epoch after_epoch);
   static bool ContinuesReplica(const Result<ReadResult>& records);
@@ -86,7 +87,7 @@ class ForestReplica {
   Checkpointer& checkpointer_;
   const LogBounds start_bounds_;
   const Listener listener_;
-  std::unique_ptr<Forest> forest_;
+  std::optional<MaintainedForest> forest_;  // Always set.
   std::shared_ptr<const ForestView> view_;
   std::optional<PreparedDelta> prepared_;  // If set, `forest_` is one epoch ahead of `view_`.
   std::shared_ptr<const KnownPayload> expected_payload_;
@@ -108,7 +109,6 @@ class ForestReplica {
   uint64_t bulk_epoch_count_ = 0;
   Duration apply_duration_{};
   Lifetime lifetime_;
-  Lifetime forest_lifetime_;
 };
 
 }  // namespace spantree

@@ -1,0 +1,38 @@
+// A Forest whose path index and compaction run on the lanes of a runtime. Used on the service's
+// thread, which starts and installs a compaction only when that needs no wait for the index.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "forest/forest.h"
+#include "io/lifetime.h"
+#include "io/runtime.h"
+
+namespace spantree {
+
+class MaintainedForest {
+ public:
+  // `on_compacted` is called when the view has been replaced by an equal one with fewer layers.
+  MaintainedForest(Runtime& runtime, std::unique_ptr<Forest> forest, Task on_compacted)
+      : runtime_(runtime), forest_(std::move(forest)), on_compacted_(std::move(on_compacted)) {}
+
+  std::shared_ptr<const ForestView> GetView() const { return forest_->GetView(); }
+  AppliedDelta ApplyDelta(std::string_view encoded_delta, Version version);
+  void StartCompactionIfDue(bool is_idle);
+
+ private:
+  void StartIndexing();
+  // Installs the results of finished jobs, and starts a job if one is due.
+  void AdvanceCompaction(bool is_idle);
+
+  Runtime& runtime_;
+  const std::unique_ptr<Forest> forest_;
+  const Task on_compacted_;
+  bool is_indexing_ = false;
+  std::vector<Task> finished_jobs_;  // BackgroundJob::finish of each.
+  Lifetime lifetime_;
+  Lifetime view_lifetime_;
+};
+
+}  // namespace spantree
