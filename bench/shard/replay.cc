@@ -33,9 +33,7 @@ class NodeReplay {
           store.ApplyUpdates(updates, labels);
         }
       });
-      const auto job = store.StartCompaction();
-      const double compaction_ms = job ? MeasureMs(job->run) : 0;
-      if (job) job->finish();
+      const double compaction_ms = MeasureMs([&] { FinishCompactions(store); });
       fmt::print("  slot {}: {} links, load {:.0f} ms, first compaction {:.0f} ms\n", slot,
                  store.GetLinkCount(), load_ms, compaction_ms);
     }

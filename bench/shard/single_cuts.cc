@@ -23,10 +23,7 @@ size_t CountCrossingLinks(const SingleCutTrace& trace, const StepFunction& fragm
 void TimeSingleCuts(const SingleCutTrace& trace) {
   LinkStore store;
   for (const auto& [updates, labels] : trace.initial_blocks) store.ApplyUpdates(updates, labels);
-  while (const auto job = store.StartCompaction()) {
-    job->run();
-    job->finish();
-  }
+  FinishCompactions(store);
   std::vector<double> crossing_counts;
   std::vector<double> examined_counts;
   std::vector<double> search_us;

@@ -43,13 +43,6 @@ std::vector<LabelledUpdates> MakeInitialBlocks(const workload::Workload& workloa
   return blocks;
 }
 
-void CompactIfDue(auto& structure) {
-  if (const auto job = structure.StartCompaction()) {
-    job->run();
-    job->finish();
-  }
-}
-
 TracedEpoch RunEpoch(const std::vector<Update>& updates, Forest& forest,
                      std::span<LinkStore> stores, const TraceOptions& options) {
   const size_t thread_count = options.workload.thread_count;
@@ -74,13 +67,13 @@ TracedEpoch RunEpoch(const std::vector<Update>& updates, Forest& forest,
   }
   const std::string delta = PlanDelta(*base_view, cuts, std::move(candidates));
   epoch.splice = forest.ApplyDelta(delta, base_view->GetVersion() + updates.size()).splice;
-  CompactIfDue(forest);
+  FinishCompactions(forest);
   const auto view = forest.GetView();
   RunInParallel(stores.size(), thread_count, [&](size_t slot) {
     ComputeLabels(*view, epoch.slots[slot]);
     stores[slot].ApplySplice(epoch.splice);
     stores[slot].ApplyUpdates(epoch.slots[slot].updates, epoch.slots[slot].labels);
-    CompactIfDue(stores[slot]);
+    FinishCompactions(stores[slot]);
   });
   epoch.slots.resize(options.traced_slot_count);
   return epoch;
@@ -128,7 +121,7 @@ Trace RecordTrace(const TraceOptions& options) {
     for (const LabelledUpdates& block : blocks)
       stores[slot].ApplyUpdates(block.updates, block.labels);
     if (slot < options.traced_slot_count) trace.initial_blocks[slot] = std::move(blocks);
-    CompactIfDue(stores[slot]);
+    FinishCompactions(stores[slot]);
   });
 
   const auto stream = workload.CreateUpdateStream();

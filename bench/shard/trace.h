@@ -22,6 +22,14 @@ struct TracedEpoch {
   std::vector<uint64_t> certificate_hashes;  // By slot. Every replay must reproduce them.
 };
 
+// `structure` is a LinkStore or a Forest.
+void FinishCompactions(auto& structure) {
+  while (const auto job = structure.StartCompaction()) {
+    job->run();
+    job->finish();
+  }
+}
+
 uint64_t HashCertificate(std::span<const CrossingLink> certificate);
 
 // The inputs of the first slots, which one node would hold.

@@ -2,7 +2,7 @@
 
 #include "graph/array_codec.h"
 #include "graph/check.h"
-#include "graph/parallel_for.h"
+#include "graph/parallel_algorithms.h"
 #include "shard/cut_search.h"
 #include "shard/full_scan.h"
 #include "shard/merge_policy.h"
@@ -81,6 +81,28 @@ Segment BuildChangedSegment(std::span<const Tier> tiers, std::span<const NetChan
     }
   });
   return SortIntoSegment(entries);
+}
+
+std::vector<LabelledLink> LabelLinks(std::span<const Tier> tiers,
+                                     std::span<const CrossingLink> certificate) {
+  std::vector<LabelledLink> links;
+  std::vector<LinkId> ids;
+  std::vector<uint64_t> hashes;
+  for (const auto& [link, fragment_a, fragment_b] : certificate) {
+    links.push_back({GetKey(link), {}, HashSites(link.site_a, link.site_b)});
+    hashes.push_back(IdIndex::HashId(ids.emplace_back(link.id)));
+  }
+  for (const Tier& tier : tiers) {
+    if (tier.splice().piece_count() > 1) {
+      tier.splice().TranslateAll(
+          2 * links.size(), [&](size_t end) -> auto& { return links[end / 2].positions[end % 2]; });
+    }
+    tier.FindLinks(ids, hashes, [&](size_t index, uint32_t link_index) {
+      const Label label = (*tier.segment().labels)[link_index];
+      links[index].positions = {label.position_a, label.position_b};
+    });
+  }
+  return links;
 }
 
 }  // namespace
@@ -186,24 +208,9 @@ CutSearchResult LinkStore::FindCertificate(const NetChanges& attempt, const Frag
 
 std::vector<LabelledLink> LinkStore::LabelCertificate(
     std::span<const CrossingLink> certificate) const {
-  std::vector<LabelledLink> links;
-  std::vector<LinkId> ids;
-  std::vector<uint64_t> hashes;
-  for (const auto& [link, fragment_a, fragment_b] : certificate) {
-    links.push_back({GetKey(link), {}, HashSites(link.site_a, link.site_b)});
-    hashes.push_back(IdIndex::HashId(ids.emplace_back(link.id)));
-  }
-  for (const Tier& tier : tiers_) {
-    if (tier.splice().piece_count() > 1) {
-      tier.splice().TranslateAll(
-          2 * links.size(), [&](size_t end) -> auto& { return links[end / 2].positions[end % 2]; });
-    }
-    tier.FindLinks(ids, hashes, [&](size_t index, uint32_t link_index) {
-      const Label label = (*tier.segment().labels)[link_index];
-      links[index].positions = {label.position_a, label.position_b};
-    });
-  }
-  return links;
+  return ConcatenateRanges(certificate.size(), kScanGrainSize, [&](size_t begin, size_t end) {
+    return LabelLinks(tiers_, certificate.subspan(begin, end - begin));
+  });
 }
 
 void LinkStore::MergeInForeground() {
@@ -237,8 +244,10 @@ std::optional<BackgroundJob> LinkStore::StartCompaction() {
   is_rebuilding_ = plan->kind == CompactionPlan::Kind::kMerge && first_index == 0;
   const auto compaction = std::make_shared<Compaction>(
       Compaction{*plan, {tiers_.begin() + first_index, tiers_.end()}, {}});
-  const auto run = [compaction, occupancy = GetOccupancyBelow(tiers_, first_index),
-                    is_indexed = first_index == 0 ? !policy_.IsEager() : MaintainsPositionIndex()] {
+  // The job after a rebuild indexes its result, once the replaced links have been freed.
+  const bool is_indexed =
+      first_index == 0 ? !policy_.IsEager() && !is_rebuilding_ : MaintainsPositionIndex();
+  const auto run = [compaction, occupancy = GetOccupancyBelow(tiers_, first_index), is_indexed] {
     auto& [plan, inputs, outputs] = *compaction;
     if (plan.kind == CompactionPlan::Kind::kMerge) {
       outputs.push_back(MergeTiers(inputs, plan.first_index == 0));

@@ -45,7 +45,7 @@ class LinkSnapshot {
 };
 
 // Returns the certificate that LinkStore::Search would have returned when the snapshot was taken.
-// Call it on any thread, but copy and destroy it on the store's (Tier::RelabelLinks).
+// Call it on any thread, but copy and destroy it on the store's (RelabelTiers).
 using SearchSnapshot =
     std::function<std::vector<CrossingLink>(std::span<const Update>, const Fragments&)>;
 

@@ -116,6 +116,19 @@ TEST_F(LargeEpochTest, StandbyWithoutJobsKeepsAtMostThreeLargeSplicesPending) {
   CompareSearch(300);
 }
 
+TEST_F(LargeEpochTest, RebuildLeavesThePositionIndexToTheNextJob) {
+  for (int round = 0; round < 2; ++round) model.ApplyUpdates(model.MakeUpdates(500, 100), store);
+  for (const bool is_rebuild_expected : {true, false}) {
+    const auto job = store.StartCompaction();
+    ASSERT_TRUE(job);
+    EXPECT_EQ(store.IsRebuilding(), is_rebuild_expected);
+    job->run();
+    job->finish();
+    CompareSearch(10);
+  }
+  EXPECT_FALSE(store.StartCompaction());
+}
+
 TEST_F(LargeEpochTest, SnapshotDelaysRebuildUntilItIsReleased) {
   model.ApplyUpdates(model.MakeUpdates(10'000, 100), store);
   auto snapshot = store.TakeSnapshot();

@@ -31,10 +31,8 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
 void LabelledStore::StartCompactionIfDue() {
   std::optional<BackgroundJob> job = links_.StartCompaction();
   if (!job) return;
-  // A rebuild of one slot must not delay the relabelling of another.
-  const Lane lane = links_.IsRebuilding() ? Lane::kCompute : Lane::kSecondCompute;
   // Tiers added during the job are merged next, even if no further epoch arrives.
-  runtime_.RunInBackground(lane, std::move(job->run),
+  runtime_.RunInBackground(Lane::kCompute, std::move(job->run),
                            lifetime_.Guard([this, finish = std::move(job->finish)] {
                              finish();
                              StartCompactionIfDue();
