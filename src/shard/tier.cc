@@ -4,6 +4,23 @@
 #include "graph/parallel_for.h"
 
 namespace spantree {
+namespace {
+
+std::shared_ptr<const Splice> ComposeSharedSplices(std::shared_ptr<const Splice> first,
+                                                   std::shared_ptr<const Splice> second) {
+  if (first->piece_count() == 1) return second;
+  if (second->piece_count() == 1) return first;
+  return std::make_shared<const Splice>(ComposeSplices(*first, *second));
+}
+
+// By halves, so that each piece is copied O(log tiers) times.
+std::shared_ptr<const Splice> ComposeTierSplices(std::span<const Tier> tiers) {
+  if (tiers.size() <= 1) return tiers.empty() ? GetIdentitySplice() : tiers[0].shared_splice();
+  return ComposeSharedSplices(ComposeTierSplices(tiers.first(tiers.size() / 2)),
+                              ComposeTierSplices(tiers.subspan(tiers.size() / 2)));
+}
+
+}  // namespace
 
 Tier::Tier(std::shared_ptr<const Splice> splice, Segment segment) : splice_(std::move(splice)) {
   SetSegment(std::move(segment));
@@ -47,19 +64,18 @@ size_t CountStoredLinks(std::span<const Tier> tiers) {
 TierMappers CreateMappers(std::span<const Tier> tiers, const StepFunction& fragments) {
   TierMappers mappers(tiers.size());
   std::shared_ptr<const Splice> to_top = GetIdentitySplice();
+  size_t composed_begin =
+      tiers.size();  // `to_top` has the splices of the tiers from this index on.
   for (size_t end = tiers.size(); end > 0;) {
-    if (end < tiers.size()) {
-      to_top = to_top->piece_count() == 1
-                   ? tiers[end].shared_splice()
-                   : std::make_shared<const Splice>(ComposeSplices(tiers[end].splice(), *to_top));
-    }
-    // The tiers [begin, end) have the same coordinates.
+    to_top =
+        ComposeSharedSplices(ComposeTierSplices(tiers.subspan(end, composed_begin - end)), to_top);
+    composed_begin = end;
+    // The tiers [begin, end) have the same coordinates, or no labels.
     size_t begin = end - 1;
-    size_t label_count = tiers[begin].GetStoredCount();
-    while (begin > 0 && tiers[begin].splice().piece_count() == 1) {
-      label_count += tiers[--begin].GetStoredCount();
-    }
-    const auto mapper = std::make_shared<const LabelMapper>(to_top, fragments, label_count);
+    while (begin > 0 && tiers[begin].splice().piece_count() == 1) --begin;
+    while (begin > 1 && tiers[begin - 1].GetStoredCount() == 0) --begin;
+    const auto mapper = std::make_shared<const LabelMapper>(
+        to_top, fragments, CountStoredLinks(tiers.subspan(begin, end - begin)));
     while (end > begin) mappers[--end] = mapper;
   }
   return mappers;

@@ -61,6 +61,7 @@ class Tier {
 size_t CountStoredLinks(std::span<const Tier> tiers);
 
 // By tier: a mapper from its coordinates to those of the last of `tiers`, in which `fragments` is.
+// That of an empty tier other than the first is arbitrary.
 using TierMappers = std::vector<std::shared_ptr<const LabelMapper>>;
 TierMappers CreateMappers(std::span<const Tier> tiers,
                           const StepFunction& fragments = GetIdentitySplice()->offsets());
