@@ -16,6 +16,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [takeover](takeover.md): Detecting a dead coordinator
 - [write-failover](write-failover.md): The lag after a node's silent death
 - [idle-latency](idle-latency.md): One update in an idle cluster
+- [read-leases](read-leases.md): How a replica that is behind stops answering
 - [slot-queries](slot-queries.md): Link details, tolerances and no-ops at one version
 - [cost-key](cost-key.md): An exact decimal cost in 64 bits
 
@@ -38,6 +39,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 ## Log
 
 - [own-raft](own-raft.md): Why Raft is written here
+- [acknowledgement-rule](acknowledgement-rule.md): Whether a write waits for its epoch
 - [backlog-limit](backlog-limit.md): How many updates may await their epoch
 - [slot-loads](slot-loads.md): Slot loads that restarted forever
 - [rejoining](rejoining.md): Members that return with an old or empty disk

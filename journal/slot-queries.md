@@ -67,6 +67,38 @@ was 14 to 23 ms against 15 to 17 ms without them.
 That fix first counted a primary that no longer had the no-ops as having answered, so its secondaries were asked only
 after 750 ms. The simulator found it in 2 of 2,000 seeds, as a refused query in a healthy cluster.
 
+## Searches on snapshots
+
+On `regions-2` a search for 1,000 tolerances takes about half a second. It ran on the shard's thread, again at each epoch, and on the
+secondaries too. The pause was capped at 0.5 s, so six clients raised the lag to seconds.
+
+| Option | Verdict |
+|---|---|
+| The same protocol, with each search on a snapshot and a lane | Not built. Searches outlast epochs, so the slots finish at different epochs and never agree on one. |
+| Lookups on snapshots too | Not built. A snapshot costs a bit per link, far more than a lookup. |
+| **Agree on an epoch with lookups and snapshots, then search once** | Chosen. It adds a round trip. |
+
+Three nodes on 5 cores, `middle-cuts --graph regions-2` with 2M sites at 500 updates/s, six clients of
+`bench/repeat_link_queries.py`. Alternating runs of 8 s, at load averages of 68 to 108 on 32 cores:
+
+| | Before | After | After, without the clients |
+|---|---|---|---|
+| Lag p50, ms | 7,766, 8,782, 10,420 | 13, 39, 30 | 39, 33, 30 |
+| Lag p99.9, ms | 10,903, 12,096, 14,352 | 328, 522, 307 | 614, 352, 389 |
+| Batches answered | 3, 3, 1 | 51, 30, 52 | |
+| Batches refused | 21, 20, 21 | 0, 0, 0 | |
+
+With `price-regions` at 50,000 updates/s, where epochs alone take about half a second, the median lag was 1,028 ms without the
+clients and 4,817 ms with them, and 13 of 41 batches were answered. Afterwards it was 1,311 ms, with 34 of 35 (one run each, load
+averages of 20 to 31). All figures after the change include the new [acknowledgement rule](acknowledgement-rule.md).
+
+The lane's own gain shows in the simulator, with searches of 400 ms: the slowest write takes 1,605 ms if the one search runs on the
+shard's thread, and under 100 ms on the lane. On an idle `metro` cluster, one tolerance of a tree link rose from 4.5 to 6.5 ms, in one
+run at a load average of 70.
+
+Searches now wait for each other at a lower priority, so a round may take 5 s instead of 1 s. Planning, lookups and answers stay on the
+service threads, and the pause now counts all three.
+
 ## Paths
 
 A path is split at its maximum recursively, which needs nothing but the path-max index. Walking parent pointers
