@@ -13,7 +13,7 @@ constexpr size_t kMinStepsPerBucket = 4;
 // Steps of at most a bucket's width divided by this are omitted: most contain only link tokens.
 constexpr uint32_t kOmittedStepDivisor = 64;
 // In positions. It covers the latency of main memory.
-constexpr size_t kBucketPrefetchDistance = 64;
+constexpr size_t kBucketPrefetchDistance = 192;
 
 using Vector = uint32_t __attribute__((vector_size(16)));
 using WideVector = uint64_t __attribute__((vector_size(16)));
@@ -133,7 +133,7 @@ LabelMapper::LabelMapper(std::shared_ptr<const Splice> splice, const StepFunctio
     __builtin_prefetch(get_bucket(index + kBucketPrefetchDistance));
     return get_bucket(index)->FindValue(positions[index]);
   };
-  for (size_t index = 0; index < kBucketPrefetchDistance; ++index)
+  for (size_t index = 0; index < std::min(count, kBucketPrefetchDistance); ++index)
     __builtin_prefetch(get_bucket(index));
 
   size_t missed_count = 0;
