@@ -69,6 +69,10 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
                "as many in a large graph");
   AddCountFlag(group, "--shards-per-cell", cluster.shards_per_cell,
                "Forest replicas beyond one per this many shard nodes, and 3, only serve reads");
+  AddCountFlag(group, "--cuts-per-merge-member", cluster.cuts_per_merge_member,
+               "Slots merge their certificates in sets of one member per this many cuts");
+  AddSizeFlag(group, "--min-broadcast-saving", cluster.min_broadcast_saving_bytes,
+              "A cell broadcasts a payload to its shards if that saves it from sending this much");
   AddCountFlag(group, "--min-bulk-batch-updates", cluster.min_bulk_batch_updates,
                "A bulk run is merged into the tree in batches of at least this many puts");
   AddDurationFlag(group, "--bulk-idle-timeout", cluster.bulk_idle_timeout,

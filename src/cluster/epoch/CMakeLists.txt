@@ -1,1 +1,1 @@
-spantree_add_library(epoch DEPENDS spantree_bulk spantree_codec)
+spantree_add_library(epoch DEPENDS spantree_bulk spantree_codec spantree_rpc)

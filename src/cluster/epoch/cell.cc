@@ -112,7 +112,7 @@ void Cell::StartAttempt() {
   ++attempt_count_;
   last_cut_count_ = state_.attempt->fragments().count - 1;
   forwarder_.RewindAllSubscribers();
-  dispatcher_.ClearSearches();
+  dispatcher_.StartAttempt();
   is_forwarding_scheduled_ = false;
   forwarding_lifetime_.Renew();
   ApplyHedges();

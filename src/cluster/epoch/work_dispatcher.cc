@@ -10,6 +10,7 @@ constexpr Duration kPollDuration = std::chrono::milliseconds(100);
 
 void WorkDispatcher::HandleWorkRequest(const Caller& caller, wire::WorkRequest request) {
   Poll poll{caller, std::move(request)};
+  if (!poll.request.slots().empty()) pollers_.RecordPoll(caller.address.node, poll.request);
   if (poll.request.slots().empty() || HasWork(poll)) return AnswerPoll(poll);
   polls_[caller.address.node] = std::move(poll);
   member_.runtime().Schedule(kPollDuration, lifetime_.Guard([this, caller] {
@@ -66,9 +67,14 @@ void WorkDispatcher::AnswerPoll(const Poll& poll) {
   wire::WorkReply& work_reply = *reply.mutable_cluster()->mutable_work_reply();
   feed_.FillWork(SelectReplicas(poll.request), state_.attempt.get(), work_reply);
   work_reply.set_splits_results(state_.is_large);
-  for (const wire::WorkReply::Slot& work : work_reply.slots()) {
+  const NodeId node = poll.caller.address.node;
+  if (!poll.request.has_missed_broadcast()) broadcaster_.OmitPayloads(node, work_reply);
+  for (wire::WorkReply::Slot& work : *work_reply.mutable_slots()) {
     if (!work.has_attempt_updates()) continue;
     const Slot slot = work.from().slot();
+    if (const wire::MergeMembers* members = merge_plan_.FindMembers(slot, node)) {
+      *work.mutable_merge_members() = *members;
+    }
     if (!work.from().is_secondary()) {
       awaited_primaries_.insert(slot);
     } else if (state_.attempt->IsHedged(slot)) {
@@ -78,7 +84,12 @@ void WorkDispatcher::AnswerPoll(const Poll& poll) {
   member_.rpc().Reply(poll.caller, std::move(reply));
 }
 
-void WorkDispatcher::ClearSearches() {
+void WorkDispatcher::StartAttempt() {
+  pollers_.StartAttempt();
+  std::map<Slot, NodeId> primaries = pollers_.ListPrimaries();
+  for (const Slot slot : state_.hedged_slots) primaries.erase(slot);
+  const uint64_t cut_count = state_.attempt->fragments().count - 1;
+  merge_plan_ = {primaries, cut_count / member_.options().cuts_per_merge_member};
   awaited_primaries_.clear();
   awaited_secondaries_.clear();
   have_primaries_finished_ = false;

@@ -10,6 +10,8 @@
 #include <memory>
 #include <set>
 
+#include "cluster/epoch/merge_plan.h"
+#include "cluster/epoch/payload_broadcaster.h"
 #include "cluster/epoch/shard_feed.h"
 
 namespace spantree {
@@ -33,8 +35,7 @@ class WorkDispatcher {
   // Between attempts, the shards would otherwise get the last epoch only when their polls expire.
   void AdvanceIdleShards();
 
-  // For a new attempt.
-  void ClearSearches();
+  void StartAttempt();
   // Returns true if `result` ends the last search of a primary, or of a secondary if it is from
   // one.
   bool FinishSearch(const wire::SlotResult& result);
@@ -55,6 +56,9 @@ class WorkDispatcher {
   const ForestReplica& replica_;
   ShardFeed& feed_;
   const AttemptState& state_;
+  RecentPollers pollers_;
+  PayloadBroadcaster broadcaster_{member_, pollers_};
+  MergePlan merge_plan_;
   std::map<NodeId, Poll> polls_;
   // The slots whose primaries, and the hedged slots whose secondaries, are searching for this cell.
   std::set<Slot> awaited_primaries_;

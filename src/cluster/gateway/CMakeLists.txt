@@ -1,1 +1,1 @@
-spantree_add_library(gateway DEPENDS spantree_codec spantree_control)
+spantree_add_library(gateway DEPENDS spantree_codec spantree_control spantree_rpc)

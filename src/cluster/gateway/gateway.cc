@@ -126,6 +126,9 @@ void Gateway::HandleSilentHub() {
 void Gateway::HandleMessage(Address sender, wire::Message message) {
   hubs_.RecordMessage(sender.node);
   silence_detector_.RecordMessage(sender.node);
+  if (message.has_broadcast_stripe()) {
+    return broadcast_relay_.HandleStripe(std::move(*message.mutable_broadcast_stripe()));
+  }
   if (message.log().has_leader_hint()) {
     log_forwarder_.AnnounceLeader(
         message.has_forwarded_from() ? message.forwarded_from() : sender.node,

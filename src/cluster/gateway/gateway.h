@@ -11,6 +11,7 @@
 #include "cluster/gateway/silence_detector.h"
 #include "cluster/member/published_view.h"
 #include "graph/site_names.h"
+#include "rpc/broadcast.h"
 
 namespace spantree {
 
@@ -78,6 +79,7 @@ class Gateway : public Member, public Api {
   ReportRelay report_relay_;
   LogForwarder log_forwarder_;
   ReadLeaseRenewer read_lease_renewer_;
+  BroadcastRelay broadcast_relay_{runtime()};
   TimePoint client_call_deadline_ = TimePoint::min();
   // The services of this node that the leader may still know only from their previous boot.
   std::vector<ServiceKind> starting_services_;

@@ -18,6 +18,9 @@ constexpr Duration kIdlePollDelay = std::chrono::milliseconds(50);
 constexpr size_t kMaxEagerResultBytes = 16 << 10;
 constexpr Duration kMaxEagerSearchDuration = std::chrono::milliseconds(5);
 constexpr int kSmoothingSearchCount = 8;
+// A merge waits for a silent member for this long, plus a multiple of this node's own search.
+constexpr Duration kMinMergeTimeout = std::chrono::milliseconds(150);
+constexpr int kMergeTimeoutPerSearch = 3;
 
 }  // namespace
 
@@ -31,6 +34,10 @@ ShardService::ShardService(Runtime& runtime, NodeContext& context)
 void ShardService::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
   if (message.has_slot_task()) {
     return slot_query_worker_.HandleTask(caller.address.node, message.slot_task());
+  }
+  if (message.has_merge()) return merges_.HandleMessage(std::move(*message.mutable_merge()));
+  if (message.has_shared_payload()) {
+    return payloads_.AddPayload(std::move(*message.mutable_shared_payload()));
   }
   if (!message.has_staging_request()) return;
   wire::Message reply;
@@ -60,7 +67,7 @@ void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
   load_sources_.ProbeHomeCell();
 }
 
-void ShardService::PollCell() {
+void ShardService::PollCell(bool has_missed_broadcast) {
   wire::Message message;
   wire::WorkRequest& request = *message.mutable_cluster()->mutable_work_request();
   for (const Slot slot : slot_order_) replicas_.at(slot)->AddState(request);
@@ -70,15 +77,32 @@ void ShardService::PollCell() {
     state.set_is_eager(index == 1 && last_result_bytes_ < kMaxEagerResultBytes &&
                        mean_search_duration_ < kMaxEagerSearchDuration);
   }
+  request.set_has_missed_broadcast(has_missed_broadcast);
   request.set_cached_splice_count(last_run_.splices.size());
   request.set_cached_epoch(last_run_.epoch.value);
   request.set_cached_tour_hash(last_run_.tour_hash);
   if (request.slots().empty()) return runtime().Schedule(kIdlePollDelay, [this] { PollCell(); });
 
-  cells_.Call(std::move(message), [this](const Result<CellReply>& reply) {
-    if (reply) RunWork(reply->cell, reply->message.cluster().work_reply());
-    PollCell();
+  cells_.Call(std::move(message), [this](Result<CellReply> reply) {
+    if (!reply) return PollCell();
+    const auto run_work = [this, cell = reply->cell](const wire::WorkReply* work) {
+      if (work == nullptr) return PollCell(/*has_missed_broadcast=*/true);
+      ++open_task_count_;
+      RunWork(cell, *work);
+      FinishTask();
+    };
+    payloads_.CompleteWork(std::move(*reply->message.mutable_cluster()->mutable_work_reply()),
+                           run_work);
   });
+}
+
+const LabelledStore* ShardService::FindStore(Slot slot) const {
+  const auto entry = replicas_.find(slot);
+  return entry == replicas_.end() ? nullptr : entry->second->store();
+}
+
+void ShardService::FinishTask() {
+  if (--open_task_count_ == 0) PollCell();
 }
 
 void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
@@ -122,19 +146,34 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
     };
   }
 
-  const SearchResult found =
+  SearchResult found =
       replicas_.at(result.slot())
           ->Search(slot_work.attempt_updates(), Version(work.attempt().version()), fragments, sink);
-  result.set_certificate(EncodeList(
-      replicas_.at(result.slot())->store()->links().LabelCertificate(found.certificate)));
   result.set_changed_links(EncodeList(found.changed_links));
-  SendResult(cell, std::move(result));
 
   const Duration duration = runtime().GetTime() - start_time;
   search_duration_ += duration;
   mean_search_duration_ += (duration - mean_search_duration_) / kSmoothingSearchCount;
   ++search_count_;
   examined_count_ += found.examined_count;
+
+  ++open_task_count_;
+  auto send_links = [this, cell, version = Version(work.committed().version()),
+                     result = std::move(result)](const std::vector<CrossingLink>& links) mutable {
+    // The replica may have been dropped, or even loaded again, during the merge.
+    const LabelledStore* store = FindStore(result.slot());
+    if (store != nullptr && store->version() == version &&
+        store->label_epoch() == Epoch(result.attempt().base_epoch())) {
+      returned_link_count_ += links.size();
+      result.set_certificate(EncodeList(store->links().LabelCertificate(links)));
+      SendResult(cell, std::move(result));
+    }
+    FinishTask();
+  };
+  merges_.MergeCertificate(work.attempt(), slot_work.merge_members(), slot_work.from().slot(),
+                           fragments.count, std::move(found.certificate),
+                           kMinMergeTimeout + kMergeTimeoutPerSearch * duration,
+                           std::move(send_links));
 }
 
 void ShardService::SendResult(Address cell, wire::SlotResult result) {
@@ -173,10 +212,13 @@ void ShardService::FillReport(wire::ServiceReport& report) {
   AddMetric(metrics, "links", link_count);
   AddMetric(metrics, "searches_total", search_count_);
   AddMetric(metrics, "examined_links_total", examined_count_);
+  AddMetric(metrics, "returned_links_total", returned_link_count_);
   AddMetric(metrics, "received_messages_total", received_message_count_);
   AddMetric(metrics, "advance_microseconds_total", advance_duration_.count());
   AddMetric(metrics, "search_microseconds_total", search_duration_.count());
   AddMetric(metrics, "work_microseconds_total", work_duration_.count());
+  payloads_.FillReport(report);
+  merges_.FillReport(report);
 }
 
 }  // namespace spantree

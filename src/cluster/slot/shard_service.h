@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 
+#include "cluster/slot/merge_driver.h"
+#include "cluster/slot/payload_cache.h"
 #include "cluster/slot/slot_query_worker.h"
 #include "cluster/slot/slot_replica.h"
 
@@ -19,7 +21,10 @@ class ShardService : public Member {
   MemoryReserve GetMemoryReserve() const override;
   void HandleReportReply(const wire::ReportReply& reply) override;
 
-  void PollCell();
+  const LabelledStore* FindStore(Slot slot) const;
+  void PollCell(bool has_missed_broadcast = false);
+  // The next poll waits for all results, since the cell would otherwise ask for them again.
+  void FinishTask();
   void RunWork(Address cell, const wire::WorkReply& work);
   void SearchSlot(Address cell, const wire::WorkReply& work, const wire::WorkReply::Slot& slot_work,
                   const Fragments& fragments);
@@ -33,11 +38,15 @@ class ShardService : public Member {
                                        return replicas_.contains(slot) ? replicas_.at(slot)->store()
                                                                        : nullptr;
                                      }};
+  PayloadCache payloads_{runtime()};
+  MergeDriver merges_{runtime()};
+  size_t open_task_count_ = 0;  // RunWork, and its unfinished searches.
   SpliceRun last_run_{wire::SpliceRun()};
   size_t last_result_bytes_ = 0;
   Duration mean_search_duration_{};
   uint64_t search_count_ = 0;
   uint64_t examined_count_ = 0;
+  uint64_t returned_link_count_ = 0;
   uint64_t received_message_count_ = 0;
   Duration work_duration_{};
   Duration advance_duration_{};

@@ -19,6 +19,10 @@ struct ClusterOptions {
   Duration bulk_idle_timeout = std::chrono::seconds(3);
   // Enough forest replicas lead a cell that each has at most this many shard nodes.
   uint64_t shards_per_cell = 11;
+  // Slots merge their certificates in sets with one member per this many cuts of the epoch.
+  uint64_t cuts_per_merge_member = 1000;
+  // A cell broadcasts a payload to its shards if that saves it from sending this much.
+  uint64_t min_broadcast_saving_bytes = 2 << 20;
   // A cluster with more nodes is large (cluster/topology/cell_layout.h).
   uint64_t max_direct_node_count = 64;
   // A replica writes a checkpoint after this many updates, or after `checkpoint_interval` if there

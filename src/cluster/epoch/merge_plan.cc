@@ -1,0 +1,30 @@
+#include "cluster/epoch/merge_plan.h"
+
+#include <algorithm>
+
+namespace spantree {
+
+MergePlan::MergePlan(const std::map<Slot, NodeId>& primaries, size_t max_member_count) {
+  if (max_member_count < kMinMemberCount) return;
+  merges_.resize((primaries.size() + max_member_count - 1) / max_member_count);
+  size_t index = 0;
+  for (const auto& [slot, node] : primaries) {
+    wire::MergeMembers& members = merges_[index++ * merges_.size() / primaries.size()];
+    members.add_slots(slot);
+    members.add_nodes(node);
+  }
+  std::erase_if(merges_, [](const wire::MergeMembers& members) {
+    return std::cmp_less(members.slots_size(), kMinMemberCount);
+  });
+}
+
+const wire::MergeMembers* MergePlan::FindMembers(Slot slot, NodeId node) const {
+  for (const wire::MergeMembers& members : merges_) {
+    for (int rank = 0; rank < members.slots_size(); ++rank) {
+      if (members.slots(rank) == slot && members.nodes(rank) == node) return &members;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace spantree

@@ -1,0 +1,97 @@
+#include "cluster/slot/merge_driver.h"
+
+#include "cluster/member/member.h"
+#include "io/checksum.h"
+
+namespace spantree {
+
+void MergeDriver::MergeCertificate(const wire::AttemptId& attempt,
+                                   const wire::MergeMembers& members, Slot slot,
+                                   uint32_t fragment_count, std::vector<CrossingLink> certificate,
+                                   Duration timeout, ResultCallback callback) {
+  const auto member = std::ranges::find(members.slots(), slot);
+  SlotState* state = member == members.slots().end() ? nullptr : EnterAttempt(slot, attempt);
+  // The other members do not repeat their messages for a repeated search.
+  if (state == nullptr || std::exchange(state->has_started, true)) return callback(certificate);
+
+  ++merge_count_;
+  wire::MergeMessage header;
+  *header.mutable_attempt() = attempt;
+  header.set_members_hash(ComputeChecksum(members.SerializeAsString()));
+  state->running.emplace(CertificateMerge(member - members.slots().begin(), members.slots_size(),
+                                          fragment_count, std::move(certificate)),
+                         members, std::move(header), std::move(callback), runtime_.GetTime());
+  ScheduleTimeout(*state, timeout);
+  SendMessages(*state);
+  for (auto& [rank, message] : std::exchange(state->early_messages, {})) {
+    HandleMessage(std::move(message));
+  }
+}
+
+void MergeDriver::HandleMessage(wire::MergeMessage message) {
+  SlotState* state = EnterAttempt(message.slot(), message.attempt());
+  if (state == nullptr) return;
+  if (!state->has_started) {
+    const uint32_t rank = message.step().sender_rank();
+    state->early_messages[rank] = std::move(message);
+  } else if (state->running && state->running->header.members_hash() == message.members_hash()) {
+    state->running->message_time = runtime_.GetTime();
+    state->running->merge.HandleMessage(std::move(*message.mutable_step()));
+    SendMessages(*state);
+  }
+}
+
+MergeDriver::SlotState* MergeDriver::EnterAttempt(Slot slot, const wire::AttemptId& attempt) {
+  SlotState& state = slots_[slot];
+  const std::pair key(attempt.base_epoch(), attempt.version());
+  if (key < state.attempt) return nullptr;
+  if (std::exchange(state.attempt, key) != key) {
+    state.has_started = false;
+    state.early_messages.clear();
+    if (state.running) FinishMerge(state);
+  }
+  return &state;
+}
+
+void MergeDriver::SendMessages(SlotState& state) {
+  RunningMerge& running = *state.running;
+  for (auto& [rank, body] : running.merge.TakeMessages()) {
+    wire::Message envelope;
+    wire::MergeMessage& message = *envelope.mutable_cluster()->mutable_merge() = running.header;
+    message.set_slot(running.members.slots(static_cast<int>(rank)));
+    *message.mutable_step() = std::move(body);
+    runtime_.Send({running.members.nodes(static_cast<int>(rank)), ServiceKind::kShard},
+                  std::move(envelope));
+  }
+  if (running.merge.IsFinished()) FinishMerge(state);
+}
+
+void MergeDriver::ScheduleTimeout(SlotState& state, Duration timeout) {
+  const RunningMerge& running = *state.running;
+  const Task check_progress =
+      running.lifetime.Guard([this, &state, timeout, message_time = running.message_time] {
+        if (state.running->message_time == message_time) return FinishMerge(state);
+        ScheduleTimeout(state, timeout);
+      });
+  // Messages that arrived while this thread was busy are handled first.
+  runtime_.Schedule(std::max(running.message_time + timeout - runtime_.GetTime(), Duration(0)),
+                    [this, check_progress] { runtime_.Schedule(Duration(0), check_progress); });
+}
+
+void MergeDriver::FinishMerge(SlotState& state) {
+  const std::vector<CrossingLink> links = state.running->merge.GetRemainingLinks();
+  const ResultCallback callback = std::move(state.running->callback);
+  if (!state.running->merge.IsFinished()) ++incomplete_count_;
+  merge_duration_ += runtime_.GetTime() - state.running->start_time;
+  state.running.reset();
+  callback(links);
+}
+
+void MergeDriver::FillReport(wire::ServiceReport& report) const {
+  auto& metrics = *report.mutable_metrics();
+  AddMetric(metrics, "certificate_merges_total", merge_count_);
+  AddMetric(metrics, "incomplete_certificate_merges_total", incomplete_count_);
+  AddMetric(metrics, "certificate_merge_microseconds_total", merge_duration_.count());
+}
+
+}  // namespace spantree

@@ -1,0 +1,55 @@
+// Runs the CertificateMerge of each slot that a shard node searches, for one attempt at a time.
+#pragma once
+
+#include "cluster/slot/certificate_merge.h"
+#include "io/lifetime.h"
+#include "io/runtime.h"
+
+namespace spantree {
+
+class MergeDriver {
+ public:
+  using ResultCallback = std::function<void(const std::vector<CrossingLink>&)>;
+
+  explicit MergeDriver(Runtime& runtime) : runtime_(runtime) {}
+
+  // `callback` gets the links of `certificate` that the other `members` do not make redundant: at
+  // once if there is nothing to merge, and otherwise after at most `timeout` without a message.
+  void MergeCertificate(const wire::AttemptId& attempt, const wire::MergeMembers& members,
+                        Slot slot, uint32_t fragment_count, std::vector<CrossingLink> certificate,
+                        Duration timeout, ResultCallback callback);
+  void HandleMessage(wire::MergeMessage message);
+
+  void FillReport(wire::ServiceReport& report) const;
+
+ private:
+  struct RunningMerge {
+    CertificateMerge merge;
+    wire::MergeMembers members;
+    wire::MergeMessage header;
+    ResultCallback callback;
+    TimePoint start_time;
+    TimePoint message_time = start_time;
+    Lifetime lifetime;
+  };
+  struct SlotState {
+    std::pair<uint64_t, uint64_t> attempt;  // The highest base epoch and version so far.
+    bool has_started = false;
+    std::map<uint32_t, wire::MergeMessage> early_messages;  // By the sender's rank.
+    std::optional<RunningMerge> running;
+  };
+
+  // Returns null if a later attempt is known. Ends the merge of an earlier one.
+  SlotState* EnterAttempt(Slot slot, const wire::AttemptId& attempt);
+  void SendMessages(SlotState& state);
+  void ScheduleTimeout(SlotState& state, Duration timeout);
+  void FinishMerge(SlotState& state);
+
+  Runtime& runtime_;
+  std::map<Slot, SlotState> slots_;
+  uint64_t merge_count_ = 0;
+  uint64_t incomplete_count_ = 0;
+  Duration merge_duration_{};
+};
+
+}  // namespace spantree

@@ -1,0 +1,1 @@
+spantree_add_library(rpc DEPENDS spantree_io)
