@@ -1,1 +1,1 @@
-spantree_add_library(bench DEPENDS spantree_client spantree_verify spantree_workload Boost::json)
+spantree_add_library(bench DEPENDS spantree_client spantree_rpc spantree_verify spantree_workload Boost::json)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/json.hpp>
 
+#include "rpc/critical_path.h"
+
 namespace spantree::bench {
 namespace {
 
@@ -63,7 +65,7 @@ std::string FormatCounters(const json::object& report, double duration_s) {
     for (const auto& [key, metric] : metrics.as_object()) {
       const std::string_view name = key;
       const double maximum = GetReal(metric, "max");
-      if (!IsCounter(name) || maximum == 0) continue;
+      if (!IsCounter(name) || maximum == 0 || name.starts_with("path_")) continue;
       text +=
           fmt::format("{:<7}{:<35}{:>11.0f}{:>11.0f}{:>11.1f}{:>11.3f}{:>6}\n",
                       std::string_view(role), name.substr(0, name.rfind('_')),
@@ -90,6 +92,20 @@ std::string FormatRole(const json::object& report, std::string_view role, double
   append_line("peak_resident_bytes", "peak resident MiB", 1.0 / (1 << 20));
   append_line("peak_bytes_per_link", "peak bytes per link replica", 1);
   append_line("peak_bytes_per_site", "peak bytes per site", 1);
+  return text;
+}
+
+// Sums over the coordinators, since that job can move during a run.
+std::string FormatCriticalPath(const json::object& report) {
+  const auto epoch_count = FindStatistic(report, "forest", "planned_epochs_total", "sum");
+  if (epoch_count.value_or(0) == 0) return "";
+  std::string text = "critical path, ms per epoch:";
+  for (size_t stage = 0; stage < kPathStageNames.size(); ++stage) {
+    const auto total_us = FindStatistic(report, "forest", GetPathMetricName(stage), "sum");
+    text += fmt::format(" {} {:.1f},", kPathStageNames[stage],
+                        total_us.value_or(0) / 1000 / *epoch_count);
+  }
+  text.back() = '\n';
   return text;
 }
 
@@ -128,6 +144,7 @@ std::string FormatServiceReport(const json::object& report, double duration_s) {
   const double epoch_count = GetReal(report, "epochs");
   text += fmt::format("epochs: {:.1f} /s, {:.0f} updates each\n", epoch_count / duration_s,
                       GetReal(report, "updates") / std::max(epoch_count, 1.0));
+  text += FormatCriticalPath(report);
   const auto cut_count = FindStatistic(report, "forest", "cuts_total", "sum");
   const auto examined_count = FindStatistic(report, "shard", "examined_links_total", "sum");
   if (examined_count && cut_count > 0) {

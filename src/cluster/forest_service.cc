@@ -151,7 +151,7 @@ void ForestService::HandleClusterMessage(const Caller& caller, wire::ClusterMess
       components_->slot_query_relay.RecordPoll(caller.address.node);
       return cell.HandleWorkRequest(caller, std::move(*message.mutable_work_request()));
     case wire::ClusterMessage::kSlotResult:
-      return cell.HandleSlotResult(message.slot_result());
+      return cell.HandleSlotResult(caller.address.node, message.slot_result());
     case wire::ClusterMessage::kLabelRequest:
       components_->replica.RecordLabelRequest();
       return cell.HandleLabelRequest(caller, message.label_request());

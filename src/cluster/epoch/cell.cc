@@ -44,8 +44,11 @@ void Cell::RequestAttempt(const wire::EpochRequest& request) {
   if (base_epoch > requested_attempt_.first) state_.hedged_slots.clear();
   is_anticipated_attempt_ = false;
   state_.hedged_slots.insert(request.hedged_slots().begin(), request.hedged_slots().end());
-  requested_attempt_ =
-      std::max(requested_attempt_, {base_epoch, Version(request.attempt().version())});
+  if (const std::pair attempt(base_epoch, Version(request.attempt().version()));
+      attempt > requested_attempt_) {
+    requested_attempt_ = attempt;
+    request_time_ = member_.runtime().GetTime();
+  }
   HandleProgress();
   if (state_.attempt && state_.attempt->base_epoch() == base_epoch) ApplyHedges();
 }
@@ -94,6 +97,7 @@ void Cell::AnticipateAttempt() {
     return;
   is_anticipated_attempt_ = true;
   requested_attempt_ = {view.GetEpoch(), version};
+  request_time_ = member_.runtime().GetTime();
   forwarder_.AddSubscriber(coordinator, view.GetEpoch(), /*resends_results=*/true);
 }
 
@@ -109,6 +113,10 @@ void Cell::StartAttempt() {
     return std::make_unique<Attempt>(view, updates, member_.slot_count());
   });
   feed_.AddPartition(view->GetVersion(), updates);
+  cut_path_ = CriticalPath(request_time_);
+  cut_path_.EndStage(PathStage::kCellWait, attempt_start_time_);
+  cut_path_.EndStage(PathStage::kCut, member_.runtime().GetTime());
+  result_path_ = cut_path_;
   ++attempt_count_;
   last_cut_count_ = state_.attempt->fragments().count - 1;
   forwarder_.RewindAllSubscribers();
@@ -144,7 +152,13 @@ void Cell::HandleCellResult(const wire::CellResult& result) {
   *request.mutable_attempt() = result.attempt();
   RequestAttempt(request);
   if (!state_.attempt) return;
+  const size_t covered_count = state_.attempt->GetCoveredCount();
+  const TimePoint arrival_time = member_.runtime().GetTime();
   state_.attempt->AddCellResult(result);
+  if (state_.attempt->GetCoveredCount() > covered_count) {
+    result_path_ = CriticalPath(request_time_);
+    result_path_.EndRemoteStages(result.path(), PathStage::kCellTransit, arrival_time);
+  }
   on_coverage_();
 }
 
@@ -156,11 +170,19 @@ void Cell::HandleWorkRequest(const Caller& caller, wire::WorkRequest request) {
   dispatcher_.HandleWorkRequest(caller, std::move(request));
 }
 
-void Cell::HandleSlotResult(const wire::SlotResult& result) {
+void Cell::HandleSlotResult(NodeId shard, const wire::SlotResult& result) {
   if (!state_.attempt || !state_.attempt->Matches(result.attempt())) return;
+  const bool was_covered = state_.attempt->IsCovered(result.slot());
+  const TimePoint arrival_time = member_.runtime().GetTime();
   MeasureStage(member_.runtime(), classify_duration_,
                [&] { state_.attempt->AddSlotResult(result); });
   if (!state_.attempt->IsCovered(result.slot())) return;
+  if (const auto dispatch_time = dispatcher_.FindDispatchTime(shard);
+      dispatch_time && !was_covered) {
+    result_path_ = cut_path_;
+    result_path_.EndStage(PathStage::kPollWait, *dispatch_time);
+    result_path_.EndRemoteStages(result.path(), PathStage::kShardTransit, arrival_time);
+  }
 
   if (dispatcher_.FinishSearch(result) || state_.attempt->CoversAllSlots()) {
     ForwardResults();
@@ -176,7 +198,7 @@ void Cell::HandleSlotResult(const wire::SlotResult& result) {
 }
 
 void Cell::ForwardResults() {
-  if (state_.attempt) forwarder_.ForwardResults(*state_.attempt);
+  if (state_.attempt) forwarder_.ForwardResults(*state_.attempt, result_path_);
 }
 
 void Cell::HandleLabelRequest(const Caller& caller, const wire::LabelRequest& request) {

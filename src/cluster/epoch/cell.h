@@ -22,6 +22,8 @@ class Cell {
   const Attempt* attempt() const { return state_.attempt.get(); }
   // True until a coordinator requests an attempt on the base epoch of this one.
   bool is_anticipated_attempt() const { return is_anticipated_attempt_; }
+  // From the request of the attempt to the last result that covered a slot.
+  const CriticalPath& result_path() const { return result_path_; }
   bool is_large_attempt() const { return state_.is_large; }
 
   // Of the highest attempt that any coordinator has requested on the current epoch, or 0.
@@ -37,7 +39,7 @@ class Cell {
   void HandleEpochRequest(NodeId coordinator, const wire::EpochRequest& request);
   void HandleCellResult(const wire::CellResult& result);
   void HandleWorkRequest(const Caller& caller, wire::WorkRequest request);
-  void HandleSlotResult(const wire::SlotResult& result);
+  void HandleSlotResult(NodeId shard, const wire::SlotResult& result);
   void HandleLabelRequest(const Caller& caller, const wire::LabelRequest& request);
 
   void FillReport(wire::ServiceReport& report) const;
@@ -60,6 +62,9 @@ class Cell {
   std::pair<Epoch, Version> requested_attempt_;  // The highest so far.
   std::optional<Epoch> own_base_epoch_;
   std::optional<TimePoint> last_poll_time_;
+  TimePoint request_time_;  // Of `requested_attempt_`.
+  CriticalPath cut_path_;   // From then until the cuts were found.
+  CriticalPath result_path_;
   TimePoint attempt_start_time_;
   TimePoint attempt_end_time_;
   uint64_t last_cut_count_ = 0;

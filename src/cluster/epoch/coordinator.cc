@@ -47,6 +47,9 @@ void Coordinator::HandleProgress() {
     if (phase_ == Phase::kCommitting) {
       const TimePoint now = member_.runtime().GetTime();
       commit_duration_ += now - phase_start_time_;
+      path_.EndStage(PathStage::kApplyAndCommit, now);
+      std::ranges::transform(path_durations_, path_.durations(), path_durations_.begin(),
+                             std::plus());
       limit_.RecordEpoch(view.GetVersion() - base_version_, now - collect_start_time_);
     }
     epoch_ = view.GetEpoch();
@@ -208,6 +211,8 @@ void Coordinator::PlanAndCommit(const Attempt& attempt) {
   cut_count_ += attempt.fragments().count - 1;
   delta_bytes_ += delta.payload.size();
   phase_start_time_ = runtime.GetTime();
+  path_ = cell_.result_path();
+  path_.EndStage(PathStage::kPlan, phase_start_time_);
   Commit(delta);
   relay_.ProposeDelta(delta);
 }
@@ -239,6 +244,9 @@ void Coordinator::FillReport(wire::ServiceReport& report) const {
   AddMetric(metrics, "merge_microseconds_total", merge_duration_.count());
   AddMetric(metrics, "commit_microseconds_total", commit_duration_.count());
   AddMetric(metrics, "plan_microseconds_total", plan_duration_.count());
+  for (size_t stage = 0; stage < kPathStageNames.size(); ++stage) {
+    AddMetric(metrics, GetPathMetricName(stage), path_durations_[stage].count());
+  }
 }
 
 }  // namespace spantree

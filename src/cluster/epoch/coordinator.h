@@ -63,6 +63,8 @@ class Coordinator {
   bool is_hedge_scheduled_ = false;
   // Their primaries were late in the last epoch, so they are hedged from the start of the next.
   std::vector<Slot> late_slots_;
+  CriticalPath path_;  // Of the epoch that is being committed.
+  std::array<Duration, kPathStageNames.size()> path_durations_{};
   Duration collect_duration_{};
   Duration merge_duration_{};
   Duration plan_duration_{};

@@ -26,7 +26,7 @@ void ResultForwarder::RewindAllSubscribers() {
   for (auto& [node, subscriber] : subscribers_) subscriber.sent_slot_count = 0;
 }
 
-void ResultForwarder::ForwardResults(const Attempt& attempt) {
+void ResultForwarder::ForwardResults(const Attempt& attempt, CriticalPath path) {
   for (auto& [node, subscriber] : subscribers_) {
     if (subscriber.base_epoch != attempt.base_epoch()) continue;
     if (subscriber.sent_slot_count == attempt.GetCoveredCount()) continue;
@@ -34,6 +34,8 @@ void ResultForwarder::ForwardResults(const Attempt& attempt) {
     wire::Message message;
     *message.mutable_cluster()->mutable_cell_result() =
         attempt.MergeResults(std::exchange(subscriber.sent_slot_count, attempt.GetCoveredCount()));
+    path.EndStage(PathStage::kCellMerge, member_.runtime().GetTime());
+    path.Encode(*message.mutable_cluster()->mutable_cell_result()->mutable_path());
     ++message_count_;
     byte_count_ += message.ByteSizeLong();
     member_.runtime().Send({node, ServiceKind::kForest}, std::move(message));

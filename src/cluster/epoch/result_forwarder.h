@@ -6,6 +6,7 @@
 
 #include "cluster/epoch/attempt.h"
 #include "cluster/member/member.h"
+#include "rpc/critical_path.h"
 
 namespace spantree {
 
@@ -21,7 +22,8 @@ class ResultForwarder {
                         const Attempt& attempt);
   // For a new attempt.
   void RewindAllSubscribers();
-  void ForwardResults(const Attempt& attempt);
+  // `path` leads to the last result.
+  void ForwardResults(const Attempt& attempt, CriticalPath path);
 
   void FillReport(wire::ServiceReport& report) const;
 

@@ -71,6 +71,7 @@ void WorkDispatcher::AnswerPoll(const Poll& poll) {
   if (!poll.request.has_missed_broadcast()) broadcaster_.OmitPayloads(node, work_reply);
   for (wire::WorkReply::Slot& work : *work_reply.mutable_slots()) {
     if (!work.has_attempt_updates()) continue;
+    dispatch_times_[node] = member_.runtime().GetTime();
     const Slot slot = work.from().slot();
     if (const wire::MergeMembers* members = merge_plan_.FindMembers(slot, node)) {
       *work.mutable_merge_members() = *members;
@@ -90,9 +91,15 @@ void WorkDispatcher::StartAttempt() {
   for (const Slot slot : state_.hedged_slots) primaries.erase(slot);
   const uint64_t cut_count = state_.attempt->fragments().count - 1;
   merge_plan_ = {primaries, cut_count / member_.options().cuts_per_merge_member};
+  dispatch_times_.clear();
   awaited_primaries_.clear();
   awaited_secondaries_.clear();
   have_primaries_finished_ = false;
+}
+
+std::optional<TimePoint> WorkDispatcher::FindDispatchTime(NodeId node) const {
+  const auto entry = dispatch_times_.find(node);
+  return entry == dispatch_times_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 bool WorkDispatcher::FinishSearch(const wire::SlotResult& result) {

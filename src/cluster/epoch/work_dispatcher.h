@@ -36,6 +36,8 @@ class WorkDispatcher {
   void AdvanceIdleShards();
 
   void StartAttempt();
+  // When `node` last got a search of this attempt.
+  std::optional<TimePoint> FindDispatchTime(NodeId node) const;
   // Returns true if `result` ends the last search of a primary, or of a secondary if it is from
   // one.
   bool FinishSearch(const wire::SlotResult& result);
@@ -59,6 +61,7 @@ class WorkDispatcher {
   RecentPollers pollers_;
   PayloadBroadcaster broadcaster_{member_, pollers_};
   MergePlan merge_plan_;
+  std::map<NodeId, TimePoint> dispatch_times_;
   std::map<NodeId, Poll> polls_;
   // The slots whose primaries, and the hedged slots whose secondaries, are searching for this cell.
   std::set<Slot> awaited_primaries_;

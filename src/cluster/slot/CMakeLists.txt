@@ -1,1 +1,1 @@
-spantree_add_library(slot DEPENDS spantree_codec spantree_member)
+spantree_add_library(slot DEPENDS spantree_codec spantree_member spantree_rpc)

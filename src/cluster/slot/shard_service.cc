@@ -85,9 +85,11 @@ void ShardService::PollCell(bool has_missed_broadcast) {
 
   cells_.Call(std::move(message), [this](Result<CellReply> reply) {
     if (!reply) return PollCell();
+    work_path_ = CriticalPath(runtime().GetTime());
     const auto run_work = [this, cell = reply->cell](const wire::WorkReply* work) {
       if (work == nullptr) return PollCell(/*has_missed_broadcast=*/true);
       ++open_task_count_;
+      work_path_.EndStage(PathStage::kBroadcastWait, runtime().GetTime());
       RunWork(cell, *work);
       FinishTask();
     };
@@ -158,7 +160,10 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
   examined_count_ += found.examined_count;
 
   ++open_task_count_;
-  auto send_links = [this, cell, version = Version(work.committed().version()),
+  CriticalPath path = work_path_;
+  path.EndStage(PathStage::kAdvance, start_time);
+  path.EndStage(PathStage::kSearch, start_time + duration);
+  auto send_links = [this, cell, path, version = Version(work.committed().version()),
                      result = std::move(result)](const std::vector<CrossingLink>& links) mutable {
     // The replica may have been dropped, or even loaded again, during the merge.
     const LabelledStore* store = FindStore(result.slot());
@@ -166,6 +171,8 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
         store->label_epoch() == Epoch(result.attempt().base_epoch())) {
       returned_link_count_ += links.size();
       result.set_certificate(EncodeList(store->links().LabelCertificate(links)));
+      path.EndStage(PathStage::kShardMerge, runtime().GetTime());
+      path.Encode(*result.mutable_path());
       SendResult(cell, std::move(result));
     }
     FinishTask();

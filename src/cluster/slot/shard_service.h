@@ -8,6 +8,7 @@
 #include "cluster/slot/payload_cache.h"
 #include "cluster/slot/slot_query_worker.h"
 #include "cluster/slot/slot_replica.h"
+#include "rpc/critical_path.h"
 
 namespace spantree {
 
@@ -34,12 +35,10 @@ class ShardService : public Member {
   CellSelector load_sources_;
   std::map<Slot, std::unique_ptr<SlotReplica>> replicas_;
   std::vector<Slot> slot_order_;  // The primary first, so that each slot has an early result.
-  SlotQueryWorker slot_query_worker_{runtime(), [this](Slot slot) {
-                                       return replicas_.contains(slot) ? replicas_.at(slot)->store()
-                                                                       : nullptr;
-                                     }};
+  SlotQueryWorker slot_query_worker_{runtime(), std::bind_front(&ShardService::FindStore, this)};
   PayloadCache payloads_{runtime()};
   MergeDriver merges_{runtime()};
+  CriticalPath work_path_;      // From the last work reply to the start of RunWork.
   size_t open_task_count_ = 0;  // RunWork, and its unfinished searches.
   SpliceRun last_run_{wire::SpliceRun()};
   size_t last_result_bytes_ = 0;
