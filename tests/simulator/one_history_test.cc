@@ -2,7 +2,6 @@
 // write.
 #include <gmock/gmock.h>
 
-#include "cluster/control/membership_file.h"
 #include "io/checkpoint_file.h"
 #include "simulator/scenario.h"
 
@@ -153,8 +152,8 @@ TEST(OneHistoryTest, CheckpointWithoutAHistoryIsEvidenceOfItsVersion) {
   TestBed test_bed(1, MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
   SimulatedCluster& cluster = test_bed.cluster();
   for (const NodeId node : {0, 1, 2}) {
-    WriteMembership(*cluster.GetMachine(node).disk().OpenDirectory(ServiceKind::kGateway),
-                    {node, cluster.GetPlacement()});
+    cluster.GetMachine(node).Start();
+    cluster.GetMachine(node).Crash();
   }
   WriteCheckpoint(*cluster.GetMachine(2).disk().OpenDirectory(ServiceKind::kShard),
                   "slot-0.checkpoint", {.version = Version(7)}, [](const BlockSink&) {});
