@@ -43,8 +43,18 @@ At load averages of 65 to 105 the same runs had median lags of 17.7, 3.7 and 7.9
 | Staleness | 826, 1,828, 758 | 209, 190, 81 |
 | Updates/s in an overload: `metro`; `tree-hits` | 257,000; 60,000 | 307,000; 69,000 |
 
-The median lag of `metro` was higher with the epoch rule in all eight pairs. The cause is not known, and the simulator does not
-show it. It has to be measured again on idle machines.
+The median lag of `metro` was higher with the epoch rule in all eight pairs. That difference vanished when the machine was less busy:
+
+| 1M sites, alternating runs, load average 13 to 43 | Thresholds | Epoch |
+|---|---|---|
+| `metro`, 5,000 queries/s: lag p50 | 9, 9, 9, 9, 8, 9 | 10, 10, 9, 9, 7, 8 |
+| Lag p99.9 | 65, 52, 94, 83, 47, 52 | 67, 57, 113, 73, 66, 89 |
+| Acknowledgement p50 | 5 to 6 | 7 to 10 |
+| `tree-hits`: lag p50 | 176, 165 | 171, 194 |
+| Lag p99.9 | 483, 627 | 401, 430 |
+| Acknowledgement p50 | 14, 13 | 165, 179 |
+
+The p99.9 of `metro` is still higher in five of six pairs. The cause is not known; it has to be measured again on idle machines.
 
 ## The window of 32 requests
 
@@ -61,7 +71,7 @@ In the simulator, one session sent a request every 5 ms for 10 s, and searches h
 A request is pending for up to two epochs, so the window is full once an epoch takes 80 ms. The updates that then wait in
 the client miss an epoch. `bench` now keeps its requests a twentieth of the oldest one's age apart, which restores the
 median. On the loaded machine that gain was within the noise: `tree-hits` had a p99.9 of 1,335, 1,319 and 741 ms, in verified
-runs. The higher p99.9 of the simulated short epochs is one epoch of one seed, and is unexplained.
+runs, and of 326 and 350 ms when the machine was less busy. The higher p99.9 of the simulated short epochs is one epoch of one seed, and is unexplained.
 
 ## The choice
 

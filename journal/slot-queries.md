@@ -97,7 +97,8 @@ shard's thread, and under 100 ms on the lane. On an idle `metro` cluster, one to
 run at a load average of 70.
 
 Searches now wait for each other at a lower priority, so a round may take 5 s instead of 1 s. Planning, lookups and answers stay on the
-service threads, and the pause now counts all three.
+service threads, and the pause now counts all three. At load averages of 35 to 47, one run each had a median lag of 7 ms without
+clients, 10 ms with tolerances, and 16 ms with six clients that repeat the details of 10,000 links (p99.9: 199, 214 and 360 ms).
 
 ## Paths
 
