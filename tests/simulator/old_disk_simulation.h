@@ -49,6 +49,7 @@ class OldDiskSimulation {
 
   // outage_incident.cc
   void RunOutage();
+  DiskImages DrawReplacements();
   DiskImages DrawIndependentReplacements();
   DiskImages DrawFormerVoterReplacements();
   bool IsWithinFaultModel(const DiskImages& replacements, const NodeSet& informed_nodes);

@@ -2,13 +2,27 @@
 //
 // Within the fault model the cluster must recover by itself. Beyond it, one node with current
 // evidence keeps running, and the log must wait unless it has every acknowledged write.
+#include "io/diverged_file.h"
 #include "log/members.h"
 #include "simulator/fault_model.h"
 #include "simulator/old_disk_simulation.h"
 
 namespace spantree::sim {
+namespace {
 
 using std::chrono_literals::operator""ms;
+
+// Such a file shows that a second history has committed an entry, even if no client has seen it.
+void CheckNoDivergedLog(SimulatedCluster& cluster) {
+  for (NodeId node = 0; node < cluster.GetNodeCount(); ++node) {
+    const auto directory = cluster.GetMachine(node).disk().OpenDirectory(ServiceKind::kLog);
+    for (const std::string& name : directory->ListFiles()) {
+      SPANTREE_CHECK(!name.ends_with(kDivergedSuffix), "node={} has the file log/{}", node, name);
+    }
+  }
+}
+
+}  // namespace
 
 void OldDiskSimulation::RunOutage() {
   if (GetVoters().size() >= 3 && GetRunningNodes() == GetListedNodes() && random_.DrawBool()) {
@@ -19,8 +33,7 @@ void OldDiskSimulation::RunOutage() {
   }
   world_.RunFor(700ms);
 
-  const DiskImages replacements =
-      random_.DrawBool() ? DrawIndependentReplacements() : DrawFormerVoterReplacements();
+  const DiskImages replacements = DrawReplacements();
   NodeSet informed_nodes = GetRunningNodes();
   std::erase_if(informed_nodes, [&](NodeId node) { return replacements.contains(node); });
   const bool is_within_model = IsWithinFaultModel(replacements, informed_nodes);
@@ -46,6 +59,17 @@ void OldDiskSimulation::RunOutage() {
   }
   StartInRandomOrder(returning_nodes);
   if (!is_within_model) RestoreDisksIfLogWaits(informed_node, current_disks);
+}
+
+OldDiskSimulation::DiskImages OldDiskSimulation::DrawReplacements() {
+  const NodeSet voters = GetVoters();
+  if (std::ranges::includes(voters, GetRunningNodes()) || random_.DrawBool(0.85)) {
+    return random_.DrawBool() ? DrawIndependentReplacements() : DrawFormerVoterReplacements();
+  }
+  // All voters lose the last writes, so the log must wait, and the remedy also restores the slots.
+  DiskImages replacements;
+  for (const NodeId voter : voters) replacements[voter] = copies_.back().disks[voter];
+  return replacements;
 }
 
 OldDiskSimulation::DiskImages OldDiskSimulation::DrawIndependentReplacements() {
@@ -112,6 +136,7 @@ void OldDiskSimulation::RestoreDisksIfLogWaits(NodeId informed_node,
   if (world_.RunUntil([&] { return bed_.client().floor() > version; }, kProgressTimeout)) return;
   const Result<TreeSnapshot> tree = bed_.Export(informed_node);
   if (tree) return;
+  CheckNoDivergedLog(cluster_);
   SPANTREE_CHECK(tree.error().message.find("--force-log-recovery") != std::string::npos,
                  "the error at node={} names no remedy: {}", informed_node, tree.error().message);
   ++cluster_.counters()["incident.outage_beyond_model.refused"];
