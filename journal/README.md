@@ -99,6 +99,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 ## Testing and measurement
 
 - [simulator](simulator.md): The whole-cluster simulator and the bugs that it found
+- [old-disk-simulation](old-disk-simulation.md): Why the simulator missed the second history
 - [history-checker](history-checker.md): Checking real processes against the promises
 - [fault-runs](fault-runs.md): Faults on separate machines
 - [resize-faults](resize-faults.md): Faults during resizing
