@@ -11,6 +11,7 @@ SEEDS ?= 10000
 FIRST_SEED ?= 1
 FUZZ_SECONDS ?= 60
 FUZZ_TARGETS ?= $$(bin/spantree_fuzz)
+THREADED_TESTS := graph_test forest_test shard_test net_test
 
 # Debian's Python modules are installed for this interpreter only.
 PYTHON := /usr/bin/python3
@@ -21,7 +22,7 @@ PYTHON_FILES = $(shell find $(wildcard tests bench scripts clients) -name '*.py'
 
 .PHONY: build package test demo lint format simulate clean test-release test-sanitize test-python \
 	lint-cxx lint-python lint-javascript build-packages test-packages fuzz fuzz-packages \
-	build-release build-sanitize
+	build-release build-sanitize build-tsan test-tsan
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -30,12 +31,12 @@ build: build/release/build.ninja
 package: build
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-# The tests of the release build mostly wait, so the sanitizer build and the linters run
+# The tests of the release build mostly wait, so the sanitizer builds and the linters run
 # concurrently, at the lowest priority. --default-signal lets SIGINT reach the background job.
 test: test-packages build-release
-	env --default-signal nice -n 19 $(MAKE) build-sanitize lint NINJA_FLAGS=--quiet & \
+	env --default-signal nice -n 19 $(MAKE) build-sanitize build-tsan lint NINJA_FLAGS=--quiet & \
 		$(MAKE) test-release test-python; exit_status=$$?; wait $$! && exit $$exit_status
-	$(MAKE) test-sanitize
+	$(MAKE) test-sanitize test-tsan
 
 demo: build
 	$(PYTHON) -u scripts/demo.py $(DEMO_FLAGS)
@@ -61,6 +62,13 @@ build-sanitize: build/sanitize/build.ninja
 
 test-release test-sanitize: test-%: build-%
 	ctest --test-dir build/$* -j $(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
+
+build-tsan: build/tsan/build.ninja
+	ninja -C build/tsan -j $(JOBS) $(NINJA_FLAGS) $(THREADED_TESTS)
+
+test-tsan: build-tsan
+	printf 'build/tsan/bin/%s\n' $(THREADED_TESTS) | \
+		xargs -P $(TEST_JOBS) -I TEST timeout 900 TEST --gtest_brief=1
 
 test-python: test-packages build
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
