@@ -1,6 +1,9 @@
 #include "graph/compute_pool.h"
 
+#include <linux/futex.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <thread>
@@ -48,7 +51,6 @@ bool SpinUntilReady(const std::function<bool()>& is_ready) {
 }
 
 ComputePool::ComputePool(size_t thread_count, bool is_background) {
-  sem_init(&wakeups_, /*pshared=*/0, /*value=*/0);
   for (size_t index = 0; index < thread_count; ++index) {
     std::thread([this, is_background] {
       RegisterMallocArena();
@@ -69,19 +71,25 @@ void ComputePool::PostJob(const std::shared_ptr<Job>& job, size_t run_count) {
     const auto lock = LockQueue();
     queue_.insert(queue_.end(), run_count, job);
   }
-  const auto count = static_cast<int64_t>(run_count);
-  const int64_t sleeping_count = -available_count_.fetch_add(count);
-  for (int64_t index = 0; index < std::min(sleeping_count, count); ++index) sem_post(&wakeups_);
+  // One system call wakes all threads, because the first of them may preempt this one.
+  const uint32_t unclaimed_count = unclaimed_count_ += run_count;
+  const uint32_t spinning_count = spinning_count_;
+  if (unclaimed_count > spinning_count) {
+    syscall(SYS_futex, &unclaimed_count_, FUTEX_WAKE_PRIVATE,
+            std::min<size_t>(unclaimed_count - spinning_count, run_count));
+  }
 }
 
 std::shared_ptr<ComputePool::Job> ComputePool::WaitForJob() {
   const auto claim_job = [this] {
-    int64_t count = available_count_;
-    return count > 0 && available_count_.compare_exchange_weak(count, count - 1);
+    uint32_t count = unclaimed_count_;
+    return count > 0 && unclaimed_count_.compare_exchange_strong(count, count - 1);
   };
-  if (!SpinUntilReady(claim_job) && available_count_-- <= 0) {
-    while (sem_wait(&wakeups_) != 0) continue;  // Interrupted by a signal.
-  }
+  ++spinning_count_;
+  const bool has_job = SpinUntilReady(claim_job);
+  --spinning_count_;
+  while (!has_job && !claim_job())
+    syscall(SYS_futex, &unclaimed_count_, FUTEX_WAIT_PRIVATE, 0, nullptr);
   const auto lock = LockQueue();
   std::shared_ptr<Job> job = std::move(queue_.front());
   queue_.pop_front();

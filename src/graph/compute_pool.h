@@ -3,8 +3,6 @@
 // not spin while it competes for its core. See journal/parallel-forest.md.
 #pragma once
 
-#include <semaphore.h>
-
 #include <atomic>
 #include <deque>
 #include <functional>
@@ -38,9 +36,8 @@ class ComputePool {
 
   std::mutex mutex_;
   std::deque<std::shared_ptr<Job>> queue_;
-  // The unclaimed elements of `queue_`, minus the sleeping threads.
-  alignas(64) std::atomic<int64_t> available_count_ = 0;
-  sem_t wakeups_ = {};
+  alignas(64) std::atomic<uint32_t> unclaimed_count_ = 0;  // Of the elements of `queue_`. A futex.
+  std::atomic<uint32_t> spinning_count_ = 0;
 };
 
 }  // namespace spantree
