@@ -52,6 +52,21 @@ TEST(ParallelForTest, PoolThreadsHaveThePriorityOfTheCaller) {
   }
 }
 
+TEST(ParallelForTest, TasksFollowTheSharedThreadLimitOfTheCaller) {
+  SetComputeThreadCount(8);
+  std::atomic<size_t> limit = 2;
+  GetSharedThreadLimit() = &limit;
+  EXPECT_EQ(GetComputeThreadCount(), 2);
+  std::latch started(2);
+  RunInParallel(2, [&](size_t) {
+    limit = 3;
+    started.arrive_and_wait();
+    EXPECT_EQ(GetComputeThreadCount(), 3);
+  });
+  GetSharedThreadLimit() = nullptr;
+  SetComputeThreadCount(1);
+}
+
 TEST(ParallelForTest, RethrowsAfterStartedTasksHaveEnded) {
   std::atomic<int> running_count = 0;
   const auto run_task = [&](size_t index) {
