@@ -66,9 +66,10 @@ test-release test-sanitize: test-%: build-%
 build-tsan: build/tsan/build.ninja
 	ninja -C build/tsan -j $(JOBS) $(NINJA_FLAGS) $(THREADED_TESTS)
 
+# The property tests use one thread, and would take minutes.
 test-tsan: build-tsan
 	printf 'build/tsan/bin/%s\n' $(THREADED_TESTS) | \
-		xargs -P $(TEST_JOBS) -I TEST timeout 900 TEST --gtest_brief=1
+		xargs -P $(TEST_JOBS) -I TEST timeout 900 TEST --gtest_brief=1 '--gtest_filter=-*PropertyTest*'
 
 test-python: test-packages build
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile

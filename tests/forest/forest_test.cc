@@ -126,6 +126,18 @@ TEST_F(ForestTest, RecomputesCachedMaximumWhenLinkMovesAtEqualCost) {
   EXPECT_EQ(FindPathMax(*forest->GetView(), 1000, 0).link->id, LinkId(49));
 }
 
+TEST_F(ForestTest, MergesTheLastChangeOnceForConcurrentReaders) {
+  PutPath(4000);
+  PutLinks({MakeLink(5000, 3, 20, 1)});
+  forest->ApplyDelta(PlanEpoch({Update::MakePut(MakeLink(5001, 20, 90, 2))}), Version(4002));
+  const std::shared_ptr<const ForestView> view = forest->GetView();
+  const auto check_path = [&] { EXPECT_EQ(FindPathMax(*view, 3, 90).link->id, LinkId(5001)); };
+  const std::jthread reader(check_path);
+  check_path();
+  EXPECT_EQ(view->lookup_tree().layers.size(), 2U);
+  EXPECT_EQ(view->GetIndexedTree().layers.size(), 1U);
+}
+
 TEST_F(ForestTest, ReclaimsSitesWithoutLinks) {
   PutPath(2);
   RunEpoch({Update::MakeDelete(LinkId(0))});

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "graph/small_tasks.h"
+
 namespace spantree {
 namespace {
 
@@ -38,6 +40,8 @@ TEST(IdDirectoryTest, OverflowsFromTheLastBucketIntoTheFirst) {
   for (uint64_t id = 0; ids.size() < 200; ++id) {
     if (MixBits(id) >> 56 == 0xff) ids.emplace_back(id);
   }
+  CheckLookups(ids, 100);
+  const SmallTasks small_tasks;
   CheckLookups(ids, 100);
 }
 
