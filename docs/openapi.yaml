@@ -85,7 +85,7 @@ paths:
             schema: {type: string, format: binary, description: The binary encoding in api.md}
       responses:
         "200":
-          description: The updates are durable on a majority
+          description: The updates are durable on a majority and, outside a bulk run, their epoch is committed
           content:
             application/json:
               schema:
