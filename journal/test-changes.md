@@ -194,3 +194,35 @@ Two late changes to `src` were read as well, without a finding:
 - 4e0509c: a record enters the history before its epoch, and a bulk run resets the history, so `backlog_bytes_` cannot
   underflow. Under overload a replica can exceed `--history-size` by the exempt part of the backlog, which the log bounds.
 - b05e39d: files that already exist keep their mode. Directories and the logs of `cluster up` still follow the umask.
+
+## Changes from release 0.1.0 to 2f73038
+
+Model-reviewed, independently of their writing. Six checks were weaker than the new behavior requires. Their
+corrections are the reviewer's own, and none found a bug in the service.
+
+| Weaker than necessary | What could pass | Now |
+|---|---|---|
+| 9ccafa7: any session may expire early in a seed with a small session table | In half of the seeds, any loss of a session | A leader must have sent an entry that evicts that session. Seed 15 catches `eviction_ends_all_sessions` with this check. A log that has had a sole voter stays exempt, since its entries appear in no message |
+| 92c610c removes `FullShardReleasesFreePagesOnlyAfterLosingLinks` | The rule is gone, and `MemoryUsageTest` and `test_memory.py` cover the release of pages. But no test required that a replica counts its next rebuild as used memory | `ReplicasReserveTheMemoryOfARebuild`, which catches `rebuild_memory_not_reserved` |
+| The simulator limits old copies of gateway directories to 1 or 2 | Bugs when more nodes, such as all forest nodes, return with old disks, which 0.1.0 simulated | The limit applies only with automatic roles, where the member list can change |
+| d41e0c3 left the checker's `acknowledgements_withheld` unchanged | Acknowledgements for 1.5 s or more without an epoch | No write that starts in `pause_forests` is acknowledged in it, apart from the clock margin of 0.5 s |
+| 5f8d17f: the token test omits `/v1/cluster-id` | A token requirement on that route, or more data in its response | The test requests it without a token, and matches the whole body |
+| 2ddbb7f: two assertions on a repeated link id match fragments | A message without its column | They match the whole message again |
+
+| Other change | Verdict |
+|---|---|
+| d41e0c3: one test replaces the two on withheld acknowledgements | Stricter: every write must wait for its own epoch. The log's other tests use `acknowledges_before_epoch`, as they used unreachable thresholds before; the simulator runs the real rule |
+| `SessionEvictionTest` replaces `TableIsBoundedAndFreedByExpiry` | The policy changed on purpose. The bound, expiry and the refusal of retries are still asserted |
+| Python: reads without a majority pass `min_version=0` or `linearizable=False` | As strict; the default is now linearizable |
+| 39c2c5b: the Python partition test disables balancing and the probe timeout | Stricter: either could move the client off the partitioned node without the code under test |
+| Checker: `lost_log_refuses`, rollbacks and member changes | Added checks. `member_changes_complete` has no doctored history because, like `resize_completes`, it observes processes |
+| CSV: `1.234,5`, grouped site ids and a `reprice` with both sites are accepted; `7.0` needs literal names | Documented changes. Exact values replace the expected errors, and ambiguous costs are still refused |
+| The tests of segment corruption | Moved, and stricter: a repair must report the exact lost position, over 45 steps and 6 images. Corruption now ends with rejoining, which is asserted. A torn tail keeps the earlier synced end, as after a real power loss |
+| Simulator: an emptied node asks its seeds, so one gateway directory must survive | Necessary: the node used to get the newest map from the simulator |
+| Founding tests send a request; a cluster without a forest role fails `cluster init` instead of the node | As strict, with more assertions |
+| `ThreadCountTest` has 6,000 sites instead of 60,000 | It selects small tasks instead, and also compares tour positions with those of 0.1.0 |
+| `step_table_test.cc` is deleted | So is `StepTable` |
+| Twice the slot tasks per tolerance query; 2-year certificates; format version 2; a limit on the bytes of changes | Exact assertions of the documented values |
+
+With the corrections, seeds 1 to 2,000 pass, as do seeds 1 to 300 with each of `--bulk`, `--resize` and `--old-disks`, and
+one checker run with six `pause_forests` faults.

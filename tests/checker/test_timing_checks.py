@@ -54,9 +54,9 @@ def test_probe_timeout_extends_a_fault_by_at_most_one_second(start, count):
     assert report.violation_counts["available_when_healthy"] == count
 
 
-@pytest.mark.parametrize("start, count", [(100.6, 0), (102, 1), (107, 0)])
-def test_no_acknowledgement_follows_an_old_backlog(start, count):
-    report = check_during_fault(make_puts([100.1, start]), "pause_forests")
+@pytest.mark.parametrize("start, count", [(100.4, 0), (100.6, 1), (102, 1), (107, 0)])
+def test_no_write_is_acknowledged_without_its_epoch(start, count):
+    report = check_during_fault(make_puts([start]), "pause_forests")
     assert report.violation_counts["acknowledgements_withheld"] == count
 
 

@@ -18,6 +18,9 @@ NAMED_GRAPH = (
 )
 FORMULA_NAME = '=1+"x", <b>'
 COLUMNS = ("--columns", "cost=Length km")
+REPEATED_ID_REMEDY = (
+    "give each link its own id, or add an op column if the later row is to replace the earlier one"
+)
 
 
 def get_stored_version(cluster):
@@ -42,7 +45,8 @@ def test_damaged_file_stores_nothing_and_gzip_is_read_from_a_file_or_a_pipe(
         (compressed[:-8] + bytes(8), "gzip data: incorrect data check"),
         (
             gzip.compress(content + b"0500,1,2,3\n"),
-            "line 1002 (row 1001): link_id 500 appears twice, first on line 502; give each",
+            "line 1002 (row 1001): link_id 500 appears twice, first on line 502; "
+            f"{REPEATED_ID_REMEDY} (column 1",
         ),
     ]:
         path.write_bytes(damaged_content)
@@ -152,8 +156,8 @@ def test_repeated_link_id_is_refused_before_it_replaces_a_row(
     first_report = f"rows 1 to {stored_row_count} were" if stored_row_count else "no row was"
     for report in [first_report, "no row was"]:
         errors = run_with_pipe(cluster, path, "import", "-", "--job", "east", *flags)[1]
-        assert f"row {row_count + 1}: link_id 4 appears twice;" in errors
-        assert f"\n{report} stored" in errors
+        message = f"row {row_count + 1}: link_id 4 appears twice; {REPEATED_ID_REMEDY}"
+        assert f"{message}\n{report} stored" in errors
     wait_until(lambda: get_stored_version(cluster) == stored_row_count, "the status is current")
 
 

@@ -87,7 +87,12 @@ def test_every_route_needs_its_token(cluster, authority):
     context.verify_flags |= ssl.VERIFY_X509_STRICT
     router = (REPOSITORY / "src/http/router.cc").read_text()
     routes = re.findall(r'\{"([A-Z]+)",\s+"(/v1/[^"]*|/metrics)"', router)
-    routes.remove(("GET", "/v1/cluster-id"))  # Documented as public.
+    routes.remove(("GET", "/v1/cluster-id"))
+    connection = http.client.HTTPSConnection("localhost", cluster.base_port, context=context)
+    with closing(connection):
+        # The one public route reveals only the id.
+        connection.request("GET", "/v1/cluster-id")
+        assert re.fullmatch(rb'\{"cluster_id":"\d+"\}\n', connection.getresponse().read())
     assert len(routes) >= 10
     for method, path in routes:
         is_write = method != "GET" and not path.endswith("queries")

@@ -66,6 +66,10 @@ class Machine::ServiceRuntime final : public Runtime {
   FileSystem& GetFileSystem() override { return *file_system_; }
   double GetMemoryUtilization() override { return machine_.memory_utilization_; }
   uint64_t GetMemoryLimitBytes() const override { return uint64_t{4} << 30; }
+  uint64_t MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) override {
+    machine_.peak_array_bytes_[kind_] = peak_array_bytes;
+    return Runtime::MeasureRequiredMemory(peak_array_bytes, max_bytes);
+  }
 
  private:
   struct Job {

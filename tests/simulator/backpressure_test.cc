@@ -1,6 +1,7 @@
 // Exhausted resources refuse writes before they are stored, and only while they are exhausted.
 #include <gmock/gmock.h>
 
+#include "cluster/topology/sizing.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -40,6 +41,27 @@ TEST(BackpressureTest, FullMemoryRefusesPutsAndAcceptsDeletes) {
   scenario.GetMachine(3).SetMemoryUtilization(0.5);
   scenario.world().RunFor(1s);
   EXPECT_TRUE(scenario.WriteOnce(0, scenario.generator().DrawImport()));
+}
+
+TEST(BackpressureTest, ReplicasReserveTheMemoryOfARebuild) {
+  constexpr uint64_t kLinkCount = 10;
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
+  const Machine& forest = scenario.GetMachine(1);
+  const Machine& shard = scenario.GetMachine(2);
+  scenario.CheckAllLinks();
+  scenario.world().RunFor(2s);
+  EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest), 0);
+  // CheckAllLinks deletes all links except self-loops.
+  const uint64_t self_loop_bytes = shard.GetPeakArrayBytes(ServiceKind::kShard);
+
+  for (uint64_t id = 1000; id < 1000 + kLinkCount; ++id) {
+    scenario.CommitUpdates({Update::MakePut({LinkId(id), SiteId(id), SiteId(id + 1), Cost()})});
+  }
+  scenario.world().RunFor(2s);
+  EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest),
+            2 * (kLinkCount + 1) * kArrayBytesPerSite);
+  EXPECT_EQ(shard.GetPeakArrayBytes(ServiceKind::kShard),
+            self_loop_bytes + 2 * kLinkCount * kArrayBytesPerLink);
 }
 
 TEST(BackpressureTest, ExportOfASupersededBaseEndsOnlyWhenMemoryIsFull) {

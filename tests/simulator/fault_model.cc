@@ -76,6 +76,8 @@ bool FaultModel::TryAcceptDamage(Damage damage) {
     return false;
   }
   for (const auto& [node, map] : damage.old_maps) {
+    // Fixed roles keep the member list, so an old map cannot name former voters.
+    if (cluster_.config().has_fixed_roles) continue;
     if (!IsOldCopyCountCovered(cluster_, map, damage.old_maps.size()) ||
         !HasInformedNode(map, damaged_gateways)) {
       return false;

@@ -3,7 +3,7 @@
 // A directory is damaged once it is emptied or rolled back, has a flipped bit, or caches data whose
 // sync failed. Between two recoveries the following may be damaged:
 //   - the log directories of a minority of the current voters, and of all other nodes,
-//   - the gateway directories of all nodes, but only one or two may be old copies,
+//   - the gateway directories of all nodes but one; with automatic roles, one or two old copies,
 //   - the shard directories of fewer nodes than the smallest replica set of a slot has,
 //   - all forest directories.
 // A recovery is complete when the cluster is healthy and has truncated its log beyond the last

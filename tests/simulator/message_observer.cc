@@ -44,14 +44,16 @@ void MessageObserver::ReleaseDeferredRecords(std::vector<UpdateRecord>& records)
 
 void MessageObserver::ObserveEntry(const wire::LogEntry& entry) {
   wire::LogCommand command;
-  if (DecodeStruct<EntryHeader>(entry.header()).kind == EntryKind::kCommand &&
-      command.ParseFromString(entry.payload()) &&
-      command.members().revision() > log_members_.revision()) {
-    log_members_ = command.members();
+  if (DecodeStruct<EntryHeader>(entry.header()).kind != EntryKind::kCommand ||
+      !command.ParseFromString(entry.payload())) {
+    return;
   }
+  if (command.members().revision() > log_members_.revision()) log_members_ = command.members();
+  for (const uint64_t id : command.evict_sessions().ids()) evicted_sessions_.emplace(id);
 }
 
 void MessageObserver::ObservePlacement(const wire::Placement& placement) {
+  has_had_sole_voter_ |= placement.log_members().voters_size() == 1;
   if (placement.revision() > placement_revision_ ||
       (min_replica_count_ == 0 && placement.slots_size() > 0)) {
     placement_revision_ = placement.revision();

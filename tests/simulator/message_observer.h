@@ -24,12 +24,19 @@ class MessageObserver {
   size_t GetMinReplicaCountSince(Version version) const;
   // The newest list that a leader has sent, committed or not.
   const wire::LogMembers& log_members() const { return log_members_; }
+  // True if a leader has sent an entry that evicts `session`, or if the log has had a sole voter,
+  // whose entries appear in no message.
+  bool MayBeEvicted(SessionId session) const {
+    return has_had_sole_voter_ || evicted_sessions_.contains(session);
+  }
 
  private:
   void ObserveEntry(const wire::LogEntry& entry);
   void ReleaseDeferredRecords(std::vector<UpdateRecord>& records);
 
   wire::LogMembers log_members_;
+  bool has_had_sole_voter_ = false;
+  std::set<SessionId> evicted_sessions_;
   uint64_t placement_revision_ = 0;
   size_t min_replica_count_ = 0;             // In the newest placement; 0 before the first.
   std::map<size_t, Version> last_versions_;  // By the values that min_replica_count_ has had.

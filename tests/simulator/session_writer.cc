@@ -85,7 +85,8 @@ void SessionWriter::HandleExpiry() {
   const Duration idle_time = cluster_.world().GetTime() - last_use_time_;
   const LogOptions& options = cluster_.config().options.log;
   const bool can_be_evicted =
-      options.max_session_table_bytes < LogOptions().max_session_table_bytes;
+      options.max_session_table_bytes < LogOptions().max_session_table_bytes &&
+      cluster_.observer().MayBeEvicted(*session_);
   SPANTREE_CHECK(can_be_evicted || idle_time * kMaxClockRate >= options.session_timeout,
                  "session={} expired after idle_time_us={}", *session_, idle_time.count());
   session_.reset();

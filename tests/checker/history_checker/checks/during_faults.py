@@ -11,7 +11,6 @@ LOST_LOG_FAULT = "lost_log"
 SINGLE_NODE_FAULTS = ("kill", "pause", "pause_long", "partition")
 # Each limit is twice the documented time.
 MINORITY_REFUSAL_LIMIT_S = 3.0
-BACKLOG_AGE_LIMIT_S = 1.0
 FAILOVER_LIMIT_S = 2.0
 MIN_FAILOVER_ATTEMPT_COUNT = 10
 
@@ -63,19 +62,15 @@ def check_rollbacks(history: History, requests: list[Request], report: Report) -
 
 def check_withheld_acknowledgements(fault: Fault, requests: list[Request], report: Report) -> None:
     """No epoch commits, as under extreme overload, so acknowledgements must stop."""
-    backlog_start = min(
-        (
-            request.successes[0].end
-            for request in requests
-            if request.successes and request.start > fault.start
-        ),
-        default=fault.end,
-    )
-    deadline = max(backlog_start, fault.start + FAULT_START_MARGIN_S) + BACKLOG_AGE_LIMIT_S
-    writes = (request.successes[0] for request in requests if request.successes)
-    late = [each for each in writes if deadline < each.end < fault.end and not each.is_bulk_write()]
-    message = f"writes were acknowledged behind a backlog older than {BACKLOG_AGE_LIMIT_S} s"
-    report.expect("acknowledgements_withheld", not late, message, fault, *late[-1:])
+    writes = [
+        write
+        for request in requests
+        if request.start > fault.start + FAULT_START_MARGIN_S
+        for write in request.successes
+        if write.end < fault.end and not write.is_bulk_write()
+    ]
+    message = "a write was acknowledged although its epoch could not commit"
+    report.expect("acknowledgements_withheld", not writes, message, fault, *writes[-1:])
 
 
 def check_failover(fault: Fault, attempts: list[Operation], report: Report) -> None:
