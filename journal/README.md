@@ -10,6 +10,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [epoch-pipeline](epoch-pipeline.md): Overlapping and shortening the stages
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
 - [large-epochs](large-epochs.md): The rate at which a backlog drains
+- [shard-exchange](shard-exchange.md): Broadcasts and Borůvka steps among the shards
 - [bursts](bursts.md): Classification, the order of a shard's work, and the epoch limit
 - [hedged-searches](hedged-searches.md): One search per slot, and few cells
 - [cell-choice](cell-choice.md): Which replicas lead cells and coordinate
