@@ -3,7 +3,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "graph/parallel_algorithms.h"
+#include "graph/parallel_for.h"
 #include "shard/fragment_groups.h"
 #include "shard/key_ranges.h"
 
@@ -33,8 +33,7 @@ class FullScan {
         label_outputs_(label_outputs),
         mappers_(CreateMappers(tiers, fragments.by_position)),
         ranges_(CountStoredLinks(tiers)),
-        groups_(fragments.count),
-        selected_(fragments.count) {
+        groups_(fragments.count) {
     ApplyAttempt(attempt);
     for (const Tier& tier : tiers) ranges_.DivideArray(tier.segment().links(), GetKey);
     ranges_.DivideArray(repriced_links_, GetCrossingKey);
@@ -76,14 +75,9 @@ class FullScan {
   void RunTasks() {
     if (next_task_index_ >= tasks_.size()) return;
     FragmentGroups groups(fragments_.count);
-    size_t united_count = 0;
     while (!label_outputs_.empty() || !IsConnected()) {
       const size_t task_index = next_task_index_++;
       if (task_index >= tasks_.size()) return;
-      // All selected links are from earlier tasks.
-      for (const size_t count = selected_count_; united_count < count; ++united_count) {
-        groups.UniteSets(selected_[united_count].fragment_a, selected_[united_count].fragment_b);
-      }
       FindCandidates(task_index, groups);
       if (const std::unique_lock lock(selection_mutex_, std::try_to_lock); lock) SelectCandidates();
     }
@@ -151,7 +145,7 @@ class FullScan {
       size_t selected_count = selected_count_;
       for (const auto [link, pair] : std::exchange(task.candidates, {})) {
         if (!groups_.UniteSets(pair.fragment_a, pair.fragment_b)) continue;
-        selected_[selected_count++] = pair;
+        ++selected_count;
         if (!dearer_keys_.ContainsKey(GetKey(*link))) {
           result_.certificate.push_back({*link, pair.fragment_a, pair.fragment_b});
         }
@@ -171,11 +165,10 @@ class FullScan {
   std::vector<Task> tasks_;
   std::atomic<size_t> next_task_index_ = 0;
 
-  // Guards the members below. Any thread may read the first selected_count_ of `selected_`.
+  // Guards the members below. Any thread may read `selected_count_`.
   std::mutex selection_mutex_;
   size_t decided_task_count_ = 0;
   FragmentGroups groups_;
-  UninitializedVector<FragmentPair> selected_;
   std::atomic<size_t> selected_count_ = 0;
   DearerKeys dearer_keys_{fragments_};
   CutSearchResult result_;
