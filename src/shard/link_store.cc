@@ -6,6 +6,7 @@
 #include "shard/cut_search.h"
 #include "shard/full_scan.h"
 #include "shard/merge_policy.h"
+#include "shard/splice_queue.h"
 #include "shard/tier_merge.h"
 
 namespace spantree {
@@ -105,6 +106,13 @@ std::vector<LabelledLink> LabelLinks(std::span<const Tier> tiers,
   return links;
 }
 
+// Moves each splice of `queue` into an empty tier on top of `tiers`. Returns whether there was one.
+bool AppendSplices(SpliceQueue& queue, std::vector<Tier>& tiers) {
+  const auto splices = queue.TakeSplices();
+  for (const auto& splice : splices) tiers.emplace_back(splice, Segment());
+  return !splices.empty();
+}
+
 }  // namespace
 
 struct LinkStore::Compaction {
@@ -113,7 +121,7 @@ struct LinkStore::Compaction {
   std::vector<Tier> outputs;
 };
 
-LinkStore::LinkStore() = default;
+LinkStore::LinkStore() : splices_since_pinning_(std::make_shared<SpliceQueue>()) {}
 LinkStore::~LinkStore() = default;
 
 void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
@@ -128,9 +136,9 @@ void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
 void LinkStore::RelabelInForeground(const std::function<void()>& relabel_tiers) {
   if (pinned_tier_count_ > 0) {
     // Even without a later splice, the job's result must lose its own, as the pinned tiers do.
-    if (splices_since_pinning_.empty()) splices_since_pinning_.push_back(GetIdentitySplice());
+    splices_since_pinning_->PushSplice(GetIdentitySplice());
     for (const Tier& tier : std::span(tiers_).subspan(pinned_tier_count_)) {
-      if (tier.splice().piece_count() > 1) splices_since_pinning_.push_back(tier.shared_splice());
+      if (tier.splice().piece_count() > 1) splices_since_pinning_->PushSplice(tier.shared_splice());
     }
   }
   relabel_tiers();
@@ -247,11 +255,13 @@ std::optional<BackgroundJob> LinkStore::StartCompaction() {
   // The job after a rebuild indexes its result, once the replaced links have been freed.
   const bool is_indexed =
       first_index == 0 ? !policy_.IsEager() && !is_rebuilding_ : MaintainsPositionIndex();
-  const auto run = [compaction, occupancy = GetOccupancyBelow(tiers_, first_index), is_indexed] {
+  const auto run = [compaction, occupancy = GetOccupancyBelow(tiers_, first_index), is_indexed,
+                    later_splices = splices_since_pinning_] {
     auto& [plan, inputs, outputs] = *compaction;
     if (plan.kind == CompactionPlan::Kind::kMerge) {
       outputs.push_back(MergeTiers(inputs, plan.first_index == 0));
       if (is_indexed) outputs.front().ComputeInverse(occupancy.get());
+      if (AppendSplices(*later_splices, outputs)) RelabelTiers(outputs);
     } else {
       RelabelTiers(outputs = inputs);
     }
@@ -264,16 +274,15 @@ void LinkStore::FinishCompaction(Compaction compaction) {
   auto& [plan, inputs, outputs] = compaction;
   SPANTREE_CHECK(!outputs.empty(), "finish was called before run, first_index={}",
                  plan.first_index);
-  const auto later_splices = std::exchange(splices_since_pinning_, {});
+  const bool has_later_splices = AppendSplices(*splices_since_pinning_, outputs);
   if (plan.kind == CompactionPlan::Kind::kMerge) {
     for (size_t index = 0; index < inputs.size(); ++index) {
       ReplayRemovals(inputs[index], tiers_[plan.first_index + index], outputs.front());
     }
-    // A bottom tier leaves these splices pending. Any other must reach the tiers below it.
-    for (const auto& splice : later_splices) outputs.emplace_back(splice, Segment());
-    if (plan.first_index > 0 && !later_splices.empty()) RelabelTiers(outputs);
+    // A bottom tier leaves the later splices pending. Any other must reach the tiers below it.
+    if (plan.first_index > 0 && has_later_splices) RelabelTiers(outputs);
     ReplaceTiers(plan.first_index, pinned_tier_count_, outputs);
-  } else if (later_splices.empty()) {  // Otherwise the pinned tiers are ahead of the job's.
+  } else if (!has_later_splices) {  // Otherwise the pinned tiers are ahead of the job's.
     for (size_t index = 0; index < outputs.size(); ++index) {
       tiers_[index].SetRelabelledSegment(outputs[index].segment());
     }

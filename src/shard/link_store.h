@@ -20,6 +20,7 @@
 namespace spantree {
 
 class NetChanges;
+class SpliceQueue;
 class Tier;
 struct CutSearchResult;
 
@@ -106,7 +107,7 @@ class LinkStore {
   // is 0 if no job is running.
   size_t pinned_tier_count_ = 0;
   // The splices that relabelling has applied to the pinned tiers, but not to the job's copies.
-  std::vector<std::shared_ptr<const Splice>> splices_since_pinning_;
+  std::shared_ptr<SpliceQueue> splices_since_pinning_;
   bool is_rebuilding_ = false;
   std::weak_ptr<const LinkSnapshot> last_snapshot_;
   uint64_t search_overhead_ns_ = 0;

@@ -17,6 +17,7 @@ TEST_P(InterleavingTest, LabelsMatchTheModel) {
   LinkStore store;
   model.ApplyUpdates(model.MakeUpdates(100'000, 100), store);
   std::optional<BackgroundJob> job;
+  bool has_job_run = false;
   size_t upper_merge_count = 0;
   size_t max_piece_count = 0;
   for (int step = 0; step < 600; ++step) {
@@ -31,8 +32,10 @@ TEST_P(InterleavingTest, LabelsMatchTheModel) {
     } else if (!job) {
       job = store.StartCompaction();
       upper_merge_count += job && !store.IsRebuilding() ? 1 : 0;
-    } else if (operation < 16) {
+    } else if (!std::exchange(has_job_run, true)) {
       job->run();
+    } else {
+      has_job_run = false;
       std::exchange(job, std::nullopt)->finish();
     }
   }
