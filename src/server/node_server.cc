@@ -26,7 +26,7 @@ constexpr size_t kMaxHttpThreadCount = 8;
 
 // Not a std::packaged_task, which would let the service continue after an exception.
 template <class Function>
-auto CallOnServiceThread(NodeRuntime& runtime, ServiceKind kind, Function function) {
+auto CallOnServiceThread(NodeRuntime& runtime, ServiceKind kind, const Function& function) {
   const auto promise = std::make_shared<std::promise<decltype(function())>>();
   auto future = promise->get_future();
   runtime.Post(kind, [promise, function] { promise->set_value(function()); });
