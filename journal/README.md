@@ -118,4 +118,5 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [review-of-membership](review-of-membership.md): The correctness of joining and resizing
 - [library-assumptions-storage](library-assumptions-storage.md): System calls, protobuf and the stored formats
 - [test-changes](test-changes.md): Whether each changed fault test is as strict
+- [checking-member-changes](checking-member-changes.md): The history checker across member changes and old disks
 - [library-assumptions-network](library-assumptions-network.md): Asio, Beast and OpenSSL against their sources, and ThreadSanitizer

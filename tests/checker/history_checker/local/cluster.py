@@ -75,6 +75,10 @@ class Node:
     def is_running(self) -> bool:
         return self.process is not None and self.process.poll() is None
 
+    def set_seeds(self, nodes: list["Node"]) -> None:
+        addresses = (node.command[node.command.index("--advertise") + 1] for node in nodes)
+        self.command[self.command.index("--seeds") + 1] = ",".join(addresses)
+
     def start_process(self) -> None:
         with self.log_path.open("ab", buffering=0) as log:
             log.write(f"checker: starting the node at {time.time():.3f}\n".encode())

@@ -198,7 +198,7 @@ class MemberChangeSchedule:
             if {node.index} in find_slot_replicas(self._list_online_nodes()):
                 break
             self._offline_nodes.append(node)
-            if self._generator.random() < 0.7:
+            if self._generator.random() < 0.5:
                 self._print_step("killing member", [node])
                 node.kill_process()
             else:
@@ -233,6 +233,8 @@ class MemberChangeSchedule:
         node = self._shuffle_nodes(self._log_members)[0]
         self._offline_nodes.append(node)
         self._removed_ids.add(node.node_id)
+        # It returns as a new node, whose --seeds must name a member other than itself.
+        node.set_seeds(self._list_online_nodes()[:MIN_NODE_COUNT])
         if self._generator.random() < 0.5:
             self._print_step("killing member", [node])
             node.kill_process()
@@ -324,7 +326,20 @@ class MemberChangeSchedule:
         if set(snapshot.node_ids) <= set(faults):
             mode, nodes = "connected", [node for node in nodes if node.index in faults]
         self._print_step(f"mode {mode}, {snapshot.directory.name}, returning nodes", nodes)
-        self._kill_nodes(self._cluster.nodes if mode == "kill_all" else nodes)
+        # A partitioned former member may keep running, with what it has heard before the change.
+        killed_nodes = [
+            node
+            for node in (self._cluster.nodes if mode == "kill_all" else nodes)
+            if node.index in faults
+            or node not in self._offline_nodes
+            or self._generator.random() < 0.3
+        ]
+        self._kill_nodes(killed_nodes)
+        if self._generator.random() < 0.5:
+            intact_nodes = [node for node in killed_nodes if node.index not in faults]
+            self._print_step("dropping the unsynced writes of nodes", intact_nodes)
+            for node in intact_nodes:
+                node.shim.drop_unsynced_writes(self._generator)
         for index, fault in faults.items():
             self._apply_disk_fault(self._cluster.all_nodes[index], fault, snapshot)
         self._injector.isolate_nodes(nodes if mode == "partition" else [])
