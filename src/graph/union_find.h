@@ -17,10 +17,6 @@ class UnionFind {
 
   size_t GetElementCount() const { return parents_.size(); }
 
-  [[gnu::always_inline]] void PrefetchElement(uint32_t element) const {
-    __builtin_prefetch(&parents_[element]);
-  }
-
   uint32_t FindRoot(uint32_t element) {
     while (parents_[element] != element) element = parents_[element] = parents_[parents_[element]];
     return element;
