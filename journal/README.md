@@ -26,6 +26,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [forest-tour](forest-tour.md): The Euler tour and its splices
 - [forest-path-index](forest-path-index.md): The path-max index and its alternatives
 - [forest-speed](forest-speed.md): The cost per tree change
+- [parallel-forest](parallel-forest.md): Forest stages on all cores, and the deferred path index
 - [forest-compaction](forest-compaction.md): When to merge layers and rebuild the base
 - [layer-merges](layer-merges.md): Cheaper merges
 - [rebuild-stalls](rebuild-stalls.md): Lag during a base rebuild at 40M sites
