@@ -20,7 +20,7 @@ constexpr uint64_t kMinLinksPerPiece = 16;
 // Without a position index, composing splices costs less than relabelling up to this ratio.
 constexpr uint64_t kMinLinksPerDeferredPiece = 8;
 // Relabelling is overdue beyond both of these limits.
-constexpr uint64_t kMinLinksPerOverduePiece = 2;
+constexpr uint64_t kMinLinksPerOverduePiece = 4;
 constexpr uint64_t kMaxPendingSpliceCount = 3;
 // A foreground merge may weigh a few times as much as the latest epoch, within these limits.
 constexpr uint64_t kForegroundRatio = 12;
