@@ -36,6 +36,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 - [shard-search](shard-search.md): The link store and its cut search
 - [shard-large-epochs](shard-large-epochs.md): The link store under many splices
+- [shard-full-scan](shard-full-scan.md): One parallel pass in key order, and its price for small epochs
 - [shard-memory](shard-memory.md): Peak bytes per link
 
 ## Log
