@@ -145,6 +145,20 @@ TEST(AnalysisTest, SearchMayTakeUpToTheRoundTimeout) {
   EXPECT_EQ(GetErrorCode(AwaitAnswer(scenario, query)), wire::UNAVAILABLE);
 }
 
+TEST(AnalysisTest, ReplyTimeoutIncludesTheWaitForTheLog) {
+  Scenario scenario(MakeConfig());
+  const LinksQuery query = MakeTreeToleranceQuery(scenario);
+  SetSearchDuration(scenario, query, 5500ms);
+  const Duration start_time = scenario.world().GetTime();
+  scenario.GetMachine(0).Pause();
+  scenario.world().Schedule(1200ms, [&] { scenario.GetMachine(0).Resume(); });
+  const auto result = scenario.Await<AnalysisResult>([&](auto callback) {
+    scenario.client().AnswerAnalysis(kFirstShard, query, std::nullopt, std::move(callback));
+  });
+  EXPECT_EQ(GetErrorCode(result), wire::UNAVAILABLE);
+  EXPECT_EQ((scenario.world().GetTime() - start_time) / 100ms, 55);
+}
+
 TEST(AnalysisTest, IsolatedNodeRefusesBeforeTheRoundTimeout) {
   Scenario scenario(MakeConfig());
   const LinksQuery query = MakeTreeToleranceQuery(scenario);

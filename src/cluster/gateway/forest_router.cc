@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kReadTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kReplicaTimeout = kMaxReadWait + std::chrono::milliseconds(150);
+// From the arrival of a read, so it includes the wait for the log's version.
+constexpr Duration kReplyTimeout = kReplicaTimeout + kSlotRoundTimeout;
 constexpr Duration kRoundDelay = std::chrono::milliseconds(50);
 constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds(300);
 // A replica that failed a read is tried last for this long.
@@ -25,9 +27,9 @@ Duration GetBatchAllowance(const wire::ForestRequest& request) {
 }
 
 // A second attempt would repeat the searches for a tolerance, so the first gets all the time.
-Duration GetAttemptTimeout(const wire::ForestRequest& request, Duration elapsed_time) {
-  return kReplicaTimeout + (request.analysis().needs_tolerance() ? kSlotRoundTimeout - elapsed_time
-                                                                 : GetBatchAllowance(request));
+Duration GetAttemptTimeout(const wire::ForestRequest& request, Duration remaining_time) {
+  if (request.analysis().needs_tolerance()) return remaining_time;
+  return std::min(kReplicaTimeout + GetBatchAllowance(request), remaining_time);
 }
 
 // True if a second round over the replicas cannot help, or would only add to their overload.
@@ -38,11 +40,13 @@ bool EndsAfterOneRound(const wire::ForestRequest& request, const Error& error) {
 
 }  // namespace
 
-void ForestRouter::Read(wire::ForestRequest request, Callback<ForestReply> callback) {
-  const TimePoint now = member_.runtime().GetTime();
-  const TimePoint deadline = now + kReadTimeout + GetBatchAllowance(request);
+void ForestRouter::Read(wire::ForestRequest request, TimePoint arrival_time,
+                        Callback<ForestReply> callback) {
+  const TimePoint reply_deadline = arrival_time + kReplyTimeout;
+  const TimePoint deadline = std::min(
+      member_.runtime().GetTime() + kReadTimeout + GetBatchAllowance(request), reply_deadline);
   TryNextForest(std::make_shared<PendingRead>(
-      PendingRead{std::move(request), std::move(callback), now, deadline}));
+      PendingRead{std::move(request), std::move(callback), reply_deadline, deadline}));
 }
 
 void ForestRouter::MonitorPreferredForest() {
@@ -101,7 +105,7 @@ void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
   open_attempts_.emplace(attempt, read);
   MonitorAttempt(attempt);
   ReadAt(*node, read->request,
-         GetAttemptTimeout(read->request, member_.runtime().GetTime() - read->start_time),
+         GetAttemptTimeout(read->request, read->reply_deadline - member_.runtime().GetTime()),
          std::bind_front(&ForestRouter::HandleReply, this, read, attempt));
 }
 

@@ -22,8 +22,9 @@ class ForestRouter {
                SilenceDetector& silence_detector)
       : member_(member), published_view_(published_view), silence_detector_(silence_detector) {}
 
-  // Tries the replicas in turn until one answers or the read times out.
-  void Read(wire::ForestRequest request, Callback<ForestReply> callback);
+  // Tries the replicas in turn until one answers or the read times out. The gateway received the
+  // read at `arrival_time`.
+  void Read(wire::ForestRequest request, TimePoint arrival_time, Callback<ForestReply> callback);
   // Tries only `node`, once.
   void ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,
               Callback<ForestReply> callback);
@@ -36,7 +37,7 @@ class ForestRouter {
   struct PendingRead {
     wire::ForestRequest request;
     Callback<ForestReply> callback;  // Null once the read is complete.
-    TimePoint start_time;
+    TimePoint reply_deadline;
     TimePoint deadline;               // For the start of an attempt.
     std::vector<NodeId> tried_nodes;  // In the current round.
     std::optional<Error> error;       // The most informative so far.

@@ -214,6 +214,7 @@ void Gateway::ResolveMinVersion(std::optional<Version> min_version, Callback<Ver
 void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
                             Callback<QueryResults> callback) {
   ResolveMinVersion(min_version, [this, queries = std::move(queries),
+                                  arrival_time = runtime().GetTime(),
                                   callback = std::move(callback)](const Result<Version>& version) {
     if (!version) return callback(version.error());
     if (auto results = TryAnswerLocally(published_view_, queries, *version, runtime().GetTime())) {
@@ -222,7 +223,8 @@ void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> m
     wire::ForestRequest request;
     request.set_min_version(version->value);
     request.set_queries(EncodeQueries(queries));
-    router_.Read(std::move(request), MapResult<ForestReply>(callback, [](const ForestReply& reply) {
+    router_.Read(std::move(request), arrival_time,
+                 MapResult<ForestReply>(callback, [](const ForestReply& reply) {
                    return DecodeQueryResults(reply.message.query_reply());
                  }));
   });
@@ -231,26 +233,29 @@ void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> m
 void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
                              Callback<AnalysisResult> callback) {
   if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) min_version = no_ops->versions.last;
-  ResolveMinVersion(min_version, [this, query, callback](const Result<Version>& version) {
+  ResolveMinVersion(min_version, [this, query, arrival_time = runtime().GetTime(),
+                                  callback](const Result<Version>& version) {
     if (!version) return callback(version.error());
     wire::ForestRequest request;
     request.set_min_version(version->value);
     *request.mutable_analysis() = EncodeAnalysisQuery(query);
-    router_.Read(std::move(request), MapResult<ForestReply>(callback, [](const ForestReply& reply) {
+    router_.Read(std::move(request), arrival_time,
+                 MapResult<ForestReply>(callback, [](const ForestReply& reply) {
                    return DecodeAnalysisResult(reply.message.analysis_reply());
                  }));
   });
 }
 
 void Gateway::StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) {
-  ResolveMinVersion(
-      min_version, [this, callback = std::move(callback)](const Result<Version>& version) {
-        if (!version) return callback(version.error());
-        wire::ForestRequest request;
-        request.set_min_version(version->value);
-        request.mutable_export_cursor();
-        router_.Read(std::move(request), MapResult<ForestReply>(callback, DecodeExportPage));
-      });
+  ResolveMinVersion(min_version, [this, arrival_time = runtime().GetTime(),
+                                  callback = std::move(callback)](const Result<Version>& version) {
+    if (!version) return callback(version.error());
+    wire::ForestRequest request;
+    request.set_min_version(version->value);
+    request.mutable_export_cursor();
+    router_.Read(std::move(request), arrival_time,
+                 MapResult<ForestReply>(callback, DecodeExportPage));
+  });
 }
 
 void Gateway::ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) {
@@ -266,7 +271,8 @@ void Gateway::ReadChanges(Version from_version, Callback<std::vector<TreeChange>
   wire::ForestRequest request;
   request.set_min_version(std::max(from_version, from_version + 1).value);  // Without overflow.
   request.set_changes_from_version(from_version.value);
-  router_.Read(std::move(request), MapResult<ForestReply>(std::move(callback), DecodeChanges));
+  router_.Read(std::move(request), runtime().GetTime(),
+               MapResult<ForestReply>(std::move(callback), DecodeChanges));
 }
 
 void Gateway::GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) {
