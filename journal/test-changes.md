@@ -226,3 +226,11 @@ corrections are the reviewer's own, and none found a bug in the service.
 
 With the corrections, seeds 1 to 2,000 pass, as do seeds 1 to 300 with each of `--bulk`, `--resize` and `--old-disks`, and
 one checker run with six `pause_forests` faults.
+
+## Later changes
+
+| Change | Verdict |
+|---|---|
+| The checker finds a slot's replicas by `shard/slot-*.checkpoint` | Model-reviewed, independently of its writing: the pattern is that of `docs/formats.md`. It keeps the schedule within the fault model, and changes no assertion |
+| The checker gives a removed node running members as seeds | Reviewed likewise: `docs/resizing.md` requires this of every new node |
+| `SizingTest` expects 10 nodes of 4 GiB for 50M links, instead of 8 | The peak per link replica rose from 79 to 100 bytes, so 8 nodes have no room for a failed node's slots. A new assertion compares the plan with the measured peak |

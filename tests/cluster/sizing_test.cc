@@ -16,7 +16,10 @@ size_t CountNodes(const std::vector<NodeGroup>& groups) {
 }
 
 TEST(SizingTest, AgreesWithTheMeasuredClusters) {
-  EXPECT_EQ(CountNodes(SizeCluster({5'000'000, 50'000'000})), 8);
+  EXPECT_EQ(CountNodes(SizeCluster({5'000'000, 50'000'000})), 10);
+  // A shard node of this cluster peaked at 2.4 GB with three slots, and must fit a fourth.
+  const NodeGroup shard = SizeCluster({40'000'000, 408'000'000, 8, uint64_t{32} << 30, 64})[1];
+  EXPECT_GT(shard.memory_bytes * 9 / 10, uint64_t{2'400'000'000} * 4 / 3);
   const NodeGroup forest = SizeCluster({40'000'000, 400'000'000}).back();
   EXPECT_GT(forest.memory_bytes, uint64_t{10} << 30);
   EXPECT_LT(forest.memory_bytes, uint64_t{16} << 30);

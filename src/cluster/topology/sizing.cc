@@ -12,8 +12,6 @@ constexpr uint64_t kProcessMemoryBytes = 256 << 20;
 constexpr uint64_t kLogMemoryBytes = 256 << 20;
 // With slack for the history, and for the layers that accumulate under overload.
 constexpr uint64_t kPeakMemoryBytesPerSite = kMemoryBytesPerSite + 56;
-// Less than kMemoryBytesPerLink, because the replica of a failed node is the slack.
-constexpr uint64_t kPeakMemoryBytesPerLink = 80;
 // The checkpoint and its successor.
 constexpr uint64_t kDiskBytesPerSite = 2 * kCheckpointBytesPerSite;
 // Two of the longest checkpoint intervals, of 32 million updates each, and the reserve.
@@ -31,7 +29,7 @@ std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_coun
       const uint64_t used_bytes =
           kProcessMemoryBytes + roles.log * kLogMemoryBytes +
           roles.forest * request.site_count * kPeakMemoryBytesPerSite +
-          roles.shard * replica_count * slot_link_count * kPeakMemoryBytesPerLink;
+          roles.shard * replica_count * slot_link_count * kMemoryBytesPerLink;
       groups.push_back({roles, 0,
                         static_cast<uint64_t>(used_bytes / ClusterOptions().max_memory_utilization),
                         (roles.log ? kLogDiskBytes : LogOptions().min_free_disk_bytes) +
