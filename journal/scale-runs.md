@@ -56,3 +56,18 @@ checker's clients stalled for 0.5 s.
 - `hubs` and `middle-cuts` on `clusters` had a p99.9 of 352 and 369 ms, against 157 and 101 at 6d5f8f4. Both had a stall in
   their first 3 s, which followed the import. It was not traced, and may be a regression.
 - The curves from 8 to 64 nodes and the 1,000 machines were not repeated.
+
+## The full graph on 64 nodes of 8 cores (758bd78)
+
+The release had run on 58 machines of one core and 6 of four, and only with `metro` and `burst`: a p99.9 of 231 ms, 450,000 updates/s,
+a maximum of 949 ms with bursts and three killed nodes, and peaks of 79 bytes per link replica and 198 per site. The machines
+differ, so the two runs are no comparison of the code. [scaling.md](../docs/scaling.md#the-full-graph) has the new figures.
+
+- **The rehearsal misled.** With 10M sites on 21 nodes, slots of the same size drained 493,000 tree hits/s
+  ([shard-exchange.md](shard-exchange.md)). The full graph drained half of that. Planning took 1.0 µs per update instead of 0.33,
+  and the search itself was 46 ms of 1,130. The rehearsal had one cell and a quarter of the sites; neither cause was isolated.
+- 170,000/s was chosen as 70% of the drain rate. Its maximum lag of 571 ms leaves room, but no higher rate ran.
+- **The first 27 s after the import** had repeated lags of 340 to 870 ms, and the next 33 s none above 180. The cause was not traced.
+- At the planner's load, an epoch of 1,730 cuts made each shard examine about 9M links, so the stores chose the full scan. That
+  takes 12 ms of an epoch's 41, and 1.7 cores per shard node.
+- The peak of 100 bytes per link replica exceeded the 80 that `spantree plan` assumed. It now assumes 100.
