@@ -159,6 +159,18 @@ TEST(AnalysisTest, ReplyTimeoutIncludesTheWaitForTheLog) {
   EXPECT_EQ((scenario.world().GetTime() - start_time) / 100ms, 55);
 }
 
+TEST(AnalysisTest, GatewayRefusesAReadThatTimedOutDuringItsPause) {
+  Scenario scenario(MakeConfig());
+  const LinksQuery query = MakeTreeToleranceQuery(scenario);
+  const auto result = scenario.Await<AnalysisResult>([&](auto callback) {
+    scenario.client().AnswerAnalysis(kFirstShard, query, std::nullopt, std::move(callback));
+    scenario.GetMachine(kFirstShard).Pause();
+    scenario.world().Schedule(6s, [&] { scenario.GetMachine(kFirstShard).Resume(); });
+  });
+  ASSERT_EQ(GetErrorCode(result), wire::UNAVAILABLE);
+  EXPECT_EQ(result.error().message, "the read timed out while it waited for the log");
+}
+
 TEST(AnalysisTest, IsolatedNodeRefusesBeforeTheRoundTimeout) {
   Scenario scenario(MakeConfig());
   const LinksQuery query = MakeTreeToleranceQuery(scenario);

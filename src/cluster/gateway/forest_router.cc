@@ -43,6 +43,9 @@ bool EndsAfterOneRound(const wire::ForestRequest& request, const Error& error) {
 void ForestRouter::Read(wire::ForestRequest request, TimePoint arrival_time,
                         Callback<ForestReply> callback) {
   const TimePoint reply_deadline = arrival_time + kReplyTimeout;
+  if (member_.runtime().GetTime() >= reply_deadline) {
+    return callback(Error{wire::UNAVAILABLE, "the read timed out while it waited for the log"});
+  }
   const TimePoint deadline = std::min(
       member_.runtime().GetTime() + kReadTimeout + GetBatchAllowance(request), reply_deadline);
   TryNextForest(std::make_shared<PendingRead>(
