@@ -12,11 +12,14 @@ constexpr double kLazyCostDecayPerEpoch = 0.995;
 // Estimates from bench/shard.
 constexpr uint64_t kFullScanSetupNs = 50'000;
 constexpr uint64_t kFullScanNsPerLink = 4;
+// The scan's serial selection and the memory bandwidth limit the gain from further threads.
+constexpr size_t kMaxFullScanSpeedup = 8;
 // What a splice piece costs a lazy store, in merges, searches and indexing.
 constexpr uint64_t kLazyNsPerPiece = 1000;
 
 uint64_t EstimateFullScanNs(uint64_t link_count) {
-  return kFullScanSetupNs + kFullScanNsPerLink * link_count / GetComputeThreadCount();
+  const size_t speedup = std::min(GetComputeThreadCount(), kMaxFullScanSpeedup);
+  return kFullScanSetupNs + kFullScanNsPerLink * link_count / speedup;
 }
 
 }  // namespace

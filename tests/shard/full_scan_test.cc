@@ -87,5 +87,18 @@ TEST(IndexBudgetTest, PriceRegionsAbandonTheIndexAndMakeSmallSplicesEager) {
   EXPECT_FALSE(searching_policy.IsEager());
 }
 
+TEST(SearchPolicyTest, SmallEpochsKeepTheIndexOnManyThreads) {
+  constexpr uint64_t kSlotLinkCount = 2'000'000;
+  for (const size_t thread_count : {8, 32, 128}) {
+    SetComputeThreadCount(thread_count);
+    SearchPolicy policy;
+    for (int epoch = 0; epoch < 20; ++epoch) policy.RecordSplice(500, kSlotLinkCount);
+    EXPECT_FALSE(policy.IsEager()) << "thread_count=" << thread_count;
+    for (int epoch = 0; epoch < 20; ++epoch) policy.RecordSplice(5000, kSlotLinkCount);
+    EXPECT_TRUE(policy.IsEager()) << "thread_count=" << thread_count;
+  }
+  SetComputeThreadCount(1);
+}
+
 }  // namespace
 }  // namespace spantree
