@@ -9,6 +9,8 @@ namespace {
 
 namespace asio = boost::asio;
 
+constexpr size_t kMaxPendingRows = 8 * kMaxUpdatesPerRequest;
+constexpr size_t kMaxBulkRunWindow = 8;
 constexpr size_t kRepliesPerWindowStep = 8;
 
 class BulkWriter {
@@ -93,11 +95,14 @@ class BulkWriter {
     return batch.is_last ? BulkRole::kEnd : BulkRole::kContinuation;
   }
 
+  // Outside a run, a request is pending until its epoch commits, so the pending rows limit the size
+  // of epochs and with it the throughput.
   // A run is answered as fast as it is stored, and full load at once stalls nodes whose buffers are
   // not yet resident. So its window grows by one request per kRepliesPerWindowStep.
   size_t GetWindow() const {
-    if (!IsInBulkRun()) return options_.max_pending_requests;
-    return std::min(options_.max_pending_requests, 1 + success_count_ / kRepliesPerWindowStep);
+    if (!IsInBulkRun())
+      return std::min(kMaxPipelinedWrites, kMaxPendingRows / options_.rows_per_request);
+    return std::min(kMaxBulkRunWindow, 1 + success_count_ / kRepliesPerWindowStep);
   }
 
   void RecordSuccess(uint64_t last_row, VersionRange range) {

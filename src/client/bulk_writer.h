@@ -31,7 +31,6 @@ struct BulkWriteReport {
 
 struct BulkWriteOptions {
   size_t rows_per_request = kMaxUpdatesPerRequest;
-  size_t max_pending_requests = 8;
   // Rows that the caller has already taken from the reader. They are sent first.
   std::span<const Update> prefetched_rows;
   // The rows after this many are sent as a bulk run.

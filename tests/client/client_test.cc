@@ -292,6 +292,18 @@ TEST_F(ClientTest, BulkWriteStopsAtAMalformedRow) {
   EXPECT_TRUE(api.GetState().updates == std::vector(updates.begin(), updates.begin() + 200));
 }
 
+TEST_F(ClientTest, BulkWriteFillsTheSessionWindowWithSmallRequests) {
+  const std::vector<Update> updates = GenerateUpdates(10 * kMaxPipelinedWrites, 1);
+  api.Modify([](FakeApi::State& state) {
+    state.inject_error = [&state](std::string_view method) {
+      const bool fails = method == "Acknowledge" && state.updates.size() < 10 * kMaxPipelinedWrites;
+      return fails ? std::optional(Error{wire::OUTCOME_UNKNOWN}) : std::nullopt;
+    };
+  });
+  EXPECT_EQ(WriteRows(updates).stored_row_count, updates.size());
+  EXPECT_TRUE(api.GetState().updates == updates);
+}
+
 TEST_F(ClientTest, BulkWriteReportsExactlyTheStoredRows) {
   api.FailCalls("Write", wire::TOO_LARGE, 30);
   const BulkWriteReport report = WriteRows(GenerateUpdates(1'000, 1));
