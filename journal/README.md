@@ -42,6 +42,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 ## Log
 
 - [own-raft](own-raft.md): Why Raft is written here
+- [release-comparison](release-comparison.md): Two regressions against 0.1.0, and their causes
 - [acknowledgement-rule](acknowledgement-rule.md): Whether a write waits for its epoch
 - [backlog-limit](backlog-limit.md): How many updates may await their epoch
 - [slot-loads](slot-loads.md): Slot loads that restarted forever

@@ -54,7 +54,8 @@ The median lag of `metro` was higher with the epoch rule in all eight pairs. Tha
 | Lag p99.9 | 483, 627 | 401, 430 |
 | Acknowledgement p50 | 14, 13 | 165, 179 |
 
-The p99.9 of `metro` is still higher in five of six pairs. The cause is not known; it has to be measured again on idle machines.
+The p99.9 of `metro` is still higher in five of six pairs. The cause is not known. [On an idle machine](release-comparison.md) it was higher
+than the release's in two of three pairs, by less than the runs vary.
 
 ## The window of 32 requests
 

@@ -1,0 +1,61 @@
+# Timing against release 0.1.0
+
+## The problem
+
+The changes since the release had been timed on a loaded machine. There the median lag of `metro` seemed higher with
+[the epoch rule](acknowledgement-rule.md). The two series below use the commands and the idle 32-core machine of
+[performance.md](../docs/performance.md), and were verified. Times are ms, and CPU is % of a core per node.
+
+## The full scan on 32 threads
+
+| `metro`, first series | Lag p50 | Lag p99.9 | Read p99 | CPU |
+|---|---|---|---|---|
+| 0.1.0 | 6.9, 7.2, 7.1 | 29, 75, 80 | 2.5, 2.3, 2.3 | 129, 131, 130 |
+| 2f73038 | 18, 14, 9.2 | 57, 110, 65 | 11, 17, 7.6 | 456, 378, 372 |
+
+The virtual CPUs waited for the host for 139, 31 and 13 s in the rounds of 2f73038, and for at most 2.3 s in the release's.
+
+The epoch rule was a wrong guess. A profile had about half of the time in the full scan, although an epoch has only tens of
+cuts. The search policy divided the scan's cost by all 32 compute threads. The second series limited that divisor, in three
+builds of f861e99:
+
+| `metro`, second series | Lag p50 | Lag p99.9 | Read p99 | CPU | 1,000 links examined per cut |
+|---|---|---|---|---|---|
+| 0.1.0 | 7.0, 6.8, 6.8 | 31, 74, 69 | 3.0, 1.8, 1.8 | 130, 125, 120 | 3.2, 2.7, 2.9 |
+| 32, as before | 11, 13, 13 | 37, 95, 71 | 10, 9.6, 41 | 435, 432, 454 | 169, 169, 182 |
+| **8** | 7.0, 7.5, 7.2 | 24, 95, 77 | 3.8, 2.0, 1.6 | 144, 149, 137 | 5.8, 5.5, 2.8 |
+| 2 | 7.1, 7.4, 8.1 | 20, 86, 62 | 1.8, 10, 6.3 | 139, 148, 149 | 3.8, 5.5, 3.7 |
+
+The limit is 8, which is as good as 2 here, and changes nothing on the 8 threads for which [the policy](shard-full-scan.md)
+was tuned. So the epoch rule and all other changes together add at most 0.7 ms to the median.
+
+It does not help `tree-hits`, which still examines 29,000 to 39,000 links per cut, and whose read p99 was higher than in the
+first series. The limit of 2 was not tried on it.
+
+| `tree-hits`, limit 8 | Lag p50 | Lag p99.9 | Read p99 | CPU | 1,000 updates/s |
+|---|---|---|---|---|---|
+| The planner's load | 23, 23, 34 | 81, 117, 107 | 33, 37, 48 | 672, 705, 549 | 50 |
+| Overload | 453, 449, 2,294 | 627, 717, 4,473 | 86, 65, 143 | 707, 666, 337 | 536, 535, 252 |
+
+In the third round the virtual CPUs waited for 176 s, against 3 s in the others, and 81 write attempts of the overload timed out.
+No attempt failed in any other run of either series.
+
+## The window of `apply`
+
+These runs were on a shared 32-core machine and were not verified. Three nodes held `metro` with 1M sites, and the updates were
+those of `tree-hits`. Times are seconds.
+
+| Load average | Build | `apply`, 2M rows | `import --no-bulk`, 2M `random` links | `apply --batch-rows 1000`, 500,000 rows |
+|---|---|---|---|---|
+| 47 to 83 | 0.1.0 | 8.8, 11.6, 10.5 | 6.1, 6.4, 6.2 | 4.8, 4.9, 4.0 |
+| | 2f73038 | 7.5, 11.9, 9.3 | 6.1, 6.6, 6.9 | 12.2, 12.6, 10.4 |
+| 11 to 21 | 0.1.0 | 4.1, 4.0, 3.9 | 2.9, 2.5, 2.3 | 2.4, 1.7, 1.6 |
+| | f861e99 | 2.7, 2.6, 2.6 | 1.9, 1.7, 1.7 | 2.5, 2.6, 2.3 |
+| | With the limit of 8 and the larger window | 2.7, 2.5, 2.4 | 1.8, 1.7, 1.6 | 1.4, 1.3, 1.3 |
+
+The attempt timeout of 400 ms was another wrong guess: it grows with the request's size. Under the higher load the nodes counted
+20, 23 and 20 requests for the 20 batches of `apply`, against the release's 20, 21 and 20, with one `504` per additional request.
+2f73038 repeated no request of the other two commands, so the timeout stays.
+
+Small batches were slower: 8 requests were in flight, and each now waits for its epoch. The window is now 800,000 rows, which is
+8 requests of the default size, and at most the session's 32 requests. Its gain was not measured apart from the limit of 8.
