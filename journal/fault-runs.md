@@ -62,3 +62,12 @@ also ask whether the node has a leader. That is not built, since a change would 
 **Elections without a fault.** There were two while the full graph was imported, and one during the overload of
 `tree-hits` at 150,000 updates/s. A run of `middle-cuts` had a stall of 409 ms without an election; its cause is not known.
 In the 590 s run the leader exchanged cells every few seconds for a minute, so that choice is not stable on these machines.
+
+## Former members with old and empty disks
+
+Two runs on 64 one-core machines under the planner's load, at 2f73038 and 86a55a0. The checker passed both, and both trees were exact.
+Two log members were replaced, and then all machines lost power. The two former members returned with an intact and an empty disk, and two current
+ones with copies from before the change. These four, a majority of the former list, were partitioned from the rest.
+
+In the second run the partition healed 25 s after the power loss, and the longest write stall was 40 s. The checker confirmed that both old
+copies lacked acknowledged writes. During the recovery one shard node peaked at 125 bytes per link replica.

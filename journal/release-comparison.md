@@ -30,7 +30,7 @@ The limit is 8, which is as good as 2 here, and changes nothing on the 8 threads
 was tuned. So the epoch rule and all other changes together add at most 0.7 ms to the median.
 
 It does not help `tree-hits`, which still examines 29,000 to 39,000 links per cut, and whose read p99 was higher than in the
-first series. The limit of 2 was not tried on it.
+first series.
 
 | `tree-hits`, limit 8 | Lag p50 | Lag p99.9 | Read p99 | CPU | 1,000 updates/s |
 |---|---|---|---|---|---|
@@ -39,6 +39,14 @@ first series. The limit of 2 was not tried on it.
 
 In the third round the virtual CPUs waited for 176 s, against 3 s in the others, and 81 write attempts of the overload timed out.
 No attempt failed in any other run of either series.
+
+A third series compared the limits on `tree-hits` at the planner's load, at ddcede2. The limit of 2 halves the CPU time and the
+read p99, but raises the lag, which comes first. So 8 stays.
+
+| Limit | Lag p50 | Lag p99 | Lag p99.9 | Read p99 | CPU |
+|---|---|---|---|---|---|
+| 8 | 25, 24, 25 | 63, 83, 85 | 89, 113, 118 | 12, 15, 13 | 681, 669, 650 |
+| 2 | 32, 34, 32 | 103, 98, 99 | 122, 113, 122 | 7.9, 6.9, 6.3 | 333, 322, 322 |
 
 ## The window of `apply`
 

@@ -71,3 +71,19 @@ differ, so the two runs are no comparison of the code. [scaling.md](../docs/scal
 - At the planner's load, an epoch of 1,730 cuts made each shard examine about 9M links, so the stores chose the full scan. That
   takes 12 ms of an epoch's 41, and 1.7 cores per shard node.
 - The peak of 100 bytes per link replica exceeded the 80 that `spantree plan` assumed. It now assumes 100.
+
+## 5M sites on 64 nodes of one core (2f73038 and 86a55a0)
+
+Lags are p50, p99, p99.9 and maximum. The release's runs followed 30 s of other load; these began with `tree-hits` as soon as the import had ended.
+
+| | Release | 2f73038 | 86a55a0, 300 s |
+|---|---|---|---|
+| Import until healthy, s | 77 to 83 | 114 | 91 |
+| `tree-hits` | 128, 270, 440, 653 | 145, 766, 950, 974 (25 s) | 94, 223, 860, 1,113 |
+| `metro` | 44, 87, 112, 157 | 44, 90, 106, 118 (25 s) | 39, 81, 110, 151 |
+| `tree-burst`, maximum | | 4,024 | |
+| `tree-hits` in overload, updates/s | 124,000 | 156,000 | |
+
+**The first seconds decide the p99.9.** In the last run the followers elected another leader 2 s after the load began, 9 s after the import
+had been applied. It was no transfer of the leadership, and why the leader fell silent is not known. After the first 10 s the maximum was 299 ms.
+The leader also exchanged cells 26 times in those ten minutes, so that choice is still unstable.
