@@ -14,10 +14,11 @@
 
 namespace spantree {
 
-// Every failure is an InputError, also within a read of stream().
+// Every failure of the input is an InputError, also within a read of stream().
 class InputFile : private std::streambuf {
  public:
-  // The path "-" is standard input.
+  // The path "-" is standard input. The checksum of gzip data is at its end, so a compressed pipe
+  // is copied to an UnnamedFile, which makes it seekable.
   explicit InputFile(const std::string& path);
   ~InputFile() override;
 
@@ -40,6 +41,7 @@ class InputFile : private std::streambuf {
   size_t ReadUncompressed(char* output, size_t max_bytes);
   size_t ReadCompressed(char* output, size_t max_bytes);
   void RefillBuffer();
+  void ReplacePipeWithCopy();
 
   FileDescriptor descriptor_;
   std::optional<uint64_t> byte_count_;

@@ -32,9 +32,13 @@ SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolve
 }
 
 Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::string json) {
-  const auto names = co_await FetchSiteNames(connection, FindNamedSites(json));
+  const bool is_bulk = json.size() >= kMinBulkBodyBytes;
+  auto ids = co_await connection.RunWork<std::vector<SiteId>>(is_bulk,
+                                                              [&] { return FindNamedSites(json); });
+  if (ids->empty()) co_return json;
+  const auto names = co_await FetchSiteNames(connection, std::move(*ids));
   if (!names) co_return names.error();
-  co_return co_await connection.RunWork<std::string>(json.size() >= kMinBulkBodyBytes,
+  co_return co_await connection.RunWork<std::string>(is_bulk,
                                                      [&] { return InsertSiteNames(json, *names); });
 }
 

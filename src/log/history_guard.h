@@ -2,8 +2,9 @@
 // log of another history, and decides whether a recovery election may proceed. Single-threaded.
 #pragma once
 
-#include "log/raft.h"
+#include "log/recovery_authority.h"
 #include "log/witness.h"
+#include "raft/raft.h"
 
 namespace spantree {
 
@@ -23,7 +24,7 @@ class HistoryGuard {
   // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
   // As RaftConfig::review_recovery.
-  RecoveryReview ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
+  RecoveryReview ReviewRecovery(const RaftLog& log, uint64_t boots_hash, Term term);
   // Returns what the election waits for and the remedy. Empty if that is unknown.
   std::string DescribeWait(const Raft& raft) const;
 

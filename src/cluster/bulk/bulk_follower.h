@@ -8,6 +8,7 @@
 #include "cluster/bulk/bulk_committer.h"
 #include "cluster/bulk/bulk_feed.h"
 #include "cluster/bulk/bulk_run.h"
+#include "cluster/bulk/staging_relay.h"
 
 namespace spantree {
 
@@ -32,8 +33,12 @@ class BulkFollower {
 
   // Of the active run's tree, or 0.
   uint64_t GetSiteCount() const { return active_ ? active_->run.site_count() : 0; }
-  wire::RunUpdatesReply GetRunUpdates(const wire::RunUpdatesRequest& request,
-                                      Version history_version) const;
+
+  // Tells a shard node to stage the run that awaits its epoch, if there is one.
+  void AnnounceRun(const ForestView& view, Address shard) const;
+  void HandleStagingRequest(const Caller& caller, const wire::StagingRequest& request);
+  void HandleRunUpdatesRequest(const Caller& caller, const wire::RunUpdatesRequest& request,
+                               Version history_version);
 
  private:
   struct ActiveRun {
@@ -41,7 +46,7 @@ class BulkFollower {
 
     BulkRun run;
     BulkFeed feed;
-    BulkCommitter committer;
+    std::optional<BulkCommitter> committer;
   };
 
   void FilterUpdates(Version history_version, std::vector<UpdateRecord>& updates);
@@ -51,8 +56,11 @@ class BulkFollower {
   bool PrepareForest(const ForestView& view, const DeltaRecord& delta);
   void AdvanceRun(const std::shared_ptr<const ForestView>& view, const LogBounds& bounds);
   void AbandonRun();
+  Result<wire::RunUpdatesReply> GetRunUpdates(const wire::RunUpdatesRequest& request,
+                                              Version history_version) const;
 
   Member& member_;
+  StagingRelay staging_relay_;
   std::optional<ActiveRun> active_;
   std::optional<Version> abandoned_base_version_;  // Ordinary epochs take that run.
   // The history ends with writes of a run, which the log admitted without a backlog limit.

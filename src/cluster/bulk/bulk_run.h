@@ -24,7 +24,8 @@ class BulkRun {
   uint64_t site_count() const { return site_count_; }
   bool HasIdleTimeoutExpired() const;
 
-  // The queue holds up to one batch, so that reading continues during a merge.
+  // In puts. The queue holds at least one batch, so that reading continues during a merge.
+  uint64_t GetMaxQueueSize() const;
   bool NeedsRecords() const;
   // True if the record that follows version() belongs to the run.
   bool IncludesRecord(const UpdateRecord& record) const;
