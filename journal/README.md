@@ -8,11 +8,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [algorithm-choice](algorithm-choice.md): Why epochs, certificates and a replicated forest
 - [epoch-protocol](epoch-protocol.md): The messages between coordinator, cells and shards
 - [epoch-pipeline](epoch-pipeline.md): Overlapping and shortening the stages
-- [speculative-epochs](speculative-epochs.md): The protocol as a state machine, epochs on uncommitted deltas, and adaptive hedges
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
-- [epoch-roofline](epoch-roofline.md): The roofline of an epoch
-- [earlier-figures](earlier-figures.md): Figures from before the second design was complete
-- [early-stall](early-stall.md): The stall in the first seconds of load
 - [large-epochs](large-epochs.md): The rate at which a backlog drains
 - [shard-exchange](shard-exchange.md): Broadcasts and Borůvka steps among the shards
 - [bursts](bursts.md): Classification, the order of a shard's work, and the epoch limit
@@ -22,9 +18,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [write-failover](write-failover.md): The lag after a node's silent death
 - [idle-latency](idle-latency.md): One update in an idle cluster
 - [read-leases](read-leases.md): How a replica that is behind stops answering
-- [what-if](what-if.md): Scenarios as uncommitted attempts, the tree of relays, and swaps in the feed
 - [slot-queries](slot-queries.md): Link details, tolerances and no-ops at one version
-- [query-service](query-service.md): Reads on their own service, and link exports
 - [cost-key](cost-key.md): An exact decimal cost in 64 bits
 
 ## Forest
@@ -48,11 +42,9 @@ describes the code of its time; [docs/](../docs) describes the current product.
 ## Log
 
 - [own-raft](own-raft.md): Why Raft is written here
-- [log-dissemination](log-dissemination.md): Taking payloads off the leader, and the log's roofline
 - [release-comparison](release-comparison.md): Two regressions against 0.1.0, and their causes
 - [acknowledgement-rule](acknowledgement-rule.md): Whether a write waits for its epoch
 - [backlog-limit](backlog-limit.md): How many updates may await their epoch
-- [slot-resizing](slot-resizing.md): Slots that split and merge under load
 - [slot-loads](slot-loads.md): Slot loads that restarted forever
 - [rejoining](rejoining.md): Members that return with an old or empty disk
 - [one-history](one-history.md): Timelines, witnesses and the census against a second history
@@ -68,15 +60,12 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 - [membership](membership.md): Seeds, joining and resizing
 - [large-clusters](large-clusters.md): Few peers per node, up to 1,000 nodes
-- [default-roles](default-roles.md): The roles on 8-core nodes, and sizing for a rate
-- [self-healing](self-healing.md): Timeouts across leaders, replicas that never catch up, and the scrub
 - [recovery-and-placement](recovery-and-placement.md): Recovery, truncation and replacement of replicas
 - [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
 - [backup](backup.md): Backup and restore without reusing a version
 - [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
-- [failure-monitor](failure-monitor.md): One failure monitor, relays around partial partitions, and one balancer
 
 ## Runtime and network
 
@@ -99,7 +88,6 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [bulk-import](bulk-import.md): A large import in one epoch
 - [import-phases](import-phases.md): The time of a bulk import before and after it stores rows
 - [full-size-import](full-size-import.md): Importing and verifying 400M links
-- [import-pipeline](import-pipeline.md): One sort per slot load, shared labels, and merges on all cores
 
 ## Operation
 

@@ -21,7 +21,6 @@ class BackupClient {
   explicit BackupClient(const ClientOptions& options) : client_(io_context_, options) {}
 
   wire::BackupReply Call(const wire::BackupRequest& request);
-  wire::BackupReply::Layout FetchLayout();
   boost::json::object FetchObject(const std::string& method, const std::string& target);
 
   boost::asio::io_context& io_context() { return io_context_; }

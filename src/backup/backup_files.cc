@@ -40,7 +40,7 @@ wire::LostVersions ParseLostVersions(const boost::json::array& ranges) {
 
 }  // namespace
 
-std::string GetBackupSlotName(uint32_t slot) { return fmt::format("slot-{}", slot); }
+std::string GetBackupSlotName(Slot slot) { return fmt::format("slot-{}", slot); }
 
 uint64_t CombineChecksums(std::span<const uint64_t> checksums) {
   return ComputeChecksum(AsBytes(checksums));

@@ -13,7 +13,7 @@ namespace spantree {
 
 inline constexpr const char* kBackupUpdatesName = "updates";
 inline constexpr const char* kBackupSiteNamesName = "site-names";
-std::string GetBackupSlotName(uint32_t slot);
+std::string GetBackupSlotName(Slot slot);
 
 struct BackupManifest {
   Version GetVersion() const { return Version(tree.at("version").to_number<uint64_t>()); }

@@ -6,18 +6,18 @@
 
 namespace spantree {
 
-void SiteNameClient::AddNewNames(const SiteNameTable& names, bool needs_check) {
+void SiteNameClient::CheckNewNames(const SiteNameTable& names) {
   boost::json::array sites;
   for (const std::string_view name :
-       SplitSiteNames(std::string_view(names.lines()).substr(added_byte_count_))) {
-    if (needs_check) sites.emplace_back(boost::json::object{{"name", name}});
+       SplitSiteNames(std::string_view(names.lines()).substr(checked_byte_count_))) {
+    sites.emplace_back(boost::json::object{{"name", name}});
     unsent_ids_.insert(HashSiteName(name));
   }
-  added_byte_count_ = names.lines().size();
   if (sites.empty()) return;
   // A SiteNameCollector has already checked for suspect names.
   command_.SendRequest("POST", "/v1/sites/add?dry_run=true&literal_names=true",
                        R"({"sites":)" + serialize(sites) + "}");
+  checked_byte_count_ = names.lines().size();
 }
 
 std::string SiteNameClient::TakeUnsentNames(const SiteNameTable& names,

@@ -18,23 +18,15 @@ class SiteNameClient {
   explicit SiteNameClient(const ClientOptions& options, bool fetches_names = true)
       : command_(options), fetches_names_(fetches_names) {}
 
-  // Adds the names that `names` has gained since the last call. With `needs_check` it throws unless
-  // the cluster could store them.
-  void AddNewNames(const SiteNameTable& names, bool needs_check);
-  // Returns the lines of the added names that `rows` use, and that no earlier call has returned.
+  // Throws unless the cluster could store the names that `names` has gained since the last call.
+  void CheckNewNames(const SiteNameTable& names);
+  // Returns the lines of the checked names that `rows` use, and that no earlier call has returned.
   std::string TakeUnsentNames(const SiteNameTable& names, std::span<const Update> rows);
   // The result has at least the stored names of `ids`.
   const SiteNameTable& FetchNames(std::vector<SiteId> ids);
-  const SiteNameTable& FetchNamesOfChange(const TreeChange& change) {
-    FetchNames(FindNamedSites(change.removed));
-    return FetchNames(FindNamedSites(change.added));
-  }
   const SiteNameTable& FetchAllNames();
   const SiteNameTable& FetchAllNamesOnce() {
     return std::exchange(has_fetched_all_, true) ? fetched_names_ : FetchAllNames();
-  }
-  bool IsStoredName(std::string_view name) {
-    return FetchAllNamesOnce().FindName(HashSiteName(name)) == name;
   }
   // `text` is an id or a stored name.
   SiteId ResolveSite(std::string_view field_name, std::string_view text);
@@ -51,7 +43,7 @@ class SiteNameClient {
   bool fetches_names_;
   bool has_fetched_all_ = false;
   SiteNameTable fetched_names_;
-  size_t added_byte_count_ = 0;
+  size_t checked_byte_count_ = 0;
   boost::unordered_flat_set<SiteId> unsent_ids_;
 };
 

@@ -1,7 +1,6 @@
-// `spantree export`, `spantree links` and `spantree watch`.
-#include "cli/change_text.h"
+// `spantree export` and `spantree watch`.
 #include "cli/commands.h"
-#include "cli/site_list.h"
+#include "cli/site_name_client.h"
 #include "format/csv_writer.h"
 #include "format/geojson.h"
 #include "format/input_file.h"
@@ -16,13 +15,12 @@ struct ExportFlags {
   std::string column_mapping;
   std::string encoding;
   bool prints_site_ids = false;
-  bool exports_graph = false;
 };
 
-// Formats links part by part.
-class ExportFormatter {
+// Formats a tree part by part.
+class TreeFormatter {
  public:
-  ExportFormatter(const ExportFlags& flags, bool is_json)
+  TreeFormatter(const ExportFlags& flags, bool is_json)
       : is_json_(is_json || !flags.sites_path.empty()) {
     if (!flags.format.empty() && (flags.format == "geojson") == flags.sites_path.empty()) {
       throw InputError("--format geojson needs --sites FILE, and no other format accepts it");
@@ -66,11 +64,6 @@ class ExportFormatter {
                unlocated_count_, first_unlocated_row_);
   }
 
-  // Ends the output so that no program takes it for a whole export.
-  void PrintFailure() const {
-    if (link_count_ > 0 && !is_json_) WriteOutput("error: the export is incomplete\n");
-  }
-
   uint64_t link_count() const { return link_count_; }
 
  private:
@@ -82,10 +75,8 @@ class ExportFormatter {
   std::string first_unlocated_row_;
 };
 
-// Without `selection`, it prints the tree.
-void PrintExport(ClientCommand& command, const ExportFlags& flags,
-                 const std::optional<LinkSelection>& selection) {
-  ExportFormatter formatter(flags, command.is_json());
+void ExportTree(ClientCommand& command, const ExportFlags& flags) {
+  TreeFormatter formatter(flags, command.is_json());
   SiteNameClient names(command.options());
   ProgressReporter progress("exporting");
   const auto print_links = [&](std::span<const Link> links) {
@@ -94,14 +85,8 @@ void PrintExport(ClientCommand& command, const ExportFlags& flags,
     WriteOutput(formatter.FormatLinks(links, names.fetched_names()));
     progress.ReportRows(formatter.link_count());
   };
-  formatter.PrintEnd(command.Await<Version>([&](const Callback<Version>& callback) {
-    const auto finish_export = [&formatter, callback](const Result<Version>& version) {
-      if (!version) formatter.PrintFailure();
-      callback(version);
-    };
-    if (selection) return command.client().ExportLinks(*selection, print_links, finish_export);
-    command.client().Export(print_links, finish_export);
-  }));
+  formatter.PrintEnd(command.Await<Version>(
+      [&](const auto& callback) { command.client().Export(print_links, callback); }));
 }
 
 struct WatchFlags {
@@ -111,10 +96,15 @@ struct WatchFlags {
 };
 
 std::string DescribeChange(const TreeChange& change, SiteNameClient& names) {
-  const ChangeKinds kinds = SplitByKind(change);
-  return fmt::format("version {} to {}: total_cost {} ({})\n{}", change.from_version,
-                     change.version, change.total_cost.ToString(), FormatChangeCounts(kinds),
-                     FormatChangeLines(kinds, names.FetchNamesOfChange(change)));
+  std::string text = fmt::format("version {} to {}: total_cost {}\n", change.from_version,
+                                 change.version, change.total_cost.ToString());
+  const auto append_links = [&](std::string_view prefix, const std::vector<Link>& links) {
+    const SiteNameTable& table = names.FetchNames(FindNamedSites(links));
+    for (const Link& link : links) AppendNamedCsvRows({&link, 1}, table, text.append(prefix));
+  };
+  append_links("- ", change.removed);
+  append_links("+ ", change.added);
+  return text;
 }
 
 // A node accepts a watch from any future version, which would hide a mistyped one.
@@ -144,7 +134,11 @@ void WatchTree(ClientCommand& command, const WatchFlags& flags) {
       [&](const auto& callback) { command.client().Watch(from_version, print_change, callback); });
 }
 
-void AddExportOptions(CLI::App& command, ExportFlags* flags) {
+void AddExportCommand(CLI::App& app) {
+  const auto flags = std::make_shared<ExportFlags>();
+  CLI::App& command = *AddClientCommand(
+      app, "export", "Print the tree as graph.csv or GeoJSON", std::chrono::seconds(10),
+      [flags](ClientCommand& client) { ExportTree(client, *flags); });
   AddMinVersionOption(command);
   command.add_option("--format", flags->format, "By default csv, or geojson with --sites")
       ->check(CLI::IsMember({"csv", "geojson"}));
@@ -156,35 +150,6 @@ void AddExportOptions(CLI::App& command, ExportFlags* flags) {
   command.add_option("--encoding", flags->encoding, "The encoding of the sites file")
       ->needs("--sites");
   command.add_flag("--site-ids", flags->prints_site_ids, kSiteIdsDescription);
-}
-
-void AddExportCommand(CLI::App& app) {
-  const auto flags = std::make_shared<ExportFlags>();
-  CLI::App& command = *AddClientCommand(
-      app, "export", "Print the tree or the whole graph as graph.csv or GeoJSON",
-      std::chrono::seconds(10), [flags](ClientCommand& client) {
-        PrintExport(client, *flags,
-                    flags->exports_graph ? std::optional(LinkSelection()) : std::nullopt);
-      });
-  command.add_flag("--graph", flags->exports_graph, "Print all links instead of the tree's");
-  AddExportOptions(command, flags.get());
-}
-
-void AddLinksCommand(CLI::App& app) {
-  const auto flags = std::make_shared<ExportFlags>();
-  const auto site_list = std::make_shared<SiteListFlags>();
-  CLI::App& command = *AddClientCommand(
-      app, "links", "Print all links of some sites as graph.csv or GeoJSON",
-      std::chrono::seconds(10), [flags, site_list](ClientCommand& client) {
-        SiteNameClient names(client.options());
-        PrintExport(client, *flags, LinkSelection{ResolveSiteList(*site_list, names)});
-      });
-  command.add_option("site", site_list->sites)->type_name("ID|NAME");
-  command.add_option("--file", site_list->path,
-                     "A file with one site per line, or - for standard input");
-  command.add_option("--file-encoding", site_list->encoding, "The encoding of that file")
-      ->needs("--file");
-  AddExportOptions(command, flags.get());
 }
 
 void AddWatchCommand(CLI::App& app) {
@@ -203,7 +168,6 @@ void AddWatchCommand(CLI::App& app) {
 
 void AddStreamCommands(CLI::App& app) {
   AddExportCommand(app);
-  AddLinksCommand(app);
   AddWatchCommand(app);
 }
 

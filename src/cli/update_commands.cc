@@ -1,9 +1,6 @@
 // `spantree import` and `spantree apply`. They differ only in name: the header selects the format.
-// `spantree what-if` reads the same inputs.
 #include "cli/commands.h"
 #include "cli/file_import.h"
-#include "cli/site_name_client.h"
-#include "cli/what_if_command.h"
 
 namespace spantree {
 namespace {
@@ -11,9 +8,7 @@ namespace {
 // Between two bulk runs, requests fail until the forest is rebuilt and the slots have reloaded.
 constexpr std::chrono::seconds kDefaultTimeout(600);
 
-void AddInputOptions(CLI::App& command, ImportOptions& options) {
-  command.add_option("file", options.path, "The CSV file, plain or gzip, or - for standard input")
-      ->required();
+void AddFormatOptions(CLI::App& command, ImportOptions& options) {
   command
       .add_option("--columns", options.csv.layout.column_mapping,
                   "The titles of op, link_id, site_a, site_b or cost, as in 'cost=Length km'")
@@ -76,20 +71,10 @@ void AddUpdateCommand(CLI::App& app, const std::string& name, const std::string&
   CLI::App& command =
       *AddClientCommand(app, name, description, kDefaultTimeout,
                         [options](ClientCommand& command) { ImportFile(command, *options); });
-  AddInputOptions(command, *options);
+  command.add_option("file", options->path, "The CSV file, plain or gzip, or - for standard input")
+      ->required();
+  AddFormatOptions(command, *options);
   AddTransferOptions(command, *options);
-}
-
-void AddWhatIfCommand(CLI::App& app) {
-  const auto options = std::make_shared<ImportOptions>();
-  const auto prints_site_ids = std::make_shared<bool>();
-  CLI::App& command = *AddClientCommand(
-      app, "what-if", "Print how an updates.csv would change the tree, and store nothing",
-      std::chrono::seconds(60),
-      [=](ClientCommand& client) { PrintWhatIf(client, *options, *prints_site_ids); });
-  AddInputOptions(command, *options);
-  AddMinVersionOption(command);
-  command.add_flag("--site-ids", *prints_site_ids, kSiteIdsDescription);
 }
 
 }  // namespace
@@ -97,7 +82,6 @@ void AddWhatIfCommand(CLI::App& app) {
 void AddUpdateCommands(CLI::App& app) {
   AddUpdateCommand(app, "import", "Store the links of a graph.csv and wait until they are visible");
   AddUpdateCommand(app, "apply", "Apply an updates.csv and wait until it is visible");
-  AddWhatIfCommand(app);
 }
 
 }  // namespace spantree

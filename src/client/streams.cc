@@ -2,7 +2,6 @@
 
 #include "format/csv_reader.h"
 #include "format/csv_writer.h"
-#include "format/json_analysis.h"
 #include "format/json_responses.h"
 #include "graph/check.h"
 
@@ -11,8 +10,6 @@ namespace {
 
 // The server sends a watch a heartbeat about every 0.5 s.
 constexpr Duration kStreamTimeout = std::chrono::seconds(2);
-// It exceeds the time for which a node waits for the slots.
-constexpr Duration kLinkExportStartTimeout = std::chrono::seconds(6);
 constexpr Duration kExportPageTimeout = std::chrono::seconds(30);
 
 // Removes and returns the complete lines of `text`, whose first `searched_bytes` have no newline.
@@ -119,23 +116,12 @@ class ChangeFeed {
 }  // namespace
 
 boost::asio::awaitable<Result<Version>> StreamExport(
-    Transport& transport, std::optional<LinkSelection> selection,
-    std::function<void(std::span<const Link>)> on_links) {
+    Transport& transport, std::function<void(std::span<const Link>)> on_links) {
   size_t searched_bytes = 0;
   bool has_header = false;
   bool has_links = false;
-  HttpRequest request{.target = selection ? "/v1/links" : "/v1/tree/links",
+  HttpRequest request{.target = "/v1/tree/links" + FormatFloorParameter(transport, "?"),
                       .body_timeout = kExportPageTimeout};
-  std::string body;
-  if (selection && selection->sites) {
-    if (selection->sites->size() > kMaxSitesPerQuery)
-      co_return Error{wire::TOO_LARGE, DescribeSiteLimit()};
-    request.method = "POST";
-    request.target = "/v1/sites/links";
-    request.content_type = "application/json";
-    request.body = body = FormatSites(*selection->sites);
-  }
-  request.target += FormatFloorParameter(transport, "?");
   request.consume_body = [&](HttpResponse& response) {
     transport.RaiseVersionFloor(GetStreamVersion(response));
     std::string lines = TakeCompleteLines(response.body, searched_bytes);
@@ -153,8 +139,7 @@ boost::asio::awaitable<Result<Version>> StreamExport(
     has_header = false;
     return !has_links;
   };
-  const auto response = co_await transport.SendWithRetries(
-      request, selection ? kLinkExportStartTimeout : kStreamTimeout, can_retry);
+  const auto response = co_await transport.SendWithRetries(request, kStreamTimeout, can_retry);
   if (response) co_return GetStreamVersion(*response);
   if (!has_links) co_return response.error();
   co_return Error{response.error().code, "the export is incomplete: " + response.error().message};

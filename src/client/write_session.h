@@ -36,8 +36,6 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     size_t name_bytes = 0;  // At the end of `body`.
     State state = State::kWaiting;
     bool may_be_applied = false;
-    // Between two bulk runs, repeating the later writes would send at full rate for seconds.
-    bool awaits_next_run = false;
   };
 
   struct Failure {

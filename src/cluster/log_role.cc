@@ -1,5 +1,6 @@
 #include "cluster/log_role.h"
 
+#include "cluster/control/connectivity_monitor.h"
 #include "cluster/control/controller.h"
 #include "cluster/history/census.h"
 #include "cluster/member/member.h"
@@ -14,7 +15,7 @@ std::vector<Address> GetLogClients(const wire::Placement& placement,
                                    const ClusterOptions& options) {
   std::vector<Address> clients;
   for (const wire::NodeInfo& node : placement.nodes()) {
-    if (!IsChildOfLog(placement, options, node.id())) continue;
+    if (IsLargeCluster(placement, options) && !IsHub(placement, node.id())) continue;
     for (const ServiceKind kind : kServiceKinds) {
       if (kind == ServiceKind::kLog || !IsServiceActive(placement, {node.id(), kind})) continue;
       clients.push_back({node.id(), kind});
@@ -27,7 +28,6 @@ LogOptions GetLogOptions(const ClusterOptions& options, const NodeRoles& roles) 
   LogOptions log = options.log;
   if (roles.shard || roles.forest) log.checkpoint_bytes_per_bulk_put = 3 * sizeof(Link);
   log.min_backlog_limit_updates = options.min_backlog_limit_epochs * options.max_epoch_updates;
-  log.scrub_interval = options.checkpoint_interval;
   return log;
 }
 
@@ -38,13 +38,13 @@ class LogRole : public Service {
   LogRole(Runtime& runtime, NodeContext& context)
       : rpc_(runtime),
         census_(rpc_, context),
-        log_(rpc_, context.failure_monitor, context.witness, census_,
-             context.map.GetPlacement()->log_members(),
+        log_(rpc_, context.witness, census_, context.map.GetPlacement()->log_members(),
              GetLogClients(*context.map.GetPlacement(), context.options),
              GetLogOptions(context.options, GetRoles(*FindNode(*context.map.GetPlacement(),
                                                                runtime.GetAddress().node)))),
         reconciler_(rpc_, log_, context),
-        controller_(rpc_, log_, context, reconciler_) {
+        controller_(rpc_, log_, context, reconciler_),
+        connectivity_monitor_(rpc_, log_, context) {
     PollMap(context);
   }
 
@@ -60,6 +60,8 @@ class LogRole : public Service {
       ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
     } else if (message.cluster().has_membership()) {
       reconciler_.HandleMessage(caller, message.cluster().membership());
+    } else if (message.cluster().has_connectivity_survey()) {
+      connectivity_monitor_.HandleSurvey(caller, message.cluster().connectivity_survey());
     } else if (message.has_cluster()) {
       controller_.HandleMessage(caller, *message.mutable_cluster());
     }
@@ -90,6 +92,7 @@ class LogRole : public Service {
   LogService log_;
   Reconciler reconciler_;
   Controller controller_;
+  ConnectivityMonitor connectivity_monitor_;
 };
 
 LogRoleStarter::LogRoleStarter(Runtime& runtime, NodeContext& context)

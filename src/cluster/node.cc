@@ -4,7 +4,6 @@
 #include "cluster/gateway/gateway.h"
 #include "cluster/history/fenced_service.h"
 #include "cluster/log_role.h"
-#include "cluster/query/query_service.h"
 #include "cluster/slot/shard_service.h"
 
 namespace spantree {
@@ -18,26 +17,21 @@ NodeContext CreateContext(const ClusterOptions& options, wire::JoinRequest ident
           membership.is_founder,
           membership.checkpoint_version,
           ClusterMap(std::move(membership.placement)),
-          Witness(std::move(membership.history), membership.is_confirmed),
-          FailureMonitor(membership.node, options.timeouts)};
+          Witness(std::move(membership.history), membership.is_confirmed)};
 }
 
 }  // namespace
 
 Node::Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership)
     : context_(CreateContext(options, std::move(identity), std::move(membership))),
-      published_view_(std::make_unique<PublishedView>(context_.witness)),
-      snapshot_orders_(std::make_unique<SnapshotOrders>()) {}
+      published_view_(std::make_unique<PublishedView>(context_.witness)) {}
 
 Node::~Node() = default;
 
 std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
   const ServiceKind kind = runtime.GetAddress().service;
-  if (kind == ServiceKind::kMonitor) return context_.failure_monitor.CreateService(runtime);
-  const bool holds_replicas =
-      kind == ServiceKind::kForest || kind == ServiceKind::kShard || kind == ServiceKind::kQuery;
-  return std::make_unique<FencedService>(runtime, context_.witness, context_.failure_monitor,
-                                         context_.status, holds_replicas,
+  const bool holds_replicas = kind == ServiceKind::kForest || kind == ServiceKind::kShard;
+  return std::make_unique<FencedService>(runtime, context_.witness, holds_replicas,
                                          std::bind_front(&Node::CreateUnfencedService, this));
 }
 
@@ -52,11 +46,8 @@ std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t 
       published_view_->StartGeneration(generation);
       return std::make_unique<ForestService>(runtime, context_, *published_view_);
     case ServiceKind::kShard:
-      return std::make_unique<ShardService>(runtime, context_, *snapshot_orders_);
-    case ServiceKind::kQuery:
-      return std::make_unique<QueryService>(runtime, context_, *published_view_, *snapshot_orders_);
+      return std::make_unique<ShardService>(runtime, context_);
     case ServiceKind::kGateway:
-    case ServiceKind::kMonitor:
       break;
   }
   auto gateway = std::make_unique<Gateway>(runtime, context_, *published_view_);

@@ -2,11 +2,9 @@
 // field are dropped. The delimiter ' ' stands for any run of spaces and tabs.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <forward_list>
 #include <istream>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -59,8 +57,6 @@ class CsvTokenizer {
   uint64_t consumed_bytes() const { return loaded_bytes_ - unread_.size(); }
 
  private:
-  using Buffer = std::array<char, 4 * kMaxRecordBytes>;
-
   void RefillBuffer();
   void StartInput(std::string_view encoding);
   std::string_view ReadQuotedField(const char*& cursor, const char* end);
@@ -69,7 +65,7 @@ class CsvTokenizer {
   std::istream* input_ = nullptr;
   std::optional<TextDecoder> decoder_;
   bool has_unbuffered_input_ = false;
-  std::unique_ptr<Buffer> buffer_;  // Uninitialized, so that a short input touches few pages.
+  std::string buffer_;
   std::string_view unread_;
   std::string_view record_text_;  // Including the line terminator.
   uint64_t loaded_bytes_ = 0;

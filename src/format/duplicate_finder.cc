@@ -1,21 +1,30 @@
 #include "format/duplicate_finder.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <system_error>
 
-#include "graph/array_codec.h"
 #include "graph/parallel_for.h"
 
 namespace spantree {
 namespace {
 
-// Fewer do not repay starting a thread.
-constexpr uint64_t kMinIdsPerThread = 1 << 16;
+const char* GetTemporaryDirectory() {
+  const char* const directory = std::getenv("TMPDIR");
+  return directory == nullptr ? P_tmpdir : directory;
+}
+
+[[noreturn]] void ThrowFileError(int error_number) {
+  throw std::system_error(error_number, std::generic_category(),
+                          fmt::format("cannot keep the link ids in a temporary file in TMPDIR={}",
+                                      GetTemporaryDirectory()));
+}
 
 }  // namespace
 
 void DuplicateFinder::AddIds(std::span<const LinkId> ids) {
-  id_count_ += ids.size();
   for (const LinkId id : ids) {
     Partition& partition = partitions_[MixBits(id.value) >> (64 - kPartitionBits)];
     partition.ids.push_back(id);
@@ -24,15 +33,20 @@ void DuplicateFinder::AddIds(std::span<const LinkId> ids) {
 }
 
 void DuplicateFinder::SpillBlock(Partition& partition) {
-  if (!file_) file_.emplace("the link ids");
-  partition.block_offsets.push_back(file_->byte_count());
-  file_->AppendBytes(AsBytes(partition.ids));
+  if (!file_) {
+    file_.emplace(open(GetTemporaryDirectory(), O_TMPFILE | O_RDWR, 0600));
+    if (file_->get() < 0) ThrowFileError(errno);
+  }
+  const auto block_bytes = static_cast<ssize_t>(ids_per_block_ * sizeof(LinkId));
+  const ssize_t written_bytes = write(file_->get(), partition.ids.data(), block_bytes);
+  if (written_bytes != block_bytes) ThrowFileError(written_bytes < 0 ? errno : ENOSPC);
+  partition.block_offsets.push_back(std::exchange(file_bytes_, file_bytes_ + block_bytes));
   partition.ids.clear();
 }
 
 std::optional<LinkId> DuplicateFinder::FindDuplicate(size_t thread_count) const {
   std::vector<std::optional<LinkId>> duplicates(partitions_.size());
-  RunInParallel(partitions_.size(), std::min(thread_count, id_count_ / kMinIdsPerThread),
+  RunInParallel(partitions_.size(), thread_count,
                 [&](size_t index) { duplicates[index] = SearchPartition(partitions_[index]); });
   return std::ranges::max(duplicates);
 }
@@ -47,7 +61,9 @@ std::optional<LinkId> DuplicateFinder::SearchPartition(const Partition& partitio
     }
     if (offset == partition.block_offsets.end()) return std::nullopt;
     block.resize(ids_per_block_);
-    file_->ReadBytes(*offset, std::as_writable_bytes(std::span(block)));
+    const auto block_bytes = static_cast<ssize_t>(ids_per_block_ * sizeof(LinkId));
+    const ssize_t read_bytes = pread(file_->get(), block.data(), block_bytes, *offset);
+    if (read_bytes != block_bytes) ThrowFileError(read_bytes < 0 ? errno : EIO);
   }
 }
 

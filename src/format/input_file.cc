@@ -6,7 +6,6 @@
 
 #include <cstring>
 
-#include "format/unnamed_file.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -40,19 +39,10 @@ InputFile::InputFile(const std::string& path)
   stream_.exceptions(std::ios::badbit);
   RefillBuffer();
   is_compressed_ = unread_.starts_with("\x1f\x8b");
-  if (is_compressed_ && !is_seekable()) ReplacePipeWithCopy();
   if (inflateInit2(&inflater_, kGzipWindowBits) != Z_OK) throw std::bad_alloc();
 }
 
 InputFile::~InputFile() { inflateEnd(&inflater_); }
-
-void InputFile::ReplacePipeWithCopy() {
-  UnnamedFile copy("the gzip data of the pipe");
-  for (; !unread_.empty(); RefillBuffer()) copy.AppendBytes(unread_);
-  CheckSystemCall(dup2(copy.descriptor(), descriptor_.get()), "copy");
-  byte_count_ = copy.byte_count();
-  Rewind();
-}
 
 double InputFile::GetReadFraction() const {
   return static_cast<double>(read_byte_count_) / static_cast<double>(*byte_count_);

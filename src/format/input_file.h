@@ -14,11 +14,10 @@
 
 namespace spantree {
 
-// Every failure of the input is an InputError, also within a read of stream().
+// Every failure is an InputError, also within a read of stream().
 class InputFile : private std::streambuf {
  public:
-  // The path "-" is standard input. The checksum of gzip data is at its end, so a compressed pipe
-  // is copied to an UnnamedFile, which makes it seekable.
+  // The path "-" is standard input.
   explicit InputFile(const std::string& path);
   ~InputFile() override;
 
@@ -41,7 +40,6 @@ class InputFile : private std::streambuf {
   size_t ReadUncompressed(char* output, size_t max_bytes);
   size_t ReadCompressed(char* output, size_t max_bytes);
   void RefillBuffer();
-  void ReplacePipeWithCopy();
 
   FileDescriptor descriptor_;
   std::optional<uint64_t> byte_count_;

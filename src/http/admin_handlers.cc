@@ -30,8 +30,6 @@ std::string FormatNodeList(const wire::NodeList& list) {
         {"zone", node.zone()},
         {"cores", node.core_count()},
         {"memory_bytes", node.memory_bytes()},
-        {"processor_speed", node.processor_speed()},
-        {"software_version", node.software_version()},
         {"roles", json::value_from(GetRoleNames(GetRoles(node)))},
         {"fixed_roles", node.has_fixed_roles()},
         {"state", GetStateName(entry)},
@@ -42,10 +40,7 @@ std::string FormatNodeList(const wire::NodeList& list) {
         {"primary_slots", entry.primary_count()}});
   }
   const json::object document = {
-      {"revision", list.revision()},
-      {"settled", list.is_settled()},
-      {"problems", json::array(list.problems().begin(), list.problems().end())},
-      {"nodes", std::move(nodes)}};
+      {"revision", list.revision()}, {"settled", list.is_settled()}, {"nodes", std::move(nodes)}};
   return json::serialize(document) + '\n';
 }
 

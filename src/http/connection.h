@@ -79,7 +79,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void PostBulkWork(Task task);
   void StartReservations(RequestClass request_class);
-  size_t GetMaxBufferedBytes() const;
   Error DescribeReaderLimit() const;
 
   Awaitable<> ServeRequests();

@@ -14,8 +14,7 @@ struct HttpServerOptions {
   std::string listen_address = "127.0.0.1";
   uint16_t port = 0;  // 0 selects a free port.
   size_t thread_count = 1;
-  NodeId node = 0;          // Selects the services that /metrics reports.
-  uint64_t cluster_id = 0;  // 0 until the node has joined.
+  NodeId node = 0;  // Selects the services that /metrics reports.
 
   TlsContext tls;                 // From LoadHttpsTlsContext, or null for plain HTTP.
   Reloadable<TokenTable> tokens;  // Without it, every request has admin access.
@@ -28,7 +27,6 @@ struct HttpServerOptions {
   size_t max_body_bytes = 32 << 20;
   // The bodies, results and responses of the requests in progress, per RequestClass.
   size_t max_buffered_bytes = 256 << 20;
-  size_t max_buffered_read_bytes = max_buffered_bytes;  // Replaces it for all classes but kWrite.
   // The tree changes that watches are sending; more than a forest replica's default history.
   size_t max_change_bytes = 128 << 20;
   // Between two requests.

@@ -30,12 +30,6 @@ constexpr auto kRoutes = std::to_array<Route>({
      HandleUpdates,
      {"session", "sequence", "decimal_separator", "bulk", "names", "name_bytes", "literal_names",
       "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
-    {"POST",
-     "/v1/what-if",
-     Access::kRead,
-     HandleWhatIf,
-     {"min_version", "decimal_separator", "names", "name_bytes", "literal_names", "columns",
-      "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
     {"DELETE", "/v1/sessions/{session}", Access::kWrite, HandleCloseSession},
     {"POST", "/v1/jobs", Access::kWrite, HandleStartJob, {"key", "session", "restart"}},
@@ -43,8 +37,6 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids"}},
     {"POST", "/v1/sites/add", Access::kWrite, HandleAddSites, {"dry_run", "literal_names"}},
     {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version", "names"}},
-    {"GET", "/v1/links", Access::kRead, HandleGraphExport, {"min_version", "names"}},
-    {"POST", "/v1/sites/links", Access::kRead, HandleSiteLinks, {"min_version", "names"}},
     {"GET",
      "/v1/watch",
      Access::kRead,
@@ -101,9 +93,7 @@ bool AcceptsMethod(const Route& route, std::string_view method) {
 }
 
 RequestClass ClassifyRoute(const Route& route) {
-  constexpr std::array kStreamHandlers = {HandleExport, HandleGraphExport, HandleSiteLinks,
-                                          HandleWatch};
-  if (std::ranges::count(kStreamHandlers, route.handle) > 0) return RequestClass::kStream;
+  if (route.handle == HandleExport || route.handle == HandleWatch) return RequestClass::kStream;
   return route.access == Access::kWrite ? RequestClass::kWrite : RequestClass::kQuery;
 }
 

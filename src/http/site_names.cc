@@ -32,13 +32,9 @@ SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolve
 }
 
 Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::string json) {
-  const bool is_bulk = json.size() >= kMinBulkBodyBytes;
-  auto ids = co_await connection.RunWork<std::vector<SiteId>>(is_bulk,
-                                                              [&] { return FindNamedSites(json); });
-  if (ids->empty()) co_return json;
-  const auto names = co_await FetchSiteNames(connection, std::move(*ids));
+  const auto names = co_await FetchSiteNames(connection, FindNamedSites(json));
   if (!names) co_return names.error();
-  co_return co_await connection.RunWork<std::string>(is_bulk,
+  co_return co_await connection.RunWork<std::string>(json.size() >= kMinBulkBodyBytes,
                                                      [&] { return InsertSiteNames(json, *names); });
 }
 

@@ -15,7 +15,6 @@ std::string FormatStatus(const ClusterStatus& status, NodeId node) {
     services.push_back(json::object{{"node", service.node},
                                     {"role", service.role},
                                     {"state", service.state},
-                                    {"software_version", service.software_version},
                                     {"metrics", json::value_from(service.metrics)}});
   }
   const json::object document = {
@@ -28,7 +27,6 @@ std::string FormatStatus(const ClusterStatus& status, NodeId node) {
       {"visible_version", status.bounds.last_epoch_version.value},
       {"epoch", status.bounds.last_epoch.value},
       {"truncated_version", status.bounds.truncated_version.value},
-      {"problems", json::value_from(status.problems)},
       {"services", std::move(services)}};
   return json::serialize(document) + '\n';
 }

@@ -113,18 +113,14 @@ HandlerResult HandleCloseSession(Connection& connection, Request& request) {
   co_return reply ? Response{"{}\n"} : MakeErrorResponse(reply.error());
 }
 
-Awaitable<Result<WriteRequest>> ParseUpdatesBody(Connection& connection, Request& request) {
+HandlerResult HandleUpdates(Connection& connection, Request& request) {
   // Validating the largest valid binary body takes less than 1 ms.
   const size_t max_inline_bytes =
       request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
-  return ParseWithSiteNames<WriteRequest>(
+  auto write = co_await ParseWithSiteNames<WriteRequest>(
       connection, request.body.size() >= max_inline_bytes, [&](SiteResolver& resolver) {
         return ParseWriteRequest(request, MakeSiteNameCollector(request.target, resolver));
       });
-}
-
-HandlerResult HandleUpdates(Connection& connection, Request& request) {
-  auto write = co_await ParseUpdatesBody(connection, request);
   if (!write) co_return MakeErrorResponse(write.error());
   // An acknowledgement may take seconds.
   std::string().swap(request.body);

@@ -36,6 +36,8 @@ class File {
   virtual uint64_t GetSize() = 0;
   // After a failure the unsynced data may be gone, even if a later call succeeds.
   virtual void Sync() = 0;
+  // A hint that the synced contents will not be read soon.
+  virtual void DropCache() {}
 };
 
 class FileSystem {

@@ -43,7 +43,7 @@ void UseJsonLogFormat() {
 }
 
 std::string_view GetServiceName(ServiceKind kind) {
-  constexpr std::array kServiceNames = {"log", "forest", "shard", "gateway", "query", "monitor"};
+  constexpr std::array kServiceNames = {"log", "forest", "shard", "gateway"};
   return kServiceNames[static_cast<size_t>(kind)];
 }
 

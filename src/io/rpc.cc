@@ -11,18 +11,14 @@ wire::Message MakeErrorMessage(const Error& error) {
   return message;
 }
 
-Address Rpc::ChooseFirstHop(Address destination, const wire::Message& request) const {
-  if (!choose_forwarder_ || destination.service != ServiceKind::kLog ||
-      destination.node == runtime_.GetAddress().node) {
-    return destination;
-  }
-  return choose_forwarder_(request).value_or(destination);
-}
-
 void Rpc::Send(Address destination, wire::Message request) {
-  const Address first_hop = ChooseFirstHop(destination, request);
-  if (first_hop != destination) request.set_forward_to(destination.node);
-  runtime_.Send(first_hop, std::move(request));
+  if (choose_forwarder_ && destination.service == ServiceKind::kLog &&
+      destination.node != runtime_.GetAddress().node) {
+    if (const std::optional<Address> forwarder = choose_forwarder_(request)) {
+      request.set_forward_to(std::exchange(destination, *forwarder).node);
+    }
+  }
+  runtime_.Send(destination, std::move(request));
 }
 
 void Rpc::Call(Address destination, wire::Message request, Duration timeout,

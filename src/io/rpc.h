@@ -27,8 +27,6 @@ class Rpc {
   using ForwarderChooser = std::function<std::optional<Address>(const wire::Message&)>;
   void SetForwarderChooser(ForwarderChooser chooser) { choose_forwarder_ = std::move(chooser); }
 
-  // The forwarder of `request`, or else `destination`.
-  Address ChooseFirstHop(Address destination, const wire::Message& request) const;
   // Runtime::Send, through a forwarder if one is chosen.
   void Send(Address destination, wire::Message request);
   // Sends `request` once. `callback` gets the reply, the error that it carries, or TIMEOUT.

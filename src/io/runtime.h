@@ -1,7 +1,7 @@
 // The only source of time, randomness, messages, threads and files for protocol code, so that the
 // simulator can run that code unchanged.
 //
-// A node runs six services. Each has its own Runtime, thread and connections. All methods and
+// A node runs four services. Each has its own Runtime, thread and directory. All methods and
 // callbacks run on that thread, except the `work` of RunInBackground. After a service is destroyed
 // none of its callbacks runs.
 #pragma once
@@ -23,13 +23,9 @@ using Duration = std::chrono::microseconds;
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using Task = std::function<void()>;
 
-enum class ServiceKind : uint8_t { kLog, kForest, kShard, kGateway, kQuery, kMonitor };
-// The services that have a directory and report to the controller.
+enum class ServiceKind : uint8_t { kLog, kForest, kShard, kGateway };
 inline constexpr std::initializer_list<ServiceKind> kServiceKinds = {
     ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard, ServiceKind::kGateway};
-inline constexpr std::initializer_list<ServiceKind> kAllServiceKinds = {
-    ServiceKind::kLog,     ServiceKind::kForest, ServiceKind::kShard,
-    ServiceKind::kGateway, ServiceKind::kQuery,  ServiceKind::kMonitor};
 
 // Ids from here on are not members. An alias stands for whichever node listens at one address. The
 // receiver of a message to an alias sees a temporary id as the sender, and can only reply to it.
@@ -49,26 +45,15 @@ enum class Lane : uint8_t {
   kBulkDisk,       // Checkpoints and catch-up reads.
   kCompute,        // Compaction, at a lower scheduling priority.
   kSecondCompute,  // Short compactions during a long one, at the same lower priority.
-  kQuery,          // Lookups in slot snapshots, at the same lower priority.
-  kQueryStep,      // The origin's steps of slot queries, at the same lower priority.
-  kSlotTask,       // Searches in slot snapshots, at the same lower priority.
-  kExport,         // The pages of exports, at the same lower priority.
+  kQuery,          // Large query batches, at the same lower priority.
   kIndex,          // The path index of the last epoch, at the priority of the service.
-  kEpoch,          // The stages of an epoch, at the priority of the service.
-  kRouting,        // Encoding for the shards or the log, at the priority of the service.
-  kLabel,          // The labels of loading slots, at the priority of the service.
 };
-inline constexpr size_t kLaneCount = static_cast<size_t>(Lane::kLabel) + 1;
+inline constexpr size_t kLaneCount = 6;
 
 // The units of work whose duration the simulator models.
 enum class Computation : uint8_t {
   kCutSearch,   // The search of one slot for the replacement of one cut link.
   kTreeChange,  // The addition or removal of one link by a forest replica.
-  kCut,         // The lookup of one update among the tree links.
-  kRouting,     // The assignment of one update to its slot.
-  kClassify,    // The classification of one update's link.
-  kMerge,       // One cut link's share in a merge of certificates.
-  kPlan,        // One update's share in the planning of a delta.
 };
 
 // The messages of one service to and from other nodes.
@@ -90,7 +75,7 @@ class Runtime {
   virtual ~Runtime() = default;
 
   virtual Address GetAddress() const = 0;
-  virtual TimePoint GetTime() const = 0;  // A lane may call it too.
+  virtual TimePoint GetTime() const = 0;
   // Uniform, and different after every restart.
   virtual uint64_t GetRandom() = 0;
 

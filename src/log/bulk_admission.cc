@@ -14,11 +14,11 @@ BulkAdmission::BulkAdmission(const RaftLog& log, const LogState& committed,
                              const LogOptions& options, FileSystem& file_system)
     : log_(log), committed_(committed), options_(options), file_system_(file_system) {
   for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
-    RecordEntry(GetLogHeader(log, index), GetLogHeader(log, index).bulk_role);
+    RecordEntry(log.GetHeader(index), log.GetHeader(index).bulk_role);
   }
 }
 
-BulkRole BulkAdmission::AdmitEntry(const LogHeader& entry, BulkRole requested_role,
+BulkRole BulkAdmission::AdmitEntry(const EntryHeader& entry, BulkRole requested_role,
                                    Duration log_time) {
   const BulkRole role = ChooseRole(entry.session, requested_role, log_time);
   RecordEntry(entry, role);
@@ -55,17 +55,17 @@ bool BulkAdmission::HasDiskSpace(uint64_t put_count, uint64_t margin_factor) con
 }
 
 bool BulkAdmission::IsBetweenRuns() const {
-  const LogHeader last = GetLastLogHeader(log_);
+  const EntryHeader& last = log_.GetLastHeader();
   return run_ && run_->is_full && run_->end_version == last.version && !HasRunEndedEarly() &&
          committed_.truncated_version() < run_->end_version;
 }
 
 bool BulkAdmission::HasRunEndedEarly() const {
-  const Version epoch_version = GetLastLogHeader(log_).epoch_version;
+  const Version epoch_version = log_.GetLastHeader().epoch_version;
   return epoch_version > run_->base_version && epoch_version < run_->end_version;
 }
 
-void BulkAdmission::RecordEntry(const LogHeader& entry, BulkRole role) {
+void BulkAdmission::RecordEntry(const EntryHeader& entry, BulkRole role) {
   if (role == BulkRole::kNone) return;
   if (role == BulkRole::kStart || !run_) {
     run_ = {.base_version = Version(entry.version.value - entry.update_count)};
@@ -76,13 +76,13 @@ void BulkAdmission::RecordEntry(const LogHeader& entry, BulkRole role) {
 }
 
 bool BulkAdmission::IsRunOpen() const {
-  const LogHeader last = GetLastLogHeader(log_);
+  const EntryHeader& last = log_.GetLastHeader();
   return run_ && !run_->has_end_entry && run_->end_version == last.version &&
          last.epoch_version <= run_->base_version;
 }
 
 Version BulkAdmission::GetAcknowledgementBound() const {
-  const LogHeader last = GetLastLogHeader(log_);
+  const EntryHeader& last = log_.GetLastHeader();
   return run_ && last.epoch_version <= run_->base_version ? run_->base_version : last.version;
 }
 

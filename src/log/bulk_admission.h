@@ -7,7 +7,7 @@
 
 #include "log/log_options.h"
 #include "log/log_state.h"
-#include "raft/raft_log.h"
+#include "log/raft_log.h"
 
 namespace spantree {
 
@@ -21,7 +21,7 @@ class BulkAdmission {
   // requests are refused meanwhile, since ordinary epochs would only delay that start.
   bool IsBetweenRuns() const;
   // Returns the role of `entry`, which is appended next.
-  BulkRole AdmitEntry(const LogHeader& entry, BulkRole requested_role, Duration log_time);
+  BulkRole AdmitEntry(const EntryHeader& entry, BulkRole requested_role, Duration log_time);
 
   bool IsRunOpen() const;
   // True if the latest run ends at or after `version`.
@@ -42,7 +42,7 @@ class BulkAdmission {
   bool HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const;
   // True if an epoch ends inside the latest run, which exists.
   bool HasRunEndedEarly() const;
-  void RecordEntry(const LogHeader& entry, BulkRole role);
+  void RecordEntry(const EntryHeader& entry, BulkRole role);
   void DelayNextRun(Duration log_time) { next_run_time_ = std::max(next_run_time_, log_time); }
 
   const RaftLog& log_;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "log/log_header.h"
-
 namespace spantree {
 namespace {
 
@@ -60,8 +58,7 @@ std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers
                      authority_.DescribeNodes(ListLogMembers(known)), kLostEntriesRemedy);
 }
 
-RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, uint64_t boots_hash, Term term) {
-  const RecoveryAttempt attempt{boots_hash, GetLastLogHeader(log).version.value, term};
+RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
   obstacle_ = FindNewerMembers(log.GetMembers(log.GetLastIndex()));
   if (!obstacle_) obstacle_ = authority_.FindObstacle(attempt);
   const wire::History evidence = witness_.GetHistory();

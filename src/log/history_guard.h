@@ -2,9 +2,8 @@
 // log of another history, and decides whether a recovery election may proceed. Single-threaded.
 #pragma once
 
-#include "log/recovery_authority.h"
+#include "log/raft.h"
 #include "log/witness.h"
-#include "raft/raft.h"
 
 namespace spantree {
 
@@ -24,7 +23,7 @@ class HistoryGuard {
   // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
   // As RaftConfig::review_recovery.
-  RecoveryReview ReviewRecovery(const RaftLog& log, uint64_t boots_hash, Term term);
+  RecoveryReview ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
   // Returns what the election waits for and the remedy. Empty if that is unknown.
   std::string DescribeWait(const Raft& raft) const;
 

@@ -1,53 +1,79 @@
-// Tracks the log's leader and members, and lists that leader for a Balancer.
+// Delivers requests to the log's leader, through changes of leader and members, and message loss.
 //
-// While calls are open and the leader does not reply, it asks the members who leads. That tells a
-// leader which holds a reply back from one that has been deposed. Single-threaded.
+// While calls are open and the leader is silent, it asks the members who leads. That tells a leader
+// which holds a reply back, worth waiting for, from one that is gone. Single-threaded.
 #pragma once
 
-#include "raft/members.h"
-#include "rpc/balancer.h"
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "io/lifetime.h"
+#include "io/rpc.h"
+#include "log/members.h"
 
 namespace spantree {
 
+// Every call completes within about this time.
+inline constexpr Duration kLeaderCallTimeout = std::chrono::milliseconds(4500);
+
+enum class CallKind : uint8_t {
+  kRepeatable,       // Its outcome does not matter if it fails.
+  kIdempotentWrite,  // It can be sent again, but a failure must say whether it may have applied.
+  kAtMostOnceWrite,  // It is sent again only after a definite refusal.
+};
+
 class LeaderCaller {
  public:
-  LeaderCaller(Rpc& rpc, FailureMonitor& monitor, wire::LogMembers members);
+  LeaderCaller(Rpc& rpc, wire::LogMembers members);
 
-  // As Balancer::Call.
+  // `callback` never runs before this returns.
   void Call(wire::Message request, CallKind kind, Callback<wire::Message> callback);
   void HandleHint(NodeId sender, const wire::LeaderHint& hint);
   // Ignores a list whose revision is not higher than the known one.
   void UpdateMembers(const wire::LogMembers& members);
-  // Asks the members for the leader and the member list, at most once per probe interval.
+  // Asks the members for the leader and the member list, at most every 100 ms.
   void QueryMembers();
+  // Repeats at once the open calls whose kind allows it.
+  void ResendCalls();
 
   const wire::LogMembers& members() const { return members_; }
   std::optional<NodeId> leader() const { return leader_; }
 
  private:
+  struct OpenCall {
+    wire::Message request;
+    CallKind kind = CallKind::kRepeatable;
+    Callback<wire::Message> callback;
+    TimePoint start_time;
+    TimePoint next_send_time;
+    uint64_t sent_term = 0;   // Of the last send; 0 before the first.
+    int unrefused_sends = 0;  // Each of them may take effect.
+  };
+
   TimePoint GetTime() const { return rpc_.runtime().GetTime(); }
-  // `start_time` excuses an earlier silence of the leader.
-  bool HasLiveLeader(TimePoint start_time) const;
-  std::vector<NodeId> ListLeader(CallKind kind, TimePoint start_time);
-  void PrepareCopy(wire::Message& copy);
-  ReplyAction ReviewReply(CallKind kind, NodeId member, Result<wire::Message>& reply);
-  std::string DescribeMissingLeader() const;
+  void SendIfDue(uint64_t call_id, OpenCall& call);
+  void HandleReply(uint64_t call_id, NodeId member, uint64_t term, Result<wire::Message> reply);
+  void CompleteCall(uint64_t call_id, Result<wire::Message> result);
+  void ScheduleTick();
+  void HandleTick();
+  std::string DescribeMissingLeader(TimePoint start_time) const;
+  std::optional<Error> CheckDeadlines(const OpenCall& call) const;
 
   Rpc& rpc_;
-  FailureMonitor& monitor_;
-  const Timeouts& timeouts_ = monitor_.timeouts();
-  Balancer balancer_{rpc_, monitor_};
   wire::LogMembers members_;
-  const uint64_t client_id_ = rpc_.runtime().GetRandom();
+  const uint64_t client_id_;
   uint64_t last_send_number_ = 0;
   std::optional<NodeId> leader_;  // Elected in term_, and not known to have stepped down.
   uint64_t term_ = 0;
-  // When a leader last answered as the leader.
-  TimePoint contact_time_ = GetTime() - timeouts_.GetBusyTimeout();
-  TimePoint next_query_time_ = GetTime();
+  TimePoint last_contact_time_;  // When a leader last answered as the leader.
+  TimePoint next_query_time_;
   std::string wait_reason_;  // The last one that a member has given.
   TimePoint hint_time_ = TimePoint::min();
   TimePoint wait_reason_time_ = TimePoint::min();
+  std::map<uint64_t, OpenCall> calls_;  // In call order, which resending preserves.
+  uint64_t last_call_id_ = 0;
+  bool is_tick_scheduled_ = false;
   Lifetime lifetime_;
 };
 

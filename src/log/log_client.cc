@@ -1,6 +1,5 @@
 #include "log/log_client.h"
 
-#include "graph/parallel_for.h"
 #include "io/checksum.h"
 #include "log/messages.h"
 #include "log/packed_updates.h"
@@ -8,7 +7,17 @@
 namespace spantree {
 namespace {
 
-constexpr size_t kUpdatesPerThread = 16'384;  // Unpacking them takes 0.3 ms.
+using std::chrono::milliseconds;
+
+// A dead replica costs this much lag. It doubles with each timeout, since a reply can be large.
+constexpr Duration kMinReadTimeout = milliseconds(300);
+constexpr Duration kMaxReadTimeout = milliseconds(4000);
+// Such replies keep the timeout at three times their latency. During an import ten readers share a
+// follower's bandwidth, and each timeout would waste a reply and move its reader to another member.
+constexpr size_t kMinLargeReplyBytes = 1 << 20;
+constexpr Duration kReadRetryDelay = milliseconds(20);
+// After a timeout, the live members answer the ReplicaSelector's probes within this time.
+constexpr Duration kProbeRoundTrip = milliseconds(10);
 
 // Adapts `callback` to a reply, from which `decode` extracts its value.
 template <class Value, class Decoder>
@@ -31,23 +40,6 @@ std::optional<Error> ValidateWrite(const WriteRequest& request) {
   return std::nullopt;
 }
 
-// All work per update is done here, and none on the leader.
-wire::Message EncodeWriteRequest(WriteRequest request) {
-  wire::Message message;
-  wire::WriteProposal& write = *message.mutable_log()->mutable_proposal()->mutable_write();
-  if (request.session) write.set_session(request.session->value);
-  write.set_sequence(request.sequence);
-  write.set_update_count(request.update_count);
-  if (request.bulk_role != BulkRole::kNone && EncodesOnlyPuts(request.encoded_updates)) {
-    write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
-  }
-  if (!request.site_names.empty()) write.set_site_names(std::move(request.site_names));
-  write.set_contains_put(EncodesAnyPut(request.encoded_updates));
-  write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
-  write.set_payload_hash(ComputeChecksum(write.encoded_updates()));
-  return message;
-}
-
 wire::Message EncodeReadRequest(const ReadRequest& request) {
   wire::Message message;
   wire::LogReadRequest& read = *message.mutable_log()->mutable_read_request();
@@ -56,27 +48,19 @@ wire::Message EncodeReadRequest(const ReadRequest& request) {
   if (request.after_epoch) read.set_after_epoch(request.after_epoch->value);
   if (request.known_payload) read.set_known_delta_checksum(request.known_payload->checksum);
   if (request.filter) {
-    read.set_slot(request.filter->index());
-    read.set_slot_count(request.filter->count());
+    read.set_slot(request.filter->slot);
+    read.set_slot_count(request.filter->slot_count);
   }
   return message;
 }
 
 ReadResult DecodeReadReply(wire::LogReadReply& reply, const KnownPayload* known_payload) {
   ReadResult result{.bounds = DecodeBounds(reply.bounds())};
-  size_t update_count = 0;
   for (wire::UpdateRecord& record : *reply.mutable_updates()) {
     result.updates.push_back({Version(record.from_version()), Version(record.version()),
-                              std::move(*record.mutable_encoded_updates()),
+                              UnpackUpdates(std::move(*record.mutable_encoded_updates())),
                               static_cast<BulkRole>(record.bulk_role())});
-    update_count += record.version() - record.from_version();
   }
-  const size_t thread_count =
-      std::min(GetComputeThreadCount(), 1 + update_count / kUpdatesPerThread);
-  RunInParallel(result.updates.size(), thread_count, [&](size_t index) {
-    std::string& bytes = result.updates[index].encoded_updates;
-    bytes = UnpackUpdates(std::move(bytes));
-  });
   for (wire::DeltaRecord& record : *reply.mutable_deltas()) {
     if (record.omits_payload()) record.set_payload(known_payload->bytes);
     result.deltas.push_back({Epoch(record.epoch()), Version(record.version()), record.coordinator(),
@@ -90,17 +74,16 @@ ReadResult DecodeReadReply(wire::LogReadReply& reply, const KnownPayload* known_
 KnownPayload::KnownPayload(std::string payload_bytes)
     : bytes(std::move(payload_bytes)), checksum(ComputeChecksum(bytes)) {}
 
-LogClient::LogClient(Rpc& rpc, FailureMonitor& monitor, wire::LogMembers members,
-                     const RelayOptions& relay_options)
+LogClient::LogClient(Rpc& rpc, wire::LogMembers members)
     : rpc_(rpc),
-      timeouts_(monitor.timeouts()),
-      leader_caller_(rpc, monitor, std::move(members)),
-      read_balancer_(rpc, monitor),
-      exchange_(rpc, monitor, relay_options) {}
+      leader_caller_(rpc, std::move(members)),
+      selector_(rpc, leader_caller_),
+      read_timeout_(kMinReadTimeout) {}
 
-void LogClient::HandleMessage(const Caller& caller, wire::LogMessage& message) {
-  if (exchange_.HandleMessage(caller, message) || !message.has_leader_hint()) return;
-  leader_caller_.HandleHint(caller.address.node, message.leader_hint());
+void LogClient::HandleMessage(Address sender, const wire::LogMessage& message) {
+  if (!message.has_leader_hint()) return;
+  leader_caller_.HandleHint(sender.node, message.leader_hint());
+  ExpireReadsAtFormerLeader();
 }
 
 void LogClient::CreateSession(Callback<SessionId> callback) {
@@ -114,70 +97,36 @@ void LogClient::CreateSession(Callback<SessionId> callback) {
 
 void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
   if (const std::optional<Error> error = ValidateWrite(request)) return callback(*error);
-  const bool is_large = request.encoded_updates.size() >= exchange_.options().min_proposal_bytes;
-  const CallKind kind = request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite;
-  const auto message = std::make_shared<wire::Message>();
-  Task encode = [message, request = std::move(request)]() mutable {
-    *message = EncodeWriteRequest(std::move(request));
-  };
-  Task propose = [this, message, kind, callback = std::move(callback)]() mutable {
-    ProposePayload(std::move(*message), kind,
-                   DecodeReply(std::move(callback), [](const wire::LogMessage& reply) {
-                     return VersionRange{Version(reply.proposal_reply().first_version()),
-                                         Version(reply.proposal_reply().last_version())};
-                   }));
-  };
-  // Packing takes 50 ns per update, during which this thread must send the previous request's
-  // chunks.
-  if (is_large) {
-    return rpc_.runtime().RunInBackground(Lane::kRouting, std::move(encode),
-                                          lifetime_.Guard(std::move(propose)));
+  wire::Message message;
+  wire::WriteProposal& write = *message.mutable_log()->mutable_proposal()->mutable_write();
+  if (request.session) write.set_session(request.session->value);
+  write.set_sequence(request.sequence);
+  write.set_update_count(request.update_count);
+  if (request.bulk_role != BulkRole::kNone && EncodesOnlyPuts(request.encoded_updates)) {
+    write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
   }
-  encode();
-  propose();
-}
-
-// The followers relay a large payload to all members, and the leader gets a reference.
-void LogClient::ProposePayload(wire::Message message, CallKind kind,
-                               Callback<wire::Message> callback) {
-  wire::Proposal& proposal = *message.mutable_log()->mutable_proposal();
-  std::string& payload = *GetProposedPayload(proposal);
-  const Address self = rpc_.runtime().GetAddress();
-  const std::optional<NodeId> leader = leader_caller_.leader();
-  if (payload.size() < exchange_.options().min_proposal_bytes || payload.size() > kMaxStreamBytes ||
-      !leader || IsLogMember(members(), self.node) || members().voters_size() < 3) {
-    return leader_caller_.Call(std::move(message), kind, std::move(callback));
-  }
-  // The leader is no relay, because it sends one copy to the subscribers.
-  std::vector<NodeId> nodes = ListLogMembers(members());
-  const auto other_nodes = std::ranges::stable_partition(
-      nodes, [&](NodeId node) { return node != leader && IsVoter(members(), node); });
-  const wire::StreamRange range = exchange_.CreateStream(std::exchange(payload, {}));
-  exchange_.SendStream(
-      range, {MakeRelayGroup(ServiceKind::kLog, nodes, nodes.size() - other_nodes.size())});
-  *proposal.mutable_reference() = range;
-  proposal.set_source_node(self.node);
-  proposal.set_source_service(static_cast<uint32_t>(self.service));
-  leader_caller_.Call(std::move(message), kind,
-                      [this, range, callback = std::move(callback)](Result<wire::Message> reply) {
-                        exchange_.cache().RemoveChunksThrough(range);
-                        callback(std::move(reply));
-                      });
+  if (!request.site_names.empty()) write.set_site_names(std::move(request.site_names));
+  write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
+  leader_caller_.Call(std::move(message),
+                      request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite,
+                      DecodeReply(std::move(callback), [](const wire::LogMessage& reply) {
+                        return VersionRange{Version(reply.proposal_reply().first_version()),
+                                            Version(reply.proposal_reply().last_version())};
+                      }));
 }
 
 void LogClient::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
-  const bool is_read = request.has_find_site_names() || request.is_dry_run();
   wire::Message message;
   *message.mutable_log()->mutable_proposal()->mutable_catalog() = std::move(request);
   leader_caller_.Call(
-      std::move(message), is_read ? CallKind::kRepeatable : CallKind::kIdempotentWrite,
+      std::move(message), CallKind::kRepeatable,
       DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::catalog_reply)));
 }
 
 void LogClient::StartRestore(const wire::Restore& restore, Callback<wire::Restore> callback) {
   wire::Message message;
   *message.mutable_log()->mutable_proposal()->mutable_restore() = restore;
-  leader_caller_.Call(std::move(message), CallKind::kIdempotentWrite,
+  leader_caller_.Call(std::move(message), CallKind::kRepeatable,
                       DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::restore)));
 }
 
@@ -187,11 +136,11 @@ void LogClient::CommitDelta(DeltaRecord delta, Callback<Epoch> callback) {
   record.set_epoch(delta.epoch.value);
   record.set_version(delta.version.value);
   record.set_coordinator(delta.coordinator);
-  record.set_payload_hash(ComputeChecksum(delta.payload));
   record.set_payload(std::move(delta.payload));
-  ProposePayload(std::move(message), CallKind::kIdempotentWrite,
-                 DecodeReply(std::move(callback),
-                             [epoch = delta.epoch](const wire::LogMessage&) { return epoch; }));
+  leader_caller_.Call(
+      std::move(message), CallKind::kIdempotentWrite,
+      DecodeReply(std::move(callback),
+                  [epoch = delta.epoch](const wire::LogMessage&) { return epoch; }));
 }
 
 void LogClient::ReadBounds(Callback<LogBounds> callback) {
@@ -214,83 +163,65 @@ void LogClient::SendBoundsRequest() {
                       }));
 }
 
-void LogClient::CallLeader(wire::Message request, CallKind kind, Callback<wire::Message> callback) {
-  leader_caller_.Call(std::move(request), kind, std::move(callback));
+void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callback) {
+  leader_caller_.Call(std::move(request), CallKind::kRepeatable, std::move(callback));
 }
 
 void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) {
-  CallPolicy policy{.service = ServiceKind::kLog,
-                    .list_nodes = std::bind_front(&LogClient::ListReplicas, this,
-                                                  request.prefer_leader, request.rotates_followers),
-                    .review_reply = std::bind_front(&LogClient::ReviewReadReply, this),
-                    .hedge_delay = timeouts_.GetResendDelay(),
-                    .timeout = timeouts_.call_timeout,
-                    .retry_timeout = timeouts_.probe_interval};
-  auto decode = [known_payload = request.known_payload,
-                 callback = std::move(callback)](Result<wire::Message> reply) {
-    if (!reply) return callback(reply.error());
-    callback(DecodeReadReply(*reply->mutable_log()->mutable_read_reply(), known_payload.get()));
-  };
-  wire::Message message = EncodeReadRequest(request);
-  AddSubscription(request, message);
-  read_balancer_.Call(std::move(message), std::move(policy),
-                      [this, decode](Result<NodeReply> reply) {
-                        if (!reply) return decode(reply.error());
-                        can_subscribe_ = reply->message.log().read_reply().permits_subscription();
-                        exchange_.resolver().ResolveMessage({reply->node, ServiceKind::kLog},
-                                                            std::move(reply->message), decode);
-                      });
+  const NodeId replica = selector_.ChooseReplica(request.prefer_leader, request.rotates_followers);
+  open_reads_[++last_read_id_] = {replica, replica == leader_caller_.leader(),
+                                  rpc_.runtime().GetTime(), request.known_payload,
+                                  std::move(callback)};
+  rpc_.Call({replica, ServiceKind::kLog}, EncodeReadRequest(request), read_timeout_,
+            lifetime_.Guard(std::bind_front(&LogClient::CompleteRead, this, last_read_id_)));
 }
 
-// A member's node receives the chunks already, and reads from its own replica.
-void LogClient::AddSubscription(const ReadRequest& request, wire::Message& message) const {
-  const NodeId self = rpc_.runtime().GetAddress().node;
-  if (request.subscription == SubscriptionKind::kNone || request.through_version ||
-      !can_subscribe_ || IsLogMember(members(), self)) {
-    return;
+// A leader that has been replaced is probably dead.
+void LogClient::ExpireReadsAtFormerLeader() {
+  for (auto next = open_reads_.begin(); next != open_reads_.end();) {
+    const auto& [read_id, read] = *next++;
+    if (!read.is_at_leader || leader_caller_.leader().value_or(read.replica) == read.replica)
+      continue;
+    CompleteRead(read_id, Error{wire::TIMEOUT,
+                                fmt::format("node {} no longer leads the log", read.replica)});
   }
-  wire::Subscription& subscription =
-      *message.mutable_log()->mutable_read_request()->mutable_subscription();
-  subscription.set_node(self);
-  subscription.set_version(request.after_version.value);
-  subscription.set_is_busy(request.subscription == SubscriptionKind::kBusy);
 }
 
-// A node reads from its own replica if it has one. The others spread over the followers.
-std::vector<NodeId> LogClient::ListReplicas(bool prefer_leader, bool rotates_followers) const {
-  const NodeId self = rpc_.runtime().GetAddress().node;
-  const std::optional<NodeId> leader = leader_caller_.leader();
-  const int64_t period = rpc_.runtime().GetTime().time_since_epoch() / timeouts_.failure_timeout;
-  const uint64_t reader = rotates_followers ? MixBits(MixBits(self) + period) : self;
-  std::vector<NodeId> voters(members().voters().begin(), members().voters().end());
-  const auto followers_end =
-      std::ranges::stable_partition(voters, [&](NodeId node) { return node != leader; }).begin();
-  const size_t follower_count = std::max<size_t>(followers_end - voters.begin(), 1);
-  std::rotate(voters.begin(), voters.begin() + static_cast<int>(reader % follower_count),
-              followers_end);
-  const NodeId first = prefer_leader ? leader.value_or(self) : self;
-  std::ranges::stable_partition(voters, [&](NodeId node) { return node == first; });
-  return voters;
-}
-
-ReplyAction LogClient::ReviewReadReply(NodeId replica, Result<wire::Message>& reply) {
-  if (!reply) {
-    const wire::ErrorCode code = reply.error().code;
-    if (code == wire::HISTORY_TRUNCATED) return ReplyAction::kComplete;
-    leader_caller_.QueryMembers();  // The replica may have been removed.
-    read_balancer_.PenalizeNode(replica, timeouts_.GetRefusalTimeout());
-    return code == wire::INVALID_ARGUMENT ? ReplyAction::kFinishRound : ReplyAction::kRetry;
+void LogClient::CompleteRead(uint64_t read_id, Result<wire::Message> reply) {
+  const auto entry = open_reads_.extract(read_id);
+  if (!entry) return;
+  const OpenRead& read = entry.mapped();
+  const NodeId replica = read.replica;
+  const Callback<ReadResult>& callback = read.callback;
+  if (reply) {
+    if (reply->ByteSizeLong() >= kMinLargeReplyBytes) {
+      read_timeout_ = std::clamp(4 * (rpc_.runtime().GetTime() - read.start_time), read_timeout_,
+                                 kMaxReadTimeout);
+    }
+    wire::LogReadReply& read_reply = *reply->mutable_log()->mutable_read_reply();
+    read_timeout_ = std::max(kMinReadTimeout, read_timeout_ * 3 / 4);
+    leader_caller_.HandleHint(replica, read_reply.hint());
+    selector_.RecordOutcome(replica,
+                            read_reply.is_current() ? ReadOutcome::kCurrent : ReadOutcome::kStale);
+    if (read_reply.is_current() || !read_reply.updates().empty() || !read_reply.deltas().empty()) {
+      return callback(DecodeReadReply(read_reply, read.known_payload.get()));
+    }
+    // An empty result would tell the caller that it has everything.
+    return callback(
+        Error{wire::UNAVAILABLE,
+              fmt::format("the log on node {} has no leader or is behind it", replica)});
   }
-  const wire::LogReadReply& records = reply->log().read_reply();
-  leader_caller_.HandleHint(replica, records.hint());
-  if (records.is_current()) return ReplyAction::kComplete;
-  read_balancer_.PenalizeNode(replica, timeouts_.GetRefusalTimeout());
-  // An empty result would tell the caller that it has everything.
-  if (records.updates().empty() && records.deltas().empty()) {
-    reply = Error{wire::UNAVAILABLE,
-                  fmt::format("the log on node {} has no leader or is behind it", replica)};
+  Error error = reply.error();
+  if (error.code == wire::HISTORY_TRUNCATED) return callback(error);
+  leader_caller_.QueryMembers();  // The replica may have been removed.
+  const bool is_timeout = error.code == wire::TIMEOUT;
+  selector_.RecordOutcome(replica, is_timeout ? ReadOutcome::kTimeout : ReadOutcome::kStale);
+  if (is_timeout) {
+    read_timeout_ = std::min(kMaxReadTimeout, read_timeout_ * 2);
+    error.code = wire::UNAVAILABLE;
   }
-  return ReplyAction::kComplete;
+  rpc_.runtime().Schedule(is_timeout ? kProbeRoundTrip : kReadRetryDelay,
+                          lifetime_.Guard([callback, error] { callback(error); }));
 }
 
 }  // namespace spantree

@@ -4,15 +4,6 @@
 
 namespace spantree {
 
-// When payloads travel as streams (docs/log.md). All values are positive.
-struct RelayOptions {
-  // The leader sends a smaller round to each follower, which saves one hop.
-  uint64_t min_round_bytes = 24 << 10;
-  // A client sends a smaller payload to the leader alone, over one connection.
-  uint64_t min_proposal_bytes = 192 << 10;
-  uint64_t max_chunk_bytes = 56 << 10;
-};
-
 struct LogOptions {
   Duration session_timeout = std::chrono::minutes(10);  // In log time, since the last use.
   // Beyond this size, sessions are evicted before their timeout (log/session_table.h).
@@ -35,8 +26,6 @@ struct LogOptions {
   Duration bulk_quiet_time = std::chrono::seconds(2);
   // The same, after a run was ended by another client's write or by a replaced tree link.
   Duration bulk_backoff = std::chrono::seconds(60);
-  // Between two verifications of the log's files. A node uses its checkpoint interval.
-  Duration scrub_interval = std::chrono::seconds(60);
   // Writes are refused while less disk space than this is free.
   uint64_t min_free_disk_bytes = 256 << 20;
   // Lets a majority of restarted members elect a leader without the others, and although their
@@ -44,7 +33,6 @@ struct LogOptions {
   // the damaged bytes held. Turn it on for one start, when those are gone for good. See
   // journal/rejoining.md.
   bool force_recovery = false;
-  RelayOptions relay;
 };
 
 }  // namespace spantree

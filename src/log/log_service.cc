@@ -22,12 +22,11 @@ void RenameDivergedLog(Runtime& runtime) {
 
 }  // namespace
 
-LogService::LogService(Rpc& rpc, FailureMonitor& failure_monitor, Witness& witness,
-                       RecoveryAuthority& authority, wire::LogMembers known_members,
-                       std::vector<Address> subscribers, const LogOptions& options)
-    : context_(std::make_unique<ReplicaContext>(ReplicaContext{rpc, failure_monitor, witness,
-                                                               authority, std::move(known_members),
-                                                               std::move(subscribers), options})) {
+LogService::LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
+                       wire::LogMembers known_members, std::vector<Address> subscribers,
+                       const LogOptions& options)
+    : context_(std::make_unique<ReplicaContext>(ReplicaContext{
+          rpc, witness, authority, std::move(known_members), std::move(subscribers), options})) {
   // Corruption found while running is repaired as it is after a restart: recovery keeps the valid
   // prefix, and the member rejoins. The operator's override does not extend to that.
   context_->restart_replica = [this](LogValidity validity) {
@@ -76,10 +75,6 @@ void LogService::UpdateMembers(const wire::LogMembers& members) {
     LogInfo(context_->rpc.runtime(), "no longer a log member; erasing the log");
     StartReplica(/*erases_log=*/true);
   }
-}
-
-void LogService::RepairScrubbedFiles() {
-  if (replica_) replica_->RepairScrubbedFiles();
 }
 
 bool LogService::IsServingLeader() const { return replica_ && replica_->IsServingLeader(); }

@@ -1,13 +1,13 @@
 #include "log/log_state.h"
 
 #include "graph/array_codec.h"
+#include "log/history.h"
 #include "log/lost_versions.h"
-#include "raft/history.h"
 
 namespace spantree {
 
 LogState::LogState(const Snapshot& snapshot)
-    : last_header_(ToLogHeader(snapshot.last_header)),
+    : last_header_(snapshot.last_header),
       truncated_version_(last_header_.version),
       truncated_epoch_(last_header_.epoch) {
   wire::LogSnapshot state;
@@ -47,7 +47,7 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   state.set_forced_recovery_count(forced_recovery_count_);
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
   return std::make_shared<const Snapshot>(
-      Snapshot{ToEntryHeader(last_header_), state.SerializeAsString(), members_, history_});
+      Snapshot{last_header_, state.SerializeAsString(), members_, history_});
 }
 
 wire::LogBounds LogState::GetBounds() const {
@@ -70,14 +70,14 @@ wire::LogBounds LogState::GetBounds() const {
 }
 
 void LogState::Apply(const Entry& entry) {
-  const LogHeader header = ToLogHeader(entry.header);
+  const EntryHeader& header = entry.header;
   if (header.kind == EntryKind::kCommand) ApplyCommand(entry);
   SPANTREE_CHECK(header.index == last_header_.index + 1 &&
                      header.version == last_header_.version + header.update_count,
                  "index={} version={} follows index={} version={}", header.index, header.version,
                  last_header_.index, last_header_.version);
   if (header.bulk_role == BulkRole::kStart) first_bulk_version_ = last_header_.version + 1;
-  if (header.kind == kDeltaEntry) {
+  if (header.kind == EntryKind::kDelta) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
     last_delta_hash_ = header.payload_hash;
   } else if (header.session != SessionId()) {
@@ -86,7 +86,7 @@ void LogState::Apply(const Entry& entry) {
   last_header_ = header;
 }
 
-void LogState::RecordWrite(const LogHeader& header) {
+void LogState::RecordWrite(const EntryHeader& header) {
   session_table_.RecordWrite(header.session, header.sequence, header.log_time,
                              {{last_header_.version + 1, header.version}, header.payload_hash});
   catalog_.job_table().CountUpdates(header.session, last_header_.version, header.update_count);
@@ -126,7 +126,7 @@ void LogState::ApplyCommand(const Entry& entry) {
   }
   if (command.has_create_session()) {
     session_table_.AddSession(SessionId(command.create_session()),
-                              {.last_use = ToLogHeader(entry.header).log_time});
+                              {.last_use = entry.header.log_time});
   } else if (command.has_expire_sessions_before_us()) {
     ExpireSessions(Duration(command.expire_sessions_before_us()));
   } else if (command.has_evict_sessions()) {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "log/catalog.h"
-#include "log/log_header.h"
+#include "log/entry.h"
 #include "log/session_table.h"
 
 namespace spantree {
@@ -19,7 +19,7 @@ class LogState {
   void Apply(const Entry& entry);
   std::shared_ptr<const Snapshot> MakeSnapshot() const;
 
-  const LogHeader& last_header() const { return last_header_; }
+  const EntryHeader& last_header() const { return last_header_; }
   const Catalog& catalog() const { return catalog_; }
   const std::map<SessionId, Session>& sessions() const { return session_table_.sessions(); }
   const SessionTable& session_table() const { return session_table_; }
@@ -36,13 +36,13 @@ class LogState {
   wire::LogBounds GetBounds() const;
 
  private:
-  void RecordWrite(const LogHeader& header);
+  void RecordWrite(const EntryHeader& header);
   void EndSession(SessionId id);
   void ExpireSessions(Duration min_last_use);
   void ApplyCommand(const Entry& entry);
   void ApplyRestore(const wire::Restore& restore);
 
-  LogHeader last_header_;
+  EntryHeader last_header_;
   Catalog catalog_;
   SessionTable session_table_;
   wire::Placement placement_;

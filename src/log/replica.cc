@@ -21,28 +21,20 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       history_guard_(context.witness, context.authority),
       raft_(MakeRaftConfig(), std::move(stored)),
       committed_(raft_.log().snapshot()),
-      distributor_(rpc_, context.failure_monitor, raft_, context.options.relay),
-      transport_(runtime_, distributor_, std::bind_front(&Replica::HandleRaftMessage, this)),
-      read_server_(rpc_, raft_, committed_, distributor_,
-                   std::bind_front(&Replica::LoadPayloads, this)) {
+      transport_(runtime_),
+      read_server_(rpc_, raft_, committed_, std::bind_front(&Replica::LoadPayloads, this)) {
   ReportCorruption();
   ApplyCommittedEntries();
   // Members that tick in phase would split votes more often.
-  const Duration phase(runtime_.GetRandom() %
-                       context_.failure_monitor.timeouts().GetRaftTickInterval().count());
+  const Duration phase(runtime_.GetRandom() % kRaftTickInterval.count());
   runtime_.Schedule(phase, lifetime_.Guard([this] { HandleTick(); }));
   ScheduleFlush();
 }
 
 RaftConfig Replica::MakeRaftConfig() {
-  return {runtime_.GetAddress().node,
-          context_.known_members,
-          runtime_.GetRandom() | 1,
+  return {runtime_.GetAddress().node, context_.known_members, runtime_.GetRandom() | 1,
           context_.options.force_recovery,
-          std::bind_front(&HistoryGuard::ReviewRecovery, &history_guard_),
-          AnnotateTimeline,
-          std::bind_front(&MemberWatcher::IsProcessAlive, &member_watcher_),
-          std::bind_front(&MemberWatcher::CountSilentTicks, &member_watcher_)};
+          std::bind_front(&HistoryGuard::ReviewRecovery, &history_guard_)};
 }
 
 bool Replica::CheckHistory() {
@@ -56,8 +48,13 @@ bool Replica::CheckHistory() {
 }
 
 void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
-  if (!CheckHistory() || transport_.HandleMessage(caller, message)) return;
-  if (message.has_proposal()) {
+  if (!CheckHistory()) return;
+  if (message.has_raft()) {
+    HandleRaftMessage(caller.address.node, std::move(*message.mutable_raft()));
+  } else if (message.has_raft_fragment()) {
+    HandleRaftMessage(caller.address.node,
+                      transport_.ReceiveFragment(std::move(*message.mutable_raft_fragment())));
+  } else if (message.has_proposal()) {
     HandleProposal(caller, std::move(*message.mutable_proposal()));
   } else if (message.has_read_request()) {
     HandleRead(caller, message.read_request());
@@ -73,14 +70,6 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
   }
 }
 
-void Replica::RepairScrubbedFiles() {
-  if (!scrubber_.has_found_corruption()) return;
-  runtime_.Schedule(Duration(0), lifetime_.Guard([this] {
-    if (sequencer_) sequencer_->RedirectAll({});
-    context_.restart_replica(LogValidity::kMustRejoin);
-  }));
-}
-
 bool Replica::IsServingLeader() const {
   return sequencer_ && committed_.last_header().term == raft_.term();
 }
@@ -89,13 +78,10 @@ LogStatus Replica::GetStatus() const {
   LogStatus status{"candidate", raft_.term(), raft_.commit_index(), disk_.byte_count(),
                    committed_.sessions().size()};
   status.epoch_lag = epoch_lag_;
-  status.fetched_bytes = distributor_.exchange().GetFetchedBytes();
-  status.has_corrupt_file = scrubber_.has_found_corruption();
   status.min_slot_version = committed_.min_slot_version();
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
-    status.match_indexes = raft_.GetMatchIndexes();
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {
@@ -116,11 +102,9 @@ void Replica::UseRaft(const std::function<void(Raft&)>& operation) {
 
 void Replica::HandleTick() {
   if (!CheckHistory()) return;
-  runtime_.Schedule(context_.failure_monitor.timeouts().GetRaftTickInterval(),
-                    lifetime_.Guard([this] { HandleTick(); }));
+  runtime_.Schedule(kRaftTickInterval, lifetime_.Guard([this] { HandleTick(); }));
   raft_.SetDiskNearlyFull(is_disk_full_ || runtime_.GetFileSystem().GetFreeBytes() <
                                                context_.options.min_free_disk_bytes);
-  member_watcher_.HandleTick(raft_);
   raft_.HandleTick();
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();
@@ -148,8 +132,6 @@ void Replica::ReportCorruption() const {
 }
 
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
-  if (!CheckHistory()) return;
-  member_watcher_.RecordMessage(sender, message);
   raft_.HandleMessage(sender, std::move(message));
   if (!CheckHistory()) return;
   TrackLeadership();
@@ -159,35 +141,7 @@ void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
 
 void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (!replay_filter_.Admit(proposal.client_id(), proposal.send_number())) return;
-  if (!AcceptsProposal(proposal)) return SequenceProposal(caller, std::move(proposal));
-  const Address source =
-      proposal.has_reference()
-          ? Address{proposal.source_node(), static_cast<ServiceKind>(proposal.source_service())}
-          : caller.address;
-  const auto sequence = [this, caller](Result<wire::Message> resolved) {
-    if (!resolved) return rpc_.ReplyWithError(caller, resolved.error());
-    wire::Proposal& body = *resolved->mutable_log()->mutable_proposal();
-    const size_t write_bytes = body.write().encoded_updates().size();
-    throttle_.AdmitWrite(write_bytes, [this, caller, body = std::move(body)]() mutable {
-      SequenceProposal(caller, std::move(body));
-    });
-  };
-  wire::Message message;
-  *message.mutable_log()->mutable_proposal() = std::move(proposal);
-  distributor_.exchange().resolver().ResolveMessage(source, std::move(message), sequence);
-}
-
-bool Replica::AcceptsProposal(const wire::Proposal& proposal) const {
-  return sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership();
-}
-
-void Replica::SequenceProposal(const Caller& caller, wire::Proposal proposal) {
-  if (AcceptsProposal(proposal)) {
-    if (proposal.has_reference()) {
-      distributor_.RecordReference(
-          proposal.has_write() ? proposal.write().payload_hash() : proposal.delta().payload_hash(),
-          proposal.reference(), /*is_proposed=*/true);
-    }
+  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership()) {
     sequencer_->HandleProposal(caller, std::move(proposal));
     ScheduleFlush();
     return;
@@ -204,7 +158,6 @@ void Replica::HandleRead(const Caller& caller, const wire::LogReadRequest& reque
 
 // Follows every input to raft_ that can change its role.
 void Replica::TrackLeadership() {
-  distributor_.exchange().SetLeaderTerm(raft_.IsLeader() ? raft_.term() : 0);
   if (sequencer_ && !(raft_.IsLeader() && sequencer_->term() == raft_.term())) {
     LogInfo(runtime_, "stopped leading the log in term {}", sequencer_->term());
     sequencer_->RedirectAll(MakeLeaderHint(raft_));
@@ -227,17 +180,17 @@ void Replica::ApplyCommittedEntries() {
   }
   while (committed_.last_header().index < raft_.commit_index()) {
     const Entry& entry = log.GetEntry(committed_.last_header().index + 1);
-    if (sequencer_ && entry.header.kind == kDeltaEntry) RecordEpochLag(ToLogHeader(entry.header));
+    if (sequencer_ && entry.header.kind == EntryKind::kDelta) RecordEpochLag(entry.header);
     committed_.Apply(entry);
   }
   read_server_.ResumeReads();
 }
 
-void Replica::RecordEpochLag(const LogHeader& delta) {
+void Replica::RecordEpochLag(const EntryHeader& delta) {
   const RaftLog& log = raft_.log();
-  for (LogIndex index = FindFirstIndexAfter(log, committed_.last_header().epoch_version);
-       index < delta.index && GetLogHeader(log, index).version <= delta.epoch_version; ++index) {
-    const LogHeader header = GetLogHeader(log, index);
+  for (LogIndex index = log.FindFirstIndexAfter(committed_.last_header().epoch_version);
+       index < delta.index && log.GetHeader(index).version <= delta.epoch_version; ++index) {
+    const EntryHeader& header = log.GetHeader(index);
     if (header.bulk_role != BulkRole::kNone) continue;
     epoch_lag_.RecordDuration(delta.log_time - header.log_time, header.update_count);
   }
@@ -248,12 +201,12 @@ void Replica::RecordEpochLag(const LogHeader& delta) {
 void Replica::CompactLog() {
   const RaftLog& log = raft_.log();
   const LogIndex first_retained_index =
-      std::min(FindFirstIndexAfter(log, committed_.truncated_version()),
-               FindFirstIndexAfter(log, committed_.truncated_epoch()));
+      std::min(log.FindFirstIndexAfter(committed_.truncated_version()),
+               log.FindFirstIndexAfter(committed_.truncated_epoch()));
   const LogIndex index = std::min(first_retained_index - 1, committed_.last_header().index);
-  const LogHeader base = ToLogHeader(log.snapshot().last_header);
+  const EntryHeader& base = log.snapshot().last_header;
   if (std::min(index, log.durable_index()) <= base.index) return;
-  const LogHeader last = GetLogHeader(log, std::min(index, log.durable_index()));
+  const EntryHeader& last = log.GetHeader(std::min(index, log.durable_index()));
   if (last.version == base.version && last.epoch == base.epoch &&
       last.index - base.index < kMinCompactedCommands) {
     return;
@@ -275,7 +228,8 @@ void Replica::ScheduleFlush() {
 
 void Replica::Flush() {
   if (!CheckHistory()) return;
-  RaftOutput output = raft_.TakeOutput();
+  RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
+  if (output.next_round_time) ScheduleRound(*output.next_round_time);
   for (RaftOutput::Message& message : output.messages) {
     transport_.Send(message.destination, std::move(message.body));
   }
@@ -289,6 +243,14 @@ void Replica::Flush() {
   StartWrite();
   if (sequencer_) sequencer_->SendFinalReplies();
   has_caught_up_ = has_caught_up_ || raft_.IsCurrent();
+}
+
+void Replica::ScheduleRound(TimePoint time) {
+  if (std::exchange(is_round_scheduled_, true)) return;
+  runtime_.Schedule(std::max(time - runtime_.GetTime(), Duration(0)), lifetime_.Guard([this] {
+    is_round_scheduled_ = false;
+    Flush();
+  }));
 }
 
 void Replica::StartWrite() {

@@ -5,21 +5,17 @@
 
 #include "log/history_guard.h"
 #include "log/log_disk.h"
-#include "log/log_scrubber.h"
 #include "log/log_service.h"
-#include "log/member_watcher.h"
 #include "log/peer_transport.h"
 #include "log/read_server.h"
 #include "log/replay_filter.h"
 #include "log/sequencer.h"
-#include "log/write_throttle.h"
 
 namespace spantree {
 
 // The part of a LogService that outlives its replicas.
 struct ReplicaContext {
   Rpc& rpc;
-  FailureMonitor& failure_monitor;
   Witness& witness;
   RecoveryAuthority& authority;
   wire::LogMembers known_members;
@@ -36,7 +32,6 @@ class Replica {
 
   void HandleMessage(const Caller& caller, wire::LogMessage message);
   void UpdateKnownMembers() { raft_.UpdateKnownMembers(context_.known_members); }
-  void RepairScrubbedFiles();
 
   const Raft& raft() const { return raft_; }
   const LogState& committed() const { return committed_; }
@@ -55,15 +50,14 @@ class Replica {
   void ReportCorruption() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);
   void HandleProposal(const Caller& caller, wire::Proposal proposal);
-  bool AcceptsProposal(const wire::Proposal& proposal) const;
-  void SequenceProposal(const Caller& caller, wire::Proposal proposal);
   void HandleRead(const Caller& caller, const wire::LogReadRequest& request);
   void TrackLeadership();
   void ApplyCommittedEntries();
-  void RecordEpochLag(const LogHeader& delta);
+  void RecordEpochLag(const EntryHeader& delta);
   void CompactLog();
   void ScheduleFlush();
   void Flush();
+  void ScheduleRound(TimePoint time);
   void StartWrite();
   void LoadPayloads(std::vector<Entry> entries, std::function<void(std::vector<Entry>)> callback);
 
@@ -74,23 +68,18 @@ class Replica {
   std::string corruption_;  // StoredLog::corruption, until the files are repaired.
   HistoryGuard history_guard_;
   LogValidity validity_ = LogValidity::kValid;
-  MemberWatcher member_watcher_{context_.failure_monitor};
   Raft raft_;
   LogState committed_;
-  PayloadDistributor distributor_;
-  WriteThrottle throttle_{runtime_, context_.failure_monitor, raft_, distributor_.exchange(),
-                          distributor_.subscribers()};
   PeerTransport transport_;
   ReadServer read_server_;
   ReplayFilter replay_filter_;
-  LogScrubber scrubber_{runtime_, raft_.log(), [this] { return !raft_.is_rejoining(); },
-                        context_.options.scrub_interval};
   std::optional<Sequencer> sequencer_;  // Present while raft_ leads.
   std::optional<Term> first_led_term_;
   bool has_caught_up_ = false;
   bool is_flush_scheduled_ = false;
   bool is_disk_full_ = false;
   uint64_t tick_count_ = 0;
+  bool is_round_scheduled_ = false;
   LatencyHistogram<> epoch_lag_;
   Lifetime lifetime_;
 };

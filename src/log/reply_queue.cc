@@ -1,7 +1,7 @@
 #include "log/reply_queue.h"
 
+#include "log/leader_caller.h"
 #include "log/messages.h"
-#include "rpc/timeouts.h"
 
 namespace spantree {
 namespace {
@@ -27,7 +27,7 @@ void ReplyQueue::ReplyAfterCommit(const Caller& caller, wire::Message reply) {
 }
 
 void ReplyQueue::AcknowledgeWrite(const Caller& caller, VersionRange versions) {
-  const TimePoint deadline = rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout;
+  const TimePoint deadline = rpc_.runtime().GetTime() + kLeaderCallTimeout;
   writes_.emplace(versions.last, PendingWrite{caller, versions.first, deadline});
 }
 
@@ -40,7 +40,7 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
 }
 
 void ReplyQueue::SendFinalReplies(const LogState& committed) {
-  const LogHeader& header = committed.last_header();
+  const EntryHeader& header = committed.last_header();
   if (header.term != raft_.term()) return;
   for (; !replies_.empty() && replies_.front().index <= header.index; replies_.pop_front()) {
     rpc_.Reply(replies_.front().caller, std::move(replies_.front().reply));

@@ -7,7 +7,7 @@
 #include "io/rpc.h"
 #include "log/log_options.h"
 #include "log/log_state.h"
-#include "raft/raft.h"
+#include "log/raft.h"
 
 namespace spantree {
 

@@ -78,7 +78,7 @@ std::optional<Entry> DecodeRecord(std::string_view bytes, EntryLocation location
     return std::nullopt;
   }
   const auto header = DecodeStruct<EntryHeader>(header_bytes);
-  if (header.kind == kSyncMarkerEntry) return Entry{header, nullptr, location};
+  if (header.kind == EntryKind::kSyncMarker) return Entry{header, nullptr, location};
   const std::string_view payload = bytes.substr(kRecordHeaderBytes, header.payload_bytes);
   if (ComputeChecksum(payload) != header.payload_hash) return std::nullopt;
   return Entry{header, std::make_shared<const std::string>(payload), location};
@@ -87,7 +87,7 @@ std::optional<Entry> DecodeRecord(std::string_view bytes, EntryLocation location
 std::string EncodeSyncMarker(LogPosition last_position, EntryLocation location) {
   return EncodeRecordHeader({.term = last_position.term,
                              .index = last_position.index,
-                             .kind = kSyncMarkerEntry,
+                             .kind = EntryKind::kSyncMarker,
                              .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic)},
                             location);
 }
@@ -99,7 +99,7 @@ std::optional<Entry> FindLastSyncMarker(std::string_view bytes, uint64_t segment
        match = bytes.rfind(kSyncMarkerMagic, match - 1)) {
     const uint64_t offset = match - kMagicOffset;
     std::optional<Entry> record = DecodeRecord(bytes.substr(offset), {segment, offset});
-    if (record && record->header.kind == kSyncMarkerEntry) return record;
+    if (record && record->header.kind == EntryKind::kSyncMarker) return record;
   }
   return std::nullopt;
 }

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "log/log_header.h"
+#include "log/entry.h"
 
 namespace spantree {
 

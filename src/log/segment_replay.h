@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "io/file_system.h"
-#include "raft/raft_log.h"
+#include "log/raft_log.h"
 
 namespace spantree {
 

@@ -45,9 +45,7 @@ class Sequencer {
   // sequencer.cc
   Duration GetLogTime() const { return rpc_.runtime().GetTime() - log_time_origin_; }
   const LogState& UpdateTailState();
-  // Returns the header of the next entry, which changes neither version nor epoch.
-  LogHeader MakeNextHeader(EntryKind kind, uint64_t payload_hash) const;
-  void AppendEntry(LogHeader header, std::string payload);
+  void AppendEntry(Entry entry);
   void AppendCommand(const wire::LogCommand& command);
   void RefuseFinally(const Caller& caller, const Error& error);
   std::optional<Error> CheckStorage() const;

@@ -44,7 +44,11 @@ void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore)
   }
   wire::LogCommand command;
   *command.mutable_restore() = restore;
-  AppendCommand(command);
+  Entry entry = MakeEntry(tail_.last_header(), EntryKind::kCommand, command.SerializeAsString());
+  if (entry.header.version == Version(0)) {
+    entry.header.version = entry.header.epoch_version = Version(restore.base_version());
+  }
+  AppendEntry(std::move(entry));
 
   wire::Message message;
   wire::Restore& reply = *message.mutable_log()->mutable_restore() = tail_.restore();

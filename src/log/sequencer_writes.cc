@@ -1,5 +1,6 @@
 // The path of a write: sequence check, admission control, append.
 #include "log/messages.h"
+#include "log/packed_updates.h"
 #include "log/sequencer.h"
 
 namespace spantree {
@@ -8,6 +9,12 @@ namespace {
 constexpr Duration kEarlyWriteTimeout = std::chrono::milliseconds(500);
 constexpr size_t kMaxEarlyWrites = 16'384;
 constexpr size_t kMaxEarlyWriteBytes = 128 << 20;
+
+bool ContainsPut(std::string_view encoded_updates) {
+  return std::ranges::any_of(DecodePayload(encoded_updates), [](const Update& update) {
+    return update.operation == Operation::kPut;
+  });
+}
 
 }  // namespace
 
@@ -47,7 +54,7 @@ bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& w
                            fmt::format("sequence {} is outside the window of {} requests around "
                                        "the last accepted sequence {} of session {}",
                                        sequence, kSessionWindow, session.last_sequence, id)});
-  } else if (original->payload_hash != write.payload_hash()) {
+  } else if (original->payload_hash != ComputeChecksum(write.encoded_updates())) {
     RefuseFinally(caller, {wire::SEQUENCE_CONFLICT,
                            fmt::format("sequence {} of session {} was used for other updates",
                                        sequence, id)});
@@ -59,7 +66,7 @@ bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& w
 
 std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write) {
   if (std::optional<Error> error = CheckStorage()) return error;
-  const LogHeader last = GetLastLogHeader(raft_.log());
+  const EntryHeader& last = raft_.log().GetLastHeader();
   if (static_cast<BulkRole>(write.bulk_role()) == BulkRole::kContinuation &&
       bulk_admission_.IsBetweenRuns()) {
     return Error{wire::OVERLOADED,
@@ -77,21 +84,21 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write)
                  fmt::format("{} updates await their epoch, more than the current limit of {}",
                              backlog_updates, max_update_count)};
   }
-  if (put_refusal_ && write.contains_put()) return put_refusal_;
+  if (put_refusal_ && ContainsPut(write.encoded_updates())) return put_refusal_;
   return std::nullopt;
 }
 
 void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write) {
-  const LogHeader last = GetLastLogHeader(raft_.log());
+  const EntryHeader& last = raft_.log().GetLastHeader();
   const VersionRange versions = {last.version + 1, last.version + write.update_count()};
-  LogHeader header = MakeNextHeader(kUpdatesEntry, write.payload_hash());
-  header.version = versions.last;
-  header.update_count = write.update_count();
-  header.session = SessionId(write.session());
-  header.sequence = write.sequence();
-  header.bulk_role =
-      bulk_admission_.AdmitEntry(header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
-  AppendEntry(header, std::move(*write.mutable_encoded_updates()));
+  Entry entry = MakeEntry(last, EntryKind::kUpdates, std::move(*write.mutable_encoded_updates()));
+  entry.header.version = versions.last;
+  entry.header.update_count = write.update_count();
+  entry.header.session = SessionId(write.session());
+  entry.header.sequence = write.sequence();
+  entry.header.bulk_role = bulk_admission_.AdmitEntry(
+      entry.header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
+  AppendEntry(std::move(entry));
   ReplyToWrite(caller, write.bulk_role() != 0, versions);
 }
 

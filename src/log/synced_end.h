@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "io/file_system.h"
-#include "raft/entry.h"
+#include "log/entry.h"
 
 namespace spantree {
 

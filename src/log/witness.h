@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "io/result.h"
-#include "log/timeline_state.h"
+#include "log/history.h"
 
 namespace spantree {
 

@@ -28,21 +28,13 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
       local_services_(local_services),
       random_engine_(CreateRandomEngine()),
       boot_id_(random_engine_()),
-      file_system_(std::ranges::count(kServiceKinds, kind) == 0
-                       ? nullptr
-                       : OpenPosixFileSystem(options.data_directory / GetServiceName(kind))),
+      file_system_(OpenPosixFileSystem(options.data_directory / GetServiceName(kind))),
       lanes_{CreateLane(kind, "urgent"),
              CreateLane(kind, "bulk"),
              CreateLane(kind, "compute", /*is_background=*/true),
              CreateLane(kind, "compute2", /*is_background=*/true),
              CreateLane(kind, "query", /*is_background=*/true),
-             CreateLane(kind, "step", /*is_background=*/true),
-             CreateLane(kind, "slot", /*is_background=*/true),
-             CreateLane(kind, "export", /*is_background=*/true),
-             CreateLane(kind, "index"),
-             CreateLane(kind, "epoch"),
-             CreateLane(kind, "routing"),
-             CreateLane(kind, "label")},
+             CreateLane(kind, "index")},
       local_{{options.node, kind}, options.tls} {
   reactor_.Post([this, create_service] {
     local_.service = create_service(*this);

@@ -58,11 +58,6 @@ FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
   return lock;
 }
 
-uint64_t ChooseMemoryLimit(const NodeServerOptions& options) {
-  const uint64_t limit_bytes = options.runtime.memory_limit_bytes;
-  return limit_bytes > 0 ? limit_bytes : GetMemoryLimitBytes();
-}
-
 wire::JoinRequest CompleteIdentity(const NodeServerOptions& options,
                                    const NodeCredentials& credentials) {
   wire::JoinRequest identity = options.identity;
@@ -70,7 +65,8 @@ wire::JoinRequest CompleteIdentity(const NodeServerOptions& options,
   wire::PeerAddress http_address = node.address();
   http_address.set_port(options.http_port);
   node.set_http_url((credentials.https_tls ? "https://" : "http://") + FormatAddress(http_address));
-  node.set_memory_bytes(ChooseMemoryLimit(options));
+  const uint64_t memory_limit_bytes = options.runtime.memory_limit_bytes;
+  node.set_memory_bytes(memory_limit_bytes > 0 ? memory_limit_bytes : GetMemoryLimitBytes());
   return identity;
 }
 
@@ -115,8 +111,7 @@ Membership CompleteMembership(Membership membership, const NodeServerOptions& op
 size_t ChooseHttpThreadCount() { return std::min(GetCoreCount(), kMaxHttpThreadCount); }
 
 HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
-                                 const NodeCredentials& credentials, NodeId node,
-                                 uint64_t cluster_id = 0) {
+                                 const NodeCredentials& credentials, NodeId node) {
   std::vector<std::string> allowed_hosts = options.security.allowed_hosts;
   allowed_hosts.push_back(options.identity.node().address().host());
   return {.listen_address = options.runtime.listen_address,
@@ -124,14 +119,9 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .thread_count =
               options.http_thread_count > 0 ? options.http_thread_count : ChooseHttpThreadCount(),
           .node = node,
-          .cluster_id = cluster_id,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
-          .allowed_hosts = std::move(allowed_hosts),
-          .max_buffered_read_bytes =
-              std::clamp<size_t>(ChooseMemoryLimit(options) / 16, 128 << 20, 1 << 30),
-          .max_change_bytes =
-              std::clamp<size_t>(ChooseMemoryLimit(options) / 32, 128 << 20, 512 << 20)};
+          .allowed_hosts = std::move(allowed_hosts)};
 }
 
 HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,
@@ -157,12 +147,10 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
                                  GetJoiningHttpOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
       node_(options.cluster, identity_, CompleteMembership(membership_, options)),
-      runtime_(GetRuntimeOptions(options, credentials_, membership_), kAllServiceKinds,
+      runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-          GetHttpOptions(options, credentials_, membership_.node,
-                         membership_.placement.cluster_id()),
-          WaitForApi(),
+          GetHttpOptions(options, credentials_, membership_.node), WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());

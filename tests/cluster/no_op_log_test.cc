@@ -10,7 +10,7 @@ TEST(NoOpLogTest, DropsOldestBatchesAndReportsWhereItStarts) {
   for (uint64_t version = 0; version < 5000; version += 1000) {
     log.AddBatch(Version(version), Version(version + 1000), std::vector<uint32_t>(1000));
   }
-  wire::NoOpReport::Slot result;
+  wire::SlotQueryResult::Slot result;
   log.FillResult({Version(1), Version(4000)}, result);
   EXPECT_EQ(result.first_version(), 3001U);
   ASSERT_EQ(result.no_ops_size(), 1);

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <random>
 
-#include "graph/slot.h"
-
 namespace spantree {
 namespace {
 
@@ -57,7 +55,7 @@ TEST_P(KeepSpanningForestTest, MergedCertificatesEqualCertificateOfAllLinks) {
   constexpr uint32_t kSlotCount = 4;
   std::array<std::vector<CrossingLink>, kSlotCount> slots;
   for (const CrossingLink& link : input_links)
-    slots[GetSlotIndex(link.link.id, kSlotCount)].push_back(link);
+    slots[GetSlot(link.link.id, kSlotCount)].push_back(link);
   std::vector<CrossingLink> certificates;
   for (const auto& slot_links : slots) {
     std::ranges::copy(GetSpanningForest(slot_links, fragment_count),

@@ -20,11 +20,8 @@ class FakeApi : public Api {
     std::vector<TreeChange> changes;
     std::map<SessionId, std::vector<VersionRange>> sessions;
     uint64_t session_count = 0;
-    std::vector<uint64_t> attempted_sequences;
     std::optional<Version> last_min_version;
     size_t links_per_page = 2;
-    LinkSelection last_selection;
-    size_t cancelled_export_count = 0;
     // Receives the name of a method, or "Acknowledge" after a write is applied. If it returns an
     // error, the call fails with it.
     std::function<std::optional<Error>(std::string_view)> inject_error;
@@ -82,7 +79,6 @@ class FakeApi : public Api {
   }
 
   void Write(WriteRequest request, Callback<VersionRange> callback) override {
-    state_.attempted_sequences.push_back(request.sequence);
     if (InjectError("Write", callback)) return;
     const Result<VersionRange> range = ApplyOnce(request);
     if (!InjectError("Acknowledge", callback)) callback(range);
@@ -105,15 +101,6 @@ class FakeApi : public Api {
   void StartExport(std::optional<Version>, Callback<ExportPage> callback) override {
     ContinueExport({}, std::move(callback));
   }
-
-  // It ignores the selection, apart from recording it.
-  void StartLinkExport(const LinkSelection& selection, std::optional<Version>,
-                       Callback<ExportPage> callback) override {
-    state_.last_selection = selection;
-    callback(ExportPage{.version = GetVersion(), .next = ExportCursor()});
-  }
-
-  void CancelExport(ExportCursor /*cursor*/) override { ++state_.cancelled_export_count; }
 
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override {
     if (InjectError("Export", callback)) return;

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any, Sequence
 
 from api_client import ApiClient
-from cluster_processes import BINARY, Cluster, find_free_ports, run_command, wait_until
+from cluster_processes import BINARY, find_free_ports, run_command, wait_until
 
 MAX_NODE_COUNT = 8
 
@@ -25,26 +25,12 @@ class Nodes:
         return f"http://127.0.0.1:{self.base_port + index}"
 
     def start_node(self, index: int, seeds: Sequence[int], *flags: str) -> None:
-        self._start_process(index, *flags, "--seeds", ",".join(map(self.get_address, seeds)))
-
-    def _start_process(self, index: int, *flags: str) -> None:
         command = [str(BINARY), "node", "--data-dir", f"{self.directory}/{index}", *flags]
-        command += ["--http-threads", "1", "--http-port", str(self.base_port + index)]
+        command += ["--seeds", ",".join(map(self.get_address, seeds)), "--http-threads", "1"]
+        command += ["--http-port", str(self.base_port + index)]
         command += ["--peer-port", str(self.base_port + MAX_NODE_COUNT + index)]
         with (self.directory / f"{index}.log").open("w") as log_file:
             self.processes[index] = subprocess.Popen(command, stderr=log_file)
-
-    def join_cluster(self, cluster: Cluster, node_count: int, *flags: str) -> list[int]:
-        """Adds `node_count` nodes. Returns the primary count of each shard node once settled."""
-        seed = cluster.run_json_command("nodes", "list")["nodes"][0]["address"]
-        command = cluster.nodes[0]["command"]
-        if "--cluster-name" in command:
-            flags += ("--cluster-name", command[command.index("--cluster-name") + 1])
-        for index in range(node_count):
-            self._start_process(index, "--seeds", seed, *flags)
-        arguments = ("list", "--wait", "--expect-nodes", cluster.node_count + node_count)
-        entries = cluster.run_json_command("nodes", *arguments)["nodes"]
-        return [entry["primary_slots"] for entry in entries if "shard" in entry["roles"]]
 
     def kill_node(self, index: int) -> None:
         self.processes[index].kill()

@@ -62,33 +62,6 @@ def test_backup_under_load_is_exact_and_no_version_is_reused(start_cluster, tmp_
         highest_version = model.version
 
 
-def test_backup_during_a_split_is_exact(start_cluster, nodes, tmp_path):
-    flags = ("--checkpoint-interval", "0.5")
-    source = start_cluster(3, *flags)
-    updates = source.write_random_updates(2000)
-    backups = {}
-
-    def create_backup():
-        updates.extend(source.write_random_updates(20))
-        directory = tmp_path / f"backup-{len(updates)}"
-        source.run_json_command("backup", directory)
-        slot_count = json.loads((directory / "manifest.json").read_text())["slot_count"]
-        backups[slot_count] = (directory, len(updates))
-
-    create_backup()
-    with ThreadPoolExecutor() as executor:
-        primary_counts = executor.submit(nodes.join_cluster, source, 2, *flags)
-        while not primary_counts.done():
-            create_backup()
-    assert primary_counts.result() == [1] * 5
-
-    # The last backup with three slots has joined two of them from the new slots.
-    directory, version = backups[3]
-    model = GraphModel()
-    model.apply_updates(updates[:version])
-    restore_backup(start_cluster(1), directory, model)
-
-
 def assert_min_version_status(cluster, min_version, expected_status):
     requests = [
         ("/v1/tree?", None),
@@ -132,31 +105,19 @@ def test_versions_that_successive_restores_have_lost_are_refused(start_cluster, 
         cluster.start()
 
 
-@pytest.mark.parametrize("linearizable", [False, True])
-def test_clients_report_a_lost_version_floor(start_cluster, tmp_path, linearizable):
+def test_clients_report_a_lost_version_floor(start_cluster, tmp_path):
     cluster = start_cluster(1)
-    covered_client = spantree.Client(cluster.endpoints, linearizable=linearizable)
-    with spantree.Client(cluster.endpoints, linearizable=linearizable) as client, covered_client:
-        covered_client.put_links([(1, 1, 2, 3)])
+    with spantree.Client(cluster.endpoints, linearizable=False) as client:
+        client.put_links([(1, 1, 2, 3)])
         cluster.run_json_command("backup", tmp_path / "backup")
         client.put_links([(2, 2, 3, 4)])
-        covered_client.close()  # A write on a broken connection would have an unknown outcome.
         cluster.stop()
         shutil.rmtree(cluster.directory)
         cluster.start()
         cluster.run_json_command("restore", tmp_path / "backup")
-        version = covered_client.put_links([(3, 3, 4, 5)]).version
-        for call_client in (
-            client.get_total,
-            client.export_tree,
-            lambda: next(client.watch_tree()),
-            lambda: next(client.watch_tree(version - 1)),
-            lambda: client.put_links([(4, 4, 5, 6)]),
-            spantree.Client(cluster.endpoints, min_version=2).get_total,
-        ):
+        for read in (client.get_total, client.export_tree, lambda: next(client.watch_tree())):
             with pytest.raises(spantree.SpantreeError, match="restored from a backup"):
-                call_client()
-        assert covered_client.get_total().version == version
+                read()
     for arguments in (["total"], ["link", 2], ["export"]):
         result = cluster.run_client_command(*arguments, "--min-version", 2)
         assert result.returncode == 1 and "history_truncated: version 2 may" in result.stderr

@@ -77,17 +77,6 @@ def test_each_alert_fires_for_its_fault_and_no_other(tmp_path):
     run_promtool("test", "rules", test_path)
 
 
-def test_status_node_list_and_metrics_show_the_software_version(start_cluster):
-    cluster = start_cluster(3)
-    version = re.search(r"VERSION ([\d.]+) LANG", (REPOSITORY / "CMakeLists.txt").read_text())[1]
-    services = cluster.client.fetch_json("/v1/status")["services"]
-    assert [service["software_version"] for service in services] == [version] * 9
-    for arguments, row_count in ((["status"], 9), (["nodes", "list"], 3)):
-        assert cluster.run_client_command(*arguments).stdout.count(f" {version}\n") == row_count
-    sample_name = f'spantree_node_info{{software_version="{version}"}}'
-    assert [fetch_samples(each)[sample_name] for each in cluster.endpoints] == [1, 1, 1]
-
-
 def test_metrics_are_valid_complete_and_outlast_the_leader(start_cluster):
     cluster = start_cluster(3)
     endpoint = cluster.endpoints[0]

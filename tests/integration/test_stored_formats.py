@@ -5,8 +5,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from cluster_processes import wait_until
-from format_archive import ADVERTISED_ADDRESS, JOB_KEY, ArchivedCluster
+from format_archive import JOB_KEY, ArchivedCluster
 from graph_model import UpdateGenerator
 
 
@@ -53,23 +52,4 @@ def test_data_directory_opens_with_its_graph_sessions_and_jobs(archived_cluster,
 def test_backup_restores(start_cluster, expected, tmp_path):
     cluster = start_cluster(1)
     version = cluster.run_json_command("restore", tmp_path / "backup")["version"]
-    verify_graph(cluster, expected, version)
-
-
-def test_data_directory_grows_to_a_slot_per_node(archived_cluster, nodes, expected):
-    route = f"{ADVERTISED_ADDRESS}=127.0.0.1:{archived_cluster.base_port + 1}"
-    assert nodes.join_cluster(archived_cluster, 3, "--connect-to", route) == [1] * 4
-    verify_graph(archived_cluster, expected, expected["version"])
-    archived_cluster.write_random_updates()
-    archived_cluster.verify_state()
-
-
-def test_restored_backup_grows_to_a_slot_per_node(start_cluster, nodes, expected, tmp_path):
-    cluster = start_cluster(1, "--checkpoint-interval", "0.1")
-    version = cluster.run_json_command("restore", tmp_path / "backup")["version"]
-    wait_until(
-        lambda: cluster.client.fetch_json("/v1/status")["truncated_version"] == version,
-        "the log is truncated",
-    )
-    assert nodes.join_cluster(cluster, 2) == [1] * 3
     verify_graph(cluster, expected, version)

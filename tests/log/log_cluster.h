@@ -38,10 +38,6 @@ class LogCluster {
   // `member` must be up.
   LogService& GetService(NodeId member);
   LogClient& GetClient();
-  // Starts a node after the client's, which reads all updates as a forest replica does.
-  NodeId AddSubscriber();
-  // In version order.
-  const std::vector<uint64_t>& GetReadLinkIds(NodeId subscriber);
 
   // The serving leader with the highest term.
   std::optional<NodeId> FindLeader();
@@ -102,7 +98,6 @@ class LogCluster {
   LogOptions options_;
   std::vector<NodeId> members_;
   wire::LogMembers known_members_;
-  NodeId subscriber_count_ = 0;
 };
 
 // The defaults, except that acknowledgements do not wait for epochs.

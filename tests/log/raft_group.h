@@ -5,7 +5,7 @@
 #include <functional>
 #include <set>
 
-#include "raft/raft.h"
+#include "log/raft.h"
 
 namespace spantree {
 

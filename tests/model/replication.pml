@@ -1,5 +1,4 @@
-/* The leader's steps: replication, commitment, admission, member changes and map changes.
-   A follower passes an entry to Raft only with its whole payload, so the relays need no step. */
+/* The leader's steps: replication, commitment, admission, member changes and map changes. */
 
 hidden byte commit_extends_history;
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "raft/members.h"
+#include "log/members.h"
 
 namespace spantree::sim {
 namespace {

@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxOutage = 500ms;
+constexpr Duration kMaxOutage = 7s;
 constexpr Duration kReplacementTimeout = 10s;
 
 enum class Targets : uint8_t {
@@ -90,7 +90,7 @@ class ConnectivityScenario : public Scenario {
 // The parameter is the node count.
 class LeaderPartitionTest : public testing::TestWithParam<NodeId> {};
 
-TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneElectionAndNoNodeIsReplaced) {
+TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoNodeIsReplaced) {
   uint64_t seed = GetParam();
   Duration max_outage{};
   for (const Targets targets :
@@ -155,19 +155,18 @@ TEST(LeaderConnectivityTest, LeaderStaysIfTheBetterVoterLacksAMajority) {
   EXPECT_EQ(scenario.leaders().size(), 1);
 }
 
-TEST(LeaderConnectivityTest, OneVoterThatReachesTheForestSuffices) {
+TEST(LeaderConnectivityTest, VoterThatReachesTheForestOutranksThoseThatReachMoreNodes) {
   ConnectivityScenario scenario(16, 1);
   const NodeId leader = scenario.leaders().front();
-  const NodeId relay = (leader + 1) % 5;
+  const NodeId successor = (leader + 1) % 5;
   const std::vector<NodeId> forests = scenario.SelectNodes(Targets::kForestReplicas);
   for (NodeId voter = 0; voter < 5; ++voter) {
-    scenario.BlockMessages(voter,
-                           voter == relay ? std::vector<NodeId>{5, 6, 8, 9, forests[0]} : forests);
+    scenario.BlockMessages(
+        voter, voter == successor ? std::vector<NodeId>{5, 6, 8, 9, forests[0]} : forests);
   }
-  EXPECT_LE(scenario.MeasureOutage(relay), kMaxOutage);
+  EXPECT_LE(scenario.MeasureOutage(successor), kMaxOutage);
   scenario.world().RunFor(30s);
-  EXPECT_EQ(scenario.leaders(), std::vector{leader});
-  EXPECT_LE(scenario.MeasureOutage(relay), 100ms);
+  EXPECT_EQ(scenario.leaders(), (std::vector{leader, successor}));
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 from ._batching import BatchReader, BatchWriter, PendingResult
 from ._client import Client
 from ._errors import SpantreeError, WriteError
-from ._link_stream import LinkStream
 from ._model import (
     Delete,
     InTree,
@@ -15,15 +14,12 @@ from ._model import (
     PathMaxQuery,
     Put,
     Reprice,
-    RepricedLink,
     Site,
     Tolerance,
     Total,
     TotalQuery,
     Tree,
     TreeChange,
-    TreeSummary,
-    WhatIf,
     WriteResult,
 )
 
@@ -36,14 +32,12 @@ __all__ = [
     "InTreeQuery",
     "Link",
     "LinkDetails",
-    "LinkStream",
     "Path",
     "PathMax",
     "PathMaxQuery",
     "PendingResult",
     "Put",
     "Reprice",
-    "RepricedLink",
     "Site",
     "SpantreeError",
     "Tolerance",
@@ -51,8 +45,6 @@ __all__ = [
     "TotalQuery",
     "Tree",
     "TreeChange",
-    "TreeSummary",
-    "WhatIf",
     "WriteError",
     "WriteResult",
 ]

@@ -6,13 +6,12 @@ from . import _model as model
 from ._batching import BatchReader, BatchWriter
 from ._credentials import Credentials
 from ._endpoint import parse_url
-from ._link_stream import LinkStream, encode_sites, open_link_stream
 from ._reader import Reader, convert_sites, encode_query
 from ._sources import Columns
 from ._transport import Transport
 from ._updates import EncodedUpdates
 from ._values import Answer, convert_id, encode_json, make_decoder
-from ._writer import MAX_ROWS_PER_REQUEST, Writer
+from ._writer import Writer
 
 
 class Client:
@@ -59,7 +58,7 @@ class Client:
         uses_tls = any(url.scheme == "https" for url in urls)
         token_file = os.fspath(token_file) if token_file else None
         credentials = Credentials(token, token_file, ca_file, uses_tls)
-        self._transport = transport = Transport(urls, credentials, discover_nodes)
+        transport = Transport(urls, credentials, discover_nodes)
         self._reader = Reader(transport, timeout_s, linearizable, site_names)
         self._writer = Writer(transport, timeout_s, self._reader)
         if min_version is not None:
@@ -87,53 +86,32 @@ class Client:
         columns: Columns | None = None,
         first_link_id: int | None = None,
         replace: bool = False,
-        literal_names: bool = False,
     ) -> model.WriteResult:
         """Stores a graph: tuples, mappings, a pandas DataFrame or a NetworkX graph.
 
         A tuple is (link_id, site_a, site_b, cost) or (site_a, site_b, cost). `columns` maps a field
         to its title, as in {"cost": "Length km"}. Links without ids are numbered from
         `first_link_id`; if such an id is in use, that is an error unless `replace` is set.
-        `literal_names` accepts new site names that resemble a missing value or an id, such as NA.
         """
-        updates = self._encode_graph(links, columns, first_link_id, replace)
-        return self._writer.write_graph(updates, literal_names)
+        first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
+        updates = EncodedUpdates(links, columns or {}, first_id)
+        if first_link_id is not None and updates.numbered_count < len(updates.objects):
+            raise ValueError(
+                "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
+            )
+        if updates.numbered_count and not replace:
+            self._writer.check_unused_ids(range(first_id, first_id + updates.numbered_count))
+        return self._writer.write_graph(updates)
 
     def apply_updates(
-        self, updates: Iterable[Any], *, columns: Columns | None = None, literal_names: bool = False
+        self, updates: Iterable[Any], *, columns: Columns | None = None
     ) -> model.WriteResult:
         """Applies Put, Delete and Reprice objects, or rows or a DataFrame with an op field.
 
         They apply in order and exactly once, and each 100,000 atomically. Raises WriteError.
         """
         encoded = EncodedUpdates(updates, columns or {}, None)
-        return self._writer.write_rows(encoded.objects, literal_names, encoded.site_texts)
-
-    def run_what_if(
-        self,
-        updates: Iterable[Any],
-        *,
-        columns: Columns | None = None,
-        first_link_id: int | None = None,
-        replace: bool = False,
-        literal_names: bool = False,
-        min_version: int | None = None,
-    ) -> model.WhatIf:
-        """Returns the effect that up to 100,000 updates would have, and stores nothing.
-
-        `updates` is an input of apply_updates or, with `first_link_id`, a graph without link ids
-        as for put_links.
-        """
-        max_count = MAX_ROWS_PER_REQUEST
-        if first_link_id is None:
-            scenario = EncodedUpdates(updates, columns or {}, None, max_count + 1)
-        else:
-            scenario = self._encode_graph(updates, columns, first_link_id, replace, max_count + 1)
-        if not scenario.objects:
-            raise ValueError("updates is empty; expected at least one row")
-        if len(scenario.objects) > max_count:
-            raise ValueError(f"updates has more than {max_count} rows, the limit of a what-if")
-        return self._reader.run_what_if(scenario, literal_names, min_version)
+        return self._writer.write_rows(encoded.objects, encoded.site_texts)
 
     def find_no_ops(self, result: model.WriteResult) -> list[int]:
         """Returns the indices of a recent write's deletes and reprices of absent links."""
@@ -148,9 +126,9 @@ class Client:
             first_index += len(versions)
         return indices
 
-    def create_batch_writer(self, *, literal_names: bool = False) -> BatchWriter:
+    def create_batch_writer(self) -> BatchWriter:
         """Returns a writer that combines single updates into requests."""
-        return BatchWriter(self._writer, literal_names)
+        return BatchWriter(self._writer)
 
     def create_batch_reader(self) -> BatchReader:
         """Returns a reader that combines single queries into requests."""
@@ -204,17 +182,6 @@ class Client:
     def export_tree(self, *, min_version: int | None = None) -> model.Tree:
         return self._reader.export_tree(min_version)
 
-    def export_graph(self, *, min_version: int | None = None) -> LinkStream:
-        """Streams all links, also those outside the tree, at one version."""
-        return open_link_stream(self._reader, self._transport, None, min_version)
-
-    def export_site_links(
-        self, sites: Iterable[model.Site], *, min_version: int | None = None
-    ) -> LinkStream:
-        """Streams the links with an end among up to 100,000 `sites`, at one version."""
-        body = encode_sites(self._reader, sites)
-        return open_link_stream(self._reader, self._transport, body, min_version)
-
     def watch_tree(self, from_version: int | None = None) -> Iterator[model.TreeChange]:
         """Yields every change after `from_version`, or after this call, across node failures.
 
@@ -225,24 +192,6 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         return dict(self._reader.fetch_json("/v1/status"))
-
-    def _encode_graph(
-        self,
-        links: Iterable[Any],
-        columns: Columns | None,
-        first_link_id: int | None,
-        replace: bool,
-        max_count: int | None = None,
-    ) -> EncodedUpdates:
-        first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
-        updates = EncodedUpdates(links, columns or {}, first_id, max_count)
-        if first_link_id is not None and updates.numbered_count < len(updates.objects):
-            raise ValueError(
-                "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
-            )
-        if updates.numbered_count and not replace:
-            self._writer.check_unused_ids(range(first_id, first_id + updates.numbered_count))
-        return updates
 
     def _read_links(
         self, answer_type: type[Answer], path: str, min_version: int | None, **parameters: Any

@@ -13,12 +13,10 @@ from . import _model as model
 from ._errors import RetryableError, SpantreeError
 from ._process import ProcessLocal, get_process_key
 from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
-from ._updates import EncodedUpdates, encode_updates_body
 from ._values import (
     convert_id,
     convert_site,
     decode_csv_site,
-    decode_site,
     encode_json,
     make_decoder,
     replace_site_names,
@@ -74,7 +72,6 @@ class Reader:
         self.version_floor: int | None = None
         self.names_flag = "true" if has_site_names else "false"
         self._floor_lock = ProcessLocal(threading.RLock)
-        self._floor_cluster_id: str | None = None
         self._transport = transport
         self._timeout_s = timeout_s
         self._is_linearizable = is_linearizable
@@ -82,19 +79,6 @@ class Reader:
     def raise_floor(self, version: int) -> None:
         with self._floor_lock.get_value():
             self.version_floor = max(version, self.version_floor or 0)
-
-    def check_cluster(self, headers: Any, version: int | None = None) -> None:
-        """Raises history_truncated if a restore has lost the version floor.
-
-        A restored cluster has a new id, and its versions exceed the floor, so a request without
-        min_version would succeed. `headers` and `version` are those of a response.
-        """
-        cluster_id, floor = headers["Spantree-Cluster-Id"], self.version_floor
-        if floor and cluster_id != self._floor_cluster_id:
-            if (self.fetch_json("/v1/tree")["version"] if version is None else version) < floor:
-                return  # The restore may start later.
-            self.fetch_json(f"/v1/tree?min_version={floor}", may_be_stale=True)
-        self._floor_cluster_id = cluster_id
 
     def fetch_json(self, target: str, content: object = None, may_be_stale: bool = False) -> Any:
         """Sends a request that neither uses nor raises the version floor."""
@@ -123,19 +107,6 @@ class Reader:
             _ANSWER_DECODERS[query["type"]](result)
             for query, result in zip(queries, response["results"], strict=True)
         ]
-
-    def run_what_if(
-        self, scenario: EncodedUpdates, literal_names: bool, min_version: int | None
-    ) -> model.WhatIf:
-        body = encode_updates_body(scenario.objects)
-        if len(body) > MAX_BODY_BYTES:
-            sites = self.fetch_json("/v1/sites")["sites"]
-            updates = replace_site_names(json.loads(body)["updates"], sites)
-            body = encode_json({"updates": updates}).encode()
-        flags = {"names": self.names_flag, "literal_names": encode_json(bool(literal_names))}
-        if any(isinstance(decode_site(text), str) for text in scenario.site_texts):
-            flags["names"] = "true"
-        return make_decoder(model.WhatIf)(self.read_json("/v1/what-if", min_version, body, **flags))
 
     def export_tree(self, min_version: int | None) -> model.Tree:
         version, body = self._send_read(
@@ -166,7 +137,6 @@ class Reader:
                         if not (line := response.readline()).endswith(b"\n"):
                             raise RetryableError("unavailable", "the node has ended the watch")
                         if message := _parse_watch_line(line):
-                            self.check_cluster(response.headers, message["version"])
                             self.raise_floor(version := message["version"])
                             yield decode_change(message)
                         state.restart_timeout()
@@ -181,21 +151,6 @@ class Reader:
         min_version: int | None,
         parse_response: ParseResponse,
     ) -> tuple[int, Any]:
-        def fetch_answer(request: Request, state: RetryState) -> tuple[Any, int, Any]:
-            headers, text = self._transport.send_request(request, state)
-            return headers, *parse_response(headers, text)
-
-        return self.read_above_floor(path, parameters, body, min_version, fetch_answer)
-
-    def read_above_floor(
-        self,
-        path: str,
-        parameters: dict[str, object],
-        body: bytes | None,
-        min_version: int | None,
-        fetch_answer: Callable[[Request, RetryState], tuple[Any, int, Any]],
-    ) -> tuple[int, Any]:
-        """`fetch_answer` returns the headers, the version and the content of a response."""
         floor = self.version_floor
         if min_version is not None:
             floor = max(convert_id("min_version", min_version), floor or 0)
@@ -206,9 +161,8 @@ class Reader:
             may_be_stale = "min_version" in parameters
             target = f"{path}?{urlencode(parameters, quote_via=quote)}"
             request = Request("POST" if body else "GET", target, body, may_be_stale)
-            headers, version, content = fetch_answer(request, state)
+            version, content = parse_response(*self._transport.send_request(request, state))
             if version >= (floor or 0):
-                self.check_cluster(headers, version)
                 self.raise_floor(version)
                 return version, content
             if may_be_stale:

@@ -2,8 +2,7 @@
 
 import json
 import multiprocessing.util
-from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from ._errors import SpantreeError
 from ._idle_pool import IdlePool
@@ -40,10 +39,8 @@ def _release_resources(transport: Transport, *pools: IdlePool[_Session]) -> None
 class SessionPool:
     """The sessions of one client in one process."""
 
-    def __init__(self, transport: Transport, check_cluster: Callable[[Any], None]) -> None:
-        """`check_cluster` gets the response headers of each new session, before its first write."""
+    def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._check_cluster = check_cluster
         # A session is reused only after a success, so its next sequence is always known.
         self._idle_sessions = IdlePool[_Session]()
         self._abandoned_sessions = IdlePool[_Session]()
@@ -80,8 +77,7 @@ class SessionPool:
             if idle_s < _MAX_SESSION_IDLE_S:
                 return session
             self._abandoned_sessions.add_item(session)
-        headers, text = self._transport.send_request(Request("POST", "/v1/sessions", b""), state)
+        _, text = self._transport.send_request(Request("POST", "/v1/sessions", b""), state)
         # The cluster has just responded, so this is unlikely to wait.
         _close_sessions(self._transport, self._abandoned_sessions)
-        self._check_cluster(headers)
         return _Session(json.loads(text)["session"], 1)

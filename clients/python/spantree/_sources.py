@@ -7,7 +7,6 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from ._columns import read_column
-from ._conversions import check_float_widths, check_not_multigraph_keys
 from ._model import Delete, Link, Put, Reprice
 from ._values import decode_site
 
@@ -125,7 +124,6 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             _check_routing_cost(fields[4])
         return fields
 
-    triples = []
     for row in rows:
         if type(row) is Delete:
             yield "delete", row.link_id, None, None, None
@@ -135,9 +133,6 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             if isinstance(row[-1], dict) and len(row) < 5:  # (u, v, [key,] attributes)
                 fields = read_mapping(row[-1], edge_columns, edge_layouts)
                 yield "put", fields[1], row[0], row[1], fields[4]
-            elif len(row) == 3:
-                triples.append(row)
-                yield "put", NO_LINK_ID, *row
             elif ignores_link_ids:
                 yield row[0] if len(row) == 5 else "put", NO_LINK_ID, *row[-3:]
             else:
@@ -148,7 +143,6 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             yield read_mapping(row._asdict(), columns, layouts)
         else:
             raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
-    check_not_multigraph_keys(triples)
 
 
 def _check_distinct_sites(nodes: Collection[Any]) -> None:
@@ -162,8 +156,8 @@ def _is_edge_view(source: Any) -> bool:
     return views is not None and isinstance(source, (views.OutEdgeView, views.OutEdgeDataView))
 
 
-def _read_edge_view(view: Any, cost_title: Any) -> Iterator[tuple[Any, Any, Any]]:
-    """Yields (u, v, attributes), without the key that a multigraph's view may have."""
+def _read_edge_view(view: Any) -> Iterator[tuple[Any, Any, Any]]:
+    """Yields (u, v, cost or attributes), without the key that a multigraph's view may have."""
     # The pickle state is the only public record of a view's arguments.
     state = (view(data=True) if callable(view) else view).__getstate__()
     data = True if state["data"] is False else state["data"]
@@ -172,10 +166,7 @@ def _read_edge_view(view: Any, cost_title: Any) -> Iterator[tuple[Any, Any, Any]
     for edge in edges:
         if edge[2] is None:
             raise ValueError(f"edge {edge[:2]} has no attribute {data!r} to use as its cost")
-        if data is not True:
-            yield edge[0], edge[1], {cost_title: edge[2]}
-        else:
-            yield edge if type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
+        yield edge if data is not True or type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
 
 
 def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
@@ -189,10 +180,10 @@ def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Seque
         if source.ndim == 2:
             return _read_data_frame(source, columns, is_graph)
     elif _is_edge_view(edges := getattr(source, "edges", source)):
-        source = _read_edge_view(edges, columns.get("cost", "cost"))
+        source = _read_edge_view(edges)
     elif isinstance(source, Mapping):
         raise ValueError(
             f"the rows are one {type(source).__name__}, whose values would be ignored; pass an "
             "iterable of rows, a DataFrame or a graph"
         )
-    return check_float_widths(_read_rows(source, columns, is_graph))
+    return _read_rows(source, columns, is_graph)

@@ -10,7 +10,7 @@ from ._process import ProcessLocal
 from ._reader import Reader
 from ._sessions import SessionPool
 from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
-from ._updates import EncodedUpdates, encode_updates_body
+from ._updates import EncodedUpdates
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
 
 MAX_ROWS_PER_REQUEST = 100_000
@@ -25,21 +25,19 @@ class Writer:
         self._transport = transport
         self._timeout_s = timeout_s
         self._reader = reader
-        self._sessions = ProcessLocal(
-            functools.partial(SessionPool, transport, reader.check_cluster)
-        )
+        self._sessions = ProcessLocal(functools.partial(SessionPool, transport))
 
     def release_resources(self) -> None:
         self._sessions.get_value().release_resources()
 
-    def write_graph(self, updates: EncodedUpdates, literal_names: bool) -> model.WriteResult:
+    def write_graph(self, updates: EncodedUpdates) -> model.WriteResult:
         """A graph that is large relative to the tree is sent as a bulk run."""
         row_count = len(updates.objects)
         is_bulk = (
             row_count >= _MIN_BULK_ROW_COUNT
             and row_count >= self._reader.read_json("/v1/tree")["site_count"]
         )
-        result = self.write_rows(updates.objects, literal_names, updates.site_texts, is_bulk)
+        result = self.write_rows(updates.objects, updates.site_texts, is_bulk)
         if is_bulk:
             request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
             try:
@@ -65,26 +63,21 @@ class Writer:
                 )
 
     def write_rows(
-        self,
-        all_rows: list[str],
-        literal_names: bool,
-        site_texts: Iterable[str] = (),
-        is_bulk: bool = False,
+        self, all_rows: list[str], site_texts: Iterable[str] = (), is_bulk: bool = False
     ) -> model.WriteResult:
         """After a successful bulk run, the caller raises the version floor."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
         result = model.WriteResult([])
         stored_count = 0
-        name_option = f"literal_names={encode_json(bool(literal_names))}"
         rows: list[str] = []
         try:
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
-                self._validate_site_names(site_texts, name_option)
+                self._validate_site_names(site_texts)
             while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
                 is_last = stored_count + len(rows) == len(all_rows)
                 bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
-                body, parameters = self._encode_body(rows, name_option)
+                body, parameters = self._encode_body(rows)
                 versions = self._sessions.get_value().send_write(
                     f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s)
                 )
@@ -100,24 +93,21 @@ class Writer:
             raise WriteError(error.code, error.message, stored_count, unknown_count) from None
         return result
 
-    def _encode_body(self, rows: list[str], name_option: str) -> tuple[bytes, str]:
+    def _encode_body(self, rows: list[str]) -> tuple[bytes, str]:
         """Returns the body and the URL parameters that describe it."""
-        body = encode_updates_body(rows)
+        body = f'{{"updates":[{",".join(rows)}]}}'.encode()
         if len(body) <= MAX_BODY_BYTES:
-            return body, f"names=true&{name_option}"
+            return body, "names=true"
         # Only long names exceed the limit. Splitting the request would break its atomicity.
         updates = json.loads(body)["updates"]
-        sites = self._validate_site_names(collect_site_texts(updates), name_option)
+        sites = self._validate_site_names(collect_site_texts(updates))
         names = "".join(f"{site['name']}\n" for site in sites).encode()
         body = encode_json({"updates": replace_site_names(updates, sites)}).encode()
         return body + names, f"name_bytes={len(names)}"
 
-    def _validate_site_names(
-        self, site_texts: Iterable[str], name_option: str
-    ) -> list[dict[str, str]]:
+    def _validate_site_names(self, site_texts: Iterable[str]) -> list[dict[str, str]]:
         """Returns the names with their ids, and stores nothing."""
         sites = [{"name": text} for text in site_texts if isinstance(decode_site(text), str)]
         if sites:
-            target = f"/v1/sites/add?dry_run=true&{name_option}"
-            sites = self._reader.fetch_json(target, {"sites": sites})["sites"]
+            sites = self._reader.fetch_json("/v1/sites/add?dry_run=true", {"sites": sites})["sites"]
         return sites

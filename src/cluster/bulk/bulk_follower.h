@@ -8,7 +8,6 @@
 #include "cluster/bulk/bulk_committer.h"
 #include "cluster/bulk/bulk_feed.h"
 #include "cluster/bulk/bulk_run.h"
-#include "cluster/bulk/staging_relay.h"
 
 namespace spantree {
 
@@ -33,12 +32,8 @@ class BulkFollower {
 
   // Of the active run's tree, or 0.
   uint64_t GetSiteCount() const { return active_ ? active_->run.site_count() : 0; }
-
-  // Tells a shard node to stage the run that awaits its epoch, if there is one.
-  void AnnounceRun(const ForestView& view, Address shard) const;
-  void HandleStagingRequest(const Caller& caller, const wire::StagingRequest& request);
-  void HandleRunUpdatesRequest(const Caller& caller, const wire::RunUpdatesRequest& request,
-                               Version history_version);
+  wire::RunUpdatesReply GetRunUpdates(const wire::RunUpdatesRequest& request,
+                                      Version history_version) const;
 
  private:
   struct ActiveRun {
@@ -46,7 +41,7 @@ class BulkFollower {
 
     BulkRun run;
     BulkFeed feed;
-    std::optional<BulkCommitter> committer;
+    BulkCommitter committer;
   };
 
   void FilterUpdates(Version history_version, std::vector<UpdateRecord>& updates);
@@ -56,11 +51,8 @@ class BulkFollower {
   bool PrepareForest(const ForestView& view, const DeltaRecord& delta);
   void AdvanceRun(const std::shared_ptr<const ForestView>& view, const LogBounds& bounds);
   void AbandonRun();
-  Result<wire::RunUpdatesReply> GetRunUpdates(const wire::RunUpdatesRequest& request,
-                                              Version history_version) const;
 
   Member& member_;
-  StagingRelay staging_relay_;
   std::optional<ActiveRun> active_;
   std::optional<Version> abandoned_base_version_;  // Ordinary epochs take that run.
   // The history ends with writes of a run, which the log admitted without a backlog limit.

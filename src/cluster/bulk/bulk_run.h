@@ -24,8 +24,7 @@ class BulkRun {
   uint64_t site_count() const { return site_count_; }
   bool HasIdleTimeoutExpired() const;
 
-  // In puts. The queue holds at least one batch, so that reading continues during a merge.
-  uint64_t GetMaxQueueSize() const;
+  // The queue holds up to one batch, so that reading continues during a merge.
   bool NeedsRecords() const;
   // True if the record that follows version() belongs to the run.
   bool IncludesRecord(const UpdateRecord& record) const;

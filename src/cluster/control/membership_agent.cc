@@ -3,13 +3,15 @@
 #include "cluster/history/census.h"
 #include "cluster/topology/placement.h"
 #include "io/logging.h"
-#include "raft/members.h"
+#include "log/members.h"
 
 namespace spantree {
 namespace {
 
 using std::chrono::seconds;
 
+constexpr Duration kFirstReportTimeout = seconds(3);
+constexpr Duration kReportTimeout = seconds(12);
 constexpr Duration kErrorInterval = seconds(10);
 constexpr int kNeighborCount = 4;
 // Limits the maps that a node sends to about 4 MB/s, or 50 per second at 1,000 nodes.
@@ -28,13 +30,13 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
     : member_(member),
       context_(context),
       store_(member, context),
-      map_request_time_(member.runtime().GetTime() + member.timeouts().GetFirstReportTimeout()),
+      map_request_time_(member.runtime().GetTime() + kFirstReportTimeout),
       next_map_time_(member.runtime().GetTime()) {
   member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
 }
 
 void MembershipAgent::RecordReportReply() {
-  map_request_time_ = member_.runtime().GetTime() + member_.timeouts().GetReportReplyTimeout();
+  map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
   report_reply_time_ = member_.runtime().GetTime();
   // Without a leader of this history, the map could be from the files of another.
   context_.witness.RecordMembersRevision(member_.placement().log_members().revision());
@@ -78,7 +80,7 @@ void MembershipAgent::UpdateOwnEntry(const wire::Placement& placement,
       std::exchange(is_updating_entry_, true)) {
     return;
   }
-  member_.log().CallLeader(CreateRequest(placement), CallKind::kRepeatable,
+  member_.log().CallLeader(CreateRequest(placement),
                            [this](const auto&) { is_updating_entry_ = false; });
 }
 
@@ -109,11 +111,11 @@ void MembershipAgent::RequestMapFrom(const wire::PeerAddress& address,
                      });
 }
 
-// Only a few nodes send them if all would exceed a log member's fan-out. Those include nodes
-// without the log role, since the receivers may be all of the log members.
+// In a large cluster only a few nodes send them. Those include nodes without the log role, since
+// the receivers may be all of the log members.
 void MembershipAgent::SendNotices(const wire::Placement& placement) {
   const NodeId self = member_.node();
-  if (GetTreeDepth(placement, context_.options) > 1 && !IsVoter(placement.log_members(), self) &&
+  if (member_.layout().is_large() && !IsVoter(placement.log_members(), self) &&
       placement.forest().nodes(0) != self && !FindReplica(*placement.slots().rbegin(), self)) {
     return;
   }
@@ -214,7 +216,7 @@ void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRe
     wire::Message forwarded;
     wire::JoinRequest& copy = *AddMembership(forwarded).mutable_join_request() = request;
     copy.set_placement_revision(placement->revision());
-    member_.log().CallLeader(std::move(forwarded), CallKind::kRepeatable, [](const auto&) {});
+    member_.log().CallLeader(std::move(forwarded), [](const auto&) {});
   }
   member_.rpc().Reply(caller, std::move(message));
 }

@@ -1,14 +1,16 @@
 #include "cluster/control/reconciler.h"
 
 #include "cluster/control/join_protocol.h"
+#include "cluster/member/member.h"
 #include "cluster/topology/node_admin.h"
 #include "io/logging.h"
-#include "raft/members.h"
+#include "log/members.h"
 
 namespace spantree {
 namespace {
 
 constexpr Duration kBlockedChangeWarningInterval = std::chrono::seconds(10);
+constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
 
@@ -29,20 +31,17 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
             fmt::join(to.nodes(), " "));
   };
   log_move("the forest", current.forest(), next.forest());
-  for (const wire::ReplicaSet& replicas : next.slots()) {
-    const Slot slot(replicas.slot());
-    const wire::ReplicaSet& previous = FindSlotReplicas(current, slot);
-    log_move(fmt::format("slot {}", slot), previous, replicas);
-    if (previous.state() == replicas.state()) continue;
-    LogInfo(runtime, "slot {} becomes {}", slot, wire::ReplicaSet::State_Name(replicas.state()));
+  for (int slot = 0; slot < current.slots_size(); ++slot) {
+    log_move(fmt::format("slot {}", slot), current.slots(slot), next.slots(slot));
   }
 }
 
 }  // namespace
 
-void Reconciler::Reconcile(const wire::Placement& placement, const ClusterHealth& cluster_health) {
+void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSource& get_condition) {
   const LogStatus status = log_.GetStatus();
   if (std::exchange(term_, status.term) != status.term) {
+    log_contacts_.clear();
     join_requests_.clear();
     witnesses_ = {};
     unchanged_interval_count_ = 0;
@@ -51,7 +50,8 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ClusterHealth
     unchanged_interval_count_ = 0;
   }
   unchanged_interval_count_ = std::min(unchanged_interval_count_ + 1, kIntervalsBetweenMoves);
-  health_ = cluster_health;
+  get_condition_ = get_condition;
+  ProbeLogNodes(placement, status);
 
   const wire::StoredEvidence witnessed = witnesses_.ComputeMajorityEvidence(placement);
   log_.SetWitnessedIndex(witnessed.commit_index());
@@ -67,7 +67,11 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ClusterHealth
     if (!is_removed) AdmitNode(next, request.node());
   }
   const ClusterHealth health = GetHealth(placement);
-  PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves, context_.options);
+  PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
+  if (unchanged_interval_count_ == kIntervalsBetweenMoves) {
+    cell_ranking_.ExchangeSlowNode(*next.mutable_forest(), CountEpochJobs(next, context_.options),
+                                   get_condition, rpc_.runtime().GetTime());
+  }
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
   ProposeChange(placement, std::move(next));
@@ -78,8 +82,6 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ClusterHealth
   if (!std::ranges::equal(log_members, log_.GetMembers().voters()) &&
       witnessed.commit_index() < status.commit_index) {
     ReportBlockedChange(placement, witnessed.commit_index());
-  } else {
-    blocked_change_.clear();
   }
 }
 
@@ -87,20 +89,50 @@ void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t 
   const TimePoint now = rpc_.runtime().GetTime();
   if (now < next_blocked_check_time_) return;
   next_blocked_check_time_ = now + kBlockedChangeWarningInterval;
-  blocked_change_.clear();
   if (std::exchange(last_witnessed_index_, witnessed_index) != witnessed_index) return;
-  blocked_change_ = fmt::format(
+  LogWarning(
+      rpc_.runtime(),
       "a change of the log members needs a majority of all nodes; start or remove the nodes {}",
       fmt::join(witnesses_.ListLaggingNodes(placement, witnessed_index), ", "));
-  LogWarning(rpc_.runtime(), "{}", blocked_change_);
 }
 
-// A node that joins in the next revision has not reported yet.
+// A node that has only the log role sends no reports, and a learner is not an active member.
+void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus& status) {
+  const std::vector<NodeId> nodes = FindNodes(placement, &NodeRoles::log);
+  std::erase_if(log_contacts_,
+                [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first); });
+  const auto record_contact = [this](NodeId node, bool is_responding) {
+    const auto entry = log_contacts_.find(node);
+    if (entry == log_contacts_.end()) return;
+    entry->second.is_responding = is_responding;
+    if (is_responding) entry->second.time = rpc_.runtime().GetTime();
+  };
+  for (const NodeId node : nodes) {
+    log_contacts_.try_emplace(node, LogContact{rpc_.runtime().GetTime()});
+    if (std::ranges::count(status.active_members, node) > 0) {
+      record_contact(node, true);
+      continue;
+    }
+    rpc_.Call({node, ServiceKind::kLog}, MakeBootProbe(), kProbeTimeout,
+              [record_contact, node](const Result<wire::Message>& reply) {
+                record_contact(node, reply || reply.error().code != wire::TIMEOUT);
+              });
+  }
+}
+
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
   const auto get_health = [this, first_new_id = placement.next_node_id()](NodeId node) {
-    return node >= first_new_id ? NodeHealth::kHealthy : health_.get_health(node);
+    if (node >= first_new_id) return NodeHealth::kHealthy;
+    ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, 0);
+    if (const auto entry = log_contacts_.find(node); entry != log_contacts_.end()) {
+      condition.is_healthy = entry->second.is_responding;
+      condition.is_failed =
+          rpc_.runtime().GetTime() - entry->second.time > context_.options.replacement_timeout;
+    }
+    if (condition.is_healthy) return NodeHealth::kHealthy;
+    return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
   };
-  return {get_health, health_.get_condition};
+  return {get_health, get_condition_};
 }
 
 void Reconciler::HandleMessage(const Caller& caller, const wire::MembershipMessage& message) {
@@ -121,8 +153,7 @@ void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminReque
   if (!next) return rpc_.ReplyWithError(caller, next.error());
   if (ProposeChange(*placement, std::move(*next))) return;  // The caller's next copy is answered.
   wire::Message reply;
-  wire::NodeList& list = *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
-  if (!blocked_change_.empty()) list.add_problems(blocked_change_);
+  *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
   rpc_.Reply(caller, std::move(reply));
 }
 

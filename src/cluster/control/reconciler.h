@@ -7,6 +7,7 @@
 #include <map>
 
 #include "cluster/history/witness_table.h"
+#include "cluster/topology/cell_ranking.h"
 #include "cluster/topology/cluster_map.h"
 #include "cluster/topology/map_planner.h"
 #include "log/log_service.h"
@@ -19,15 +20,20 @@ class Reconciler {
       : rpc_(rpc), log_(log), context_(context) {}
 
   // Call it once per report interval on the serving leader. `placement` is the committed one, and
-  // `cluster_health` stays valid. All nodes that have asked to join enter in one revision.
-  void Reconcile(const wire::Placement& placement, const ClusterHealth& cluster_health);
+  // `get_condition` stays valid. All nodes that have asked to join enter in one revision.
+  void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition);
   void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
   WitnessTable& witnesses() { return witnesses_; }
-  // Empty unless a change of the log members makes no progress.
-  const std::string& blocked_change() const { return blocked_change_; }
+  const CellRanking& cell_ranking() const { return cell_ranking_; }
 
  private:
+  struct LogContact {
+    TimePoint time;  // Of the last reply, or of the first probe.
+    bool is_responding = false;
+  };
+
   void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
+  void ProbeLogNodes(const wire::Placement& placement, const LogStatus& status);
   ClusterHealth GetHealth(const wire::Placement& placement) const;
   void HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request);
   // Returns false if the log already has a map that equals `next`.
@@ -37,12 +43,13 @@ class Reconciler {
   LogService& log_;
   NodeContext& context_;
   uint64_t term_ = 0;  // Of the last Reconcile.
-  ClusterHealth health_;
+  ConditionSource get_condition_;
+  std::map<NodeId, LogContact> log_contacts_;
   std::map<AddressKey, wire::JoinRequest> join_requests_;
+  CellRanking cell_ranking_;
   WitnessTable witnesses_;
   std::optional<uint64_t> last_witnessed_index_;  // At the last check for a blocked member change.
   TimePoint next_blocked_check_time_ = TimePoint::min();
-  std::string blocked_change_;
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };

@@ -23,8 +23,7 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
   std::erase_if(services_,
                 [&](const auto& entry) { return !IsServiceActive(*placement, entry.first); });
   for (const wire::NodeInfo& node : placement->nodes()) {
-    for (const ServiceKind kind :
-         {ServiceKind::kForest, ServiceKind::kShard, ServiceKind::kGateway}) {
+    for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
       if (!IsServiceActive(*placement, {node.id(), kind})) continue;
       services_.try_emplace({node.id(), kind}, ServiceState{.healthy_time = runtime_.GetTime()});
     }
@@ -62,15 +61,9 @@ bool ReportTable::IsReachable(const ServiceState& state) const {
          batch_times_.at(*state.hub) - *state.report_time < GetReportTimeout() * 3 / 2;
 }
 
-bool ReportTable::IsHealthy(Address address) const {
-  const auto entry = services_.find(address);
-  return entry != services_.end() && IsReachable(entry->second) &&
-         !entry->second.report.has_storage_failure();
-}
-
 const wire::ReplicaReport* ReportTable::FindReport(Address address, Slot slot) const {
   const wire::ServiceReport& report = services_.at(address).report;
-  const auto found = std::ranges::find(report.replicas(), slot.value, &wire::ReplicaReport::slot);
+  const auto found = std::ranges::find(report.replicas(), slot, &wire::ReplicaReport::slot);
   return found == report.replicas().end() ? nullptr : &*found;
 }
 

@@ -9,29 +9,11 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/codec/shared_payloads.h"
-#include "cluster/epoch/committed_epochs.h"
 #include "forest/forest_view.h"
 #include "graph/splice.h"
 #include "log/log_client.h"
 
 namespace spantree {
-
-// Consecutive updates. It shares their records with the history, so an executor can read it.
-struct UpdateRange {
-  std::vector<Update> DecodeRecords() const;
-
-  std::vector<std::shared_ptr<const UpdateRecord>> records;
-};
-
-struct EncodedEpoch {
-  wire::ChangesReply::Change change;            // Without its versions.
-  std::shared_ptr<const SharedPayload> splice;  // Null if the epoch reset the tour.
-};
-
-EncodedEpoch EncodeEpoch(const Splice* splice, const TreeChange& change);
-// Returns a run that leads to `view`, without its splices.
-wire::SpliceRun DescribeSpliceRun(const ForestView& view, Version committed_version);
 
 class EpochHistory {
  public:
@@ -43,36 +25,35 @@ class EpochHistory {
   Version last_version() const { return last_version_; }
 
   void AddUpdates(UpdateRecord record);
-  // Records the epoch that led to `view`.
-  void AddEpoch(const ForestView& view, EncodedEpoch epoch);
+  // Records the epoch that led to `view`. `splice` is null if that epoch reset the tour.
+  void AddEpoch(const ForestView& view, const Splice* splice, const TreeChange& change);
   // Whether later calls of AddEpoch retain the splices of dropped epochs.
   void SetSpliceRetention(bool is_enabled) { retains_splices_ = is_enabled; }
 
   // Both bounds must be retained request boundaries.
-  UpdateRange GetUpdates(Version from_version, Version version) const;
+  std::vector<Update> GetUpdates(Version from_version, Version version) const;
   // The first request boundary at least `update_count` after `from_version`, or last_version().
   Version FindBoundary(Version from_version, uint64_t update_count) const;
 
   // True if the retained splices lead from a tour with `tour_hash` at `epoch` to the current one.
-  // After a competing delta with the same payload, a replica's `link_version` can exceed the next
-  // epoch's version. That epoch may remove a site of those links, which invalidates their labels.
-  bool CanTranslate(Epoch epoch, uint64_t tour_hash, Version link_version = {}) const;
+  bool CanTranslate(Epoch epoch, uint64_t tour_hash) const;
   // Requires CanTranslate for `from_epoch`.
-  std::vector<std::shared_ptr<const SharedPayload>> ListSplices(Epoch from_epoch) const;
+  void FillSpliceRun(Epoch from_epoch, wire::SpliceRun& run) const;
 
-  std::shared_ptr<const CommittedEpochs> committed_epochs() const { return committed_epochs_; }
+  // Adds a bounded number of epochs that end after `from_version` >= first_version().
+  void FillChanges(Version from_version, wire::ChangesReply& reply) const;
 
  private:
-  using Records = std::deque<std::shared_ptr<const UpdateRecord>>;
+  using Change = wire::ChangesReply::Change;
   struct SpliceEntry {
     uint64_t base_tour_hash = 0;
-    Version version;
-    std::shared_ptr<const SharedPayload> splice;  // Null for a tour reset.
+    std::string splice;
   };
 
+  static uint64_t GetByteCount(const Change& change);
   static uint64_t GetByteCount(const SpliceEntry& entry);
   static uint64_t GetByteCount(const UpdateRecord& record);
-  Records::const_iterator FindRecordAfter(Version version) const;
+  std::deque<UpdateRecord>::const_iterator FindRecordAfter(Version version) const;
   void DropOldestEpoch();
 
   uint64_t max_bytes_;
@@ -80,13 +61,12 @@ class EpochHistory {
   uint64_t backlog_bytes_ = 0;  // The part of `byte_count_` for updates that await their epoch.
   bool retains_splices_ = false;
   uint64_t retained_splice_bytes_ = 0;  // Of dropped epochs, and not part of `byte_count_`.
-  Records updates_;
+  std::deque<UpdateRecord> updates_;
   Version first_version_;
   Version last_version_;
   // One per epoch, and the last of each is that of `epoch_`. There can be more splices.
-  std::deque<std::shared_ptr<const CommittedEpoch>> epochs_;
+  std::deque<Change> changes_;
   std::deque<SpliceEntry> splices_;
-  std::shared_ptr<CommittedEpochs> committed_epochs_;  // Has the same as `epochs_`.
   Epoch epoch_;
   Version epoch_version_;
   uint64_t tour_hash_ = 0;

@@ -1,9 +1,10 @@
 #include "cluster/epoch/forest_rebuild.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "cluster/epoch/forest_replica.h"
 #include "forest/streaming_kruskal.h"
 #include "graph/array_codec.h"
-#include "graph/net_updates.h"
 #include "io/disk_task.h"
 
 namespace spantree {
@@ -12,14 +13,23 @@ class ForestRebuild::TreeBuilder {
  public:
   // Adds the links of a slot checkpoint, as they are after `updates`.
   void AddSlot(CheckpointReader& reader, std::span<const Update> updates) {
-    NetUpdates net_updates;
-    net_updates.AddUpdates(updates);
+    boost::unordered_flat_map<LinkId, std::optional<Link>> updated_links;
+    for (const Update& update : updates) updated_links.try_emplace(update.link.id);
     while (const std::optional<std::string> block = reader.ReadBlock()) {
       std::vector<Link> links = DecodeArray<Link>(*block);
-      net_updates.FilterLinks(links);
+      std::erase_if(links, [&](const Link& link) {
+        const auto entry = updated_links.find(link.id);
+        if (entry != updated_links.end()) entry->second = link;
+        return entry != updated_links.end();
+      });
       AddLinks(links);
     }
-    AddLinks(net_updates.ListPutLinks());
+    for (const Update& update : updates) ApplyUpdate(update, updated_links[update.link.id]);
+    std::vector<Link> links;
+    for (const auto& [id, link] : updated_links) {
+      if (link) links.push_back(*link);
+    }
+    AddLinks(links);
   }
 
   std::unique_ptr<Forest> BuildForest(Epoch epoch, Version version) {
@@ -49,8 +59,10 @@ ForestRebuild::ForestRebuild(Member& member, Callback<std::unique_ptr<Forest>> c
 }
 
 void ForestRebuild::DownloadSlot() {
-  download_ = std::make_unique<SlotDownload>(
-      member_, slot_, bounds_.truncated_version, [this](const Result<CheckpointHeader>& header) {
+  download_ = std::make_unique<CheckpointDownload>(
+      member_.rpc(), GetAddresses(member_.placement().slots(slot_), ServiceKind::kShard),
+      GetSlotCheckpointName(slot_), CheckpointHeader{Epoch(0), bounds_.truncated_version},
+      [this](const Result<CheckpointHeader>& header) {
         if (!header) return FinishRebuild(header.error());
         if (header->version > bounds_.last_epoch_version) {
           return FinishRebuild(
@@ -65,7 +77,7 @@ void ForestRebuild::ReadSlotUpdates(Version after_version,
   if (after_version == bounds_.last_epoch_version) return MergeSlot(updates);
   const ReadRequest request{.after_version = after_version,
                             .through_version = bounds_.last_epoch_version,
-                            .filter = slot_};
+                            .filter = SlotFilter{slot_, member_.slot_count()}};
   member_.log().Read(
       request, lifetime_.Guard([this, after_version, updates](const Result<ReadResult>& records) {
         if (!records && records.error().code == wire::HISTORY_TRUNCATED) {
@@ -78,12 +90,11 @@ void ForestRebuild::ReadSlotUpdates(Version after_version,
 }
 
 void ForestRebuild::MergeSlot(const std::shared_ptr<std::string>& updates) {
-  const bool is_last_slot = slot_.index() + 1 == slot_.count();
+  const bool is_last_slot = slot_ + 1 == member_.slot_count();
   RunDiskTask<std::unique_ptr<Forest>>(
       member_.runtime(), wire::INTERNAL,
-      [&files = member_.runtime().GetFileSystem(),
-       name = GetSlotCheckpointName(member_.placement(), slot_), builder = builder_, updates,
-       is_last_slot, bounds = bounds_] {
+      [&files = member_.runtime().GetFileSystem(), name = GetSlotCheckpointName(slot_),
+       builder = builder_, updates, is_last_slot, bounds = bounds_] {
         const auto reader = CheckpointReader::Open(files, name);
         if (!reader) throw IoError(fmt::format("{} became obsolete", name));
         builder->AddSlot(*reader, DecodeUpdates(*updates));
@@ -95,7 +106,7 @@ void ForestRebuild::MergeSlot(const std::shared_ptr<std::string>& updates) {
         if (!forest) return FinishRebuild(forest.error());
         forest_ = std::move(*forest);
         if (forest_) return CommitTourReset();
-        slot_ = Slot(slot_.index() + 1, slot_.count());
+        ++slot_;
         DownloadSlot();
       }));
 }

@@ -5,20 +5,17 @@
 
 #include <deque>
 
-#include "cluster/epoch/epoch_context.h"
 #include "cluster/epoch/recent_pollers.h"
-#include "cluster/epoch/work_order.h"
+#include "cluster/member/member.h"
 
 namespace spantree {
 
 class PayloadBroadcaster {
  public:
-  PayloadBroadcaster(EpochContext& context, const RecentPollers& pollers)
-      : context_(context), pollers_(pollers) {}
+  PayloadBroadcaster(Member& member, const RecentPollers& pollers)
+      : member_(member), pollers_(pollers) {}
 
-  void OmitPayloads(WorkOrder& order);
-  // `node` has missed a broadcast. Later epochs can have the same payload, and must not omit it.
-  void RemoveReceiver(NodeId node);
+  void OmitPayloads(NodeId receiver, wire::WorkReply& work);
 
  private:
   struct SentPayload {
@@ -27,9 +24,9 @@ class PayloadBroadcaster {
   };
 
   // Returns null if `payload` has not been broadcast, and is not worth that.
-  const SentPayload* BroadcastOnce(const SharedPayload& payload);
+  const SentPayload* BroadcastOnce(const std::string& payload);
 
-  EpochContext& context_;
+  Member& member_;
   const RecentPollers& pollers_;
   std::deque<SentPayload> sent_payloads_;
 };

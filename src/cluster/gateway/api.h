@@ -15,7 +15,7 @@
 
 namespace spantree {
 
-// Continues an export on the node that has its state.
+// Continues an export on the forest replica that has pinned its version.
 struct ExportCursor {
   NodeId node = 0;
   uint64_t export_id = 0;
@@ -24,7 +24,7 @@ struct ExportCursor {
 
 struct ExportPage {
   Version version;
-  std::vector<Link> links;  // At most ClusterOptions::links_per_export_page, and possibly none.
+  std::vector<Link> links;
   std::optional<ExportCursor> next;  // Absent on the last page.
 };
 
@@ -36,7 +36,6 @@ struct ClusterStatus {
   bool is_healthy = false;    // All replicas of all roles are serving, and have caught up.
   LogBounds bounds;
   std::vector<ServiceStatus> services;
-  std::vector<std::string> problems;  // Each with its remedy.
 };
 
 // Where clients reach the cluster, according to one node's cluster map.
@@ -75,12 +74,7 @@ class Api {
                               Callback<AnalysisResult> callback) = 0;
 
   virtual void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) = 0;
-  // Exports candidate links instead of the tree.
-  virtual void StartLinkExport(const LinkSelection& selection, std::optional<Version> min_version,
-                               Callback<ExportPage> callback) = 0;
   virtual void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) = 0;
-  // Releases an unfinished export before it expires.
-  virtual void CancelExport(ExportCursor /*cursor*/) {}
 
   // Returns consecutive epochs, starting with the one that contains version from_version + 1, or an
   // empty list if there is none within about 0.5 s. Fails with HISTORY_TRUNCATED if it is too old.

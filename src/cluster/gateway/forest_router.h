@@ -1,6 +1,11 @@
-// The Balancer policy of a gateway's reads at the forest replicas.
+// Sends a gateway's reads to a forest replica that can answer them.
 #pragma once
 
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/gateway/silence_detector.h"
 #include "cluster/member/member.h"
 #include "cluster/member/published_view.h"
 
@@ -13,8 +18,9 @@ struct ForestReply {
 
 class ForestRouter {
  public:
-  ForestRouter(Member& member, const PublishedView& published_view)
-      : member_(member), published_view_(published_view) {}
+  ForestRouter(Member& member, const PublishedView& published_view,
+               SilenceDetector& silence_detector)
+      : member_(member), published_view_(published_view), silence_detector_(silence_detector) {}
 
   // Tries the replicas in turn until one answers or the read times out. The gateway received the
   // read at `arrival_time`.
@@ -22,17 +28,38 @@ class ForestRouter {
   // Tries only `node`, once.
   void ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,
               Callback<ForestReply> callback);
-  // Has the failure monitor check the node that would get the next read.
-  void MonitorPreferredForest() { member_.failure_monitor().ExpectReply(ListForests().front()); }
+  // Checks that the node which would get the next read is alive.
+  void MonitorPreferredForest();
+  // Sends the reads that wait for `node` to the next replica too. The first answer wins.
+  void RerouteReads(NodeId node);
 
  private:
+  struct PendingRead {
+    wire::ForestRequest request;
+    Callback<ForestReply> callback;  // Null once the read is complete.
+    TimePoint reply_deadline;
+    TimePoint deadline;               // For the start of an attempt.
+    std::vector<NodeId> tried_nodes;  // In the current round.
+    std::optional<Error> error;       // The most informative so far.
+  };
+
+  using AttemptKey = std::pair<NodeId, uint64_t>;
+
   // The replicas that this node reads from, in order of preference.
   std::vector<NodeId> ListForests() const;
-  ReplyAction ReviewReply(bool is_costly, NodeId node, const Result<wire::Message>& reply);
+  std::optional<NodeId> ChooseForest(const std::vector<NodeId>& excluded_nodes) const;
+  void TryNextForest(const std::shared_ptr<PendingRead>& read);
+  void MonitorAttempt(AttemptKey attempt);
+  void HandleReply(const std::shared_ptr<PendingRead>& read, AttemptKey attempt,
+                   Result<ForestReply> reply);
 
   Member& member_;
   const PublishedView& published_view_;
-  Balancer balancer_{member_.rpc(), member_.failure_monitor()};
+  SilenceDetector& silence_detector_;
+  // By replica, the reads whose latest attempt awaits it.
+  std::map<AttemptKey, std::shared_ptr<PendingRead>> open_attempts_;
+  uint64_t attempt_count_ = 0;
+  std::map<NodeId, TimePoint> failure_times_;
 };
 
 }  // namespace spantree

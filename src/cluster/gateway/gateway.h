@@ -3,14 +3,15 @@
 #pragma once
 
 #include "cluster/control/membership_agent.h"
+#include "cluster/control/report_relay.h"
 #include "cluster/gateway/api.h"
 #include "cluster/gateway/forest_router.h"
+#include "cluster/gateway/log_forwarder.h"
 #include "cluster/gateway/read_lease_renewer.h"
+#include "cluster/gateway/silence_detector.h"
 #include "cluster/member/published_view.h"
-#include "cluster/topology/map_transfer.h"
 #include "graph/site_names.h"
 #include "rpc/broadcast.h"
-#include "rpc/routing_tree.h"
 
 namespace spantree {
 
@@ -36,15 +37,12 @@ class Gateway : public Member, public Api {
   void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
                       Callback<AnalysisResult> callback) override;
   void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override;
-  void StartLinkExport(const LinkSelection& selection, std::optional<Version> min_version,
-                       Callback<ExportPage> callback) override;
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override;
-  void CancelExport(ExportCursor cursor) override;
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override;
   void CallBackup(const wire::BackupRequest& request,
                   Callback<wire::BackupReply> callback) override;
   void GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) override;
-  void GetNodeStatus(Callback<NodeStatus> callback) override;
+  void GetNodeStatus(Callback<NodeStatus> callback) override { callback(status_.GetStatus()); }
   void GetEndpoints(Callback<ClusterEndpoints> callback) override;
   void CheckReadiness(Callback<Version> callback) override;
 
@@ -53,16 +51,18 @@ class Gateway : public Member, public Api {
  private:
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& report) override;
-  void HandleReportReply(const wire::ReportReply& reply) override;
-  // While the cluster is unavailable, appends the cause to the errors that `callback` gets.
-  void ExplainErrors(Callback<VersionRange>& callback) const;
-  void ForwardReports(const Caller& caller, wire::ReportBatch batch);
+  void HandleReportReply(const wire::ReportReply& /*reply*/) override {
+    membership_.RecordReportReply();
+  }
+  std::optional<Address> ChooseForwarder(const wire::Message& request);
+  // These concern the clients' calls to the log that may go through a hub.
+  void RecordClientCall();
+  bool HasRecentClientCall();
+  void HandleSilentNode(NodeId silent_node);
+  void HandleSilentHub();
 
   // A read is linearizable if its min_version covers all that clients could have observed.
   void ResolveMinVersion(std::optional<Version> min_version, Callback<Version> callback);
-  // Answers from this node's view if that is immediate, and otherwise through the router.
-  void ReadForest(wire::ForestRequest request, std::optional<Version> min_version,
-                  Callback<ForestReply> callback);
 
   void FetchStatus(StatusDetail detail, Callback<ClusterStatus> callback);
   void ConfirmLogMembers(ClusterStatus status, const Callback<ClusterStatus>& callback);
@@ -72,15 +72,15 @@ class Gateway : public Member, public Api {
   SiteNameTable cached_site_names_;
   const PublishedView& published_view_;
   const NodeStatusStore& status_;
-  const std::string software_version_;
-  std::string unavailability_cause_;
+  SilenceDetector silence_detector_;
   ForestRouter router_;
   MembershipAgent membership_;
-  MapTransfer map_transfer_;
-  TreePosition tree_position_ = layout().tree_position();
-  RoutingTree routing_tree_;
+  HubSelector hubs_;
+  ReportRelay report_relay_;
+  LogForwarder log_forwarder_;
   ReadLeaseRenewer read_lease_renewer_;
   BroadcastRelay broadcast_relay_{runtime()};
+  TimePoint client_call_deadline_ = TimePoint::min();
   // The services of this node that the leader may still know only from their previous boot.
   std::vector<ServiceKind> starting_services_;
 };

@@ -9,12 +9,10 @@ constexpr Duration kGenerationPollInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-FencedService::FencedService(Runtime& runtime, Witness& witness, FailureMonitor& failure_monitor,
-                             NodeStatusStore& status, bool holds_replicas, Factory create_service)
+FencedService::FencedService(Runtime& runtime, Witness& witness, bool holds_replicas,
+                             Factory create_service)
     : runtime_(runtime),
       witness_(witness),
-      failure_monitor_(failure_monitor),
-      status_(status),
       holds_replicas_(holds_replicas),
       create_service_(std::move(create_service)) {
   RestartService();
@@ -49,14 +47,10 @@ void FencedService::Send(Address destination, wire::Message message) {
     if (destination.node >= kFirstAliasId) stamp.set_cluster_id(witness_.cluster_id());
   }
   // After FillStamp, so that no state of an earlier generation gets a stamp of the current one.
-  if (!IsOutdated()) failure_monitor_.SendMessage(runtime_, destination, std::move(message));
+  if (!IsOutdated()) runtime_.Send(destination, std::move(message));
 }
 
-void FencedService::HandleMessage(Address last_hop, wire::Message message) {
-  const std::optional<Address> source =
-      failure_monitor_.ReceiveMessage(runtime_, last_hop, message);
-  if (!source) return;
-  const Address sender = *source;
+void FencedService::HandleMessage(Address sender, wire::Message message) {
   if (message.has_history_exchange()) return HandleExchange(sender, message.history_exchange());
   // Only a node that has not joined sends no stamp.
   const bool is_stamped = sender.node != GetAddress().node && message.has_stamp();
@@ -68,7 +62,6 @@ void FencedService::HandleMessage(Address last_hop, wire::Message message) {
 bool FencedService::CheckStamp(Address sender, const wire::HistoryStamp& stamp) {
   // Only the join protocol reaches another cluster, and it reports the difference.
   if (stamp.has_cluster_id() && stamp.cluster_id() != witness_.cluster_id()) return true;
-  if (stamp.is_superseded()) status_.RecordSupersededPeer(sender.node, GetTime());
   const StampMatch match = witness_.RecordStamp(stamp);
   if (match != StampMatch::kCurrent) SendHistory(sender, match == StampMatch::kUnknown);
   return match != StampMatch::kUnknown;
@@ -90,7 +83,7 @@ void FencedService::SendHistory(Address destination, bool needs_reply) {
   wire::Message message;
   *message.mutable_history_exchange()->mutable_history() = witness_.GetHistory();
   message.mutable_history_exchange()->set_needs_reply(needs_reply);
-  failure_monitor_.SendMessage(runtime_, destination, std::move(message));
+  runtime_.Send(destination, std::move(message));
 }
 
 }  // namespace spantree

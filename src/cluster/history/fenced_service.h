@@ -6,10 +6,8 @@
 // their histories.
 #pragma once
 
-#include "cluster/topology/node_status.h"
 #include "io/lifetime.h"
 #include "log/witness.h"
-#include "rpc/failure_monitor.h"
 
 namespace spantree {
 
@@ -20,10 +18,9 @@ class FencedService : public Service, private Runtime {
 
   // With `holds_replicas`, the service is destroyed at the end of each generation, and is created
   // again unless the Witness refuses service.
-  FencedService(Runtime& runtime, Witness& witness, FailureMonitor& failure_monitor,
-                NodeStatusStore& status, bool holds_replicas, Factory create_service);
+  FencedService(Runtime& runtime, Witness& witness, bool holds_replicas, Factory create_service);
 
-  void HandleMessage(Address last_hop, wire::Message message) override;
+  void HandleMessage(Address sender, wire::Message message) override;
 
  private:
   bool IsOutdated() const { return holds_replicas_ && generation_ != witness_.generation(); }
@@ -62,8 +59,6 @@ class FencedService : public Service, private Runtime {
 
   Runtime& runtime_;
   Witness& witness_;
-  FailureMonitor& failure_monitor_;  // Routes all messages.
-  NodeStatusStore& status_;
   const bool holds_replicas_;
   const Factory create_service_;
   uint64_t generation_ = 0;

@@ -21,38 +21,14 @@ bool IsCommitted(const CheckpointHeader& header, const LogBounds& bounds) {
   return header.version <= bounds.last_epoch_version && header.epoch <= bounds.last_epoch;
 }
 
-// Reads one block per step. The lane runs the steps in sequence, so they can share this object.
-class CheckpointVerifier {
- public:
-  CheckpointVerifier(FileSystem& files, std::string name, Version claimed_version)
-      : files_(files), name_(std::move(name)), claimed_version_(claimed_version) {}
-
-  std::optional<uint64_t> VerifyNextBlock() {
-    if (!reader_) file_ = files_.OpenFile(name_);
-    if (!file_) throw CorruptionError("the file is missing");
-    if (!reader_ && reader_.emplace(file_, name_).header().version < claimed_version_) {
-      throw CorruptionError("an older file has replaced it");
-    }
-    if (const std::optional<std::string> block = reader_->ReadBlock()) return block->size();
-    reader_.reset();
-    file_.reset();
-    return std::nullopt;
-  }
-
- private:
-  FileSystem& files_;
-  const std::string name_;
-  const Version claimed_version_;
-  std::shared_ptr<File> file_;
-  std::optional<CheckpointReader> reader_;
-};
-
 }  // namespace
 
 bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
   const CheckpointHeader& header = checkpoint.header();
   return witness.ContainsState(checkpoint.history(), header.epoch, header.version);
 }
+
+std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
 
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
                              const std::set<std::string>& kept_names) {
@@ -81,8 +57,7 @@ Checkpointer::Checkpointer(Member& member, std::string name, std::optional<Slot>
 
 void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
   lifetime_.Renew();
-  forest_download_.reset();
-  slot_download_.reset();
+  download_.reset();
   is_writing_ = false;
   Claim({});
   member_.log().ReadBounds(lifetime_.Guard([this, callback](const Result<LogBounds>& bounds) {
@@ -133,59 +108,34 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     return callback(RecoveryPoint{nullptr, bounds});
   }
 
-  auto complete_download = [this, callback =
-                                      std::move(callback)](const Result<CheckpointHeader>& header) {
-    if (header) {
-      LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
-      is_local_file_damaged_ = false;
-      // The file can be newer than `bounds`, so it is checked against current ones.
-      return FindRecoveryPoint(callback);
-    }
-    if (header.error().code == wire::DISK_FULL) {
-      member_.RecordStorageFailure(header.error().message);
-    }
-    callback(header.error());
-  };
-  if (slot_) {
-    slot_download_ = std::make_unique<SlotDownload>(member_, *slot_, bounds.truncated_version,
-                                                    std::move(complete_download));
-    return;
-  }
-
+  const wire::Placement& placement = member_.placement();
   const Address self = member_.runtime().GetAddress();
-  std::vector<Address> peers = GetAddresses(member_.placement().forest(), self.service);
+  std::vector<Address> peers =
+      GetAddresses(slot_ ? placement.slots(*slot_) : placement.forest(), self.service);
   std::erase(peers, self);
-  // A few serving forests suffice. Before a rebuild, all must have been asked.
+  // In a large cluster a few serving forests suffice. Before a rebuild, all must have been asked.
   const std::vector<NodeId> nearby_forests = member_.ListNearbyForests(8);
-  if (member_.IsForestServing(nearby_forests.back())) {
+  if (!slot_ && member_.layout().is_large() && member_.IsForestServing(nearby_forests.back())) {
     std::erase_if(peers,
                   [&](Address peer) { return std::ranges::count(nearby_forests, peer.node) == 0; });
   }
-  forest_download_ =
-      std::make_unique<CheckpointDownload>(member_.rpc(), std::move(peers), name_,
-                                           GetMinimumHeader(bounds), std::move(complete_download));
-}
-
-void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) {
-  Claim(point.GetHeader());
-  if (point.reader) StartScrub();
-}
-
-// The replica's memory is intact, so the repair is its next checkpoint.
-void Checkpointer::StartScrub() {
-  Runtime& runtime = member_.runtime();
-  scrub_step_ = std::bind_front(
-      &CheckpointVerifier::VerifyNextBlock,
-      std::make_shared<CheckpointVerifier>(runtime.GetFileSystem(), name_, claim_.version));
-  scrubber_.emplace(
-      runtime, member_.options().checkpoint_interval, [this] { return scrub_step_; },
-      [this](const std::string& cause) {
-        member_.RecordCorruptCheckpoint();
-        RejectRecoveryPoint(cause);
-        Claim({});
-        MakeDue();
+  download_ = std::make_unique<CheckpointDownload>(
+      member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds),
+      [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
+        if (header) {
+          LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
+          is_local_file_damaged_ = false;
+          // The file can be newer than `bounds`, so it is checked against current ones.
+          return FindRecoveryPoint(callback);
+        }
+        if (header.error().code == wire::DISK_FULL) {
+          member_.RecordStorageFailure(header.error().message);
+        }
+        callback(header.error());
       });
 }
+
+void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) { Claim(point.GetHeader()); }
 
 void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
   LogWarning(member_.runtime(), "{} is unusable: {}", name_, cause);
@@ -194,13 +144,6 @@ void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
 
 void Checkpointer::Claim(const CheckpointHeader& header) {
   claim_ = header;
-  scrubber_.reset();
-  // The last close of a replaced file frees its blocks, which is too slow for this thread.
-  if (scrub_step_) {
-    member_.runtime().RunInBackground(
-        Lane::kBulkDisk, [step = std::exchange(scrub_step_, nullptr)]() mutable { step = nullptr; },
-        [] {});
-  }
   is_due_ = false;
   interval_updates_ = member_.options().checkpoint_interval_updates * DrawPercent() / 100;
 }
@@ -212,10 +155,10 @@ void Checkpointer::RestartInterval() {
 }
 
 bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
-  const uint64_t factor =
-      std::clamp<uint64_t>(slot_ ? estimated_bytes * slot_->count() / kAllSlotsBytesPerInterval
-                                 : estimated_bytes / kForestBytesPerInterval,
-                           1, kMaxIntervalFactor);
+  const uint64_t factor = std::clamp<uint64_t>(
+      slot_ ? estimated_bytes * member_.slot_count() / kAllSlotsBytesPerInterval
+            : estimated_bytes / kForestBytesPerInterval,
+      1, kMaxIntervalFactor);
   return is_due_ || version >= claim_.version + interval_updates_ * factor ||
          member_.runtime().GetTime() >=
              interval_start_time_ + interval_ * static_cast<int64_t>(factor);
@@ -244,7 +187,6 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
   const std::optional<wire::History> history = member_.GetOwnHistory();
   if (!history) return;
   is_writing_ = true;
-  write_start_time_ = now;
   RunDiskTask<CheckpointHeader>(
       runtime, wire::INTERNAL,
       [&files, name = name_, state, history, write_blocks = take_snapshot()] {
@@ -256,7 +198,6 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
         if (!header) return HandleWriteFailure(header.error().message);
         is_local_file_damaged_ = false;
         Claim(*header);
-        StartScrub();
         RestartInterval();
       }));
 }
@@ -269,11 +210,9 @@ void Checkpointer::HandleWriteFailure(std::string_view cause) {
 }
 
 void Checkpointer::FillClaim(wire::ReplicaReport& report) const {
-  report.set_slot(slot_.value_or(Slot()).value);
+  report.set_slot(slot_.value_or(0));
   report.set_checkpoint_version(claim_.version.value);
   report.set_checkpoint_epoch(claim_.epoch.value);
-  report.set_is_checkpoint_overdue(is_writing_ && member_.runtime().GetTime() - write_start_time_ >
-                                                      member_.options().replacement_timeout);
 }
 
 }  // namespace spantree

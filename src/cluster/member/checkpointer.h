@@ -1,17 +1,18 @@
 // The checkpoint of one forest or slot replica: finding it at start-up, writing it periodically,
-// scrubbing it, and the claim that allows the log to be truncated.
+// and the claim that allows the log to be truncated.
 #pragma once
 
 #include <memory>
 #include <set>
 #include <string>
 
-#include "cluster/member/slot_download.h"
-#include "io/scrubber.h"
+#include "cluster/member/member.h"
+#include "io/lifetime.h"
 
 namespace spantree {
 
 inline constexpr std::string_view kForestCheckpointName = "forest.checkpoint";
+std::string GetSlotCheckpointName(Slot slot);
 
 bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint);
 
@@ -59,7 +60,6 @@ class Checkpointer {
   void Download(const LogBounds& bounds, Callback<RecoveryPoint> callback);
   CheckpointHeader GetMinimumHeader(const LogBounds& bounds) const;
   void Claim(const CheckpointHeader& header);
-  void StartScrub();
   void RestartInterval();
   bool IsDue(Version version, uint64_t estimated_bytes) const;
   int64_t DrawPercent();
@@ -75,12 +75,8 @@ class Checkpointer {
   TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
-  TimePoint write_start_time_;
-  std::optional<Scrubber> scrubber_;  // Of the claimed file.
-  Scrubber::Step scrub_step_;
   bool is_local_file_damaged_ = false;
-  std::unique_ptr<CheckpointDownload> forest_download_;
-  std::unique_ptr<SlotDownload> slot_download_;
+  std::unique_ptr<CheckpointDownload> download_;
   Lifetime lifetime_;
 };
 

@@ -16,6 +16,13 @@ Duration GetReportInterval(const wire::Placement& placement) {
   return std::clamp<Duration>(2ms * node_count, std::clamp(8ms * node_count, 250ms, 500ms), 1000ms);
 }
 
+void AddMetric(google::protobuf::RepeatedPtrField<wire::Metric>& metrics, std::string name,
+               uint64_t value) {
+  wire::Metric& metric = *metrics.Add();
+  metric.set_name(std::move(name));
+  metric.set_value(value);
+}
+
 void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metrics,
                         const ResourceUsage& usage) {
   AddMetric(metrics, "process_cpu_microseconds_total", usage.process_cpu_time.count());
@@ -40,14 +47,13 @@ void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
 Member::Member(Runtime& runtime, NodeContext& context)
     : context_(context),
       rpc_(runtime),
-      log_(rpc_, context.failure_monitor, context.map.GetPlacement()->log_members(),
-           context.options.log.relay),
+      log_(rpc_, context.map.GetPlacement()->log_members()),
       checkpoint_server_(rpc_, std::bind_front(IsInHistory, std::cref(context.witness))),
       placement_(context.map.GetPlacement()),
       layout_(*placement_, context.options, node()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {
     rpc_.SetForwarderChooser([this](const wire::Message& /*request*/) -> std::optional<Address> {
-      if (layout_.tree_position().parents.empty()) return std::nullopt;
+      if (!layout_.is_large() || IsHub(*placement_, node())) return std::nullopt;
       return Address{node(), ServiceKind::kGateway};
     });
     RunDiskTask<size_t>(
@@ -66,7 +72,7 @@ void Member::HandleMessage(Address sender, wire::Message message) {
   const Caller caller{sender, message.request_id()};
   if (message.has_log()) {
     if (message.has_forwarded_from()) sender = {message.forwarded_from(), ServiceKind::kLog};
-    log_.HandleMessage({sender, caller.request_id}, *message.mutable_log());
+    log_.HandleMessage(sender, message.log());
   } else if (message.has_checkpoint()) {
     checkpoint_server_.HandleRequest(caller, message.checkpoint());
   } else if (message.cluster().has_boot_probe()) {
@@ -90,6 +96,10 @@ std::optional<wire::History> Member::GetOwnHistory() const {
 
 bool Member::IsForestServing(NodeId node) const { return serving_forests_.contains(node); }
 
+double Member::GetApplyDuration(NodeId node) const {
+  return IsForestServing(node) ? serving_forests_.at(node) : 0;
+}
+
 std::vector<NodeId> Member::ListNearbyForests(size_t count) const {
   std::vector<NodeId> forests = layout_.preferred_forests();
   std::ranges::stable_partition(forests | std::views::drop(2),
@@ -100,9 +110,7 @@ std::vector<NodeId> Member::ListNearbyForests(size_t count) const {
 
 void Member::RefreshPlacement() {
   const std::shared_ptr<const wire::Placement> placement = context_.map.GetPlacement();
-  if (std::exchange(placement_, placement) == placement) return;
-  layout_ = {*placement, options(), node()};
-  slots_ = ListActiveSlots(*placement);
+  if (std::exchange(placement_, placement) != placement) layout_ = {*placement, options(), node()};
 }
 
 void Member::PublishStatus(const wire::ServiceReport& report) {
@@ -146,13 +154,12 @@ void Member::SendReport() {
     AddResourceMetrics(*report.mutable_metrics(), runtime().GetResourceUsage());
     AddMetric(*report.mutable_metrics(), "has_storage_failure",
               report.has_storage_failure() ? 1 : 0);
-    AddMetric(*report.mutable_metrics(), "corrupt_checkpoints_total", corrupt_checkpoint_count_);
   }
   PublishStatus(report);
   if (report.replicas().empty()) report.clear_metrics();
   batch.set_is_idle(has_reported_ && report.replicas().empty());
 
-  rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * timeouts().call_timeout,
+  rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * kLeaderCallTimeout,
             std::bind_front(&Member::CompleteReport, this));
 }
 
@@ -162,7 +169,10 @@ void Member::CompleteReport(const Result<wire::Message>& result) {
   has_reported_ = true;
   const wire::ReportReply& reply = result->cluster().report_reply();
   last_reply_stamp_ = reply.stamp();
-  serving_forests_ = {reply.serving_forests().begin(), reply.serving_forests().end()};
+  serving_forests_.clear();
+  for (const wire::ReportReply::Forest& forest : reply.serving_forests()) {
+    serving_forests_[forest.node()] = forest.apply_duration();
+  }
   RefreshPlacement();
   HandleReportReply(reply);
   RemoveObsoleteCheckpoints(Version(reply.truncated_version()));
@@ -178,9 +188,9 @@ void Member::RemoveObsoleteCheckpoints(Version truncated_version) {
   truncated_version_ = truncated_version;
   std::set<std::string> assigned_names;
   if (FindReplica(placement_->forest(), node())) assigned_names.emplace(kForestCheckpointName);
-  for (const wire::ReplicaSet& replicas : placement_->slots()) {
-    if (FindReplica(replicas, node())) {
-      assigned_names.insert(GetSlotCheckpointName(*placement_, Slot(replicas.slot())));
+  for (Slot slot = 0; slot < slot_count(); ++slot) {
+    if (FindReplica(placement_->slots(slot), node())) {
+      assigned_names.insert(GetSlotCheckpointName(slot));
     }
   }
   runtime().RunInBackground(

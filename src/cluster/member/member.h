@@ -2,15 +2,13 @@
 // periodic report to the controller, whose reply carries the placement.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
-#include "cluster/member/metrics.h"
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/cluster_map.h"
-#include "cluster/topology/slot_table.h"
 #include "io/checkpoint_transfer.h"
 #include "io/rpc.h"
 #include "log/log_client.h"
@@ -20,6 +18,8 @@ namespace spantree {
 // Grows with the cluster, from 250 ms to 1 s.
 Duration GetReportInterval(const wire::Placement& placement);
 
+void AddMetric(google::protobuf::RepeatedPtrField<wire::Metric>& metrics, std::string name,
+               uint64_t value);
 void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metrics,
                         const ResourceUsage& usage);
 
@@ -41,26 +41,28 @@ class Member : public Service {
   Rpc& rpc() { return rpc_; }
   LogClient& log() { return log_; }
   const ClusterOptions& options() const { return context_.options; }
-  const Timeouts& timeouts() const { return options().timeouts; }
-  FailureMonitor& failure_monitor() const { return context_.failure_monitor; }
   const Witness& witness() const { return context_.witness; }
   // Changes only before HandleReportReply, or while the service is inactive.
   const wire::Placement& placement() const { return *placement_; }
   const CellLayout& layout() const { return layout_; }
-  // ListActiveSlots(placement()).
-  const std::vector<Slot>& slots() const { return slots_; }
+  uint32_t slot_count() const { return placement_->slots_size(); }
 
   // Returns a history that contains this service's state, or nullopt if the node has left that.
   std::optional<wire::History> GetOwnHistory() const;
 
   // As of the controller's last reply.
   bool IsForestServing(NodeId node) const;
+  // The same, for CellRanking::GetApplyDuration.
+  double GetApplyDuration(NodeId node) const;
   // Up to `count` forests: the two most preferred, then the serving ones, then the others.
   std::vector<NodeId> ListNearbyForests(size_t count) const;
 
+  // When this forest service last received a staging request of a bulk run.
+  std::optional<TimePoint> staging_request_time() const { return staging_request_time_; }
+  void RecordStagingRequest() { staging_request_time_ = runtime().GetTime(); }
+
   // A checkpoint could not be stored. Repeated failures get this node's replicas replaced.
   void RecordStorageFailure(std::string_view cause);
-  void RecordCorruptCheckpoint() { ++corrupt_checkpoint_count_; }
 
  protected:
   Member(Runtime& runtime, NodeContext& context);
@@ -86,15 +88,14 @@ class Member : public Service {
   CheckpointServer checkpoint_server_;
   std::shared_ptr<const wire::Placement> placement_;
   CellLayout layout_;
-  std::vector<Slot> slots_ = ListActiveSlots(*placement_);
-  std::set<NodeId> serving_forests_;
+  std::map<NodeId, double> serving_forests_;  // With their apply durations.
   Version truncated_version_;
   wire::ReportStamp last_reply_stamp_;
   bool has_reported_ = false;
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
   std::optional<TimePoint> storage_failure_time_;
-  uint64_t corrupt_checkpoint_count_ = 0;
+  std::optional<TimePoint> staging_request_time_;
 };
 
 }  // namespace spantree

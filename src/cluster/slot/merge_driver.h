@@ -2,7 +2,6 @@
 #pragma once
 
 #include "cluster/slot/certificate_merge.h"
-#include "graph/slot.h"
 #include "io/lifetime.h"
 #include "io/runtime.h"
 

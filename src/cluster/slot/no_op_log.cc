@@ -7,7 +7,6 @@ namespace spantree {
 void NoOpLog::AddBatch(Version from_version, Version version, std::vector<uint32_t> indexes) {
   if (indexes.empty()) return;
   indexes.shrink_to_fit();
-  const std::scoped_lock lock(mutex_);
   batches_.push_back({from_version, version, std::move(indexes)});
   for (byte_count_ += batches_.back().GetByteCount(); byte_count_ > max_bytes_;
        batches_.pop_front()) {
@@ -16,8 +15,7 @@ void NoOpLog::AddBatch(Version from_version, Version version, std::vector<uint32
   }
 }
 
-void NoOpLog::FillResult(VersionRange versions, wire::NoOpReport::Slot& result) const {
-  const std::scoped_lock lock(mutex_);
+void NoOpLog::FillResult(VersionRange versions, wire::SlotQueryResult::Slot& result) const {
   result.set_first_version(first_version_.value);
   for (auto batch = std::ranges::lower_bound(batches_, versions.first, {}, &Batch::version);
        batch != batches_.end() && batch->from_version < versions.last; ++batch) {

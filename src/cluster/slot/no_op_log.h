@@ -1,9 +1,8 @@
 // The recent no-ops of one slot replica, in memory. A replica receives its updates without their
-// versions, so it records indexes, and a forest replica converts them. Thread-safe.
+// versions, so it records indexes, and a forest replica converts them.
 #pragma once
 
 #include <deque>
-#include <mutex>
 #include <vector>
 
 #include "graph/update.h"
@@ -20,7 +19,7 @@ class NoOpLog {
   // `indexes` refer to this slot's updates in (from_version, version].
   void AddBatch(Version from_version, Version version, std::vector<uint32_t> indexes);
   // Sets first_version, and adds the batches that overlap `versions`.
-  void FillResult(VersionRange versions, wire::NoOpReport::Slot& result) const;
+  void FillResult(VersionRange versions, wire::SlotQueryResult::Slot& result) const;
 
  private:
   struct Batch {
@@ -31,7 +30,6 @@ class NoOpLog {
     size_t GetByteCount() const { return sizeof(Batch) + indexes.size() * sizeof(uint32_t); }
   };
 
-  mutable std::mutex mutex_;
   Version first_version_;
   size_t max_bytes_;
   size_t byte_count_ = 0;

@@ -8,14 +8,14 @@
 #include "cluster/topology/node_status.h"
 #include "cluster/topology/node_table.h"
 #include "log/witness.h"
-#include "rpc/failure_monitor.h"
 
 namespace spantree {
 
 // The newest placement that any service of the node has received. Its revision never decreases.
 class ClusterMap {
  public:
-  explicit ClusterMap(wire::Placement placement);
+  explicit ClusterMap(wire::Placement placement)
+      : placement_(std::make_shared<const wire::Placement>(std::move(placement))) {}
 
   std::shared_ptr<const wire::Placement> GetPlacement() const;
   // Ignores a `placement` that is not newer. Tells `runtime` the addresses of the new nodes.
@@ -34,7 +34,6 @@ struct NodeContext {
   const Version checkpoint_version;
   ClusterMap map;
   Witness witness;
-  FailureMonitor failure_monitor;
   NodeStatusStore status;
 };
 

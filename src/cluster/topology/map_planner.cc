@@ -2,19 +2,16 @@
 
 #include <algorithm>
 
-#include "cluster/topology/cell_layout.h"
-#include "cluster/topology/job_order.h"
 #include "cluster/topology/rebalancer.h"
-#include "cluster/topology/slot_resizer.h"
 #include "graph/check.h"
-#include "raft/members.h"
+#include "log/members.h"
 
 namespace spantree {
 namespace {
 
 // A loading replica takes time from the source of its checkpoint and from a forest replica.
-constexpr uint32_t kMinConcurrentMoves = 2;
-constexpr uint32_t kSlotsPerConcurrentMove = 8;
+constexpr int kMinConcurrentMoves = 2;
+constexpr int kSlotsPerConcurrentMove = 8;
 constexpr int kMaxLogMemberAddressCount = 32;
 
 void AssignHomeNodes(wire::Placement& placement) {
@@ -34,8 +31,6 @@ void CreateSlots(wire::Placement& placement) {
       replicas.add_home_nodes(shards[(slot + index) % shards.size()]);
     }
   }
-  UpgradeSlots(placement);
-  placement.set_planned_shard_count(shards.size());
   // The slots are empty, so the moves that the zones require complete at once.
   const auto get_condition = [](Address, Slot) {
     return ReplicaCondition{.is_healthy = true, .has_replica = true};
@@ -80,7 +75,6 @@ void InitializePlacement(wire::Placement& placement) {
   for (const NodeId node : FindNodes(placement, &NodeRoles::forest)) {
     placement.mutable_forest()->add_home_nodes(node);
   }
-  OrderJobsBySpeed(placement, ClusterOptions());
   CreateSlots(placement);
 }
 
@@ -108,27 +102,19 @@ void RecordLogMembers(wire::Placement& placement, const wire::LogMembers& member
   addresses.DeleteSubrange(0, std::max(0, addresses.size() - kMaxLogMemberAddressCount));
 }
 
-void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves,
-                 const ClusterOptions& options) {
+void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
   AssignRoles(placement, health.get_health);
   if (starts_moves) {
     RebalanceForest(placement, health.get_condition);
-    const size_t max_loading_count =
-        std::max(kMinConcurrentMoves, placement.target_slot_count() / kSlotsPerConcurrentMove);
-    // A new slot is placed in balance, so old ones move only to free the memory for it.
-    if (!ResizeSlots(placement, health.get_condition, max_loading_count)) {
-      RebalanceSlots(placement, health.get_condition, max_loading_count);
-    }
+    RebalanceSlots(placement, health.get_condition,
+                   std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
     auto& nodes = *placement.mutable_nodes();
     const auto is_removable = [&](const wire::NodeInfo& node) {
       return node.state() == wire::NodeInfo::REMOVING && !IsReferenced(placement, node.id());
     };
     nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removable), nodes.end());
   }
-  CompleteSlotWave(placement, health.get_condition);
-  ReassignFaultyJobs(placement, options, health.get_condition);
-  PlanReplicaSets(placement, health.get_condition,
-                  static_cast<int>(CountRequiredForests(placement, options)));
+  PlanReplicaSets(placement, health.get_condition);
 }
 
 }  // namespace spantree

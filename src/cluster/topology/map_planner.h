@@ -1,7 +1,6 @@
 // The first cluster map and each following one, as pure functions.
 #pragma once
 
-#include "cluster/topology/config.h"
 #include "cluster/topology/placement.h"
 #include "cluster/topology/roles.h"
 
@@ -26,7 +25,6 @@ void RecordLogMembers(wire::Placement& placement, const wire::LogMembers& member
 
 // One step toward the roles and the balance. Without `starts_moves` it only completes moves and
 // replaces failed replicas.
-void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves,
-                 const ClusterOptions& options = {});
+void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves);
 
 }  // namespace spantree

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "raft/members.h"
+#include "log/members.h"
 
 namespace spantree {
 namespace {
@@ -32,12 +32,13 @@ std::optional<std::string> CheckReplicaCounts(const wire::Placement& current,
 std::optional<std::string> CheckMemory(const wire::Placement& next,
                                        const ConditionSource& get_condition,
                                        double max_memory_utilization) {
-  const uint64_t forest_bytes = GetReplicaBytes(next.forest(), ServiceKind::kForest, get_condition);
+  const uint64_t forest_bytes =
+      GetReplicaBytes(next.forest(), ServiceKind::kForest, 0, get_condition);
   std::vector<uint64_t> held_bytes(next.next_node_id());
   for (const NodeId node : next.forest().nodes()) held_bytes[node] += forest_bytes;
   uint64_t slot_bytes = 0;
   for (int slot = 0; slot < next.slots_size(); ++slot) {
-    slot_bytes += GetReplicaBytes(next.slots(slot), ServiceKind::kShard, get_condition);
+    slot_bytes += GetReplicaBytes(next.slots(slot), ServiceKind::kShard, slot, get_condition);
   }
   slot_bytes /= next.slots_size();
   size_t replica_count = 0;
@@ -51,7 +52,7 @@ std::optional<std::string> CheckMemory(const wire::Placement& next,
   for (const wire::NodeInfo& node : next.nodes()) {
     const NodeRoles roles = GetRoles(node);
     const uint64_t required_bytes = roles.forest * forest_bytes + roles.shard * shard_bytes;
-    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, Slot());
+    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, 0);
     const auto available_bytes = static_cast<uint64_t>(
         condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
                              : max_memory_utilization * node.memory_bytes());
@@ -77,17 +78,17 @@ void ApplyAction(const wire::AdminRequest& request, wire::NodeInfo& node) {
 
 bool IsClusterSettled(const wire::Placement& placement, const ClusterHealth& health) {
   for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    if (!IsSettled(placement.slots(slot), ServiceKind::kShard, health.get_condition)) {
+    if (!IsSettled(placement.slots(slot), ServiceKind::kShard, slot, health.get_condition)) {
       return false;
     }
   }
   // A node that has not reported yet may still be given replicas.
   for (const NodeId node : FindNodes(placement, &NodeRoles::shard)) {
-    if (!health.get_condition({node, ServiceKind::kShard}, Slot()).is_healthy) return false;
+    if (!health.get_condition({node, ServiceKind::kShard}, 0).is_healthy) return false;
   }
   wire::Placement next = placement;
   PlanNextMap(next, health, /*starts_moves=*/true);
-  return IsSettled(placement.forest(), ServiceKind::kForest, health.get_condition) &&
+  return IsSettled(placement.forest(), ServiceKind::kForest, 0, health.get_condition) &&
          placement.log_members().target().empty() &&
          GetLogMembers(placement) == FindNodes(placement, &NodeRoles::log) &&
          next.SerializeAsString() == placement.SerializeAsString();

@@ -16,13 +16,11 @@ struct ServiceStatus {
   std::string state;  // For example "leader", "serving", "recovering" or "unreachable".
   // Names follow Prometheus conventions: a counter's name ends in "_total".
   std::map<std::string, uint64_t> metrics;
-  std::string software_version;  // In a ClusterStatus: that of its node, or empty if unknown.
 };
 
 struct NodeStatus {
   std::vector<ServiceStatus> services;
   LatencyHistogram<> epoch_lag;  // See LogStatus.
-  std::string software_version;
 };
 
 // Each service stores its status here about once per report interval. Thread-safe.
@@ -35,16 +33,10 @@ class NodeStatusStore {
   void SetEpochLag(const LatencyHistogram<>& epoch_lag);
   NodeStatus GetStatus() const;
 
-  // A message from `peer` has shown that its history is superseded.
-  void RecordSupersededPeer(NodeId peer, TimePoint now);
-  // Those of the last 10 s.
-  std::vector<NodeId> ListSupersededPeers(TimePoint now) const;
-
  private:
   mutable std::mutex mutex_;
   std::map<Address, std::pair<std::string, Metrics>> services_;
   LatencyHistogram<> epoch_lag_;
-  std::map<NodeId, TimePoint> superseded_peer_times_;
 };
 
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics);

@@ -35,16 +35,11 @@ std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node)
 
 wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
-                                const std::function<NodeCondition(NodeId)>& get_condition,
-                                int required_count) {
-  wire::ReplicaSet next = current;
-  next.clear_nodes();
+                                const std::function<NodeCondition(NodeId)>& get_condition) {
+  wire::ReplicaSet next;
+  *next.mutable_home_nodes() = current.home_nodes();
   const auto is_eligible = [&](NodeId node) {
     if (next.nodes_size() == current.home_nodes_size() || FindReplica(next, node)) return false;
-    if (next.nodes_size() >= required_count &&
-        std::ranges::count(current.home_nodes(), node) == 0) {
-      return false;
-    }
     const NodeCondition condition = get_condition(node);
     return FindReplica(current, node) ? !condition.is_failed : condition.can_add_replica;
   };
@@ -75,26 +70,24 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   return next;
 }
 
-uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service,
+uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                          const ConditionSource& get_condition) {
   uint64_t byte_count = 0;
   for (const NodeId node : replicas.nodes()) {
-    byte_count =
-        std::max(byte_count, get_condition({node, service}, Slot(replicas.slot())).memory_bytes);
+    byte_count = std::max(byte_count, get_condition({node, service}, slot).memory_bytes);
   }
   return byte_count;
 }
 
-bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service,
+bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition) {
   return std::ranges::equal(replicas.nodes(), replicas.home_nodes()) &&
          std::ranges::all_of(replicas.nodes(), [&](NodeId node) {
-           return get_condition({node, service}, Slot(replicas.slot())).has_replica;
+           return get_condition({node, service}, slot).has_replica;
          });
 }
 
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
-                     int required_forest_count) {
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition) {
   std::vector<size_t> replica_counts(placement.next_node_id());
   for (const NodeId node : placement.forest().nodes()) ++replica_counts[node];
   for (const wire::ReplicaSet& replicas : placement.slots()) {
@@ -104,13 +97,12 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
   // The memory of replicas that have been assigned, but are not in their node's report yet.
   std::vector<uint64_t> reserved_bytes(placement.next_node_id());
 
-  const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service) {
-    const uint64_t required_bytes = GetReplicaBytes(current, service, get_condition);
+  const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
+    const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
     wire::ReplicaSet planned = PlanReplicaSet(
         current, service == ServiceKind::kForest ? FindForestSubstitutes(placement) : candidates,
-        service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas,
-        [&](NodeId node) {
-          const ReplicaCondition condition = get_condition({node, service}, Slot(current.slot()));
+        service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas, [&](NodeId node) {
+          const ReplicaCondition condition = get_condition({node, service}, slot);
           const bool has_memory =
               condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
           // A substitute that has lost the shard role is replaced like a failed one.
@@ -119,8 +111,7 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
           return NodeCondition{condition.is_failed || must_leave,
                                condition.is_healthy && has_memory, condition.has_replica,
                                replica_counts[node]};
-        },
-        service == ServiceKind::kForest ? required_forest_count : INT_MAX);
+        });
     for (const NodeId node : planned.nodes()) {
       if (FindReplica(current, node)) continue;
       ++replica_counts[node];
@@ -128,9 +119,9 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
     }
     current = std::move(planned);
   };
-  plan_set(*placement.mutable_forest(), ServiceKind::kForest);
-  for (wire::ReplicaSet& replicas : *placement.mutable_slots()) {
-    plan_set(replicas, ServiceKind::kShard);
+  plan_set(*placement.mutable_forest(), ServiceKind::kForest, 0);
+  for (int slot = 0; slot < placement.slots_size(); ++slot) {
+    plan_set(*placement.mutable_slots(slot), ServiceKind::kShard, slot);
   }
 }
 

@@ -1,14 +1,19 @@
 // Which nodes hold each replica, as pure functions: the home nodes, or substitutes for failed ones.
 #pragma once
 
-#include <climits>
 #include <optional>
 #include <vector>
 
 #include "cluster/topology/node_table.h"
-#include "cluster/topology/slot_table.h"
+#include "graph/ids.h"
 
 namespace spantree {
+
+// Since a forest replica has started: its time for applying deltas, and their tree changes.
+struct ApplyTotals {
+  Duration duration{};
+  uint64_t change_count = 0;
+};
 
 // The index of `node` in `replicas`. Index 0 is the primary.
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node);
@@ -23,12 +28,10 @@ struct NodeCondition {
 
 // Returns the next members of a replica set: its home nodes where possible, otherwise the least
 // loaded of `candidates`. A member leaves only when at least `min_replica_count` others remain and
-// all of them have the replica, so no step loses a copy that is still needed. Substitutes fill
-// the set only up to `required_count`.
+// all of them have the replica, so no step loses a copy that is still needed.
 wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
-                                const std::function<NodeCondition(NodeId)>& get_condition,
-                                int required_count = INT_MAX);
+                                const std::function<NodeCondition(NodeId)>& get_condition);
 
 // What the reports of a forest or shard service say about it and about one replica.
 struct ReplicaCondition {
@@ -37,21 +40,19 @@ struct ReplicaCondition {
   uint64_t free_memory_bytes = 0;
   bool has_replica = false;   // Serves the replica, and claims a checkpoint that the log continues.
   uint64_t memory_bytes = 0;  // Of the replica.
-  bool is_lost = false;       // Unreachable for longer than a restart takes, or failed.
-  uint64_t apply_ns_per_change = 0;  // Of a forest replica; 0 if unknown.
+  std::optional<ApplyTotals> apply_totals;  // Of a forest replica that serves.
 };
-// The slot of a forest replica is Slot(). Must accept any address.
+// The slot of a forest replica is 0. Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
 
 // The memory that another replica would need.
-uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service,
+uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                          const ConditionSource& get_condition);
 // True if exactly the home nodes are assigned, and all of them have the replica.
-bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service,
+bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition);
 
 // Applies PlanReplicaSet to the forest and to each slot.
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
-                     int required_forest_count = INT_MAX);
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition);
 
 }  // namespace spantree

@@ -13,10 +13,6 @@ constexpr size_t kMinNodesForSeparateForest = 6;
 constexpr size_t kMinNodesForFiveLogMembers = 7;
 constexpr size_t kMinNodesForSeparateLog = 16;
 constexpr uint32_t kLargeNodeCoreCount = 8;
-// Large nodes have cores for two roles, and the search divides among the shard nodes. So forest and
-// log nodes also hold slots, until there are this many shard nodes without them.
-constexpr size_t kMinShardsWithoutForestNodes = 8;
-constexpr size_t kMinShardsWithoutLogNodes = 40;
 // A cell's shard nodes, with a margin for coordinators and spare replicas.
 constexpr size_t kMaxNodesPerForest = 26;
 
@@ -110,17 +106,6 @@ void SelectLogNodes(std::vector<Candidate>& candidates, size_t count) {
   });
 }
 
-size_t GetMinShardCount(const std::vector<Candidate>& candidates) {
-  const auto is_large = [](const Candidate& each) {
-    return each.node->core_count() >= kLargeNodeCoreCount;
-  };
-  if (!std::ranges::all_of(candidates, is_large)) return kReplicaCount;
-  const size_t other_count = std::ranges::count_if(candidates, [](const Candidate& each) {
-    return each.IsFixed() ? each.roles.shard : !each.roles.forest;
-  });
-  return std::clamp(other_count, kMinShardsWithoutForestNodes, kMinShardsWithoutLogNodes);
-}
-
 void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
   for (Candidate& each : candidates) {
     if (each.IsFixed()) continue;
@@ -132,8 +117,7 @@ void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
   const size_t available_count = std::ranges::count_if(candidates, [](const Candidate& each) {
     return each.roles.shard || (each.previous_roles.shard && !each.roles.forest);
   });
-  const size_t count =
-      std::max(GetMinShardCount(candidates), std::min(slot_count, available_count));
+  const size_t count = std::max(kReplicaCount, std::min(slot_count, available_count));
   SelectNodes(candidates, &NodeRoles::shard, count, [](const Candidate& each) {
     return std::tuple(each.roles.forest, !each.previous_roles.shard, each.zone->selected_count);
   });
@@ -158,7 +142,7 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health) {
   }
   SelectForests(candidates, placement);
   SelectLogNodes(candidates, GetLogMemberCount(placement));
-  SelectShards(candidates, placement.target_slot_count());
+  SelectShards(candidates, placement.slots_size());
   for (const Candidate& candidate : candidates) SetRoles(*candidate.node, candidate.roles);
 }
 

@@ -27,8 +27,7 @@ function createRateMeter() {
 
 const measureUpdateRate = createRateMeter();
 const measureEpochRate = createRateMeter();
-const measureSwapRate = createRateMeter();
-const measureRepriceRate = createRateMeter();
+const measureChangeRate = createRateMeter();
 let nextNodePollTime = 0;
 
 function setHealth(textContent, tone) {
@@ -71,10 +70,8 @@ async function refreshStatus() {
 }
 
 async function refreshChangeRate() {
-  const { entered, left, repriced } = await refreshChanges();
-  const swapRate = measureSwapRate(entered + left);
-  const repriceRate = formatDecimal(measureRepriceRate(repriced));
-  if (swapRate >= 0) changeChart.addSample(swapRate, `entered or left; ${repriceRate} repriced`);
+  const rate = measureChangeRate(await refreshChanges());
+  if (rate >= 0) changeChart.addSample(rate, "links added or removed; a reprice is both");
 }
 
 async function pollForever(refresh, bannerId, subject, charts) {

@@ -1,1 +1,0 @@
-spantree_add_library(query DEPENDS spantree_epoch spantree_slot)

@@ -1,0 +1,1 @@
+spantree_add_library(reads DEPENDS spantree_epoch)

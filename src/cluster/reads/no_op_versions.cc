@@ -1,0 +1,45 @@
+#include "cluster/reads/no_op_versions.h"
+
+#include <algorithm>
+
+namespace spantree {
+
+NoOpVersions FindNoOpVersions(const wire::SlotQueryResult& result, const EpochHistory& history,
+                              Version last_version) {
+  NoOpVersions no_ops{history.first_version() + 1};
+  Version from_version = last_version;
+  for (const wire::SlotQueryResult::Slot& slot : result.slots()) {
+    no_ops.first_version = std::max(no_ops.first_version, Version(slot.first_version()));
+    for (const wire::NoOpBatch& batch : slot.no_ops()) {
+      if (Version(batch.from_version()) < history.first_version()) {
+        no_ops.first_version = std::max(no_ops.first_version, Version(batch.version() + 1));
+      } else {
+        from_version = std::min(from_version, Version(batch.from_version()));
+      }
+    }
+  }
+  if (from_version == last_version) return no_ops;
+
+  std::vector<std::vector<Version>> versions_by_slot(result.slots_size());
+  const Version end_version = history.FindBoundary(from_version, last_version - from_version);
+  Version version = from_version;
+  for (const Update& update : history.GetUpdates(from_version, end_version)) {
+    version = version + 1;
+    versions_by_slot[GetSlot(update.link.id, versions_by_slot.size())].push_back(version);
+  }
+  for (const wire::SlotQueryResult::Slot& slot : result.slots()) {
+    const std::vector<Version>& versions = versions_by_slot[slot.slot()];
+    for (const wire::NoOpBatch& batch : slot.no_ops()) {
+      if (Version(batch.from_version()) < from_version) continue;
+      const std::span batch_versions(
+          std::ranges::upper_bound(versions, Version(batch.from_version())), versions.end());
+      for (const uint32_t index : batch.indexes()) {
+        if (index < batch_versions.size()) no_ops.versions.push_back(batch_versions[index]);
+      }
+    }
+  }
+  std::ranges::sort(no_ops.versions);
+  return no_ops;
+}
+
+}  // namespace spantree

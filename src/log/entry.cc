@@ -1,0 +1,46 @@
+#include "log/entry.h"
+
+#include <algorithm>
+
+#include "graph/check.h"
+
+namespace spantree {
+
+Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload) {
+  const EntryHeader header = {.term = previous.term,
+                              .index = previous.index + 1,
+                              .log_time = previous.log_time,
+                              .version = previous.version,
+                              .epoch = previous.epoch,
+                              .epoch_version = previous.epoch_version,
+                              .kind = kind,
+                              .payload_bytes = static_cast<uint32_t>(payload.size()),
+                              .payload_hash = ComputeChecksum(payload)};
+  return {header, std::make_shared<const std::string>(std::move(payload))};
+}
+
+bool HasAllPayloads(std::span<const Entry> entries) {
+  return std::ranges::all_of(entries, [](const Entry& entry) { return entry.payload != nullptr; });
+}
+
+std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded) {
+  if (encoded.empty()) return std::make_shared<const Snapshot>();
+  wire::LogSnapshot snapshot;
+  SPANTREE_CHECK(snapshot.ParseFromString(encoded), "byte_count={}", encoded.size());
+  return std::make_shared<const Snapshot>(
+      Snapshot{DecodeStruct<EntryHeader>(snapshot.last_header()), std::move(encoded),
+               snapshot.members(), snapshot.history()});
+}
+
+wire::LogPosition EncodePosition(LogPosition position) {
+  wire::LogPosition encoded;
+  encoded.set_term(position.term);
+  encoded.set_index(position.index);
+  return encoded;
+}
+
+LogPosition DecodePosition(const wire::LogPosition& position) {
+  return {position.term(), position.index()};
+}
+
+}  // namespace spantree

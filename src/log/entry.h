@@ -1,0 +1,91 @@
+// Entries of the replicated log. The leader validates a request before it appends it, so every
+// entry takes effect, and its header states the version and epoch that result.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "graph/update.h"
+#include "io/checksum.h"
+#include "io/runtime.h"
+#include "io/struct_codec.h"
+
+namespace spantree {
+
+using Term = uint64_t;
+using LogIndex = uint64_t;  // The first entry has index 1.
+
+// Ordered as Raft compares logs: the greater last position is more up to date.
+struct LogPosition {
+  Term term = 0;
+  LogIndex index = 0;
+
+  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
+};
+
+enum class EntryKind : uint16_t {
+  kCommand,  // The payload is a wire::LogCommand; an empty one is a no-op.
+  kUpdates,
+  kDelta,
+  kSyncMarker,  // In segment files only.
+};
+
+// Stored and sent as it is laid out. The first six fields never decrease along a log.
+struct EntryHeader {
+  Term term = 0;
+  LogIndex index = 0;
+  Duration log_time{0};
+  Version version;        // Of the last update through this entry.
+  Epoch epoch;            // Of the last delta through this entry.
+  Version epoch_version;  // At which that epoch ends.
+
+  EntryKind kind = EntryKind::kCommand;
+  BulkRole bulk_role = BulkRole::kNone;  // kUpdates.
+  uint32_t payload_bytes = 0;
+  uint64_t payload_hash = 0;
+
+  SessionId session;          // kUpdates; 0 for none.
+  uint64_t sequence = 0;      // kUpdates.
+  uint32_t update_count = 0;  // kUpdates.
+  NodeId coordinator = 0;     // kDelta.
+
+  LogPosition GetPosition() const { return {term, index}; }
+};
+static_assert(sizeof(EntryHeader) == 88);
+
+struct EntryLocation {
+  uint64_t segment = 0;
+  uint64_t offset = 0;
+
+  friend auto operator<=>(const EntryLocation&, const EntryLocation&) = default;
+};
+
+struct Entry {
+  EntryHeader header;
+  // Null if it is on disk only. The payload of a command is always in memory.
+  std::shared_ptr<const std::string> payload;
+  EntryLocation location;  // Set once the entry is durable.
+
+  size_t GetByteCount() const { return sizeof(header) + header.payload_bytes; }
+};
+
+// The state after the entries through `last_header`, which are discarded.
+struct Snapshot {
+  EntryHeader last_header;
+  std::string encoded;       // A wire::LogSnapshot; empty for the initial state.
+  wire::LogMembers members;  // A copy from `encoded`.
+  wire::History history;     // The same.
+};
+
+// Returns the entry that follows `previous` and changes neither version nor epoch.
+Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload);
+
+bool HasAllPayloads(std::span<const Entry> entries);
+
+std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded);
+wire::LogPosition EncodePosition(LogPosition position);
+LogPosition DecodePosition(const wire::LogPosition& position);
+
+}  // namespace spantree

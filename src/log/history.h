@@ -1,0 +1,37 @@
+// Comparisons of histories, as pure functions. A history names a log prefix by its timelines and
+// its last position. Within a timeline Raft commits one sequence of entries, so two prefixes differ
+// only if their timelines do, or if one continues a timeline beyond the point where the other ends
+// it.
+#pragma once
+
+#include "log/entry.h"
+
+namespace spantree {
+
+// Older timelines are omitted, apart from forced ones. Those are then compared by position only.
+inline constexpr int kMaxTimelineCount = 256;
+
+const wire::Timeline& GetLastTimeline(const wire::History& history);
+void AppendTimeline(wire::History& history, const wire::Timeline& timeline);
+
+// Returns the last position of `history` in its timeline `number`.
+LogPosition GetTimelineEnd(const wire::History& history, uint64_t number);
+// True if the log that ends at `end` contains `committed`, a position in the same timeline.
+inline bool IsWithin(LogPosition committed, LogPosition end) {
+  return committed.term <= end.term && committed.index <= end.index;
+}
+
+// True if `prefix` equals `history` or is a prefix of it.
+bool ContainsHistory(const wire::History& history, const wire::History& prefix);
+// True if `history` contains the state at `epoch` and `version` of the history `origin`.
+bool ContainsState(const wire::History& history, const wire::History& origin, Epoch epoch,
+                   Version version);
+// `log` includes uncommitted entries. Returns the index after which `committed` contradicts it, or
+// else its last index.
+LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& committed);
+
+// Extends `history` to `other`, or replaces it if `other` has more forced recoveries. If they have
+// diverged otherwise, sets superseded_by unless `history` outranks `other`.
+void MergeHistory(wire::History& history, const wire::History& other);
+
+}  // namespace spantree

@@ -1,0 +1,149 @@
+// Changes of the member list, and leadership transfer. A change commits the target, then adds or
+// removes one voter per entry, then commits the end of the change. A list applies as soon as it is
+// in a member's log. The leader is always a voter: it transfers leadership before it is removed.
+#include "graph/check.h"
+#include "log/raft.h"
+
+namespace spantree {
+namespace {
+
+constexpr uint64_t kCatchUpIntervalTicks = 5;
+// The leader accepts no requests during a transfer, so a failed one is short and is not repeated
+// at once.
+constexpr uint64_t kTransferTimeoutTicks = 6;
+constexpr uint64_t kTransferIntervalTicks = 40;
+
+}  // namespace
+
+const wire::LogMembers& Raft::GetMembers() const {
+  const wire::LogMembers& members = log_.GetMembers(log_.GetLastIndex());
+  return members.revision() == 0 ? config_.known_members : members;
+}
+
+const wire::LogMembers& Raft::GetCommittedMembers() const {
+  const wire::LogMembers& members = log_.GetMembers(commit_index_);
+  return members.revision() > config_.known_members.revision() ? members : config_.known_members;
+}
+
+void Raft::UpdateKnownMembers(const wire::LogMembers& members) {
+  if (members.revision() <= config_.known_members.revision()) return;
+  config_.known_members = members;
+  if (log_.GetLastIndex() == 0 && role_ != RaftRole::kFollower) BecomeFollower();
+}
+
+bool Raft::IsRemovedSince(uint64_t revision) const {
+  return revision <= config_.known_members.revision() &&
+         !IsLogMember(config_.known_members, config_.self);
+}
+
+// Until the leader has committed in its term, another change of the same list, by an earlier
+// leader, can still win an election, and the majorities of the two results need not intersect.
+// Old disks forget commits, so that commit and the one of the last list must also be witnessed.
+bool Raft::CanChangeMembers() const {
+  const LogIndex index = std::min(commit_index_, witnessed_index_);
+  return index >= log_.GetSnapshotIndex() && log_.GetHeader(index).term == term() &&
+         log_.GetMembers(index).revision() == GetMembers().revision();
+}
+
+void Raft::ChangeMembers(const std::set<NodeId>& target) {
+  SPANTREE_CHECK(!target.empty(), "the target of revision={} is empty", GetMembers().revision());
+  if (!CanChangeMembers() || std::ranges::equal(target, GetFinalVoters(GetMembers()))) return;
+  wire::LogMembers members = GetMembers();
+  members.mutable_target()->Assign(target.begin(), target.end());
+  ProposeMembers(std::move(members));
+}
+
+void Raft::ProposeMembers(wire::LogMembers members) {
+  members.set_revision(members.revision() + 1);
+  members.set_commit_index(commit_index_);
+  std::erase_if(followers_, [&](const auto& item) { return !IsLogMember(members, item.first); });
+  wire::LogCommand command;
+  *command.mutable_members() = std::move(members);
+  ProposeCommand(command);
+  catch_up_index_ = log_.GetLastIndex();
+}
+
+void Raft::AdvanceMemberChange() {
+  if (uptime_ticks_ % kCatchUpIntervalTicks == 0) {
+    catch_up_index_ = std::max(catch_up_index_, commit_index_);
+  }
+  if (transfer_ && ++transfer_->elapsed_ticks >= kTransferIntervalTicks) transfer_.reset();
+  if (GetMembers().target().empty() || !CanChangeMembers() || IsTransferringLeadership()) return;
+
+  wire::LogMembers members = GetMembers();
+  for (const NodeId node : members.target()) TrackFollower(node);
+  auto& voters = *members.mutable_voters();
+  if (std::ranges::equal(voters, members.target())) {
+    members.clear_target();
+  } else if (const std::optional<NodeId> voter = FindRemovableVoter()) {
+    voters.erase(std::ranges::find(voters, *voter));
+  } else if (const std::optional<NodeId> learner = FindCaughtUpTarget(/*is_voter=*/false)) {
+    voters.Add(*learner);
+    std::ranges::sort(voters);
+  } else {
+    const std::optional<NodeId> successor = FindCaughtUpTarget(/*is_voter=*/true);
+    if (successor && !std::ranges::binary_search(members.target(), config_.self)) {
+      TransferLeadership(*successor);
+    }
+    return;
+  }
+  ProposeMembers(std::move(members));
+}
+
+// True if `node` can vote, and stores the last list and what was committed at most
+// kCatchUpIntervalTicks ago.
+bool Raft::IsCaughtUp(NodeId node) const {
+  const auto position = followers_.find(node);
+  if (position == followers_.end()) return false;
+  const Progress& progress = position->second;
+  return progress.is_active && progress.IsResponsive() && progress.match_index >= catch_up_index_;
+}
+
+std::optional<NodeId> Raft::FindCaughtUpTarget(bool is_voter) const {
+  for (const NodeId node : GetMembers().target()) {
+    if (IsVoter(GetMembers(), node) == is_voter && IsCaughtUp(node) &&
+        !followers_.at(node).is_storage_degraded) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+// A voter leaves only after its replacement has joined, and only if the others can commit without
+// it. A failed one leaves first.
+std::optional<NodeId> Raft::FindRemovableVoter() const {
+  const wire::LogMembers& members = GetMembers();
+  if (members.voters_size() <= members.target_size()) return std::nullopt;
+  const auto caught_up_count =
+      1 + std::ranges::count_if(members.voters(), [this](NodeId node) { return IsCaughtUp(node); });
+  std::optional<NodeId> result;
+  for (const NodeId node : members.voters()) {
+    if (node == config_.self || std::ranges::binary_search(members.target(), node)) continue;
+    const bool keeps_majority =
+        2 * (caught_up_count - IsCaughtUp(node)) > members.voters_size() - 1;
+    if (keeps_majority && (!result || !IsCaughtUp(node))) result = node;
+  }
+  return result;
+}
+
+void Raft::TransferLeadership(NodeId successor) {
+  if (!transfer_ && IsVoter(GetMembers(), successor) && IsCaughtUp(successor)) {
+    transfer_ = Transfer{successor};
+  }
+}
+
+bool Raft::IsTransferringLeadership() const {
+  return transfer_ && transfer_->elapsed_ticks < kTransferTimeoutTicks;
+}
+
+// It waits for the commit of the whole log, so that no request is left with an unknown outcome.
+void Raft::ContinueTransfer(NodeId follower, Progress& progress) {
+  if (!IsTransferringLeadership() || transfer_->successor != follower || transfer_->is_sent ||
+      std::min(commit_index_, progress.match_index) < log_.GetLastIndex()) {
+    return;
+  }
+  AddAppendRequest(follower, progress).set_starts_election(true);
+  transfer_->is_sent = true;
+}
+
+}  // namespace spantree

@@ -1,1 +1,0 @@
-spantree_add_library(raft DEPENDS spantree_io)
