@@ -9,7 +9,7 @@ from format_archive import JOB_KEY, ArchivedCluster
 from graph_model import UpdateGenerator
 
 
-@pytest.fixture(params=["release-1.tar.xz"])
+@pytest.fixture(params=["release-1.tar.xz", "release-2.tar.xz"])
 def expected(request, tmp_path):
     """Extracts an archive into `tmp_path`."""
     with tarfile.open(Path(__file__).parent / "archives" / request.param) as archive:
