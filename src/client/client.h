@@ -30,7 +30,8 @@ class Client {
 
   // Applies 1 to kMaxUpdatesPerRequest updates exactly once, in the order of the calls. Callbacks
   // may arrive in another order. If a write fails, every write pending at that time fails too:
-  // with OUTCOME_UNKNOWN if it may have been applied. The next call opens a new session.
+  // with OUTCOME_UNKNOWN if it may have been applied. The next call ends the session and opens a
+  // new one, so a failed write never applies after a later one.
   void Write(std::span<const Update> updates, Callback<VersionRange> callback);
   // Like Write, but puts may join a bulk run (docs/import.md). They are durable on success, and
   // visible only after the run has ended. `role` is kEnd for the last request, else kContinuation.

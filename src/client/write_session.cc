@@ -21,11 +21,8 @@ bool HasUnknownOutcome(wire::ErrorCode code) {
   return code == wire::OUTCOME_UNKNOWN || code == wire::TIMEOUT || code == wire::INTERNAL;
 }
 
-boost::asio::awaitable<Result<SessionId>> CreateSession(Transport& transport) {
-  const HttpRequest request{.method = "POST", .target = "/v1/sessions"};
-  const auto response =
-      co_await transport.SendWithRetries(request, transport.GetAttemptTimeout(0), nullptr);
-  co_return ParseResponse(response, ParseSession);
+HttpRequest MakeCloseRequest(SessionId session) {
+  return {.method = "DELETE", .target = fmt::format("/v1/sessions/{}", session)};
 }
 
 }  // namespace
@@ -54,8 +51,7 @@ void WriteSession::UseOnlySession(SessionId session) {
 
 void WriteSession::CloseLastSession() {
   if (!last_session_) return;
-  const HttpRequest request{.method = "DELETE",
-                            .target = fmt::format("/v1/sessions/{}", *last_session_)};
+  const HttpRequest request = MakeCloseRequest(*last_session_);
   Duration timeout = transport_->GetAttemptTimeout(0);
   boost::asio::io_context io_context(1);
   const auto transport = std::make_shared<Transport>(
@@ -86,9 +82,23 @@ void WriteSession::Advance() {
   if (failure_ && running_call_count_ == 0) ResolveFailure();
 }
 
+// A delayed request of the previous session would otherwise apply after the writes of the new one.
+boost::asio::awaitable<Result<SessionId>> WriteSession::ReplaceSession() {
+  const Duration timeout = transport_->GetAttemptTimeout(0);
+  if (last_session_) {
+    const HttpRequest request = MakeCloseRequest(*last_session_);
+    const auto response = co_await transport_->SendWithRetries(request, timeout, nullptr);
+    if (!response) co_return response.error();
+    last_session_.reset();
+  }
+  const HttpRequest request{.method = "POST", .target = "/v1/sessions"};
+  const auto response = co_await transport_->SendWithRetries(request, timeout, nullptr);
+  co_return ParseResponse(response, ParseSession);
+}
+
 void WriteSession::OpenSession() {
   ++running_call_count_;
-  transport_->Spawn<SessionId>([this] { return CreateSession(*transport_); },
+  transport_->Spawn<SessionId>([this] { return ReplaceSession(); },
                                [this, self = shared_from_this()](Result<SessionId> session) {
                                  --running_call_count_;
                                  if (session) {

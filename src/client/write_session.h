@@ -45,6 +45,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
 
   // Starts whatever the current state allows.
   void Advance();
+  boost::asio::awaitable<Result<SessionId>> ReplaceSession();
   void OpenSession();
   void StartAttempt(PendingWrite& write, uint64_t sequence);
   boost::asio::awaitable<Result<VersionRange>> SendWrite(PendingWrite& write, uint64_t sequence);

@@ -206,6 +206,24 @@ TEST_F(ClientTest, RenewsAnExpiredSessionOnlyIfNothingMayHaveBeenApplied) {
   EXPECT_EQ(api.GetState().updates.size(), 3);
 }
 
+TEST_F(ClientTest, EndsTheSessionOfAFailedWriteBeforeTheNextWrite) {
+  StartClient({.retry_timeout = 10ms});
+  ASSERT_TRUE(Write(GenerateUpdates(1, 1)));
+  const SessionId first_session = api.GetState().sessions.begin()->first;
+  api.FailCalls("Write", wire::OUTCOME_UNKNOWN);
+  ASSERT_EQ(Write(GenerateUpdates(1, 2)).error().code, wire::OUTCOME_UNKNOWN);
+
+  api.FailCalls("CallCatalog", wire::OUTCOME_UNKNOWN);
+  const Result<VersionRange> refusal = Write(GenerateUpdates(1, 3));
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().code, wire::UNAVAILABLE);
+  EXPECT_EQ(api.GetState().updates.size(), 1);
+
+  api.Modify([](FakeApi::State& state) { state.inject_error = nullptr; });
+  EXPECT_EQ(GetValue(Write(GenerateUpdates(1, 3))).last, Version(2));
+  EXPECT_FALSE(api.GetState().sessions.contains(first_session));
+}
+
 TEST_F(ClientTest, ReportsUnreachableEndpoints) {
   tcp::socket unlistened(io_context, {asio::ip::address_v4::loopback(), 0});
   client.emplace(io_context,
