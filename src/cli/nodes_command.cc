@@ -23,8 +23,20 @@ struct NodesArguments {
   size_t min_node_count = 0;
 };
 
-json::value CallAdminApi(ClientCommand& command, const char* method, const std::string& suffix) {
-  return command.SendRequest(method, "/v1/admin/nodes" + suffix, {});
+json::value FetchNodeList(ClientCommand& command) {
+  return command.SendRequest("GET", "/v1/admin/nodes");
+}
+
+// UNAVAILABLE describes only the last attempt. An earlier one may have taken effect.
+json::value ChangeNodes(ClientCommand& command, const std::string& suffix) {
+  return command.Await<json::value>([&](const Callback<json::value>& callback) {
+    command.client().SendRequest("POST", "/v1/admin/nodes" + suffix, "",
+                                 [callback](Result<json::value> list) {
+                                   if (list || list.error().code != wire::UNAVAILABLE)
+                                     return callback(std::move(list));
+                                   callback(Error{wire::OUTCOME_UNKNOWN, list.error().message});
+                                 });
+  });
 }
 
 // `name` is an id, an advertised "host:port", or a host with one node.
@@ -84,16 +96,16 @@ std::string FormatNodeTable(const json::value& list) {
 }
 
 void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
-  json::value list = CallAdminApi(command, "GET", "");
+  json::value list = FetchNodeList(command);
   std::vector<uint64_t> ids;
   ids.reserve(arguments.node_names.size());
   for (const std::string& name : arguments.node_names) ids.push_back(ResolveNodeName(list, name));
   if (!ids.empty()) {
     std::string suffix = fmt::format("/{}?nodes={}", arguments.action, fmt::join(ids, ","));
     if (!arguments.role.empty()) suffix += "&role=" + arguments.role;
-    list = CallAdminApi(command, "POST", suffix);
+    list = ChangeNodes(command, suffix);
   }
-  for (std::string last_text; arguments.waits; list = CallAdminApi(command, "GET", "")) {
+  for (std::string last_text; arguments.waits; list = FetchNodeList(command)) {
     const std::string text = DescribeRemainingWork(list, arguments, ids);
     if (text.empty()) break;
     if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);

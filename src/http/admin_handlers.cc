@@ -60,7 +60,7 @@ wire::AdminRequest ParseAdminRequest(const RequestTarget& target,
 HandlerResult SendAdminRequest(Connection& connection, wire::AdminRequest request) {
   const auto list =
       co_await connection.CallApi<wire::NodeList>(&Api::AdministerNodes, std::move(request));
-  if (!list) co_return MakeErrorResponse(list.error());
+  if (!list) co_return MakeWriteErrorResponse(list.error());
   co_return Response{FormatNodeList(*list)};
 }
 
@@ -81,7 +81,9 @@ HandlerResult HandleInit(Connection& connection, Request& request) {
 }
 
 HandlerResult HandleListNodes(Connection& connection, Request&) {
-  return SendAdminRequest(connection, {});
+  const auto list =
+      co_await connection.CallApi<wire::NodeList>(&Api::AdministerNodes, wire::AdminRequest());
+  co_return list ? Response{FormatNodeList(*list)} : MakeErrorResponse(list.error());
 }
 
 HandlerResult HandleDrainNodes(Connection& connection, Request& request) {
@@ -113,7 +115,7 @@ HandlerResult HandleBackup(Connection& connection, Request& request) {
   }
   const auto reply =
       co_await connection.CallApi<wire::BackupReply>(&Api::CallBackup, std::move(call));
-  if (!reply) co_return MakeErrorResponse(reply.error());
+  if (!reply) co_return MakeWriteErrorResponse(reply.error());
   co_return Response{.body = reply->SerializeAsString(), .content_type = kBytesContentType};
 }
 

@@ -58,7 +58,7 @@ HandlerResult HandleAddSites(Connection& connection, Request& request) {
   call.set_add_site_names(names->lines());
   call.set_is_dry_run(request.target.GetFlag("dry_run"));
   const auto reply = co_await CallCatalog(connection, std::move(call));
-  if (!reply) co_return MakeErrorResponse(reply.error());
+  if (!reply) co_return MakeWriteErrorResponse(reply.error());
   co_return *co_await connection.RunWork<Response>(is_bulk,
                                                    [&] { return FormatSites(names->lines()); });
 }
@@ -70,7 +70,7 @@ HandlerResult HandleStartJob(Connection& connection, Request& request) {
   job.set_session(request.target.GetUnsigned("session"));
   call.set_restarts_job(request.target.GetFlag("restart"));
   const auto reply = co_await CallCatalog(connection, std::move(call));
-  if (!reply) co_return MakeErrorResponse(reply.error());
+  if (!reply) co_return MakeWriteErrorResponse(reply.error());
   co_return Response{fmt::format("{{\"update_count\":{},\"other_update_count\":{}}}\n",
                                  reply->update_count(), reply->other_update_count())};
 }
@@ -79,7 +79,7 @@ HandlerResult HandleFinishJob(Connection& connection, Request& request) {
   wire::CatalogRequest call;
   call.set_finish_job_of_session(request.target.GetUnsigned("session"));
   const auto reply = co_await CallCatalog(connection, std::move(call));
-  if (!reply) co_return MakeErrorResponse(reply.error());
+  if (!reply) co_return MakeWriteErrorResponse(reply.error());
   co_return Response{"{}\n"};
 }
 

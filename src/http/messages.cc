@@ -105,4 +105,9 @@ Response MakeErrorResponse(const Error& error) {
   return response;
 }
 
+Response MakeWriteErrorResponse(Error error) {
+  if (error.code == wire::TIMEOUT) error.code = wire::OUTCOME_UNKNOWN;
+  return MakeErrorResponse(error);
+}
+
 }  // namespace spantree

@@ -54,5 +54,7 @@ struct Response {
 // Replaces the codes that are used between nodes only, and bytes of the message that are not UTF-8.
 Error ConvertToPublicError(Error error);
 Response MakeErrorResponse(const Error& error);
+// For the result of a call that changes state, which may still take effect after its TIMEOUT.
+Response MakeWriteErrorResponse(Error error);
 
 }  // namespace spantree

@@ -110,7 +110,7 @@ HandlerResult HandleCloseSession(Connection& connection, Request& request) {
   wire::CatalogRequest call;
   call.set_close_session(ParseUnsigned("session", request.path_argument));
   const auto reply = co_await CallCatalog(connection, std::move(call));
-  co_return reply ? Response{"{}\n"} : MakeErrorResponse(reply.error());
+  co_return reply ? Response{"{}\n"} : MakeWriteErrorResponse(reply.error());
 }
 
 HandlerResult HandleUpdates(Connection& connection, Request& request) {
@@ -126,11 +126,7 @@ HandlerResult HandleUpdates(Connection& connection, Request& request) {
   std::string().swap(request.body);
 
   const auto range = co_await connection.CallApi<VersionRange>(&Api::Write, std::move(*write));
-  if (!range) {
-    Error error = range.error();
-    if (error.code == wire::TIMEOUT) error.code = wire::OUTCOME_UNKNOWN;
-    co_return MakeErrorResponse(error);
-  }
+  if (!range) co_return MakeWriteErrorResponse(range.error());
   connection.context().counters.acknowledged_update_count += range->last - range->first + 1;
   co_return Response{FormatVersionRange(*range)};
 }

@@ -19,8 +19,9 @@ constexpr Duration kWriteResendInterval = milliseconds(700);
 constexpr Duration kWriteResendIntervalPerMebibyte = milliseconds(1000);
 constexpr size_t kMaxOpenCalls = 65'536;
 
-Duration GetResendInterval(const wire::Message& request, CallKind kind, int earlier_sends) {
-  if (kind == CallKind::kRepeatable) return kResendInterval;
+Duration GetResendInterval(const wire::Message& request, int earlier_sends) {
+  const wire::Proposal& proposal = request.log().proposal();
+  if (!proposal.has_write() && !proposal.has_delta()) return kResendInterval;
   const auto byte_count = static_cast<int64_t>(request.ByteSizeLong());
   return (kWriteResendInterval + kWriteResendIntervalPerMebibyte * byte_count / (1 << 20)) *
          (1 + 2 * earlier_sends);
@@ -101,7 +102,7 @@ void LeaderCaller::SendIfDue(uint64_t call_id, OpenCall& call) {
     proposal.set_send_number(++last_send_number_);
   }
   call.sent_term = term_;
-  call.next_send_time = now + GetResendInterval(request, call.kind, call.unrefused_sends);
+  call.next_send_time = now + GetResendInterval(request, call.unrefused_sends);
   ++call.unrefused_sends;
   rpc_.Call(
       {*leader_, ServiceKind::kLog}, std::move(request), kLeaderCallTimeout,

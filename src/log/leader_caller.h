@@ -18,7 +18,7 @@ namespace spantree {
 inline constexpr Duration kLeaderCallTimeout = std::chrono::milliseconds(4500);
 
 enum class CallKind : uint8_t {
-  kRepeatable,       // Its outcome does not matter if it fails.
+  kRepeatable,       // If it fails, it has had no effect that a client can observe.
   kIdempotentWrite,  // It can be sent again, but a failure must say whether it may have applied.
   kAtMostOnceWrite,  // It is sent again only after a definite refusal.
 };

@@ -40,6 +40,12 @@ std::optional<Error> ValidateWrite(const WriteRequest& request) {
   return std::nullopt;
 }
 
+CallKind GetCallKind(const wire::CatalogRequest& request) {
+  const bool is_read =
+      request.has_find_site_names() || (request.has_add_site_names() && request.is_dry_run());
+  return is_read ? CallKind::kRepeatable : CallKind::kIdempotentWrite;
+}
+
 wire::Message EncodeReadRequest(const ReadRequest& request) {
   wire::Message message;
   wire::LogReadRequest& read = *message.mutable_log()->mutable_read_request();
@@ -116,17 +122,18 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
 }
 
 void LogClient::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
+  const CallKind kind = GetCallKind(request);
   wire::Message message;
   *message.mutable_log()->mutable_proposal()->mutable_catalog() = std::move(request);
   leader_caller_.Call(
-      std::move(message), CallKind::kRepeatable,
+      std::move(message), kind,
       DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::catalog_reply)));
 }
 
 void LogClient::StartRestore(const wire::Restore& restore, Callback<wire::Restore> callback) {
   wire::Message message;
   *message.mutable_log()->mutable_proposal()->mutable_restore() = restore;
-  leader_caller_.Call(std::move(message), CallKind::kRepeatable,
+  leader_caller_.Call(std::move(message), CallKind::kIdempotentWrite,
                       DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::restore)));
 }
 
@@ -164,7 +171,11 @@ void LogClient::SendBoundsRequest() {
 }
 
 void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callback) {
-  leader_caller_.Call(std::move(request), CallKind::kRepeatable, std::move(callback));
+  const bool changes_nodes =
+      request.cluster().membership().admin_request().action() != wire::AdminRequest::LIST;
+  leader_caller_.Call(std::move(request),
+                      changes_nodes ? CallKind::kIdempotentWrite : CallKind::kRepeatable,
+                      std::move(callback));
 }
 
 void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) {

@@ -105,7 +105,7 @@ class LogClient {
   void CreateSession(Callback<SessionId> callback);
   // Any error but OUTCOME_UNKNOWN means that this call applied nothing, and never will.
   void Write(WriteRequest request, Callback<VersionRange> callback);
-  // See log/catalog.h. After an error the request may have taken effect, and can be repeated.
+  // See log/catalog.h. Errors are as for Write, and every request can be repeated.
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback);
   // Starts a restore in an empty log, or gives that of the same backup a new session. Idempotent.
   void StartRestore(const wire::Restore& restore, Callback<wire::Restore> callback);
@@ -119,7 +119,8 @@ class LogClient {
   // HISTORY_TRUNCATED if the first requested record is gone; after any other, call again at once:
   // the client paces retries and moves away from a replica that is silent, behind or partitioned.
   void Read(const ReadRequest& request, Callback<ReadResult> callback);
-  // Sends an idempotent request that is not the log's own to the leader's log service.
+  // Sends an idempotent request that is not the log's own to the leader's log service. For an
+  // AdminRequest that changes nodes, errors are as for Write.
   void CallLeader(wire::Message request, Callback<wire::Message> callback);
   // The route to the log has changed, and may have lost the open calls to the leader.
   void ResendCalls() { leader_caller_.ResendCalls(); }

@@ -1,0 +1,92 @@
+// What the error of a request says about its effect.
+#include <gmock/gmock.h>
+
+#include "log/log_cluster.h"
+
+namespace spantree {
+namespace {
+
+class RequestOutcomeTest : public testing::Test {
+ protected:
+  void SetUp() override { session = cluster.CreateSession().value(); }
+
+  // Requests still reach the leader, and commit.
+  void DropMessagesToClient() {
+    cluster.network().SetFilter([this](const sim::Envelope& envelope) {
+      return envelope.destination.node == cluster.GetClientNode() ? sim::Verdict::kDrop
+                                                                  : sim::Verdict::kDeliver;
+    });
+  }
+  Result<wire::CatalogReply> CallCatalog(const wire::CatalogRequest& request) {
+    return cluster.WaitForResult(
+        cluster.StartCall<wire::CatalogReply>(&LogClient::CallCatalog, request));
+  }
+  std::optional<wire::ErrorCode> CallCatalogWithoutReply(const wire::CatalogRequest& request) {
+    EXPECT_TRUE(cluster.ReadBounds());
+    DropMessagesToClient();
+    const Result<wire::CatalogReply> reply = CallCatalog(request);
+    cluster.network().SetFilter(nullptr);
+    return GetErrorCode(reply);
+  }
+
+  LogCluster cluster{3, MakeOptionsWithoutEpochs()};
+  SessionId session;
+};
+
+TEST_F(RequestOutcomeTest, UnansweredCatalogChangeHasAnUnknownOutcome) {
+  std::array<wire::CatalogRequest, 4> requests;
+  requests[0].set_add_site_names("Aachen\n");
+  requests[1].mutable_start_job()->set_session(session.value);
+  requests[2].set_finish_job_of_session(session.value);
+  requests[3].set_close_session(session.value);
+  for (const wire::CatalogRequest& request : requests) {
+    EXPECT_EQ(CallCatalogWithoutReply(request), wire::OUTCOME_UNKNOWN) << request.body_case();
+  }
+  EXPECT_EQ(GetErrorCode(cluster.Write(MakeSessionWrite(session, 1))), wire::SESSION_EXPIRED);
+}
+
+TEST_F(RequestOutcomeTest, UnansweredCatalogReadIsUnavailable) {
+  wire::CatalogRequest request;
+  request.mutable_find_site_names();
+  EXPECT_EQ(CallCatalogWithoutReply(request), wire::UNAVAILABLE);
+  request.set_add_site_names("Aachen\n");
+  request.set_is_dry_run(true);
+  EXPECT_EQ(CallCatalogWithoutReply(request), wire::UNAVAILABLE);
+}
+
+TEST_F(RequestOutcomeTest, UnansweredRestoreHasAnUnknownOutcome) {
+  wire::Restore restore;
+  restore.set_base_version(1000);
+  restore.set_session(session.value);
+  DropMessagesToClient();
+  const auto call = cluster.StartCall<wire::Restore>(&LogClient::StartRestore, restore);
+  EXPECT_EQ(GetErrorCode(cluster.WaitForResult(call)), wire::OUTCOME_UNKNOWN);
+}
+
+TEST_F(RequestOutcomeTest, OnlyAnUnansweredNodeChangeHasAnUnknownOutcome) {
+  for (const auto action : {wire::AdminRequest::LIST, wire::AdminRequest::REMOVE}) {
+    cluster.network().SetFilter(nullptr);
+    ASSERT_TRUE(cluster.ReadBounds());
+    wire::Message request;
+    request.mutable_cluster()->mutable_membership()->mutable_admin_request()->set_action(action);
+    cluster.network().SetFilter([](const sim::Envelope&) { return sim::Verdict::kDrop; });
+    const auto call = cluster.StartCall<wire::Message>(&LogClient::CallLeader, request);
+    EXPECT_EQ(GetErrorCode(cluster.WaitForResult(call)),
+              action == wire::AdminRequest::LIST ? wire::UNAVAILABLE : wire::OUTCOME_UNKNOWN);
+    cluster.network().SetFilter(nullptr);
+    cluster.WaitUntilSettled();
+  }
+}
+
+TEST_F(RequestOutcomeTest, ChangeIsNotSentToASilentLeader) {
+  DropMessagesToClient();
+  cluster.world().RunFor(std::chrono::seconds(1));
+  wire::CatalogRequest request;
+  request.set_close_session(session.value);
+  EXPECT_EQ(GetErrorCode(CallCatalog(request)), wire::UNAVAILABLE);
+  cluster.network().SetFilter(nullptr);
+  EXPECT_EQ(GetErrorCode(cluster.Write(MakeSessionWrite(session, 1))), std::nullopt);
+}
+
+}  // namespace
+}  // namespace spantree
