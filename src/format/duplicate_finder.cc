@@ -1,28 +1,12 @@
 #include "format/duplicate_finder.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <system_error>
 
+#include "graph/array_codec.h"
 #include "graph/parallel_for.h"
 
 namespace spantree {
-namespace {
-
-const char* GetTemporaryDirectory() {
-  const char* const directory = std::getenv("TMPDIR");
-  return directory == nullptr ? P_tmpdir : directory;
-}
-
-[[noreturn]] void ThrowFileError(int error_number) {
-  throw std::system_error(error_number, std::generic_category(),
-                          fmt::format("cannot keep the link ids in a temporary file in TMPDIR={}",
-                                      GetTemporaryDirectory()));
-}
-
-}  // namespace
 
 void DuplicateFinder::AddIds(std::span<const LinkId> ids) {
   for (const LinkId id : ids) {
@@ -33,14 +17,9 @@ void DuplicateFinder::AddIds(std::span<const LinkId> ids) {
 }
 
 void DuplicateFinder::SpillBlock(Partition& partition) {
-  if (!file_) {
-    file_.emplace(open(GetTemporaryDirectory(), O_TMPFILE | O_RDWR, 0600));
-    if (file_->get() < 0) ThrowFileError(errno);
-  }
-  const auto block_bytes = static_cast<ssize_t>(ids_per_block_ * sizeof(LinkId));
-  const ssize_t written_bytes = write(file_->get(), partition.ids.data(), block_bytes);
-  if (written_bytes != block_bytes) ThrowFileError(written_bytes < 0 ? errno : ENOSPC);
-  partition.block_offsets.push_back(std::exchange(file_bytes_, file_bytes_ + block_bytes));
+  if (!file_) file_.emplace("the link ids");
+  partition.block_offsets.push_back(file_->byte_count());
+  file_->AppendBytes(AsBytes(partition.ids));
   partition.ids.clear();
 }
 
@@ -61,9 +40,7 @@ std::optional<LinkId> DuplicateFinder::SearchPartition(const Partition& partitio
     }
     if (offset == partition.block_offsets.end()) return std::nullopt;
     block.resize(ids_per_block_);
-    const auto block_bytes = static_cast<ssize_t>(ids_per_block_ * sizeof(LinkId));
-    const ssize_t read_bytes = pread(file_->get(), block.data(), block_bytes, *offset);
-    if (read_bytes != block_bytes) ThrowFileError(read_bytes < 0 ? errno : EIO);
+    file_->ReadBytes(*offset, std::as_writable_bytes(std::span(block)));
   }
 }
 

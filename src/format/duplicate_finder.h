@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "format/unnamed_file.h"
 #include "graph/ids.h"
-#include "io/file_descriptor.h"
 
 namespace spantree {
 
@@ -34,8 +34,7 @@ class DuplicateFinder {
 
   size_t ids_per_block_;
   std::vector<Partition> partitions_{1 << kPartitionBits};
-  std::optional<FileDescriptor> file_;
-  off_t file_bytes_ = 0;
+  std::optional<UnnamedFile> file_;
 };
 
 }  // namespace spantree

@@ -6,7 +6,9 @@
 
 #include <cstring>
 
+#include "format/unnamed_file.h"
 #include "graph/check.h"
+#include "io/checksum.h"
 
 namespace spantree {
 namespace {
@@ -39,10 +41,19 @@ InputFile::InputFile(const std::string& path)
   stream_.exceptions(std::ios::badbit);
   RefillBuffer();
   is_compressed_ = unread_.starts_with("\x1f\x8b");
+  if (is_compressed_ && !is_seekable()) ReplacePipeWithCopy();
   if (inflateInit2(&inflater_, kGzipWindowBits) != Z_OK) throw std::bad_alloc();
 }
 
 InputFile::~InputFile() { inflateEnd(&inflater_); }
+
+void InputFile::ReplacePipeWithCopy() {
+  UnnamedFile copy("the gzip data of the pipe");
+  for (; !unread_.empty(); RefillBuffer()) copy.AppendBytes(unread_);
+  CheckSystemCall(dup2(copy.descriptor(), descriptor_.get()), "copy");
+  byte_count_ = copy.byte_count();
+  Rewind();
+}
 
 double InputFile::GetReadFraction() const {
   return static_cast<double>(read_byte_count_) / static_cast<double>(*byte_count_);
@@ -83,13 +94,38 @@ size_t InputFile::ReadDescriptor(char* output, size_t max_bytes) {
 }
 
 void InputFile::RefillBuffer() {
-  unread_ = {buffer_.data(), ReadDescriptor(buffer_.data(), buffer_.size())};
+  unread_ = {};
+  if (is_descriptor_at_end_) return;
+  const uint64_t offset = read_byte_count_;
+  const std::string_view block(buffer_.data(), ReadDescriptor(buffer_.data(), buffer_.size()));
+  if (is_seekable()) VerifyBlock(offset, block);
+  unread_ = block;
+}
+
+// Only the last block is shorter than kBufferBytes, and it may be empty. So a change of the file's
+// size also changes a checksum.
+void InputFile::VerifyBlock(uint64_t offset, std::string_view block) {
+  const size_t index = offset / kBufferBytes;
+  const uint64_t checksum = ComputeChecksum(block);
+  if (index == block_checksums_.size()) block_checksums_.push_back(checksum);
+  if (block_checksums_[index] == checksum) return;
+  throw InputError(
+      fmt::format("the file was modified after its validation, at or after byte offset {}; the "
+                  "modified rows were not sent. Restore its content to resume, or pass --restart "
+                  "to apply all rows of the new content",
+                  offset));
 }
 
 size_t InputFile::ReadUncompressed(char* output, size_t max_bytes) {
-  const size_t copied_bytes = unread_.copy(output, max_bytes);
-  unread_.remove_prefix(copied_bytes);
-  return copied_bytes + ReadDescriptor(output + copied_bytes, max_bytes - copied_bytes);
+  size_t byte_count = 0;
+  while (byte_count < max_bytes) {
+    if (unread_.empty()) RefillBuffer();
+    if (unread_.empty()) break;
+    const size_t copied_bytes = unread_.copy(output + byte_count, max_bytes - byte_count);
+    unread_.remove_prefix(copied_bytes);
+    byte_count += copied_bytes;
+  }
+  return byte_count;
 }
 
 size_t InputFile::ReadCompressed(char* output, size_t max_bytes) {

@@ -37,6 +37,8 @@ class InputFileTest : public testing::Test {
     }
   }
 
+  const std::string& GetPath() const { return path_; }
+
  private:
   TemporaryDirectory directory_;
   std::string path_ = std::filesystem::path(directory_.path()) / "input";
@@ -65,6 +67,33 @@ TEST_F(InputFileTest, NeverDropsADamagedMember) {
   for (const std::string& suffix :
        {std::string("\n"), std::string("3,4,5,6\n"), std::string(512, '\0')}) {
     EXPECT_EQ(ReadContent(content + suffix), std::nullopt);
+  }
+}
+
+TEST_F(InputFileTest, SecondPassReturnsOnlyBytesOfTheFirst) {
+  // The first size is a multiple of the block size.
+  for (const size_t byte_count : {size_t{1} << 19, size_t{500'000}}) {
+    std::string text(byte_count, '\0');
+    std::ranges::generate(text, std::mt19937(1));
+    for (const std::string& new_text :
+         {text, text + "x", text.substr(1), text.substr(0, 1 << 18), text.substr(0, byte_count - 1),
+          text.substr(0, byte_count - 1) + static_cast<char>(~text.back()), std::string()}) {
+      OutputFile(GetPath()).AppendText(text);
+      InputFile input(GetPath());
+      std::string buffer(2 * byte_count, '\0');
+      ASSERT_EQ(input.stream().read(buffer.data(), std::ssize(buffer)).gcount(), byte_count);
+      input.Rewind();
+      OutputFile(GetPath()).AppendText(new_text);
+      std::string actual;
+      try {
+        while (input.stream())
+          actual.append(buffer.data(), input.stream().read(buffer.data(), 1000).gcount());
+        EXPECT_TRUE(new_text == text && actual == text) << new_text.size();
+      } catch (const InputError& error) {
+        EXPECT_THAT(error.what(), testing::HasSubstr("modified after its validation"));
+        EXPECT_TRUE(new_text != text && text.starts_with(actual)) << new_text.size();
+      }
+    }
   }
 }
 
