@@ -14,14 +14,26 @@ const wire::Timeline* FindNextTimeline(const wire::History& history, uint64_t nu
   return next == timelines.end() ? nullptr : &*next;
 }
 
-uint64_t FindLastCommonTimeline(const wire::History& left, const wire::History& right) {
+// Returns the number before the first timeline of `left` that `right` contradicts or lacks.
+uint64_t FindLastUncontradictedTimeline(const wire::History& left, const wire::History& right) {
+  auto other = right.timelines().begin();
+  uint64_t forced_count = 0;  // Of the timeline before `other`, and so of the omitted ones.
   for (const wire::Timeline& timeline : left.timelines()) {
-    const wire::Timeline* other = FindNextTimeline(right, timeline.number() - 1);
-    if (other && other->number() == timeline.number() && other->id() != timeline.id()) {
+    for (; other != right.timelines().end() && other->number() < timeline.number(); ++other) {
+      forced_count = other->forced_count();
+    }
+    if (other == right.timelines().end()) return GetLastTimeline(right).number();
+    const bool is_omitted = other->number() > timeline.number();
+    if (is_omitted ? forced_count != timeline.forced_count() : other->id() != timeline.id()) {
       return timeline.number() - 1;
     }
   }
-  return std::min(GetLastTimeline(left).number(), GetLastTimeline(right).number());
+  return GetLastTimeline(left).number();
+}
+
+uint64_t FindLastCommonTimeline(const wire::History& left, const wire::History& right) {
+  return std::min(FindLastUncontradictedTimeline(left, right),
+                  FindLastUncontradictedTimeline(right, left));
 }
 
 // Of two diverged histories, the one that left their common timeline first has lost committed

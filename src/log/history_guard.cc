@@ -15,6 +15,16 @@ std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::Hi
                      evidence.last_position().index(), kLostEntriesRemedy);
 }
 
+// A restart forgets the commit index. Entries after `index` that `witnessed` contradicts can be
+// acknowledged if a forced recovery has given them up, or if they are updates of a fork.
+bool MayHaveCommittedAfter(const RaftLog& log, LogIndex index, const wire::History& witnessed) {
+  if (index >= log.GetLastIndex()) return false;
+  const wire::Timeline& timeline = log.GetTimeline(log.GetLastIndex());
+  const Version version = log.GetHeader(std::max(index, log.GetSnapshotIndex())).version;
+  return timeline.forced_count() < GetLastTimeline(witnessed).forced_count() ||
+         (timeline.base_position().index() >= index && log.GetLastHeader().version > version);
+}
+
 }  // namespace
 
 LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement) {
@@ -32,7 +42,7 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
     history.set_cluster_id(witness_.cluster_id());
     witness_.RecordHistory(history);
     // A superseded node changes no file: this log may be the one that has superseded it.
-    if (!witness_.RecordCommit(timeline_id, committed) && !witness_.GetRefusal()) {
+    if (!ContainsHistory(witness_.GetHistory(), history) && !witness_.GetRefusal()) {
       return LogValidity::kDiverged;
     }
   }
@@ -45,8 +55,11 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   }
   // Two timelines can have different entries at one position, which Raft would take for equal.
   if (raft.is_rejoining() && !witness_.GetRefusal()) {
-    raft.DiscardEntriesAfter(
-        FindLastCompatibleIndex(log.GetHistory(log.GetLastIndex()), witness_.GetHistory()));
+    const wire::History witnessed = witness_.GetHistory();
+    const LogIndex compatible_index =
+        FindLastCompatibleIndex(log.GetHistory(log.GetLastIndex()), witnessed);
+    if (MayHaveCommittedAfter(log, compatible_index, witnessed)) return LogValidity::kDiverged;
+    raft.DiscardEntriesAfter(compatible_index);
   }
   return LogValidity::kValid;
 }

@@ -10,7 +10,7 @@ namespace spantree {
 enum class LogValidity : uint8_t {
   kValid,
   kMustRejoin,  // The files are valid, but the member's role and votes are not.
-  kDiverged,    // Committed entries belong to a history that the node has left.
+  kDiverged,    // Entries that may be committed belong to a history that the node has left.
 };
 
 class HistoryGuard {

@@ -2,19 +2,28 @@
 
 #include "io/diverged_file.h"
 #include "io/logging.h"
+#include "log/diverged_log.h"
 #include "log/messages.h"
 #include "log/replica.h"
 
 namespace spantree {
 namespace {
 
-// The next recovery runs after this, on the same lane.
-void RenameDivergedLog(Runtime& runtime) {
+// The next recovery runs after these two, on the same lane.
+void StartRenamingDivergedLog(Runtime& runtime) {
   LogWarning(runtime, "the log belongs to another history; its files get the suffix {}",
              kDivergedSuffix);
-  const auto rename_files = [&files = runtime.GetFileSystem()] {
-    for (const std::string& name : files.ListFiles()) {
-      if (!name.ends_with(kDivergedSuffix)) RenameDivergedFile(files, name);
+  runtime.RunInBackground(
+      Lane::kUrgentDisk, [&files = runtime.GetFileSystem()] { RenameDivergedLog(files); }, [] {});
+}
+
+void StartFinishingRenames(Runtime& runtime, const Witness& witness) {
+  const auto rename_files = [&files = runtime.GetFileSystem(), address = runtime.GetAddress(),
+                             history = witness.GetHistory()] {
+    FinishLogRenames(files);
+    if (RestoreMisjudgedLog(files, history)) {
+      WriteLogLine(Severity::kWarning, address,
+                   "the files log/*.diverged belong to this history, and are the log again");
     }
   };
   runtime.RunInBackground(Lane::kUrgentDisk, rename_files, [] {});
@@ -30,7 +39,7 @@ LogService::LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
   // Corruption found while running is repaired as it is after a restart: recovery keeps the valid
   // prefix, and the member rejoins. The operator's override does not extend to that.
   context_->restart_replica = [this](LogValidity validity) {
-    if (validity == LogValidity::kDiverged) RenameDivergedLog(context_->rpc.runtime());
+    if (validity == LogValidity::kDiverged) StartRenamingDivergedLog(context_->rpc.runtime());
     context_->options.force_recovery = false;
     StartReplica();
   };
@@ -39,6 +48,7 @@ LogService::LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
                "forced log recovery is on: acknowledged writes that only absent members hold will "
                "be lost");
   }
+  StartFinishingRenames(rpc.runtime(), witness);
   StartReplica();
 }
 
@@ -66,7 +76,8 @@ void LogService::HandleMessage(const Caller& caller, wire::LogMessage message) {
 
 void LogService::UpdateMembers(const wire::LogMembers& members) {
   if (members.revision() > context_->known_members.revision()) context_->known_members = members;
-  if (!replica_) return;
+  // A diverged log is renamed, not erased.
+  if (!replica_ || !replica_->CheckHistory()) return;
   replica_->UpdateKnownMembers();
   // With a leader it may be a learner again, in a later list that it has not yet received.
   const Raft& raft = replica_->raft();

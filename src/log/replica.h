@@ -32,6 +32,8 @@ class Replica {
 
   void HandleMessage(const Caller& caller, wire::LogMessage message);
   void UpdateKnownMembers() { raft_.UpdateKnownMembers(context_.known_members); }
+  // Once it returns false, the replica does nothing more and is about to be restarted.
+  bool CheckHistory();
 
   const Raft& raft() const { return raft_; }
   const LogState& committed() const { return committed_; }
@@ -44,8 +46,6 @@ class Replica {
 
  private:
   RaftConfig MakeRaftConfig();
-  // Once it returns false, the replica does nothing more and is about to be restarted.
-  bool CheckHistory();
   void HandleTick();
   void ReportCorruption() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);

@@ -52,7 +52,8 @@ class Witness {
 
   // Extends the history if `stamp` is current.
   StampMatch RecordStamp(const wire::HistoryStamp& stamp);
-  // The same for the node's own log. Returns true if the history then contains `position`.
+  // The same for the node's own log. Returns true if the history then contains `position`, and
+  // false if it does not, or omits the timeline.
   bool RecordCommit(uint64_t timeline_id, LogPosition position);
   // As MergeHistory. Ignores a history of another cluster.
   void RecordHistory(const wire::History& other);

@@ -96,6 +96,10 @@ def test_node_that_missed_a_forced_recovery_follows_the_new_history(start_cluste
     assert client.fetch_json("/v1/tree?min_version=1")["total_cost"] == "7"
     assert client.fetch_json("/v1/links/1")["link"]["cost"] == "7"
     assert len(list(directory.glob("*/*.diverged"))) == (3 if returning_node == 4 else 0)
+    diverged_segments = list(cluster.directory.glob("node-*/log/segment-*.diverged"))
+    assert [path.parent.parent.name for path in diverged_segments] == (
+        ["node-0"] if returning_node == 0 else []
+    )
 
 
 def test_new_node_joins_again_if_an_old_seed_gave_it_a_removed_id(nodes):

@@ -164,5 +164,15 @@ TEST(HistoryTest, OmittedTimelinesKeepOldStatesValidAndLostOnesInvalid) {
   EXPECT_FALSE(ContainsState(log.history, lost.history, Epoch(3), Version(3)));
 }
 
+TEST(HistoryTest, OmittedTimelineDiffersFromAForcedOne) {
+  const ExplicitLog common = StartTimeline(StartTimeline({}));
+  const ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
+  ExplicitLog lost = common;
+  for (int count = 0; count < 2 * kMaxTimelineCount; ++count) lost = StartTimeline(lost);
+  EXPECT_TRUE(ContainsState(forced.history, lost.history, Epoch(2), Version(2)));
+  EXPECT_FALSE(ContainsState(forced.history, lost.history, Epoch(3), Version(3)));
+  EXPECT_EQ(FindLastCompatibleIndex(lost.history, forced.history), 2);
+}
+
 }  // namespace
 }  // namespace spantree
