@@ -22,6 +22,10 @@ void Connection::FormatHeader(const Response& response, std::optional<size_t> co
   } else if (supports_chunks_) {
     header_text_ += "\r\nTransfer-Encoding: chunked";
   }
+  // A client detects a restore by a change of this header.
+  if (context_.options.cluster_id != 0) {
+    AppendText(header_text_, "\r\nSpantree-Cluster-Id: ", context_.options.cluster_id);
+  }
   // A cached response would not be linearizable.
   header_text_ += "\r\nCache-Control: no-store";
   header_text_ += keep_alive_ ? "\r\nConnection: keep-alive\r\n" : "\r\nConnection: close\r\n";

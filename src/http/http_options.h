@@ -14,7 +14,8 @@ struct HttpServerOptions {
   std::string listen_address = "127.0.0.1";
   uint16_t port = 0;  // 0 selects a free port.
   size_t thread_count = 1;
-  NodeId node = 0;  // Selects the services that /metrics reports.
+  NodeId node = 0;          // Selects the services that /metrics reports.
+  uint64_t cluster_id = 0;  // 0 until the node has joined.
 
   TlsContext tls;                 // From LoadHttpsTlsContext, or null for plain HTTP.
   Reloadable<TokenTable> tokens;  // Without it, every request has admin access.

@@ -111,7 +111,8 @@ Membership CompleteMembership(Membership membership, const NodeServerOptions& op
 size_t ChooseHttpThreadCount() { return std::min(GetCoreCount(), kMaxHttpThreadCount); }
 
 HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
-                                 const NodeCredentials& credentials, NodeId node) {
+                                 const NodeCredentials& credentials, NodeId node,
+                                 uint64_t cluster_id) {
   std::vector<std::string> allowed_hosts = options.security.allowed_hosts;
   allowed_hosts.push_back(options.identity.node().address().host());
   return {.listen_address = options.runtime.listen_address,
@@ -119,6 +120,7 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .thread_count =
               options.http_thread_count > 0 ? options.http_thread_count : ChooseHttpThreadCount(),
           .node = node,
+          .cluster_id = cluster_id,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
           .allowed_hosts = std::move(allowed_hosts)};
@@ -126,7 +128,8 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
 
 HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,
                                         const NodeCredentials& credentials) {
-  HttpServerOptions http_options = GetHttpOptions(options, credentials, kFirstTemporaryId);
+  HttpServerOptions http_options =
+      GetHttpOptions(options, credentials, kFirstTemporaryId, /*cluster_id=*/0);
   http_options.thread_count = 1;
   if (const char* token = std::getenv(kInitTokenVariable); token != nullptr && credentials.tokens) {
     http_options.tokens = Reloadable(std::make_shared<TokenTable>(
@@ -150,7 +153,9 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
       runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-          GetHttpOptions(options, credentials_, membership_.node), WaitForApi(),
+          GetHttpOptions(options, credentials_, membership_.node,
+                         membership_.placement.cluster_id()),
+          WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import pickle
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -105,19 +106,30 @@ def test_versions_that_successive_restores_have_lost_are_refused(start_cluster, 
         cluster.start()
 
 
-def test_clients_report_a_lost_version_floor(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_linearizable", [False, True])
+def test_clients_report_a_lost_version_floor(start_cluster, tmp_path, is_linearizable):
     cluster = start_cluster(1)
-    with spantree.Client(cluster.endpoints, linearizable=False) as client:
+    with spantree.Client(cluster.endpoints, linearizable=is_linearizable) as client:
         client.put_links([(1, 1, 2, 3)])
+        covered_client = pickle.loads(pickle.dumps(client))
         cluster.run_json_command("backup", tmp_path / "backup")
         client.put_links([(2, 2, 3, 4)])
         cluster.stop()
         shutil.rmtree(cluster.directory)
         cluster.start()
-        cluster.run_json_command("restore", tmp_path / "backup")
-        for read in (client.get_total, client.export_tree, lambda: next(client.watch_tree())):
+        version = cluster.run_json_command("restore", tmp_path / "backup")["version"]
+        for call in (
+            client.get_total,
+            client.export_tree,
+            lambda: next(client.watch_tree()),
+            lambda: client.put_links([(3, 3, 4, 5)]),
+            client.get_total,
+        ):
             with pytest.raises(spantree.SpantreeError, match="restored from a backup"):
-                read()
+                call()
+    with covered_client:
+        assert covered_client.put_links([(3, 3, 4, 5)]).version == version + 1
+        assert covered_client.get_total().total_cost == 8
     for arguments in (["total"], ["link", 2], ["export"]):
         result = cluster.run_client_command(*arguments, "--min-version", 2)
         assert result.returncode == 1 and "history_truncated: version 2 may" in result.stderr

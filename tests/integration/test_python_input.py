@@ -97,6 +97,81 @@ def test_missing_or_ambiguous_field_is_named(client):
     assert get_links(client) == [Link(link_id, 1, 2, -1) for link_id in (1, 2, 3, 4)]
 
 
+def test_edge_attribute_op_is_applied_or_refused(client):
+    client.put_links([(1, 1, 2, 10), (2, 2, 3, 20)])
+    graph = networkx.Graph()
+    graph.add_edge(1, 2, action="delete", id=1)
+    graph.add_edge(2, 3, action="reprice", id=2, weight=5)
+    graph.add_edge(3, 4, action="reprice", id=3, weight=6)
+    graph.add_edge(4, 5, action="put", id=4, weight=7)
+    assert_refused(client, client.put_links, graph, "op 'delete' is not put")
+    client.apply_updates(graph)
+    assert get_links(client) == [Link(2, 2, 3, 5), Link(4, 4, 5, 7)]
+    graph = networkx.Graph([(2, 3, {"change": "delete", "id": 2, "weight": 5})])
+    assert_refused(client, client.apply_updates, graph, "change.* names op")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_absent_field_is_not_replaced_by_its_alias(client, order):
+    attributes = [{"cost": 730, "weight": 7}, {"weight": 9}][::order]
+    edges = [(1, 2, attributes[0]), (2, 3, attributes[1])]
+    rows = [{"from": site_a, "to": site_b, **values} for site_a, site_b, values in edges]
+    for source in networkx.Graph(edges), edges, rows:
+        assert_refused(client, client.put_links, source, "some rows have cost as 'weight'")
+    rows = [{"link_id": 1, "id": 5, "op": "delete"}, {"id": 6, "op": "delete"}][::order]
+    assert_refused(client, client.apply_updates, rows, "some rows have link_id as 'id'")
+    client.put_links(edges, columns={"cost": "weight"})
+    assert sorted(link.cost for link in get_links(client)) == [7, 9]
+
+
+def test_columns_are_used_or_refused(client):
+    def put_with_columns(**columns):
+        return lambda source: client.put_links(source, columns=columns)
+
+    graph = networkx.Graph([(1, 2, {"weight": 3, "km": 4, "fid": 5})])
+    for source in [(1, 2, 3)], [Link(1, 1, 2, 3)], graph.edges(data="weight"):
+        assert_refused(client, put_with_columns(cost="km"), source, "'km'")
+    assert_refused(client, put_with_columns(link_id="fid"), graph.edges(data="km"), "'fid'")
+    client.put_links([(10, 20, 73, 400)], columns={"site_a": 0, "site_b": 1, "cost": 2})
+    client.put_links(graph.edges(data="km"), columns={"cost": "km"}, first_link_id=2)
+    client.put_links(graph, columns={"site_b": "km", "link_id": "fid"})
+    rows = [{"op": "delete", "id": 7}, {"op": "reprice", "id": 2, "km": 8}, Link(6, 1, 2, 3)]
+    client.apply_updates(rows, columns={"cost": "km"})
+    expected = [Link(1, 10, 20, 73), Link(2, 1, 2, 8), Link(5, 1, 4, 3), Link(6, 1, 2, 3)]
+    assert get_links(client) == expected
+
+
+def test_edge_keys_are_not_taken_for_costs_or_sites(client):
+    for edges in EDGES, EDGES[:2]:
+        graph = networkx.MultiGraph()
+        graph.add_weighted_edges_from(edges)
+        assert_refused(client, client.put_links, list(graph.edges), "edge keys")
+    source = list(graph.edges(keys=True, data="weight"))
+    assert_refused(client, client.put_links, source, "edge keys")
+    client.put_links([(1, 2, 0)], columns={"site_a": 0, "site_b": 1, "cost": 2})
+    client.put_links([(2, 3, 0), (3, 4, 1)], first_link_id=2)
+    client.put_links(networkx.Graph([(4, 5, {"km": 0})]).edges(data="km"), first_link_id=4)
+    assert [link.cost for link in get_links(client)] == [0, 0, 1, 0]
+
+
+def test_widened_float32_rows_are_refused(client):
+    frame = pandas.DataFrame({"id": [1, 2], "source": 1, "target": 2, "cost": [0.5, 0.1]})
+    narrow_frame = frame.astype({"cost": "float32"})
+    for source in [
+        narrow_frame.itertuples(index=False),
+        narrow_frame.itertuples(index=False, name=None),
+        narrow_frame.to_dict("records"),
+        map(spantree.Put._make, narrow_frame.itertuples(index=False)),
+        frame.assign(cost=730000.1).astype({"cost": "float32"}).itertuples(),
+        frame.assign(target=2**24 + 1).astype({"target": "float32"}).itertuples(),
+    ]:
+        assert_refused(client, client.put_links, source, "may be a rounded float32")
+    client.put_links(frame.itertuples())
+    client.put_links([(3, 2e7, 1, 1234567.25), (4, 1, 2, 0.0625)])
+    expected = [Decimal(text) for text in ("0.5", "0.1", "1234567.25", "0.0625")]
+    assert [link.cost for link in get_links(client)] == expected
+
+
 def convert_column(values, conversions):
     column = pandas.Series(values)
     for conversion in conversions.split():
@@ -159,6 +234,7 @@ def test_tree_converts_costs_on_request():
     networkx.write_graphml(tree.to_networkx(cost_type=float), output := io.BytesIO())
     assert list(networkx.parse_graphml(output.getvalue()).edges(data="weight")) == [("A", "2", 0.5)]
     assert type(tree.to_dataframe()["cost"][0]) is Decimal
+    assert tree.to_dataframe(cost_type=lambda cost: int(100 * cost))["cost"].tolist() == [50]
 
 
 def test_request_with_long_names_remains_atomic(start_cluster):

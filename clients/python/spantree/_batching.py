@@ -6,15 +6,17 @@ batches grow with the load, and a single item waits for no timer.
 
 import abc
 import collections
+import concurrent.futures
 import copy
+import logging
 import threading
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future
+from queue import Empty, SimpleQueue
 from typing import Any, Generic, TypeVar
 
 from . import _model as model
 from ._errors import SpantreeError, WriteError
-from ._process import ProcessLocal, get_process_key
+from ._process import ProcessLocal, get_process_key, start_thread
 from ._reader import EncodedQuery, encode_query
 from ._updates import encode_single_update
 from ._writer import MAX_ROWS_PER_REQUEST, Writer
@@ -24,23 +26,62 @@ BatcherType = TypeVar("BatcherType", bound="_Batcher")
 # Returns a result or an exception for each item.
 SendBatch = Callable[[list[Any]], Sequence[Any]]
 
+_THREAD_NAME = "spantree-batch"
+
 
 class _Batch:
-    def __init__(self) -> None:
-        self.process_key = get_process_key()
-        self.outcomes: Sequence[Any] | None = None
-        self.completion: Future[None] = Future()
+    """Unlike a Future, it uses only locks whose state a KeyboardInterrupt cannot corrupt."""
 
-    def get_completion(self) -> Future[None]:
-        if self.process_key != get_process_key():
+    def __init__(self, thread: threading.Thread) -> None:
+        self.outcomes: Sequence[Any] | None = None
+        self._process_key = get_process_key()
+        self._thread = thread
+        self._lock = threading.Lock()
+        self._waiters: list[SimpleQueue[None]] = []
+        self._callbacks: list[Callable[[], object]] = []
+
+    def set_outcomes(self, outcomes: Sequence[Any]) -> None:
+        with self._lock:
+            self.outcomes = outcomes
+        for waiter in self._waiters:
+            waiter.put(None)
+        for callback in self._callbacks:
+            try:
+                callback()
+            except BaseException:  # SystemExit would end the sending thread.
+                logging.getLogger("spantree").exception("a done-callback has raised")
+        self._callbacks.clear()
+
+    def add_callback(self, callback: Callable[[], object]) -> None:
+        if not self._append_if_pending(self._callbacks, callback):
+            callback()
+
+    def wait_for_outcomes(self, timeout: float | None = None) -> Sequence[Any]:
+        while (outcomes := self.outcomes) is None:
+            if self._append_if_pending(self._waiters, waiter := SimpleQueue[None]()):
+                if threading.current_thread() is self._thread:
+                    raise RuntimeError("a callback cannot wait for its own sending thread")
+                try:
+                    waiter.get(timeout=None if timeout is None else max(0, timeout))
+                except Empty:
+                    raise concurrent.futures.TimeoutError from None
+        return outcomes
+
+    def _append_if_pending(self, entries: list[Any], entry: object) -> bool:
+        if self.outcomes is not None:
+            return False
+        if self._process_key != get_process_key():
             raise RuntimeError("the result was pending at a fork; only the parent process gets it")
-        return self.completion
+        with self._lock:
+            if is_pending := self.outcomes is None:
+                entries.append(entry)
+            return is_pending
 
 
 class PendingResult(Generic[Result]):
     """The result of a submitted item, with the methods of concurrent.futures.Future that read it.
 
-    The items of a batch share one Future, which costs more to create than an item to encode.
+    The items of a batch share their state: a Future costs more to create than an item to encode.
     """
 
     __slots__ = ("_batch", "_index")
@@ -64,65 +105,68 @@ class PendingResult(Generic[Result]):
 
     def add_done_callback(self, callback: Callable[["PendingResult[Result]"], object]) -> None:
         """`callback` runs at once, or in the sending thread, where it must not wait for results."""
-        if self.done():
-            callback(self)
-        else:
-            self._batch.get_completion().add_done_callback(lambda _: callback(self))
+        self._batch.add_callback(lambda: callback(self))
 
     def _wait_for_outcome(self, timeout: float | None) -> Result | Exception:
-        while (outcomes := self._batch.outcomes) is None:
-            self._batch.get_completion().result(timeout)
-        outcome: Result | Exception = outcomes[self._index]
+        outcome: Result | Exception = self._batch.wait_for_outcomes(timeout)[self._index]
         return outcome
 
 
 class _BatchQueue:
-    """Its thread runs only while items are pending. The interpreter waits for it before exiting."""
+    """Its thread runs only while items are pending. The interpreter waits for it before exiting.
+
+    A KeyboardInterrupt may end `submit_item` anywhere, so each statement leaves a valid state.
+    """
 
     def __init__(self, send_batch: SendBatch) -> None:
         self._send_batch = send_batch
         self._lock = threading.Lock()
         self._unsent_batches: collections.deque[tuple[_Batch, list[Any]]] = collections.deque()
-        self._last_batch: _Batch | None = None
+        self._current_batch: _Batch | None = None
         self._thread: threading.Thread | None = None
 
     def submit_item(self, item: object) -> PendingResult[Any]:
         with self._lock:
             if self._thread is None:
                 thread = threading.Thread(
-                    target=self._send_batches, name="spantree-batch", daemon=False
+                    target=self._send_batches, name=_THREAD_NAME, daemon=False
                 )
-                thread.start()
+                start_thread(thread)
                 self._thread = thread
             unsent = self._unsent_batches
             if not unsent or len(unsent[-1][1]) == MAX_ROWS_PER_REQUEST:
-                self._last_batch = _Batch()
-                unsent.append((self._last_batch, []))
+                unsent.append((_Batch(self._thread), [item]))
+            else:
+                unsent[-1][1].append(item)
             batch, items = unsent[-1]
-            pending: PendingResult[Any] = PendingResult(batch, len(items))
-            items.append(item)
+            pending: PendingResult[Any] = PendingResult(batch, len(items) - 1)
             if len(unsent) == 1 or threading.current_thread() is self._thread:
                 return pending
             full_batch = unsent[-2][0]
-        full_batch.completion.result()  # Backpressure.
+        full_batch.wait_for_outcomes()  # Backpressure.
         return pending
 
     def wait_until_sent(self) -> None:
-        if batch := self._last_batch:
-            batch.completion.result()
+        with self._lock:
+            batch = self._unsent_batches[-1][0] if self._unsent_batches else self._current_batch
+        if batch:
+            batch.wait_for_outcomes()
 
     def _send_batches(self) -> None:
         while True:
             with self._lock:
+                if self._thread is not threading.current_thread():
+                    return  # The call that started this thread was interrupted.
                 if not self._unsent_batches:
-                    self._thread = self._last_batch = None
+                    self._thread = self._current_batch = None
                     return
                 batch, items = self._unsent_batches.popleft()
+                self._current_batch = batch
             try:
-                batch.outcomes = self._send_batch(items)
+                outcomes = self._send_batch(items)
             except Exception as error:
-                batch.outcomes = [error] * len(items)
-            batch.completion.set_result(None)
+                outcomes = [error] * len(items)
+            batch.set_outcomes(outcomes)
 
 
 class _UpdateQueue(_BatchQueue):
@@ -148,6 +192,23 @@ class _UpdateQueue(_BatchQueue):
         raise self.error
 
 
+class WriteOrder:
+    """Orders each thread's writes across a client's batch writers and its direct calls."""
+
+    def __init__(self) -> None:
+        self._thread_state = ProcessLocal(threading.local)
+
+    def select_queue(self, queue: _BatchQueue | None) -> None:
+        """Waits for this thread's submissions to any other queue. None is a direct write."""
+        state = self._thread_state.get_value()
+        previous_queue = getattr(state, "queue", None)
+        if previous_queue is not queue:
+            # The callbacks of two queues could wait for each other.
+            if previous_queue and threading.current_thread().name != _THREAD_NAME:
+                previous_queue.wait_until_sent()
+            state.queue = queue
+
+
 class _Batcher(abc.ABC):
     def __enter__(self: BatcherType) -> BatcherType:
         return self
@@ -163,15 +224,18 @@ class _Batcher(abc.ABC):
 class BatchWriter(_Batcher):
     """Applies updates exactly once, in the order of their submission."""
 
-    def __init__(self, writer: Writer) -> None:
+    def __init__(self, writer: Writer, write_order: WriteOrder) -> None:
         self._queue = ProcessLocal(lambda: _UpdateQueue(writer))
+        self._write_order = write_order
 
     def submit_update(self, update: model.Update) -> PendingResult[int]:
         """The result is the update's version. Raises the WriteError of an earlier update."""
         queue = self._queue.get_value()
         if queue.error:
             raise copy.copy(queue.error)
-        return queue.submit_item(encode_single_update(update))
+        row = encode_single_update(update)
+        self._write_order.select_queue(queue)
+        return queue.submit_item(row)
 
     def flush(self) -> None:
         """Waits until all submitted updates are acknowledged, or raises WriteError."""

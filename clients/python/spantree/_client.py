@@ -3,7 +3,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from . import _model as model
-from ._batching import BatchReader, BatchWriter
+from ._batching import BatchReader, BatchWriter, WriteOrder
 from ._credentials import Credentials
 from ._endpoint import parse_url
 from ._reader import Reader, convert_sites, encode_query
@@ -61,6 +61,7 @@ class Client:
         transport = Transport(urls, credentials, discover_nodes)
         self._reader = Reader(transport, timeout_s, linearizable, site_names)
         self._writer = Writer(transport, timeout_s, self._reader)
+        self._write_order = WriteOrder()
         if min_version is not None:
             self._reader.raise_floor(convert_id("min_version", min_version))
 
@@ -99,9 +100,9 @@ class Client:
             raise ValueError(
                 "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
             )
-        if updates.numbered_count and not replace:
-            self._writer.check_unused_ids(range(first_id, first_id + updates.numbered_count))
-        return self._writer.write_graph(updates)
+        unused_ids = range(first_id, first_id + (0 if replace else updates.numbered_count))
+        self._write_order.select_queue(None)
+        return self._writer.write_graph(updates, unused_ids)
 
     def apply_updates(
         self, updates: Iterable[Any], *, columns: Columns | None = None
@@ -111,6 +112,7 @@ class Client:
         They apply in order and exactly once, and each 100,000 atomically. Raises WriteError.
         """
         encoded = EncodedUpdates(updates, columns or {}, None)
+        self._write_order.select_queue(None)
         return self._writer.write_rows(encoded.objects, encoded.site_texts)
 
     def find_no_ops(self, result: model.WriteResult) -> list[int]:
@@ -128,7 +130,7 @@ class Client:
 
     def create_batch_writer(self) -> BatchWriter:
         """Returns a writer that combines single updates into requests."""
-        return BatchWriter(self._writer)
+        return BatchWriter(self._writer, self._write_order)
 
     def create_batch_reader(self) -> BatchReader:
         """Returns a reader that combines single queries into requests."""

@@ -3,6 +3,7 @@
 A float32 that is converted to a Python float gains digits as a cost, and appears exact as an id.
 """
 
+import math
 import sys
 from typing import Any
 
@@ -27,22 +28,28 @@ def _get_value_type_name(dtype: Any) -> str:
     return str(getattr(dtype, "name", dtype))
 
 
-def _check_not_widened(title: Any, values: list[Any], is_cost: bool) -> None:
-    """Refuses float64 values that may all have been float32, if that changes one's meaning."""
+def find_widened_value(values: list[float], candidates: list[float], is_cost: bool) -> float | None:
+    """If all `values` may have been float32, returns a candidate whose meaning that changes."""
     numpy = sys.modules["numpy"]
-    wide_values = numpy.unique([value for value in values if isinstance(value, float)])
+    wide_values = numpy.array(values)
     wide_values = wide_values[numpy.isfinite(wide_values)]
     with numpy.errstate(over="ignore"):
-        narrow_values = wide_values.astype("float32")
-    if (narrow_values != wide_values).any():
-        return
-    for narrow, wide in zip(narrow_values, wide_values.tolist()):
-        if float(str(narrow)) != wide if is_cost else wide >= 1 << 24:
-            raise ValueError(
-                f"column {title!r} has the value {wide!r}, which may be a rounded float32: pandas "
-                "1.x converts categories and indexes to float64; use a plain column, or the dtype "
-                + ("str" if is_cost else "UInt64")
-            )
+        if (wide_values.astype("float32") != wide_values).any():
+            return None
+    for value in filter(math.isfinite, dict.fromkeys(candidates)):
+        if float(str(numpy.float32(value))) != value if is_cost else value >= 1 << 24:
+            return value
+    return None
+
+
+def _check_not_widened(title: Any, values: list[Any], is_cost: bool) -> None:
+    floats = [value for value in values if isinstance(value, float)]
+    if value := find_widened_value(floats, floats, is_cost):
+        raise ValueError(
+            f"column {title!r} has the value {value!r}, which may be a rounded float32: pandas "
+            "1.x converts categories and indexes to float64; use a plain column, or the dtype "
+            + ("str" if is_cost else "UInt64")
+        )
 
 
 def read_column(column: Any, is_cost: bool) -> list[Any]:

@@ -95,6 +95,9 @@ class Endpoint:
             headers = {"Content-Type": "application/json", **authorization}
             connection.request(method, target, body, headers)
             with connection.getresponse() as response:
+                # http.client accepts the end of file as the end of the header.
+                if socket.is_at_end_of_file:
+                    raise http.client.RemoteDisconnected("the response ends inside its header")
                 if response.status != 200:
                     error = _read_error(response)
                     if response.status == 401 and self._receives_token:

@@ -148,7 +148,7 @@ class Tree:
         import pandas
 
         frame = pandas.DataFrame(self.links, columns=Link._fields, dtype=object)
-        return frame if cost_type is Decimal else frame.assign(cost=frame["cost"].astype(cost_type))
+        return frame if cost_type is Decimal else frame.assign(cost=frame["cost"].map(cost_type))
 
     def to_networkx(self, cost_type: Callable[[Decimal], object] = Decimal) -> Any:
         """Returns a networkx.Graph whose edges have the attributes link_id and weight.

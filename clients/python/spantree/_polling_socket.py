@@ -24,6 +24,7 @@ class PollingSocket:
         self, host: str, port: int, tls_context: ssl.SSLContext | None, handle_wait: WaitHandler
     ) -> None:
         self.handle_wait = handle_wait
+        self.is_at_end_of_file = False
         addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
         for index, (family, _, _, _, address) in enumerate(addresses):
             try:
@@ -39,7 +40,9 @@ class PollingSocket:
             remainder = remainder[self._poll_call(self._socket.send, remainder) :]
 
     def recv_into(self, buffer: Any) -> int:
-        return self._poll_call(self._socket.recv_into, buffer)
+        byte_count = self._poll_call(self._socket.recv_into, buffer)
+        self.is_at_end_of_file = byte_count == 0
+        return byte_count
 
     def makefile(self, mode: str) -> io.BufferedReader:
         return io.BufferedReader(_ResponseStream(self), 1 << 16)

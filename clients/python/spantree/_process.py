@@ -1,6 +1,9 @@
 """State that one process owns: sockets, sessions, locks and threads."""
 
+import _thread
 import os
+import queue
+import threading
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
@@ -25,6 +28,24 @@ register_fork_handlers(after_in_child=_count_fork)
 def get_process_key() -> tuple[int, int]:
     """A descendant may reuse a process id, and a fork from C code runs no Python handler."""
     return os.getpid(), _fork_count
+
+
+def start_thread(thread: threading.Thread) -> None:
+    """A KeyboardInterrupt inside Thread.start can corrupt its lock, so another thread calls it."""
+    if threading.current_thread() is not threading.main_thread():
+        return thread.start()
+    errors = queue.SimpleQueue[RuntimeError | None]()
+
+    def call_start() -> None:
+        try:
+            thread.start()
+            errors.put(None)
+        except RuntimeError as error:
+            errors.put(error)
+
+    _thread.start_new_thread(call_start, ())
+    if error := errors.get():
+        raise error
 
 
 class ProcessLocal(Generic[Value]):

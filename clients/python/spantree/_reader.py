@@ -23,8 +23,8 @@ from ._values import (
 )
 
 EncodedQuery = dict[str, Any]
-# Converts the headers and the body of a response to its version and its content.
-ParseResponse = Callable[[Any, bytes], tuple[int, Any]]
+# Converts the headers and the body of a response to the headers, its version and its content.
+ParseResponse = Callable[[Any, bytes], tuple[Any, int, Any]]
 
 _ANSWER_DECODERS: dict[str, Callable[[Any], model.QueryAnswer]] = {
     "total": make_decoder(model.Total),
@@ -47,13 +47,13 @@ def encode_query(query: model.Query) -> EncodedQuery:
     raise ValueError(f"{query!r} is not a TotalQuery, an InTreeQuery or a PathMaxQuery")
 
 
-def _parse_json_response(headers: Any, body: bytes) -> tuple[int, Any]:
+def _parse_json_response(headers: Any, body: bytes) -> tuple[Any, int, Any]:
     response = json.loads(body)
-    return response["version"], response
+    return headers, response["version"], response
 
 
-def _parse_export_response(headers: Any, body: bytes) -> tuple[int, bytes]:
-    return int(headers["Spantree-Version"]), body
+def _parse_export_response(headers: Any, body: bytes) -> tuple[Any, int, bytes]:
+    return headers, int(headers["Spantree-Version"]), body
 
 
 def _parse_watch_line(line: bytes) -> Any:
@@ -72,6 +72,8 @@ class Reader:
         self.version_floor: int | None = None
         self.names_flag = "true" if has_site_names else "false"
         self._floor_lock = ProcessLocal(threading.RLock)
+        # Of the last cluster that is known to have every update up to the floor.
+        self._floor_cluster_id: str | None = None
         self._transport = transport
         self._timeout_s = timeout_s
         self._is_linearizable = is_linearizable
@@ -80,11 +82,22 @@ class Reader:
         with self._floor_lock.get_value():
             self.version_floor = max(version, self.version_floor or 0)
 
+    def check_cluster(self, headers: Any) -> None:
+        """Raises history_truncated if the cluster that sent `headers` has lost the version floor.
+
+        A restored cluster has a new id. Its versions exceed the floor, so a request without
+        min_version would succeed there.
+        """
+        cluster_id = headers["Spantree-Cluster-Id"]
+        if cluster_id != self._floor_cluster_id and (floor := self.version_floor):
+            self.fetch_json(f"/v1/tree?min_version={floor}", may_be_stale=True)
+        self._floor_cluster_id = cluster_id
+
     def fetch_json(self, target: str, content: object = None, may_be_stale: bool = False) -> Any:
         """Sends a request that neither uses nor raises the version floor."""
         body = None if content is None else encode_json(content).encode()
         request = Request("POST" if body else "GET", target, body, may_be_stale)
-        return json.loads(self._transport.send_request(request, RetryState(self._timeout_s))[1])
+        return self._transport.send_request(request, RetryState(self._timeout_s))
 
     def read_json(
         self,
@@ -137,6 +150,7 @@ class Reader:
                         if not (line := response.readline()).endswith(b"\n"):
                             raise RetryableError("unavailable", "the node has ended the watch")
                         if message := _parse_watch_line(line):
+                            self.check_cluster(response.headers)
                             self.raise_floor(version := message["version"])
                             yield decode_change(message)
                         state.restart_timeout()
@@ -161,8 +175,11 @@ class Reader:
             may_be_stale = "min_version" in parameters
             target = f"{path}?{urlencode(parameters, quote_via=quote)}"
             request = Request("POST" if body else "GET", target, body, may_be_stale)
-            version, content = parse_response(*self._transport.send_request(request, state))
+            headers, version, content = self._transport.fetch_response(
+                request, state, parse_response
+            )
             if version >= (floor or 0):
+                self.check_cluster(headers)
                 self.raise_floor(version)
                 return version, content
             if may_be_stale:

@@ -1,8 +1,15 @@
-"""Exactly-once writes. Thread-safe: a session has one request at a time."""
+"""Exactly-once writes, in the order of the calls. Thread-safe: a session has one request at a time.
+
+A request that got no acknowledgement may still wait at a stalled node. Only the end of its session
+prevents it from applying later, so each write first closes such sessions.
+"""
 
 import json
 import multiprocessing.util
-from typing import NamedTuple
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, NamedTuple
 
 from ._errors import SpantreeError
 from ._idle_pool import IdlePool
@@ -20,31 +27,89 @@ class _Session(NamedTuple):
     next_sequence: int
 
 
-def _close_sessions(transport: Transport, *pools: IdlePool[_Session]) -> None:
+class UnacknowledgedSessions:
+    """The sessions whose last request has no acknowledgement. Forks and pickles keep them."""
+
+    def __init__(self, abandoned_ids: Iterable[str] = ()) -> None:
+        # A lock is held while its request's call runs. Unlike an exception handler, its release
+        # cannot be skipped by a KeyboardInterrupt.
+        self._locks = {session_id: threading.Lock() for session_id in abandoned_ids}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return UnacknowledgedSessions, (self.list_abandoned_ids(),)
+
+    def run_request(self, session_id: str, send_request: Callable[[], range]) -> range:
+        """The session counts as abandoned if `send_request` raises any exception."""
+        with (lock := threading.Lock()):
+            self._locks[session_id] = lock
+            versions = send_request()
+            self.remove_session(session_id)
+            return versions
+
+    def list_abandoned_ids(self) -> list[str]:
+        return [session_id for session_id, lock in self._locks.copy().items() if not lock.locked()]
+
+    def remove_session(self, session_id: str) -> None:
+        self._locks.pop(session_id, None)
+
+
+def _close_session(transport: Transport, session_id: str, state: RetryState) -> None:
+    transport.send_request(Request("DELETE", f"/v1/sessions/{session_id}"), state)
+
+
+def _release_resources(
+    transport: Transport, idle_sessions: IdlePool[_Session], unacknowledged: UnacknowledgedSessions
+) -> None:
     """Stops at the first session that the cluster does not close."""
-    for pool in pools:
-        for session, _ in pool.take_items():
-            request = Request("DELETE", f"/v1/sessions/{session.session_id}")
-            try:
-                transport.send_request(request, RetryState(_CLOSE_TIMEOUT_S, _CLOSE_ATTEMPT_COUNT))
-            except SpantreeError:
-                return
-
-
-def _release_resources(transport: Transport, *pools: IdlePool[_Session]) -> None:
-    _close_sessions(transport, *pools)
+    with suppress(SpantreeError):
+        for session_id in unacknowledged.list_abandoned_ids():
+            _close_session(
+                transport, session_id, RetryState(_CLOSE_TIMEOUT_S, _CLOSE_ATTEMPT_COUNT)
+            )
+            unacknowledged.remove_session(session_id)
+        for (session_id, _), _ in idle_sessions.take_items():
+            _close_session(
+                transport, session_id, RetryState(_CLOSE_TIMEOUT_S, _CLOSE_ATTEMPT_COUNT)
+            )
     transport.close_connections()
+
+
+@contextmanager
+def _report_as_not_applied() -> Iterator[None]:
+    """For the requests before a write, whose unknown outcome is not that of any update."""
+    try:
+        yield
+    except SpantreeError as error:
+        if error.code == "outcome_unknown":
+            raise SpantreeError("unavailable", error.message) from None
+        raise
+
+
+def _parse_versions(headers: Any, body: bytes) -> range:
+    response = json.loads(body)
+    return range(response["first_version"], response["version"] + 1)
+
+
+def _parse_new_session(headers: Any, body: bytes) -> tuple[Any, _Session]:
+    return headers, _Session(json.loads(body)["session"], 1)
 
 
 class SessionPool:
     """The sessions of one client in one process."""
 
-    def __init__(self, transport: Transport) -> None:
+    def __init__(
+        self,
+        transport: Transport,
+        unacknowledged: UnacknowledgedSessions,
+        check_cluster: Callable[[Any], None],
+    ) -> None:
+        """`check_cluster` gets the response headers of each new session, before its first write."""
         self._transport = transport
+        self._unacknowledged = unacknowledged
+        self._check_cluster = check_cluster
         # A session is reused only after a success, so its next sequence is always known.
         self._idle_sessions = IdlePool[_Session]()
-        self._abandoned_sessions = IdlePool[_Session]()
-        self._resources = transport, self._idle_sessions, self._abandoned_sessions
+        self._resources = transport, self._idle_sessions, unacknowledged
         # Unlike weakref.finalize, it also runs when a multiprocessing worker exits, and never
         # in a forked child.
         multiprocessing.util.Finalize(self, _release_resources, self._resources, exitpriority=0)
@@ -55,29 +120,41 @@ class SessionPool:
 
     def send_write(self, parameters: str, body: bytes, state: RetryState) -> range:
         """Returns the versions. After any error but outcome_unknown, nothing was applied."""
-        session_id, sequence = session = self._take_session(state)
+        with _report_as_not_applied():
+            self._close_abandoned_sessions(state)
+            session_id, sequence = self._take_session(state)
         target = f"/v1/updates?session={session_id}&sequence={sequence}&{parameters}"
+        request = Request("POST", target, body)
         state.may_be_applied = False
         try:
-            _, text = self._transport.send_request(Request("POST", target, body), state)
+            versions = self._unacknowledged.run_request(
+                session_id, lambda: self._transport.fetch_response(request, state, _parse_versions)
+            )
         except SpantreeError as error:
-            self._abandoned_sessions.add_item(session)
             # Every node gives an invalid request the same answer.
             if state.may_be_applied and error.code != "invalid_argument":
                 raise SpantreeError("outcome_unknown", error.message) from None
             if error.code != "session_expired" or sequence == 1:
                 raise
             return self.send_write(parameters, body, state)
-        response = json.loads(text)
         self._idle_sessions.add_item(_Session(session_id, sequence + 1))
-        return range(response["first_version"], response["version"] + 1)
+        return versions
+
+    def _close_abandoned_sessions(self, state: RetryState) -> None:
+        for session_id in self._unacknowledged.list_abandoned_ids():
+            _close_session(self._transport, session_id, state)
+            self._unacknowledged.remove_session(session_id)
 
     def _take_session(self, state: RetryState) -> _Session:
         for session, idle_s in self._idle_sessions.take_items():
             if idle_s < _MAX_SESSION_IDLE_S:
                 return session
-            self._abandoned_sessions.add_item(session)
-        _, text = self._transport.send_request(Request("POST", "/v1/sessions", b""), state)
-        # The cluster has just responded, so this is unlikely to wait.
-        _close_sessions(self._transport, self._abandoned_sessions)
-        return _Session(json.loads(text)["session"], 1)
+            _close_session(self._transport, session.session_id, state)
+        request = Request("POST", "/v1/sessions", b"")
+        headers, session = self._transport.fetch_response(request, state, _parse_new_session)
+        try:
+            self._check_cluster(headers)
+        except SpantreeError:
+            _close_session(self._transport, session.session_id, state)
+            raise
+        return session

@@ -8,6 +8,7 @@ from typing import Any
 
 from ._columns import read_column
 from ._model import Delete, Link, Put, Reprice
+from ._row_checks import EdgeKeyCheck, TableError, WidenedFloatCheck
 from ._values import decode_site
 
 # A row is a sequence of these five fields. The aliases are those of CSV files.
@@ -28,13 +29,16 @@ def _normalize_title(title: object) -> str:
     return re.sub(r"[\W_]", "", str(title).lower())
 
 
-def _find_titles(titles: Sequence[Any], columns: Columns) -> list[Any]:
+def _find_titles(
+    titles: Sequence[Any], columns: Columns, field_names: Iterable[str] = _FIELD_ALIASES
+) -> list[Any]:
     """Returns the title of each field, or None."""
     free_titles = {
         title: _normalize_title(title) for title in titles if title not in columns.values()
     }
     found_titles = []
-    for name, aliases in _FIELD_ALIASES.items():
+    for name in field_names:
+        aliases = _FIELD_ALIASES[name]
         if name in columns:
             matches = [title for title in titles if title == columns[name]]
             if not matches and columns[name] is not None:
@@ -110,39 +114,90 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
     return zip(*series)
 
 
-def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
-    layouts: dict[tuple[Any, ...], _Layout] = {}
-    edge_layouts: dict[tuple[Any, ...], _Layout] = {}
-    edge_columns = {**columns, "op": None, "site_a": None, "site_b": None}
-    ignores_link_ids = "link_id" in columns and columns["link_id"] is None
+class _MappingReader:
+    """Reads rows with keys, which may differ from row to row."""
 
-    def read_mapping(values: Any, titled_columns: Columns, cache: dict[Any, _Layout]) -> list[Any]:
-        if (layout := cache.get(titles := tuple(values))) is None:
-            layout = cache[titles] = _Layout(titles, titled_columns, is_graph)
+    def __init__(self, columns: Columns, is_graph: bool) -> None:
+        self._columns = columns
+        self._is_graph = is_graph
+        self.layouts: dict[tuple[Any, ...], _Layout] = {}
+        # By field: the titles that rows use for it, and those that rows have but do not use for it.
+        self._titles = [(set[Any](), set[Any]()) for _ in _FIELD_ALIASES]
+
+    def read_fields(self, values: Mapping[Any, Any]) -> list[Any]:
+        if (layout := self.layouts.get(titles := tuple(values))) is None:
+            layout = self.layouts[titles] = self._create_layout(titles)
         fields = [default if title is None else values[title] for title, default in layout.fields]
         if layout.is_routing_table:
             _check_routing_cost(fields[4])
         return fields
 
+    def _create_layout(self, titles: Sequence[Any]) -> _Layout:
+        columns = dict(self._columns)
+        # A delete or a reprice need not have the keys of the other fields.
+        if _find_titles(titles, columns, ["op"]) != [None]:
+            for name in ("site_a", "site_b", "cost"):
+                if name in columns and columns[name] not in titles:
+                    columns[name] = None
+        layout = _Layout(titles, columns, self._is_graph)
+        for name, (title, _), (used, unused) in zip(_FIELD_ALIASES, layout.fields, self._titles):
+            if title is not None:
+                used.add(title)
+                unused.update(set(titles) - {title})
+            if conflicts := used & unused:
+                raise ValueError(
+                    f"some rows have {name} as {conflicts.pop()!r}, which other rows have beside "
+                    f"it; complete the rows, or pass columns={{{name!r}: TITLE}}"
+                )
+        return layout
+
+
+def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
+    mappings = _MappingReader(columns, is_graph)
+    edges = _MappingReader({"site_a": None, "site_b": None, **columns}, is_graph)
+    titles = [title for title in columns.values() if title is not None]
+    ignored_indices = [
+        index for index, name in enumerate(_FIELD_ALIASES) if columns.get(name, "") is None
+    ]
+    key_check, float_check = EdgeKeyCheck(), WidenedFloatCheck()
+    row_count, has_put_object, is_from_pandas = 0, False, False
     for row in rows:
+        fields: Sequence[Any]
+        is_bare = type(row) in (tuple, list) and len(row) > 0
         if type(row) is Delete:
-            yield "delete", row.link_id, None, None, None
+            fields = "delete", row.link_id, None, None, None
         elif type(row) is Reprice:
-            yield "reprice", row.link_id, None, None, row.cost
-        elif type(row) in (tuple, list, Put, Link) and 3 <= len(row) <= 5:
-            if isinstance(row[-1], dict) and len(row) < 5:  # (u, v, [key,] attributes)
-                fields = read_mapping(row[-1], edge_columns, edge_layouts)
-                yield "put", fields[1], row[0], row[1], fields[4]
-            elif ignores_link_ids:
-                yield row[0] if len(row) == 5 else "put", NO_LINK_ID, *row[-3:]
-            else:
-                yield *_ABSENT_FIELD_VALUES[: 5 - len(row)], *row
+            fields = "reprice", row.link_id, None, None, row.cost
+        elif is_bare and 3 <= len(row) <= 4 and isinstance(row[-1], dict):
+            fields = edges.read_fields(row[-1])  # (u, v, [key,] attributes)
+            if str(fields[0]).lower() == "put":
+                for index, name in (2, "site_a"), (3, "site_b"):
+                    if columns.get(name) is None:
+                        fields[index] = row[index - 2]
+        elif is_bare and titles:
+            fields = mappings.read_fields(dict(enumerate(row)))
+        elif type(row) in (Put, Link) or (is_bare and 3 <= len(row) <= 5):
+            fields = [*_ABSENT_FIELD_VALUES[: 5 - len(row)], *row]
+            for index in ignored_indices:
+                fields[index] = _ABSENT_FIELD_VALUES[index]
+            has_put_object |= not is_bare
+            if type(row) is tuple and len(row) < 5:
+                key_check.add_tuple(row)
         elif isinstance(row, (dict, Mapping)):
-            yield read_mapping(row, columns, layouts)
+            fields = mappings.read_fields(row)
         elif hasattr(row, "_asdict"):
-            yield read_mapping(row._asdict(), columns, layouts)
+            fields = mappings.read_fields(row._asdict())
+            is_from_pandas |= type(row).__name__ == "Pandas"
         else:
             raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
+        if float_check.is_enabled:
+            float_check.add_row(fields)
+        row_count += 1
+        yield fields
+    if titles and has_put_object and not mappings.layouts and not edges.layouts:
+        raise TableError(f"columns has the titles {titles}, but the rows are Put or Link objects")
+    key_check.check_rows(row_count)
+    float_check.check_rows(is_from_pandas)
 
 
 def _check_distinct_sites(nodes: Collection[Any]) -> None:
@@ -156,8 +211,8 @@ def _is_edge_view(source: Any) -> bool:
     return views is not None and isinstance(source, (views.OutEdgeView, views.OutEdgeDataView))
 
 
-def _read_edge_view(view: Any) -> Iterator[tuple[Any, Any, Any]]:
-    """Yields (u, v, cost or attributes), without the key that a multigraph's view may have."""
+def _read_edge_view(view: Any, columns: Columns) -> Iterator[tuple[Any, Any, dict[Any, Any]]]:
+    """Yields (u, v, attributes), without the key that a multigraph's view may have."""
     # The pickle state is the only public record of a view's arguments.
     state = (view(data=True) if callable(view) else view).__getstate__()
     data = True if state["data"] is False else state["data"]
@@ -166,7 +221,10 @@ def _read_edge_view(view: Any) -> Iterator[tuple[Any, Any, Any]]:
     for edge in edges:
         if edge[2] is None:
             raise ValueError(f"edge {edge[:2]} has no attribute {data!r} to use as its cost")
-        yield edge if data is not True or type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
+        if data is True:
+            yield edge if type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
+        else:
+            yield edge[0], edge[1], {data if "cost" in columns else "cost": edge[2]}
 
 
 def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
@@ -180,7 +238,7 @@ def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Seque
         if source.ndim == 2:
             return _read_data_frame(source, columns, is_graph)
     elif _is_edge_view(edges := getattr(source, "edges", source)):
-        source = _read_edge_view(edges)
+        source = _read_edge_view(edges, columns)
     elif isinstance(source, Mapping):
         raise ValueError(
             f"the rows are one {type(source).__name__}, whose values would be ignored; pass an "

@@ -2,12 +2,13 @@
 
 import functools
 import http.client
+import json
 import random
 import ssl
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from ._credentials import Credentials
 from ._discovery import Discovery
@@ -15,6 +16,8 @@ from ._endpoint import ConnectError, Url, is_confidential
 from ._errors import RetryableError, SpantreeError
 from ._process import ProcessLocal
 from ._selector import NodeSelector
+
+Content = TypeVar("Content")
 
 MAX_BODY_BYTES = 32 << 20
 MIN_ATTEMPT_TIMEOUT_S = 2.0
@@ -56,6 +59,10 @@ class RetryState:
         return self.start_time + self.timeout_s - time.monotonic()
 
 
+def _parse_json(headers: Any, body: bytes) -> Any:
+    return json.loads(body)
+
+
 class Transport:
     def __init__(self, urls: Sequence[Url], credentials: Credentials, discover_nodes: bool) -> None:
         if not urls:
@@ -73,16 +80,26 @@ class Transport:
     def close_connections(self) -> None:
         self._selector.get_value().close_connections()
 
-    def send_request(
-        self, request: Request, state: RetryState
-    ) -> tuple[http.client.HTTPMessage, bytes]:
-        """Repeats the request until it has the whole response."""
+    def send_request(self, request: Request, state: RetryState) -> Any:
+        """Returns the JSON of the response."""
+        return self.fetch_response(request, state, _parse_json)
+
+    def fetch_response(
+        self, request: Request, state: RetryState, parse_response: Callable[[Any, bytes], Content]
+    ) -> Content:
+        """Repeats the request until `parse_response` accepts the headers and the body."""
         if (byte_count := len(request.body or b"")) > MAX_BODY_BYTES:
             raise SpantreeError("too_large", f"the request has {byte_count} bytes, above 32 MiB")
         while True:
             try:
                 with self.open_response(request, state) as response:
-                    return response.headers, response.read()
+                    body = response.read()
+                    try:
+                        return parse_response(response.headers, body)
+                    except (ValueError, LookupError, TypeError):
+                        # A proxy may end a body without a length early, or send a page of its own.
+                        message = f"status 200 with the body {body[:200]!r}"
+                        raise http.client.HTTPException(message) from None
             except RetryableError as error:
                 self.wait_before_retry(state, error)
 

@@ -3,6 +3,7 @@
 from typing import Any
 
 from ._model import Delete, Put, Reprice, Update
+from ._row_checks import TableError
 from ._sources import NO_LINK_ID, Columns, read_source
 from ._values import convert_id, encode_site, format_cost
 
@@ -51,6 +52,8 @@ class EncodedUpdates:
         try:
             for row in rows:
                 self.objects.append(self._encode_row(*row))
+        except TableError as error:
+            raise ValueError(str(error)) from None
         except ValueError as error:
             raise ValueError(f"row at index {len(self.objects)}: {error}") from None
 

@@ -2,13 +2,14 @@
 
 import functools
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 from . import _model as model
 from ._errors import SpantreeError, WriteError
 from ._process import ProcessLocal
 from ._reader import Reader
-from ._sessions import SessionPool
+from ._sessions import SessionPool, UnacknowledgedSessions
 from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
 from ._updates import EncodedUpdates
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
@@ -20,33 +21,50 @@ _MIN_BULK_ROW_COUNT = 1_000_000
 _BULK_TIMEOUT_S = 600.0
 
 
+@contextmanager
+def _raise_as_write_error(stored_count: int) -> Iterator[None]:
+    """For the reads before and after the requests of a write."""
+    try:
+        yield
+    except SpantreeError as error:
+        raise WriteError(error.code, error.message, stored_count) from None
+
+
 class Writer:
     def __init__(self, transport: Transport, timeout_s: float, reader: Reader) -> None:
         self._transport = transport
         self._timeout_s = timeout_s
         self._reader = reader
-        self._sessions = ProcessLocal(functools.partial(SessionPool, transport))
+        self._sessions = ProcessLocal(
+            functools.partial(
+                SessionPool, transport, UnacknowledgedSessions(), reader.check_cluster
+            )
+        )
 
     def release_resources(self) -> None:
         self._sessions.get_value().release_resources()
 
-    def write_graph(self, updates: EncodedUpdates) -> model.WriteResult:
+    def write_graph(self, updates: EncodedUpdates, unused_ids: range) -> model.WriteResult:
         """A graph that is large relative to the tree is sent as a bulk run."""
         row_count = len(updates.objects)
-        is_bulk = (
-            row_count >= _MIN_BULK_ROW_COUNT
-            and row_count >= self._reader.read_json("/v1/tree")["site_count"]
-        )
+        with _raise_as_write_error(0):
+            if unused_ids:
+                self._check_unused_ids(unused_ids)
+            is_bulk = (
+                row_count >= _MIN_BULK_ROW_COUNT
+                and row_count >= self._reader.read_json("/v1/tree")["site_count"]
+            )
         result = self.write_rows(updates.objects, updates.site_texts, is_bulk)
         if is_bulk:
             request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
             try:
-                self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
+                with _raise_as_write_error(row_count):
+                    self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
             finally:
                 self._reader.raise_floor(result.version)
         return result
 
-    def check_unused_ids(self, link_ids: range) -> None:
+    def _check_unused_ids(self, link_ids: range) -> None:
         # A linearizable read omits the rows of an open bulk run, and the status may be stale.
         version = max(
             self._reader.fetch_json(path)["version"] for path in ("/v1/tree", "/v1/status")

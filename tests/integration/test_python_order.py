@@ -1,0 +1,245 @@
+"""No write of a Python client applies after a later one, and each error states what was stored."""
+
+import http.server
+import itertools
+import pickle
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import spantree
+from api_client import open_connection, send_request
+from cluster_processes import TIMEOUT_S, wait_until
+from spantree import Delete, Put, Reprice
+from spantree._polling_socket import PollingSocket
+
+
+class ProxyHandler(http.server.BaseHTTPRequestHandler):
+    """Calls server.handle_request(path, body, forward_request), and sends the bytes it returns."""
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers["Content-Length"] or 0))
+
+        def forward_request():
+            connection = open_connection(self.server.endpoint)
+            connection.request(self.command, self.path, body)
+            with connection.getresponse() as response:
+                content = response.read()
+            connection.close()
+            head = f"HTTP/1.1 {response.status} OK\r\nConnection: close\r\n"
+            return f"{head}Content-Length: {len(content)}\r\n\r\n".encode() + content
+
+        self.wfile.write(self.server.handle_request(self.path, body, forward_request))
+
+    do_POST = do_DELETE = do_GET
+
+
+@pytest.fixture
+def proxy(start_cluster):
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler)
+    server.endpoint = start_cluster(1).endpoints[0]
+    server.url = f"127.0.0.1:{server.server_port}"
+    server.handle_request = lambda path, body, forward_request: forward_request()
+    threading.Thread(target=server.serve_forever, args=[0.01]).start()
+    yield server
+    server.shutdown()
+    server.server_close()
+
+
+def create_idle_sessions(client, proxy):
+    """Two concurrent writes leave two sessions."""
+    barrier = threading.Barrier(2)
+
+    def wait_for_other_write(path, body, forward_request):
+        if path.startswith("/v1/updates") and next(write_indices) < 2:
+            barrier.wait(TIMEOUT_S)
+        return forward_request()
+
+    write_indices, proxy.handle_request = itertools.count(), wait_for_other_write
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(client.put_links, [[(1, 1, 2, 10)]] * 2))
+
+
+def hold_stale_writes(proxy):
+    """Returns a list that collects the requests with the cost 5000, which get no response."""
+    held_requests = []
+
+    def hold_request(path, body, forward_request):
+        if b'"5000"' not in body:
+            return forward_request()
+        held_requests.append((path, body.decode()))
+        return b""
+
+    proxy.handle_request = hold_request
+    return held_requests
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_abandoned_write_never_applies_after_a_later_one(
+    proxy, monkeypatch, is_interrupted, is_copied
+):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    create_idle_sessions(client, proxy)
+    held_requests = hold_stale_writes(proxy)
+
+    def interrupt_call(*arguments):
+        wait_until(lambda: held_requests, "the proxy has the request")
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client._writer, "_timeout_s", 0)
+        if is_interrupted:
+            patch.setattr(PollingSocket, "recv_into", interrupt_call)
+        with pytest.raises(KeyboardInterrupt if is_interrupted else spantree.WriteError):
+            client.apply_updates([Reprice(1, 5000)])
+    later_client = pickle.loads(pickle.dumps(client)) if is_copied else client
+    assert later_client.apply_updates([Reprice(1, 50)]).version == 3
+    assert send_request(proxy.endpoint, *held_requests[0]).status == 410
+    assert later_client.get_total().total_cost == 50
+
+
+def test_write_fails_without_effect_until_the_abandoned_session_has_ended(proxy, monkeypatch):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    create_idle_sessions(client, proxy)
+    held_requests = hold_stale_writes(proxy)
+    hold_request = proxy.handle_request
+    with monkeypatch.context() as patch:
+        patch.setattr(client._writer, "_timeout_s", 0)
+        with pytest.raises(spantree.WriteError, match="unknown_count=1"):
+            client.apply_updates([Reprice(1, 5000)])
+        proxy.handle_request = lambda path, *arguments: (
+            b"" if path.startswith("/v1/sessions/") else hold_request(path, *arguments)
+        )
+        with pytest.raises(spantree.WriteError, match="stored_count=0, unknown_count=0"):
+            client.apply_updates([Reprice(1, 50)])
+        client.close()
+    proxy.handle_request = hold_request
+    assert client.apply_updates([Reprice(1, 60)]).version == 3
+    assert send_request(proxy.endpoint, *held_requests[0]).status == 410
+
+
+@pytest.mark.parametrize("uses_second_writer", [False, True])
+def test_write_follows_the_pending_updates_of_a_batch_writer(proxy, uses_second_writer):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    client.put_links([(1, 1, 2, 10)])
+    has_later_write = threading.Event()
+
+    def delay_stale_write(path, body, forward_request):
+        if b'"5000"' in body:
+            has_later_write.wait(0.5)
+        response = forward_request()
+        if b'"50"' in body:
+            has_later_write.set()
+        return response
+
+    proxy.handle_request = delay_stale_write
+    pending = client.create_batch_writer().submit_update(Reprice(1, 5000))
+    if uses_second_writer:
+        version = client.create_batch_writer().submit_update(Reprice(1, 50)).result()
+    else:
+        version = client.apply_updates([Reprice(1, 50)]).version
+    assert (pending.result(), version) == (2, 3)
+
+
+def submit_with_interrupt(writer, event_index):
+    """Raises KeyboardInterrupt at a call or return, where Python runs signal handlers."""
+    event_indices = itertools.count()
+
+    def interrupt_at_event(frame, event, argument):
+        caller = frame if event.startswith("c_") else frame.f_back
+        if event != "c_call" and caller.f_code.co_filename.endswith("_batching.py"):
+            if next(event_indices) == event_index:
+                raise KeyboardInterrupt
+
+    sys.setprofile(interrupt_at_event)
+    try:
+        writer.submit_update(Delete(2))
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.setprofile(None)
+    return False
+
+
+def test_batch_writer_keeps_its_order_after_an_interrupt_anywhere(proxy):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    client.put_links([(1, 1, 2, 10)])
+    has_first_request, has_second_request = threading.Event(), threading.Event()
+
+    def delay_first_request(path, body, forward_request):
+        if b'"5000"' in body:
+            has_first_request.set()
+            has_second_request.wait(0.05)
+        response = forward_request()
+        if b'"50"' in body:
+            has_second_request.set()
+        return response
+
+    proxy.handle_request = delay_first_request
+    for event_index in itertools.count():
+        has_first_request.clear()
+        has_second_request.clear()
+        with client.create_batch_writer() as writer:
+            was_interrupted = submit_with_interrupt(writer, event_index)
+            results = [writer.submit_update(Reprice(1, 5000))]
+            assert has_first_request.wait(TIMEOUT_S)
+            results.append(writer.submit_update(Reprice(1, 50)))
+        assert results[0].result(0) + 1 == results[1].result(0), event_index
+        if not was_interrupted:
+            break
+    assert event_index > 10
+
+
+@pytest.mark.parametrize("callback_name", ["exit", "wait"])
+def test_callback_cannot_stop_the_sending_thread(proxy, caplog, callback_name):
+    writer = spantree.Client(proxy.url, discover_nodes=False).create_batch_writer()
+    has_request, has_callback = threading.Event(), threading.Event()
+
+    def wait_for_callback(path, body, forward_request):
+        has_request.set()
+        has_callback.wait(TIMEOUT_S)
+        return forward_request()
+
+    proxy.handle_request = wait_for_callback
+    first = writer.submit_update(Delete(1))
+    assert has_request.wait(TIMEOUT_S)
+    second = writer.submit_update(Delete(2))
+    first.add_done_callback(sys.exit if callback_name == "exit" else lambda _: second.result(20))
+    has_callback.set()
+    assert second.result(10) == 2
+    assert caplog.records[0].exc_info[0] is (
+        SystemExit if callback_name == "exit" else RuntimeError
+    )
+
+
+def test_response_that_ends_anywhere_is_retried(proxy):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    client.put_links([(1, 1, 2, 10)])
+    byte_counts = []
+
+    def truncate_response(path, body, forward_request):
+        return forward_request()[: byte_counts.pop() if byte_counts else None]
+
+    proxy.handle_request = truncate_response
+    for version, byte_count in enumerate(range(0, 90, 3), 2):
+        byte_counts.append(byte_count)
+        assert client.put_links([Put(1, 1, 2, version)]).version == version
+        byte_counts.append(byte_count)
+        assert client.get_total().total_cost == version
+
+
+def test_failed_read_of_put_links_raises_write_error(proxy, monkeypatch):
+    monkeypatch.setattr("spantree._writer._MIN_BULK_ROW_COUNT", 2)
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    refusal = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+    proxy.handle_request = lambda path, body, forward_request: refusal
+    for links in [(1, 2, 3)], [(1, 1, 2, 3), (2, 2, 3, 4)]:
+        with pytest.raises(spantree.WriteError, match="forbidden.*stored_count=0, unknown_count=0"):
+            client.put_links(links)
+    proxy.handle_request = lambda path, body, forward_request: (
+        refusal if "min_version=2" in path else forward_request()
+    )
+    with pytest.raises(spantree.WriteError, match="forbidden.*stored_count=2, unknown_count=0"):
+        client.put_links(links)
