@@ -32,7 +32,7 @@ struct RecoveryReview {
 
 // Why the last pre-vote led to no election.
 struct FailedPreVote {
-  std::vector<NodeId> silent_voters;
+  std::vector<NodeId> silent_voters;  // Of a recovery election.
   bool is_unanimous = false;
   bool has_recovery_quorum = false;
 };
@@ -45,6 +45,8 @@ struct RaftConfig {
   bool force_recovery = false;
   // Called before a recovery election starts, and again before it is won.
   std::function<RecoveryReview(const RaftLog&, const RecoveryAttempt&)> review_recovery;
+  // True while the disk is known to be a copy, which may be old. May be empty.
+  std::function<bool()> is_restored_copy;
 };
 
 enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
@@ -160,8 +162,10 @@ class Raft {
   bool HasLiveLeader() const;
   void StartPreVote();
   void StartElection(bool is_recovery);
+  std::set<NodeId> ListRecoveryElectors() const;
   void RequestVotes();
   void HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message);
+  bool IsCandidateUpToDate(const wire::VoteRequest& request) const;
   bool CanCastOrdinaryVote(NodeId candidate) const;
   void RecordRecoveryVote(const wire::VoteRequest& request);
   bool OutranksRival(NodeId rival, LogPosition rival_position) const;

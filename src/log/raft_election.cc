@@ -1,5 +1,7 @@
 // Elections. A pre-vote decides which kind follows: an ordinary election needs a majority of active
-// members, and a recovery election needs all members, in the boots that answered the pre-vote.
+// members, and a recovery election needs all its electors, in the boots that answered the pre-vote.
+#include <ranges>
+
 #include "log/raft.h"
 
 namespace spantree {
@@ -61,7 +63,7 @@ void Raft::RecordFailedPreVote() {
   failed_pre_vote_ = {.is_unanimous = role_ == RaftRole::kPreCandidate};
   if (role_ != RaftRole::kPreCandidate) return;
   failed_pre_vote_.has_recovery_quorum = HasRecoveryQuorum();
-  for (const NodeId voter : GetMembers().voters()) {
+  for (const NodeId voter : ListRecoveryElectors()) {
     const auto vote = votes_.find(voter);
     if (vote == votes_.end()) failed_pre_vote_.silent_voters.push_back(voter);
     failed_pre_vote_.is_unanimous &= vote != votes_.end() && vote->second.response.is_granted();
@@ -95,13 +97,29 @@ void Raft::StartElection(bool is_recovery) {
   RequestVotes();
 }
 
+// The voters, and the other nodes that can hold the only remaining copy of a committed entry.
+std::set<NodeId> Raft::ListRecoveryElectors() const {
+  const wire::LogMembers& members = GetMembers();
+  std::set<NodeId> electors(members.voters().begin(), members.voters().end());
+  // With one more voter, the next list can commit on only half of these, and can lose that half.
+  if (members.voters_size() % 2 == 0) {
+    electors.insert(members.target().begin(), members.target().end());
+  }
+  // Another leader may have replaced the last list, and committed under the previous one.
+  if (members.SerializeAsString() != config_.known_members.SerializeAsString()) {
+    const auto& previous_voters = log_.GetMembers(commit_index_).voters();
+    electors.insert(previous_voters.begin(), previous_voters.end());
+  }
+  return electors;
+}
+
 void Raft::RequestVotes() {
   const bool is_pre_vote = role_ == RaftRole::kPreCandidate;
   const LogPosition position = log_.GetLastHeader().GetPosition();
   votes_[config_.self] = {
       config_.boot_nonce, is_rejoining_,
       MakeVoteResponse(is_pre_vote, /*is_granted=*/true, position, config_.boot_nonce)};
-  for (const NodeId member : GetMembers().voters()) {
+  for (const NodeId member : ListRecoveryElectors()) {
     if (votes_.contains(member) && votes_[member].response.is_granted()) continue;
     if (!recovery_nonces_.empty() && !recovery_nonces_.contains(member)) continue;
     wire::RaftMessage& message = AddMessage(member);
@@ -110,9 +128,8 @@ void Raft::RequestVotes() {
     request.set_is_pre_vote(is_pre_vote);
     request.set_members_revision(GetMembers().revision());
     *request.mutable_last_position() = EncodePosition(position);
-    if (recovery_nonces_.empty()) continue;
-    request.set_voter_nonce(recovery_nonces_[member]);
     *request.mutable_recovery_voters() = GetMembers().voters();
+    if (!recovery_nonces_.empty()) request.set_voter_nonce(recovery_nonces_[member]);
   }
 }
 
@@ -121,7 +138,7 @@ void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message)
   // This takes over from the comparison of logs once a removed member has erased its own.
   if (IsRemovedSince(request.members_revision())) return;
   const LogPosition position = DecodePosition(request.last_position());
-  const bool is_up_to_date = position >= log_.GetLastHeader().GetPosition();
+  const bool is_up_to_date = IsCandidateUpToDate(request);
   if (request.is_pre_vote()) {
     const bool is_granted = message.term() > term() && is_up_to_date && !HasLiveLeader();
     wire::RaftMessage& response = AddMessage(candidate);
@@ -148,6 +165,14 @@ void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message)
     if (role_ == RaftRole::kCandidate && message.term() == term())
       ResolveSplitVote(candidate, position);
   }
+}
+
+// A node that is a voter in neither list cannot be a candidate, and has counted toward no commit
+// that the candidate's voters lack.
+bool Raft::IsCandidateUpToDate(const wire::VoteRequest& request) const {
+  return DecodePosition(request.last_position()) >= log_.GetLastHeader().GetPosition() ||
+         !(IsVoter(GetMembers(), config_.self) ||
+           std::ranges::binary_search(request.recovery_voters(), config_.self));
 }
 
 // A recovery election ends the earlier candidacies of its voters only. A candidate of another list
@@ -204,7 +229,9 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   response.set_is_granted(is_granted);
   response.set_candidate_nonce(candidate_nonce);
   response.set_has_joined(hard_state_.has_joined);
-  response.set_has_lost_entries(hard_state_.lost_position > candidate_position);
+  response.set_has_lost_entries(
+      hard_state_.lost_position > candidate_position ||
+      (is_rejoining_ && config_.is_restored_copy && config_.is_restored_copy()));
   response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0 &&
                           !response.has_lost_entries());
   response.set_forces_recovery(config_.force_recovery && is_rejoining_ &&
@@ -219,7 +246,8 @@ void Raft::SendDurableVote() {
 
 void Raft::HandleVoteResponse(NodeId voter, const wire::RaftMessage& message) {
   const wire::VoteResponse& response = message.vote_response();
-  if (response.candidate_nonce() != config_.boot_nonce || !IsVoter(GetMembers(), voter)) return;
+  if (response.candidate_nonce() != config_.boot_nonce || !ListRecoveryElectors().contains(voter))
+    return;
   if (role_ != (response.is_pre_vote() ? RaftRole::kPreCandidate : RaftRole::kCandidate)) return;
   if (response.is_granted() && message.term() != term() + (response.is_pre_vote() ? 1 : 0)) return;
   if (!response.is_granted() && !response.is_pre_vote()) return;
@@ -243,7 +271,8 @@ void Raft::CountVotes() {
 bool Raft::HasActiveMajority() const {
   size_t active_count = 0;
   for (const auto& [voter, vote] : votes_) {
-    active_count += vote.response.is_granted() && !vote.is_rejoining;
+    active_count +=
+        vote.response.is_granted() && !vote.is_rejoining && IsVoter(GetMembers(), voter);
   }
   return !is_rejoining_ && active_count >= GetQuorumSize();
 }
@@ -253,6 +282,7 @@ bool Raft::HasRecoveryQuorum() const {
   size_t founder_count = 0;
   for (const auto& [voter, vote] : votes_) {
     if (!vote.response.is_granted()) return false;
+    if (!IsVoter(GetMembers(), voter)) continue;
     intact_count += vote.response.has_joined() && !vote.response.has_lost_entries();
     founder_count += vote.response.is_founder();
   }
@@ -261,7 +291,7 @@ bool Raft::HasRecoveryQuorum() const {
   const size_t voter_count = GetMembers().voters_size();
   const size_t min_intact_count =
       GetMembers().target().empty() ? voter_count - GetQuorumSize() + 1 : GetQuorumSize();
-  return votes_.size() == voter_count &&
+  return std::ranges::includes(std::views::keys(votes_), ListRecoveryElectors()) &&
          (intact_count >= min_intact_count || founder_count == voter_count);
 }
 
@@ -277,11 +307,13 @@ bool Raft::CanRecover() const { return HasRecoveryQuorum() && ReviewRecovery().i
 
 bool Raft::CanForceRecovery() const {
   bool is_forced = false;
+  size_t voter_count = 0;
   for (const auto& [voter, vote] : votes_) {
     if (!vote.response.is_granted()) return false;
     is_forced |= vote.response.forces_recovery();
+    voter_count += IsVoter(GetMembers(), voter);
   }
-  return is_forced && votes_.size() >= GetQuorumSize();
+  return is_forced && voter_count >= GetQuorumSize();
 }
 
 }  // namespace spantree

@@ -143,6 +143,8 @@ uint64_t Raft::GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) co
 
 void Raft::AdvanceCommitIndex() {
   const LogIndex index = GetQuorumValue(log_.durable_index(), &Progress::match_index);
+  // A new voter that lacks its list would not defend the entry in a recovery election.
+  if (log_.GetMembers(index).voters_size() < GetMembers().voters_size()) return;
   // An entry of an earlier term can be replaced although a majority stores it (Figure 8).
   if (index > commit_index_ && log_.GetHeader(index).term == term()) commit_index_ = index;
 }

@@ -187,5 +187,96 @@ TEST(MemberChangeTest, RecoveryElectionVoidsAForgottenVoteForACandidateOfAnother
   EXPECT_FALSE(group.GetRaft(kD).IsLeader());
 }
 
+// Of A and B, and the learner C, which has caught up. A's next tick makes C a voter.
+RaftGroup PrepareThirdVoter() {
+  RaftGroup group = StartGroup(2, 1);
+  StartChange(group, {kA, kB, kC}, {kA, kB});
+  group.Tick(kA);
+  group.Settle({kA, kB, kC});
+  EXPECT_FALSE(group.GetRaft(kC).is_rejoining());
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kB));
+  return group;
+}
+
+void RestartWithOldDisk(RaftGroup& group, NodeId node, const StoredLog& old_disk) {
+  group.GetDisk(node) = old_disk;
+  for (const NodeId member : group.members()) group.Restart(member);
+  group.packets().clear();
+}
+
+void ExpectCommittedAfterRecovery(RaftGroup& group, std::vector<std::string> payloads) {
+  group.RunTicks({kA, kB, kC}, 100);
+  for (const NodeId node : group.members()) {
+    if (group.GetRaft(node).IsLeader()) group.Propose(node, "last");
+  }
+  group.Settle({kA, kB, kC});
+  payloads.emplace_back("last");
+  EXPECT_EQ(group.GetCommittedPayloads(), payloads);
+}
+
+TEST(MemberChangeTest, RecoveryElectionWaitsForALearnerThatMayHaveBecomeAVoter) {
+  RaftGroup group = PrepareThirdVoter();
+  const StoredLog old_disk = group.GetDisk(kA);
+  group.RunTicks({kA, kC}, 1);
+  group.Propose(kA, "x");
+  group.Settle({kA, kC});
+  ASSERT_THAT(group.GetCommittedPayloads(), ElementsAre("x"));
+
+  RestartWithOldDisk(group, kA, old_disk);
+  group.RunTicks({kA, kB}, 100);
+  EXPECT_THAT(group.GetRaft(kB).failed_pre_vote().silent_voters, ElementsAre(kC));
+  ExpectCommittedAfterRecovery(group, {"x"});
+}
+
+TEST(MemberChangeTest, LearnerWithTheLongestLogDoesNotBlockARecoveryElection) {
+  RaftGroup group = PrepareThirdVoter();
+  const StoredLog old_disk = group.GetDisk(kA);
+  group.Propose(kA, "x");
+  group.Settle({kA, kC});
+  RestartWithOldDisk(group, kA, old_disk);
+  ExpectCommittedAfterRecovery(group, {});
+}
+
+TEST(MemberChangeTest, NewVoterCountsOnlyOnceItStoresTheListThatAddsIt) {
+  RaftGroup group = PrepareThirdVoter();
+  group.Propose(kA, "x");
+  group.Settle({kA, kC});
+  group.Tick(kA);
+  ASSERT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kC));
+  group.Settle({kA});
+  EXPECT_THAT(group.GetCommittedPayloads(), IsEmpty());
+  group.RunTicks({kA, kC}, 3);
+  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x"));
+}
+
+TEST(MemberChangeTest, RecoveryElectionWaitsForAVoterWhoseRemovalMayBeUncommitted) {
+  RaftGroup group = StartGroup(3);
+  StartChange(group, {kA, kB}, {kA, kB, kC});
+  const StoredLog old_disk = group.GetDisk(kB);
+  group.RunTicks({kA}, 1);
+  ASSERT_THAT(GetVoters(group, kA), ElementsAre(kA, kB));
+  group.GetRaft(kC).SetWitnessedIndex(0);
+  ASSERT_TRUE(group.Elect(kC, {kB, kC}));
+  group.Propose(kC, "x");
+  group.RunTicks({kB, kC}, 3);
+  ASSERT_THAT(group.GetCommittedPayloads(), ElementsAre("x"));
+
+  RestartWithOldDisk(group, kB, old_disk);
+  group.RunTicks({kA, kB}, 100);
+  EXPECT_THAT(group.GetRaft(kA).failed_pre_vote().silent_voters, ElementsAre(kC));
+  ExpectCommittedAfterRecovery(group, {"x"});
+}
+
+TEST(MemberChangeTest, RecoveryElectionOmitsAVoterWhoseRemovalIsKnownToBeCommitted) {
+  RaftGroup group = StartGroup(3);
+  StartChange(group, {kA, kB}, {kA, kB});
+  group.RunTicks({kA, kB}, 1);
+  group.known_members() = group.GetRaft(kA).GetCommittedMembers();
+  ASSERT_THAT(group.known_members().voters(), ElementsAre(kA, kB));
+  ASSERT_THAT(group.GetRaft(kA).GetMembers().target(), ElementsAre(kA, kB));
+  for (const NodeId node : {kA, kB}) group.Restart(node);
+  EXPECT_TRUE(group.Elect(kA, {kA, kB}));
+}
+
 }  // namespace
 }  // namespace spantree

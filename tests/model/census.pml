@@ -6,10 +6,13 @@ hidden byte accepted_nodes; /* The candidate's comparison accepts their evidence
 hidden byte covered_nodes;  /* The candidate's log really contains their evidence. */
 hidden byte is_census_complete, log_contains_evidence;
 
-#define WITNESS_COUNT (COMMITTED_ENTRY.established_count / 2 + 1)
+#define ESTABLISHED_NODES GET_ESTABLISHED_NODES(COMMITTED_ENTRY)
+#define IS_WITNESS_SET(nodes) \
+  ((nodes & ~ESTABLISHED_NODES) == 0 && set_size[nodes] == set_size[ESTABLISHED_NODES] / 2 + 1)
+/* The range ends at a witness set, so that the choice never blocks. */
 #define CHOOSE_WITNESSES \
-  CHOOSE_VALUE(FIRST_NODES(WITNESS_COUNT), FIRST_NODES(COMMITTED_ENTRY.established_count), \
-               set_size[choice] == WITNESS_COUNT)
+  do :: IS_WITNESS_SET(first_witnesses) -> break :: else -> first_witnesses++ od; \
+  CHOOSE_VALUE(first_witnesses, ESTABLISHED_NODES, IS_WITNESS_SET(choice)); first_witnesses = 0
 #define NEEDS_CONFIRMATION(node) HAS(~confirmed_nodes | old_copy_nodes, node)
 /* A gate collects reports over time, so a witness may have reported before it lost its disk. */
 #define KEEPS_EVIDENCE(witnesses, node) (HAS(witnesses, node) && !NEEDS_CONFIRMATION(node))
@@ -19,14 +22,16 @@ hidden byte is_census_complete, log_contains_evidence;
 #else
 #define GET_CENSUS_SIZE(count) (count / 2 + 1)
 #endif
-#define HAS_ENOUGH_ANSWERS(count) \
-  (set_size[counted_answers & FIRST_NODES(count)] >= GET_CENSUS_SIZE(count))
-#define HAS_CENSUS_QUORUM(count) (HAS_ENOUGH_ANSWERS(count) || (FIRST_NODES(count) & ~answers) == 0)
+#define HAS_ENOUGH_ANSWERS(nodes) \
+  (set_size[counted_answers & nodes] >= GET_CENSUS_SIZE(set_size[nodes]))
+#define HAS_CENSUS_QUORUM(nodes) (HAS_ENOUGH_ANSWERS(nodes) || (nodes & ~answers) == 0)
+#define CENSUS_MAP entries[census_map_id]
 /* The exception of the fault model: nodes have joined since the candidate's map, and the census
- * completes only because all established nodes of that map have answered. */
-#define RELIES_ON_FORMER_MAP \
-  (entries[census_map_id].node_count < COMMITTED_ENTRY.node_count && \
-   !HAS_ENOUGH_ANSWERS(entries[census_map_id].established_count))
+ * completes only because all established nodes of that map have answered, one from an image. */
+#define RELIES_ON_IMAGE_OF_FORMER_MAP \
+  (CENSUS_MAP.node_count < COMMITTED_ENTRY.node_count && \
+   (old_copy_nodes & GET_ESTABLISHED_NODES(CENSUS_MAP)) != 0 && \
+   !HAS_ENOUGH_ANSWERS(GET_ESTABLISHED_NODES(CENSUS_MAP)))
 
 #define ADVANCE_STORED_ID(stored_id, new_id) \
   stored_id = (IS_PREFIX(stored_id, new_id) -> new_id : stored_id)
@@ -93,22 +98,21 @@ inline compare_evidence() {
 
 /* Sets is_census_complete if any set of reachable nodes completes the census. For each map that
  * the candidate can end with, it tries the largest set: all nodes that have neither a newer map
- * nor evidence that stops the election. The voters are always heard. */
+ * nor evidence that stops the election. The electors are always heard. */
 inline run_census() {
   compare_evidence();
   is_census_complete = false;
   for (census_map_id : maps[self] .. newest_id) {
-    answers = accepted_nodes & FILTER_NODES(HAS_NO_NEWER_MAP) &
-              FIRST_NODES(entries[census_map_id].node_count);
+    answers = accepted_nodes & FILTER_NODES(HAS_NO_NEWER_MAP) & GET_NODES(CENSUS_MAP);
     counted_answers = (COUNTS_ONLY_CONFIRMED -> answers & confirmed_nodes : answers);
     if
     :: USES_RELEASE_RULES ||
-       (entries[census_map_id].map_id == census_map_id && (OWN_VOTERS & ~accepted_nodes) == 0 &&
+       (CENSUS_MAP.map_id == census_map_id && (RECOVERY_ELECTORS & ~accepted_nodes) == 0 &&
         (census_map_id == maps[self] ||
          (IS_PREFIX(census_map_id, committed_id) && IS_PREFIX(census_map_id, logs[self]))) &&
-        HAS_CENSUS_QUORUM(entries[census_map_id].node_count) &&
-        HAS_CENSUS_QUORUM(entries[census_map_id].established_count) &&
-        !(LIMITS_FAULTS && EXCLUDES_FORMER_MAP && RELIES_ON_FORMER_MAP)) ->
+        HAS_CENSUS_QUORUM(GET_NODES(CENSUS_MAP)) &&
+        HAS_CENSUS_QUORUM(GET_ESTABLISHED_NODES(CENSUS_MAP)) &&
+        !(LIMITS_FAULTS && EXCLUDES_IMAGE_OF_FORMER_MAP && RELIES_ON_IMAGE_OF_FORMER_MAP)) ->
       is_census_complete = true;
       log_contains_evidence = LIMITS_FAULTS || ((answers | OWN_VOTERS) & ~covered_nodes) == 0;
       assert(log_contains_evidence)

@@ -6,28 +6,36 @@ hidden byte leader_has_acknowledged_entries, term_has_one_leader, recovery_is_un
   (LAST_ENTRY(node).term < LAST_ENTRY(other_node).term || \
    (LAST_ENTRY(node).term == LAST_ENTRY(other_node).term && \
     LAST_ENTRY(node).log_index <= LAST_ENTRY(other_node).log_index))
-#define GRANTS_PRE_VOTE(node) (HAS(OWN_VOTERS, node) && IS_NOT_AHEAD_OF(node, self))
+/* Raft::IsCandidateUpToDate */
+#define ACCEPTS_LOG(node, other_node) \
+  (IS_NOT_AHEAD_OF(node, other_node) || \
+   !HAS(LAST_ENTRY(node).voters | LAST_ENTRY(other_node).voters, node))
+#define GRANTS_RECOVERY_VOTE(node) (HAS(RECOVERY_ELECTORS, node) && ACCEPTS_LOG(node, self))
 #define GRANTS_ORDINARY_VOTE(node) \
-  (HAS(active_nodes, node) && !HAS(refused_candidates[node], self) && GRANTS_PRE_VOTE(node))
+  (HAS(active_nodes & OWN_VOTERS, node) && !HAS(refused_candidates[node], self) && \
+   IS_NOT_AHEAD_OF(node, self))
 #define CAN_CAMPAIGN (HAS(OWN_VOTERS, self) && candidate != self)
-/* Raft::HasRecoveryQuorum. A list of MAX_VOTERS has a target; any other gets the lower threshold.
- * If the candidate's log is empty, so are those of all voters, and they count as founders. */
+/* Raft::HasRecoveryQuorum. A list with learners or of MAX_VOTERS has a target; any other gets the
+ * lower threshold. If the candidate's log is empty, so are those of all voters, and they count as founders.
+ * That needs the founding map, which a sole founder can get from no seed. */
 #define HAS_INTACT_QUORUM(intact_nodes) \
-  (logs[self] == 0 || IS_MAJORITY(intact_nodes, OWN_VOTERS) || \
-   (set_size[OWN_VOTERS] < MAX_VOTERS && !IS_MINORITY(intact_nodes, OWN_VOTERS)))
+  ((logs[self] == 0 && INITIAL_NODE_COUNT > 1) || IS_MAJORITY(intact_nodes, OWN_VOTERS) || \
+   (set_size[OWN_VOTERS] < MAX_VOTERS && LAST_ENTRY(self).learners == 0 && \
+    !IS_MINORITY(intact_nodes, OWN_VOTERS)))
 #define WINS_RECOVERY_PRE_VOTE \
-  (HAS_INTACT_QUORUM(joined_nodes) && FILTER_NODES(GRANTS_PRE_VOTE) == OWN_VOTERS && \
+  (HAS_INTACT_QUORUM(joined_nodes) && FILTER_NODES(GRANTS_RECOVERY_VOTE) == RECOVERY_ELECTORS && \
    (HAS_RECOVERY_OF_LATER_LISTS || LAST_ENTRY(self).list_id == FOUNDING_ENTRY))
 #define CAN_START_CANDIDACY \
   (CAN_CAMPAIGN && candidate == NO_NODE && candidacy_count < MAX_CANDIDACIES)
 #define CAN_VOTE \
-  (candidate != NO_NODE && HAS(LAST_ENTRY(candidate).voters, self) && \
-   terms[self] < terms[candidate] && IS_NOT_AHEAD_OF(self, candidate) && \
+  (candidate != NO_NODE && terms[self] < terms[candidate] && ACCEPTS_LOG(self, candidate) && \
    (is_recovery_candidate -> HAS(unrestarted_voters, self) \
-                           : HAS(active_nodes, self) && !HAS(refused_candidates[self], candidate)))
+                           : HAS(active_nodes & LAST_ENTRY(candidate).voters, self) && \
+                             !HAS(refused_candidates[self], candidate)))
 #define HAS_WON_CANDIDACY \
   (candidate == self && \
-   (is_recovery_candidate -> granted_votes == OWN_VOTERS && HAS_INTACT_QUORUM(intact_votes) \
+   (is_recovery_candidate -> (RECOVERY_ELECTORS & ~granted_votes) == 0 && \
+                                 HAS_INTACT_QUORUM(intact_votes) \
                            : IS_MAJORITY(granted_votes, OWN_VOTERS)))
 
 /* A winner whose votes were delayed may lack the entries of later terms. It cannot commit. */
@@ -80,7 +88,7 @@ inline win_atomic_election(electors, is_recovery) {
       fi
     }
     become_leader(is_recovery);
-    recovery_voters[self] = (is_recovery -> electors & ~active_nodes : 0)
+    recovery_voters[self] = (is_recovery -> OWN_VOTERS & ~active_nodes : 0)
   :: else
   fi
 }
@@ -104,7 +112,7 @@ inline run_early_census() {
 inline complete_census() {
   run_census();
   is_census_complete =
-      is_census_complete || (census_holder == self && (OWN_VOTERS & ~accepted_nodes) == 0)
+      is_census_complete || (census_holder == self && (RECOVERY_ELECTORS & ~accepted_nodes) == 0)
 }
 
 /* It is enabled even if a majority is active, because any answer to a pre-vote can be late. */
@@ -115,7 +123,8 @@ inline run_recovery_election() {
     recovery_is_unreachable =
         !(REPORTS_RECOVERY && ARE_CHANGES_DONE && (lost_nodes & OWN_VOTERS) != 0);
     assert(recovery_is_unreachable);
-    win_atomic_election(OWN_VOTERS, true)
+    choice = RECOVERY_ELECTORS;
+    win_atomic_election(choice, true)
   :: else
   fi
 }
@@ -129,7 +138,7 @@ inline start_candidacy(is_recovery) {
   INSERT(joined_nodes, self);
   granted_votes = BIT(self);
   intact_votes = BIT(self);
-  unrestarted_voters = (is_recovery -> OWN_VOTERS : 0)
+  unrestarted_voters = (is_recovery -> RECOVERY_ELECTORS : 0)
 }
 
 inline start_recovery_candidacy() {
@@ -151,7 +160,7 @@ hidden byte was_recovery, rejoining_voters;
 inline win_candidacy() {
   check_winner(terms[self], true);
   was_recovery = is_recovery_candidate;
-  rejoining_voters = unrestarted_voters & ~active_nodes & ~BIT(self);
+  rejoining_voters = unrestarted_voters & OWN_VOTERS & ~active_nodes & ~BIT(self);
   become_leader(was_recovery);
   recovery_voters[self] = rejoining_voters
 }

@@ -1,36 +1,34 @@
 /* Restarts, disk faults and the fault model. With LIMITS_FAULTS, at every moment:
  *
  * 1. The lost disks (old, empty or erased, and not active again) are a minority of the voters of
- *    the last committed list, and of every list proposed since, even if a later leader has replaced
- *    its entry (LIMITS_OVERWRITTEN_LISTS). If the last committed list added a voter, that also
- *    holds for the list before it (LIMITS_PREVIOUS_LIST).
- * 2. At most MAX_OLD_COPIES nodes run from an old copy and have not been confirmed again.
+ *    the last committed list, and of a list that extends the committed log.
+ * 2. At most MAX_OLD_COPIES nodes run from a disk image, which is an old copy that its node cannot
+ *    detect, and have not been confirmed again. The disk of a node that has been removed from the
+ *    map counts as an image until it is emptied (LIMITS_REMOVED_NODES).
  *
- * Any number of other nodes are empty or stale. census.pml has the one exception. */
+ * Any number of other nodes are empty, stale or detected copies. census.pml has the one exception. */
 
 #define GET_MARGIN(voter_count) (voter_count < 5 -> 1 : (voter_count - 1) / 2)
 #define MAX_OLD_COPIES GET_MARGIN(MIN_VOTERS)
 
+#define TOLERATES_IMAGE(node) \
+  (!LIMITS_FAULTS || set_size[old_copy_nodes | BIT(node)] <= MAX_OLD_COPIES)
+
 #define CAN_LOSE_DISK \
   (HAS(losable_nodes, self) && (MAX_DISK_FAULTS == 0 || disk_fault_count < MAX_DISK_FAULTS))
 #define CAN_START_FROM_OLD_COPY \
-  (CAN_LOSE_DISK && (!LIMITS_FAULTS || set_size[old_copy_nodes | BIT(self)] <= MAX_OLD_COPIES))
+  (CAN_LOSE_DISK && (!HAS_DISK_IMAGES || TOLERATES_IMAGE(self)))
 #define CAN_ERASE_LOG \
   (logs[self] != 0 && !HAS(COMMITTED_ENTRY.voters, self) && HAS(losable_nodes, self))
 
-#define IS_LIMITED_LIST(entry_id) \
-  (IS_PREFIX(committed_id, entry_id) || \
-   (LIMITS_OVERWRITTEN_LISTS && entries[entry_id].previous_list_id == COMMITTED_ENTRY.list_id) || \
-   (LIMITS_PREVIOUS_LIST && entry_id == COMMITTED_ENTRY.previous_list_id && \
-    entries[entry_id].voters < COMMITTED_ENTRY.voters))
 #define TOLERATES_ANOTHER_LOSS(voters) (2 * (set_size[lost_nodes & voters] + 1) < set_size[voters])
 
 inline update_losable_nodes() {
   losable_nodes = FIRST_NODES(COMMITTED_ENTRY.node_count);
   losable_nodes = (HAS_FAULTS_DURING_CHANGES || ARE_CHANGES_DONE -> losable_nodes : 0);
-  for (cursor_id : COMMITTED_ENTRY.previous_list_id .. newest_id) {
+  for (cursor_id : committed_id .. newest_id) {
     if
-    :: LIMITS_FAULTS && IS_LIMITED_LIST(cursor_id) &&
+    :: LIMITS_FAULTS && IS_PREFIX(committed_id, cursor_id) &&
        !TOLERATES_ANOTHER_LOSS(entries[cursor_id].voters) ->
       losable_nodes = losable_nodes & (lost_nodes | ~entries[cursor_id].voters)
     :: else
@@ -65,7 +63,7 @@ inline restart_node() {
   for (peer : 0 .. NODE_COUNT - 1) { REMOVE(recovery_voters[peer], self) }
   if
   :: census_holder == self || (CENSUS_FOLLOWS_VOTER_BOOTS && census_holder != NO_NODE &&
-                               HAS(LAST_ENTRY(census_holder).voters, self)) ->
+                               HAS(GET_RECOVERY_ELECTORS(LAST_ENTRY(census_holder)), self)) ->
     census_holder = NO_NODE
   :: else
   fi
@@ -91,13 +89,15 @@ inline start_from_empty_disk() {
 }
 
 /* The copy has any log that lists the node as a voter, or no log. It has the oldest map and
- * record, and claims to be intact and confirmed. */
+ * record. An image claims to be intact and confirmed. */
 #define CHOOSE_OLD_LOG CHOOSE_VALUE(0, newest_id, choice == 0 || HAS(entries[choice].voters, self))
 inline start_from_old_copy(log_id) {
   start_from_empty_disk();
   logs[self] = log_id;
   terms[self] = entries[log_id].term;
+#if HAS_DISK_IMAGES
   INSERT(joined_nodes, self);
   INSERT(confirmed_nodes, self);
   old_copy_nodes = old_copy_nodes | (LIMITS_FAULTS << self)
+#endif
 }

@@ -1,6 +1,6 @@
 /* The replicated log under restarts, old disks and empty disks: rejoining, elections, the census,
- * member changes and growth of the map. Each option of run_any_step is one atomic step of one node.
- * No step is ever forced, so any node can be down or unreachable for any time.
+ * member changes, and growth and shrinkage of the map. Each option of run_any_step is one atomic step
+ * of one node. No step is ever forced, so any node can be down or unreachable for any time.
  *
  * Assertions within the fault model: leader_has_acknowledged_entries, term_has_one_leader and
  * commit_extends_history. Beyond it: log_contains_evidence. */
@@ -37,7 +37,11 @@ inline run_any_step() {
   :: NODE_STEP(IS_LEADER, CAN_ADMIT, admit_member(choice))
   :: NODE_STEP(CAN_PROPOSE_LIST, CAN_ADD, add_voter(choice))
   :: NODE_STEP(CAN_PROPOSE_LIST, CAN_REMOVE, remove_voter(choice))
-  :: STEP(CAN_PROPOSE_LIST && CAN_END_CHANGE, end_change())
+  :: NODE_STEP(CAN_PROPOSE_LIST, CAN_NAME_LEARNER, name_learner(choice))
+#if MAX_REMOVALS > 0
+  :: NODE_STEP(IS_LEADER && removal_count < MAX_REMOVALS, CAN_REMOVE_NODE,
+               propose_node_removal(choice))
+#endif
 #if MAX_WRITES > 0
   :: STEP(IS_LEADER && write_count < MAX_WRITES, propose_write())
 #endif

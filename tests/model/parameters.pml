@@ -22,6 +22,9 @@
 #ifndef MAX_LISTS
 #define MAX_LISTS 4 /* Member lists after the first. Replacing one voter takes two. */
 #endif
+#ifndef MAX_REMOVALS
+#define MAX_REMOVALS 0 /* Entries that remove one node from the map. */
+#endif
 #ifndef MAX_WRITES
 #define MAX_WRITES 0 /* Entries without effect. Every committed entry counts as acknowledged. */
 #endif
@@ -44,6 +47,9 @@
 #endif
 #ifndef HAS_FAULTS_DURING_CHANGES
 #define HAS_FAULTS_DURING_CHANGES 1 /* 0: disks fail only after the last list has committed. */
+#endif
+#ifndef HAS_DISK_IMAGES
+#define HAS_DISK_IMAGES 1 /* 0: every old copy is a copy of the files, which its node detects. */
 #endif
 #ifndef HAS_LOG_ERASURE
 #define HAS_LOG_ERASURE 1 /* 0: no removed member learns of its removal. */
@@ -74,6 +80,12 @@
 #endif
 #ifndef REJOINS_AFTER_RESTART
 #define REJOINS_AFTER_RESTART 1
+#endif
+#ifndef POLLS_LEARNERS
+#define POLLS_LEARNERS (!USES_RELEASE_RULES)
+#endif
+#ifndef POLLS_PREVIOUS_VOTERS
+#define POLLS_PREVIOUS_VOTERS (!USES_RELEASE_RULES)
 #endif
 #ifndef GATES_MEMBER_CHANGES
 #define GATES_MEMBER_CHANGES (!USES_RELEASE_RULES)
@@ -113,14 +125,11 @@
 #ifndef LIMITS_FAULTS
 #define LIMITS_FAULTS 1 /* 0: any disks fail, and only log_contains_evidence is asserted. */
 #endif
-#ifndef LIMITS_PREVIOUS_LIST
-#define LIMITS_PREVIOUS_LIST 1
+#ifndef EXCLUDES_IMAGE_OF_FORMER_MAP
+#define EXCLUDES_IMAGE_OF_FORMER_MAP 1
 #endif
-#ifndef LIMITS_OVERWRITTEN_LISTS
-#define LIMITS_OVERWRITTEN_LISTS 1
-#endif
-#ifndef EXCLUDES_FORMER_MAP
-#define EXCLUDES_FORMER_MAP 1
+#ifndef LIMITS_REMOVED_NODES
+#define LIMITS_REMOVED_NODES 1
 #endif
 
 /* 0 disables an assertion on the winner of an election, so that a later assertion can fail. */

@@ -29,11 +29,13 @@ inline append_entry() {
   entries[newest_id].term = terms[self];
   entries[newest_id].timeline = LAST_ENTRY(self).timeline;
   entries[newest_id].voters = LAST_ENTRY(self).voters;
+  entries[newest_id].learners = LAST_ENTRY(self).learners;
   entries[newest_id].list_id = LAST_ENTRY(self).list_id;
   entries[newest_id].previous_list_id = LAST_ENTRY(self).previous_list_id;
   entries[newest_id].gate_id = LAST_ENTRY(self).gate_id;
   entries[newest_id].proven_id = LAST_ENTRY(self).proven_id;
   entries[newest_id].map_id = LAST_ENTRY(self).map_id;
+  entries[newest_id].removed_nodes = LAST_ENTRY(self).removed_nodes;
   entries[newest_id].node_count = LAST_ENTRY(self).node_count;
   entries[newest_id].established_count = LAST_ENTRY(self).established_count;
   logs[self] = newest_id;
@@ -102,16 +104,28 @@ inline propose_list(changed_voters) {
   list_count++;
   append_entry();
   entries[newest_id].voters = entries[newest_id].voters ^ (changed_voters);
+  entries[newest_id].learners = 0;
   entries[newest_id].previous_list_id = entries[newest_id].list_id;
   entries[newest_id].list_id = newest_id;
   entries[newest_id].proven_id = entries[newest_id].gate_id;
   entries[newest_id].gate_id = newest_id
 }
 
+#define IS_ADDABLE(node) \
+  (!HAS(OWN_VOTERS | LAST_ENTRY(self).removed_nodes, node) && IS_IN_CLUSTER(node) && \
+   set_size[OWN_VOTERS] < MAX_VOTERS && (HAS_ANY_CHANGE_ORDER || (2 * OWN_VOTERS) >> (node) == 1))
+/* The list that names a learner is modelled only where a recovery election polls the learner. */
+#define HAS_EVEN_VOTER_COUNT (set_size[OWN_VOTERS] % 2 == 0)
+#define CAN_NAME_LEARNER(node) \
+  (HAS_EVEN_VOTER_COUNT && IS_ADDABLE(node) && !HAS(LAST_ENTRY(self).learners, node))
+inline name_learner(learner) {
+  propose_list(0);
+  entries[newest_id].learners = BIT(learner)
+}
+
 #define CAN_ADD(node) \
-  (!HAS(OWN_VOTERS, node) && set_size[OWN_VOTERS] < MAX_VOTERS && IS_IN_CLUSTER(node) && \
-   (HAS_ANY_CHANGE_ORDER || (2 * OWN_VOTERS) >> (node) == 1) && ACCEPTS_LEADER(node) && \
-   CAN_COMPLETE_ROUND)
+  (IS_ADDABLE(node) && (!HAS_EVEN_VOTER_COUNT || HAS(LAST_ENTRY(self).learners, node)) && \
+   ACCEPTS_LEADER(node) && CAN_COMPLETE_ROUND)
 inline add_voter(learner) {
   admit_member(learner);
   propose_list(BIT(learner))
@@ -122,12 +136,6 @@ inline add_voter(learner) {
    (HAS_ANY_CHANGE_ORDER || (OWN_VOTERS & ~BIT(self) & FIRST_NODES(node)) == 0) && \
    (!LIMITS_FAULTS || IS_MINORITY(lost_nodes, OWN_VOTERS ^ BIT(node))))
 inline remove_voter(voter) { propose_list(BIT(voter)) }
-
-/* The list that ends a change has the same voters. It is modelled only where it raises the number
- * of tolerated losses: after an addition that made the voter count odd. */
-#define CAN_END_CHANGE \
-  (set_size[OWN_VOTERS] % 2 == 1 && entries[LAST_ENTRY(self).previous_list_id].voters < OWN_VOTERS)
-inline end_change() { propose_list(0) }
 
 inline propose_write() {
   write_count++;
@@ -150,4 +158,17 @@ inline propose_establishment() {
   append_entry();
   entries[newest_id].map_id = newest_id;
   entries[newest_id].established_count = stored_node_count
+}
+
+/* The map shows only committed lists, so the node is in neither that one nor a later one. */
+#define CAN_REMOVE_NODE(node) \
+  (HAS(GET_NODES(LAST_ENTRY(self)) & ~(OWN_VOTERS | LAST_ENTRY(self).learners), node) && \
+   IS_PREFIX(LAST_ENTRY(self).list_id, committed_id) && \
+   (!LIMITS_REMOVED_NODES || !HAS(confirmed_nodes, node) || TOLERATES_IMAGE(node)))
+inline propose_node_removal(node) {
+  removal_count++;
+  append_entry();
+  entries[newest_id].map_id = newest_id;
+  INSERT(entries[newest_id].removed_nodes, node);
+  old_copy_nodes = old_copy_nodes | (LIMITS_REMOVED_NODES -> confirmed_nodes & BIT(node) : 0)
 }

@@ -6,9 +6,9 @@
 #define NO_NODE 7
 #define FOUNDING_ENTRY 1
 #if INITIAL_NODE_COUNT < NODE_COUNT
-#define MAX_MAP_ENTRIES (2 * MAX_JOINS)
+#define MAX_MAP_ENTRIES (2 * MAX_JOINS + MAX_REMOVALS)
 #else
-#define MAX_MAP_ENTRIES 0
+#define MAX_MAP_ENTRIES MAX_REMOVALS
 #endif
 #define ENTRY_CAPACITY \
   (2 + MAX_LISTS + MAX_WRITES + MAX_ELECTIONS + MAX_CANDIDACIES + MAX_MAP_ENTRIES)
@@ -35,7 +35,15 @@
 #define ARE_CHANGES_DONE (list_count == MAX_LISTS && committed_id == newest_id)
 #define GET_GATE_ID(entry) (GATE_COVERS_LEADER_TERM -> entry.gate_id : entry.list_id)
 #define OWN_VOTERS LAST_ENTRY(self).voters
-#define IS_IN_CLUSTER(node) (node < COMMITTED_ENTRY.node_count)
+/* Raft::ListRecoveryElectors. At best, the node knows of every commit of its last list. */
+#define GET_RECOVERY_ELECTORS(entry) \
+  (entry.voters | (POLLS_LEARNERS -> entry.learners : 0) | \
+   (POLLS_PREVIOUS_VOTERS && !IS_PREFIX(entry.list_id, committed_id) \
+        -> entries[entry.previous_list_id].voters : 0))
+#define RECOVERY_ELECTORS GET_RECOVERY_ELECTORS(LAST_ENTRY(self))
+#define GET_NODES(entry) (FIRST_NODES(entry.node_count) & ~entry.removed_nodes)
+#define GET_ESTABLISHED_NODES(entry) (FIRST_NODES(entry.established_count) & ~entry.removed_nodes)
+#define IS_IN_CLUSTER(node) HAS(GET_NODES(COMMITTED_ENTRY), node)
 
 /* An entry, with the replicated state after it. */
 typedef Entry {
@@ -45,11 +53,13 @@ typedef Entry {
   byte term;
   byte timeline; /* The id of the first entry of the last recovery election. */
   byte voters;
+  byte learners;
   byte list_id; /* The last entry with a member list. */
   byte previous_list_id;
   byte gate_id; /* The later of list_id and the first entry of the term. */
   byte proven_id; /* The gate_id before list_id: a lower bound of LogMembers.commit_index. */
-  byte map_id; /* The last entry that changed one of the next two fields, or 0. */
+  byte map_id; /* The last entry that changed one of the next three fields, or 0. */
+  byte removed_nodes;
   byte node_count;
   byte established_count
 }
@@ -91,11 +101,12 @@ byte lost_nodes;
 byte old_copy_nodes;
 byte losable_nodes; /* Derived by update_losable_nodes. */
 
-byte list_count, write_count, join_count, establishment_count;
+byte list_count, write_count, join_count, establishment_count, removal_count;
 byte election_count, candidacy_count, disk_fault_count;
 
 /* The nondeterministic argument of the current step, and 0 between steps. */
 byte choice;
+byte first_witnesses;
 
 /* A constant table, and temporaries that live within one d_step. */
 hidden byte set_size[128];

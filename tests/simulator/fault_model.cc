@@ -95,7 +95,9 @@ void FaultModel::EndDamage() {
 }
 
 bool FaultModel::IsLogDamageCovered(const std::set<NodeId>& nodes, bool is_latent) const {
-  const wire::LogMembers& committed = cluster_.GetPlacement().log_members();
+  const wire::LogMembers& committed = std::ranges::max(cluster_.GetPlacement().log_members(),
+                                                       cluster_.observer().committed_log_members(),
+                                                       {}, &wire::LogMembers::revision);
   const wire::LogMembers& proposed = cluster_.observer().log_members();
   // Automatic roles can make any node a voter, and reduce the log to three.
   if (is_latent && !cluster_.config().has_fixed_roles &&

@@ -9,8 +9,12 @@ namespace spantree::sim {
 std::vector<UpdateRecord> MessageObserver::ObserveMessage(const Envelope& envelope) {
   const wire::Message& message = envelope.message;
   ObservePlacement(message.cluster().report_reply().placement());
-  for (const wire::LogEntry& entry : message.log().raft().append_request().entries())
-    ObserveEntry(entry);
+  const wire::RaftMessage& raft = message.log().raft();
+  for (const wire::LogEntry& entry : raft.append_request().entries()) ObserveEntry(entry);
+  if (raft.term() == log_members_position_.term &&
+      raft.append_request().commit_index() >= log_members_position_.index) {
+    committed_log_members_ = log_members_;
+  }
   const wire::LogReadRequest& request = message.log().read_request();
   if (request.slot_count() != 0) slot_request_ids_.insert(message.request_id());
   if (Version(request.after_version()) > last_version_) {
@@ -44,11 +48,12 @@ void MessageObserver::ReleaseDeferredRecords(std::vector<UpdateRecord>& records)
 
 void MessageObserver::ObserveEntry(const wire::LogEntry& entry) {
   wire::LogCommand command;
-  if (DecodeStruct<EntryHeader>(entry.header()).kind != EntryKind::kCommand ||
-      !command.ParseFromString(entry.payload())) {
-    return;
+  const auto header = DecodeStruct<EntryHeader>(entry.header());
+  if (header.kind != EntryKind::kCommand || !command.ParseFromString(entry.payload())) return;
+  if (command.members().revision() > log_members_.revision()) {
+    log_members_ = command.members();
+    log_members_position_ = header.GetPosition();
   }
-  if (command.members().revision() > log_members_.revision()) log_members_ = command.members();
   for (const uint64_t id : command.evict_sessions().ids()) evicted_sessions_.emplace(id);
 }
 

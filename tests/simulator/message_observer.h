@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "log/entry.h"
 #include "log/log_client.h"
 #include "sim_runtime/network.h"
 
@@ -24,6 +25,8 @@ class MessageObserver {
   size_t GetMinReplicaCountSince(Version version) const;
   // The newest list that a leader has sent, committed or not.
   const wire::LogMembers& log_members() const { return log_members_; }
+  // The newest of those whose commit a leader has announced.
+  const wire::LogMembers& committed_log_members() const { return committed_log_members_; }
   // True if a leader has sent an entry that evicts `session`, or if the log has had a sole voter,
   // whose entries appear in no message.
   bool MayBeEvicted(SessionId session) const {
@@ -35,6 +38,8 @@ class MessageObserver {
   void ReleaseDeferredRecords(std::vector<UpdateRecord>& records);
 
   wire::LogMembers log_members_;
+  LogPosition log_members_position_;
+  wire::LogMembers committed_log_members_;
   bool has_had_sole_voter_ = false;
   std::set<SessionId> evicted_sessions_;
   uint64_t placement_revision_ = 0;
