@@ -1,5 +1,6 @@
 """How the Python package discovers, selects and leaves nodes. A benchmark measures the stalls."""
 
+import contextlib
 import http.server
 import json
 import pickle
@@ -19,6 +20,7 @@ from spantree import Delete
 from tcp_proxy import route_peers_through_proxies, run_tcp_proxy
 
 TOTAL = {"version": 1, "total_cost": "0", "link_count": 0, "site_count": 0, "component_count": 0}
+REFUSAL = {"error": {"code": "unavailable", "message": "no log majority"}}
 
 
 class MockHandler(http.server.BaseHTTPRequestHandler):
@@ -30,8 +32,9 @@ class MockHandler(http.server.BaseHTTPRequestHandler):
         self.server.requests.append((path, self.headers["Authorization"]))
         if self.server.responses[path] is None:
             return  # The connection stays open without a response.
-        body = json.dumps(self.server.responses[path]).encode()
-        self.send_response_only(200)
+        is_refused = self.server.should_refuse(self.path)
+        body = json.dumps(REFUSAL if is_refused else self.server.responses[path]).encode()
+        self.send_response_only(503 if is_refused else 200)
         self.send_header("Content-Length", len(body))
         self.end_headers()
         self.wfile.write(body)
@@ -47,6 +50,7 @@ def start_mock_node():
             server.socket = tls_context.wrap_socket(server.socket, server_side=True)
         server.url = f"{'https' if tls_context else 'http'}://127.0.0.1:{server.server_port}"
         server.requests = []
+        server.should_refuse = lambda target: False
         server.responses = {"/v1/tree": TOTAL, "/v1/cluster-id": {"cluster_id": cluster_id}}
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         servers.append(server)
@@ -120,13 +124,19 @@ def test_discovered_server_needs_the_cluster_id_and_gets_no_token_without_tls(st
     assert set(foreign_node.requests) == {("/v1/cluster-id", None)}
 
 
-def test_discovered_server_with_an_untrusted_certificate_gets_no_request(start_mock_node, tmp_path):
-    contexts, handshakes = [], []
+def create_server_contexts(tmp_path):
+    """Returns one context for each of the authorities in `trusted` and `untrusted`."""
+    contexts = []
     for directory in tmp_path / "trusted", tmp_path / "untrusted":
         assert run_command("security", "init", "--dir", directory).returncode == 0
         contexts.append(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
         host_directory = directory / "hosts/localhost"
         contexts[-1].load_cert_chain(host_directory / "node.crt", host_directory / "node.key")
+    return contexts
+
+
+def test_discovered_server_with_an_untrusted_certificate_gets_no_request(start_mock_node, tmp_path):
+    contexts, handshakes = create_server_contexts(tmp_path), []
     contexts[1].sni_callback = lambda *_: handshakes.append(None)
     seed, untrusted_node = (start_mock_node("1", context) for context in contexts)
     advertise_nodes(seed, untrusted_node)
@@ -136,6 +146,65 @@ def test_discovered_server_with_an_untrusted_certificate_gets_no_request(start_m
             "the client has retried the discovered server",
         )
     assert untrusted_node.requests == []
+
+
+def test_untrusted_node_is_left_until_its_authority_is_added(start_mock_node, tmp_path):
+    contexts = create_server_contexts(tmp_path)
+    trusted_node, untrusted_node = (start_mock_node("1", context) for context in contexts)
+    options = {"ca_file": tmp_path / "trusted/ca.crt", "discover_nodes": False}
+    assert spantree.Client([untrusted_node.url, trusted_node.url], **options).get_total().version
+    client = spantree.Client(untrusted_node.url, **options)
+    with pytest.raises(spantree.SpantreeError, match="unauthenticated.*check ca_file"):
+        client.get_total()
+    assert untrusted_node.requests == []
+    with options["ca_file"].open("a") as ca_file:
+        ca_file.write((tmp_path / "untrusted/ca.crt").read_text())
+    assert client.get_total().version == 1
+
+
+def test_floor_read_goes_to_the_node_that_refuses_and_not_to_silent_ones(start_mock_node):
+    live_node, *silent_nodes = nodes = [start_mock_node("1") for _ in range(5)]
+    for node in silent_nodes:
+        node.responses["/v1/tree"] = None
+    live_node.should_refuse = lambda target: "min_version" not in target
+    client = spantree.Client([node.url for node in nodes], discover_nodes=False, timeout_s=5)
+    selector = client._reader._transport._selector.get_value()
+    selector.record_failure(selector.select_node(may_be_stale=False))
+    assert client.get_total(min_version=1).version == 1
+
+
+def test_only_reachable_node_is_used_again_after_its_failure(start_mock_node):
+    seed = start_mock_node("1")
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(99)]
+        urls = [f"http://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+        advertise_nodes(seed, *(SimpleNamespace(url=url) for url in urls))
+        client = spantree.Client(seed.url, timeout_s=10)
+        assert client.get_total().version == client.get_total().version == 1
+        refusals = iter([True])
+        seed.should_refuse = lambda target: target == "/v1/tree?" and next(refusals, False)
+        assert client.get_total().version == 1
+
+
+def test_hung_name_lookup_delays_neither_failover_nor_the_timeout(start_mock_node, monkeypatch):
+    node, get_addresses = start_mock_node("1"), socket.getaddrinfo
+    is_test_complete, hung_lookups = threading.Event(), []
+
+    def hang_for_one_name(host, *arguments, **options):
+        if host != "slow.test":
+            return get_addresses(host, *arguments, **options)
+        hung_lookups.append(host)
+        is_test_complete.wait(20)
+        is_test_complete.set()
+        raise socket.gaierror
+
+    monkeypatch.setattr(socket, "getaddrinfo", hang_for_one_name)
+    client = spantree.Client(["slow.test:8000", node.url], discover_nodes=False)
+    assert client.get_total().version == 1
+    with pytest.raises(spantree.SpantreeError, match="unavailable"):
+        spantree.Client("slow.test:8000", timeout_s=0.1).get_total()
+    assert not is_test_complete.is_set() and len(hung_lookups) == 1
+    is_test_complete.set()
 
 
 def test_failover_to_a_discovered_node_with_tls(tmp_path, disable_attempt_timeout):

@@ -172,6 +172,15 @@ def test_widened_float32_rows_are_refused(client):
     assert [link.cost for link in get_links(client)] == expected
 
 
+def test_link_ids_without_a_title_are_not_replaced_by_numbers(client):
+    frame = pandas.DataFrame({"Link ID": [7, 9], "source": 1, "target": 2, "cost": 3})
+    for source in frame.itertuples(index=False), frame.set_index("Link ID").itertuples():
+        assert_refused(client, client.put_links, source, "may be the link id")
+    client.put_links(frame.drop(columns="Link ID").itertuples())
+    client.put_links(frame.set_index("Link ID").itertuples(), columns={"link_id": "Index"})
+    assert [link.link_id for link in get_links(client)] == [1, 2, 7, 9]
+
+
 def convert_column(values, conversions):
     column = pandas.Series(values)
     for conversion in conversions.split():

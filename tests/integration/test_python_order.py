@@ -2,6 +2,7 @@
 
 import http.server
 import itertools
+import json
 import pickle
 import sys
 import threading
@@ -228,6 +229,22 @@ def test_response_that_ends_anywhere_is_retried(proxy):
         assert client.put_links([Put(1, 1, 2, version)]).version == version
         byte_counts.append(byte_count)
         assert client.get_total().total_cost == version
+
+
+@pytest.mark.parametrize("status, code", [(504, "GatewayTimeout"), (502, "unavailable"), (503, 14)])
+def test_error_object_of_a_proxy_leaves_the_outcome_unknown(proxy, monkeypatch, status, code):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    client.put_links([(1, 1, 2, 10)])
+
+    def replace_response(path, body, forward_request):
+        forward_request()
+        error = json.dumps({"error": {"code": code, "message": "no response"}})
+        return f"HTTP/1.1 {status} Error\r\nConnection: close\r\n\r\n{error}".encode()
+
+    proxy.handle_request = replace_response
+    monkeypatch.setattr(client._writer, "_timeout_s", 0)
+    with pytest.raises(spantree.WriteError, match="outcome_unknown.*unknown_count=1"):
+        client.apply_updates([Delete(1)])
 
 
 def test_failed_read_of_put_links_raises_write_error(proxy, monkeypatch):

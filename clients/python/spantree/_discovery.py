@@ -1,13 +1,12 @@
 """Learns the URLs of the cluster's nodes. Thread-safe; forks and pickles keep the result."""
 
 import json
-import socket
 import time
 from typing import NamedTuple
 
 from ._endpoint import ConnectError, Endpoint, Url, parse_url
 from ._errors import SpantreeError
-from ._polling_socket import WaitHandler
+from ._resolver import WaitHandler, resolve_host
 
 _REFRESH_INTERVAL_S = 5.0
 
@@ -17,17 +16,19 @@ class NodeList(NamedTuple):
     urls: frozenset[Url]
 
 
-def _resolve_host(url: Url) -> set[object]:
+def _resolve_host(url: Url, handle_wait: WaitHandler) -> set[object]:
     try:
-        return {entry[4][0] for entry in socket.getaddrinfo(url.host, url.port)}
+        return {entry[4][0] for entry in resolve_host(url.host, url.port, handle_wait)}
     except OSError:
         return set()
 
 
-def _is_same_server(left: Url, right: Url) -> bool:
+def _is_same_server(left: Url, right: Url, handle_wait: WaitHandler) -> bool:
     if (left.scheme, left.port) != (right.scheme, right.port):
         return False
-    return left.host == right.host or bool(_resolve_host(left) & _resolve_host(right))
+    return left.host == right.host or bool(
+        _resolve_host(left, handle_wait) & _resolve_host(right, handle_wait)
+    )
 
 
 class Discovery:
@@ -50,7 +51,7 @@ class Discovery:
             own_url = parse_url(answer["own_endpoint"])
             # Otherwise the endpoint is a proxy or a tunnel. The advertised addresses may then
             # belong to other hosts in this network, and the user may rely on the proxy.
-            if _is_same_server(endpoint.url, own_url):
+            if _is_same_server(endpoint.url, own_url, handle_wait):
                 urls = map(parse_url, answer["endpoints"])
                 self.node_list = NodeList(
                     str(answer["cluster_id"]),

@@ -11,12 +11,15 @@ from urllib.parse import urlsplit
 from ._credentials import Credentials
 from ._errors import RetryableError, SpantreeError
 from ._idle_pool import IdlePool
-from ._polling_socket import PollingSocket, WaitHandler
+from ._polling_socket import PollingSocket
+from ._resolver import WaitHandler
 
 # A node closes an idle connection after 60 s.
 _MAX_CONNECTION_IDLE_S = 20.0
-# For responses of a proxy, which have no error object.
+# For responses of a proxy, which have no error object or one with codes of their own.
 _CODES_BY_STATUS = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
+# With status 503, a node's codes for a request that it has not applied.
+_REFUSAL_CODES = ("unavailable", "disk_full", "memory_full")
 
 
 class Url(NamedTuple):
@@ -48,15 +51,17 @@ def is_confidential(url: Url) -> bool:
 
 def _read_error(response: http.client.HTTPResponse) -> SpantreeError:
     body = response.read()
-    error_type = (
-        RetryableError if response.status == 429 or response.status >= 500 else SpantreeError
-    )
+    status = response.status
+    error_type = RetryableError if status in (408, 429) or status >= 500 else SpantreeError
     try:
         error = json.loads(body)["error"]
-        return error_type(error["code"], error["message"])
+        code, message = error["code"], error["message"]
     except (ValueError, LookupError, TypeError):
-        code = _CODES_BY_STATUS.get(response.status, "internal")
-        return error_type(code, f"status {response.status} with the body {body[:200]!r}")
+        code, message = "internal", f"status {status} with the body {body[:200]!r}"
+    is_refusal = status == 503 and code in _REFUSAL_CODES
+    if error_type is RetryableError and not is_refusal and code != "outcome_unknown":
+        code = "internal"  # A proxy may have forwarded the request.
+    return error_type(_CODES_BY_STATUS.get(status, str(code)), message)
 
 
 class ConnectError(ConnectionError):
@@ -74,7 +79,6 @@ class Endpoint:
         self.url = url
         self.cluster_id = cluster_id
         self._credentials = credentials
-        self._tls_context = credentials.tls_context if url.scheme == "https" else None
         # Only a certificate authenticates a host that the user has not named.
         self._receives_token = is_confidential(url) if cluster_id is None else url.scheme == "https"
         self._idle_connections = IdlePool[_Connection]()
@@ -118,10 +122,11 @@ class Endpoint:
                 connection.sock.handle_wait = handle_wait
                 return connection
             connection.sock.close_descriptor()
-        _, host, port = self.url
+        scheme, host, port = self.url
+        tls_context = self._credentials.load_tls_context() if scheme == "https" else None
         connection = _Connection(host, port)
         try:
-            connection.sock = PollingSocket(host, port, self._tls_context, handle_wait)
+            connection.sock = PollingSocket(host, port, tls_context, handle_wait)
             if self.cluster_id is not None:
                 self._verify_cluster_id(connection)
         except (OSError, http.client.HTTPException) as error:

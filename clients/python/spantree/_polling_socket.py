@@ -10,11 +10,9 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-Result = TypeVar("Result")
-# Gets the seconds for which a call has made no progress. It cancels the call by raising.
-WaitHandler = Callable[[float], None]
+from ._resolver import POLL_INTERVAL_S, WaitHandler, resolve_host
 
-_POLL_INTERVAL_S = 0.02
+Result = TypeVar("Result")
 
 
 class PollingSocket:
@@ -25,7 +23,7 @@ class PollingSocket:
     ) -> None:
         self.handle_wait = handle_wait
         self.is_at_end_of_file = False
-        addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        addresses = resolve_host(host, port, handle_wait)
         for index, (family, _, _, _, address) in enumerate(addresses):
             try:
                 self._connect_to_address(family, address, host, tls_context)
@@ -65,7 +63,7 @@ class PollingSocket:
                 error_number = self._poll_call(self._wait_for_connection)
             if error_number:
                 raise OSError(error_number, os.strerror(error_number))
-            self._socket.settimeout(_POLL_INTERVAL_S)
+            self._socket.settimeout(POLL_INTERVAL_S)
             if tls_context:
                 self._socket = tls_context.wrap_socket(
                     self._socket, server_hostname=host, do_handshake_on_connect=False
@@ -78,7 +76,7 @@ class PollingSocket:
     def _wait_for_connection(self) -> int:
         with selectors.DefaultSelector() as selector:
             selector.register(self._socket, selectors.EVENT_WRITE)
-            if not selector.select(_POLL_INTERVAL_S):
+            if not selector.select(POLL_INTERVAL_S):
                 raise TimeoutError
         return self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
 

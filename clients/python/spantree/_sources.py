@@ -152,6 +152,17 @@ class _MappingReader:
         return layout
 
 
+def _check_no_untitled_ids(row: Any, row_index: int, used_titles: Sequence[Any]) -> None:
+    """itertuples() names the index Index, and a column whose title is no identifier _N."""
+    for title, value in zip(row._fields, row):
+        is_untitled = title[0] == "_" or (title == "Index" and str(value) != str(row_index))
+        if is_untitled and title not in used_titles:
+            raise ValueError(
+                f"the field {title}, whose title itertuples() has removed, may be the link id; "
+                f"pass the DataFrame itself, or columns={{'link_id': {title!r}}}, or None for it"
+            )
+
+
 def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
     mappings = _MappingReader(columns, is_graph)
     edges = _MappingReader({"site_a": None, "site_b": None, **columns}, is_graph)
@@ -187,7 +198,10 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             fields = mappings.read_fields(row)
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
-            is_from_pandas |= type(row).__name__ == "Pandas"
+            if type(row).__name__ == "Pandas":
+                is_from_pandas = True
+                if is_graph and fields[1] is NO_LINK_ID and "link_id" not in columns:
+                    _check_no_untitled_ids(row, row_count, titles)
         else:
             raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
         if float_check.is_enabled:

@@ -54,6 +54,7 @@ class RetryState:
         self.may_be_applied = False
         # The last error response. It explains more than a later connection failure.
         self.refusal: SpantreeError | None = None
+        self.untrusted_urls: set[Url] = set()
 
     def get_remaining_s(self) -> float:
         return self.start_time + self.timeout_s - time.monotonic()
@@ -70,7 +71,7 @@ class Transport:
         for url in urls:
             if credentials.headers and not is_confidential(url):
                 raise ValueError(f"endpoint {url} would receive the token in clear text; use https")
-        self._configured_count = len(urls)
+        self._configured_urls = set(urls)
         self._discovery = Discovery(discover_nodes)
         self._selector = ProcessLocal(
             functools.partial(NodeSelector, urls, credentials, self._discovery)
@@ -142,10 +143,13 @@ class Transport:
             state.may_be_applied |= error.code in ("outcome_unknown", "internal")
             state.refusal = failure = error
         except (OSError, http.client.HTTPException) as error:
-            is_configured = node.cluster_id is None
-            if is_configured and isinstance(error.__cause__, ssl.SSLCertVerificationError):
-                message = f"{node.url}: {error}; check ca_file"
-                raise SpantreeError("unauthenticated", message) from None
+            if isinstance(error.__cause__, ssl.SSLCertVerificationError):
+                refusal = SpantreeError("unauthenticated", f"{node.url}: {error}; check ca_file")
+                # Another node may have a valid certificate.
+                if state.untrusted_urls >= {node.url, *self._configured_urls}:
+                    raise refusal from None
+                state.untrusted_urls.add(node.url)
+                state.refusal = state.refusal or refusal
             if not isinstance(error, ConnectError):
                 self._has_connected = True
                 state.may_be_applied |= is_sent
@@ -168,7 +172,7 @@ class Transport:
         is_unreachable = (
             not self._has_connected
             and time.monotonic() - state.start_time >= _FIRST_CONNECTION_TIMEOUT_S
-            and state.failure_count >= self._configured_count
+            and state.failure_count >= len(self._configured_urls)
         )
         was_last_attempt = state.failure_count == state.max_attempt_count
         if state.get_remaining_s() <= 0 or is_unreachable or was_last_attempt:
