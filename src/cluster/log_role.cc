@@ -58,8 +58,8 @@ class LogRole : public Service {
       const Address self = rpc_.runtime().GetAddress();
       const bool is_unused = sender.node == self.node && !IsServiceActive(*placement_, self);
       ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
-    } else if (message.cluster().has_membership()) {
-      reconciler_.HandleMessage(caller, message.cluster().membership());
+    } else if (message.cluster().membership().has_join_request()) {
+      reconciler_.HandleJoinRequest(caller, message.cluster().membership().join_request());
     } else if (message.cluster().has_connectivity_survey()) {
       connectivity_monitor_.HandleSurvey(caller, message.cluster().connectivity_survey());
     } else if (message.has_cluster()) {

@@ -73,7 +73,7 @@ HandlerResult HandleLiveness(Connection&, Request&) { co_return Response{"{\"liv
 
 HandlerResult HandleMetrics(Connection& connection, Request&) {
   const auto status =
-      co_await connection.CallApi<ClusterStatus>(&Api::GetStatus, StatusDetail::kNode);
+      co_await connection.CallApi<ClusterStatus>(&Api::GetStatus, StatusDetail::kUnprobed);
   const auto node = co_await connection.CallApi<NodeStatus>(&Api::GetNodeStatus);
   if (!node) co_return MakeErrorResponse(node.error());
   const ServerContext& context = connection.context();

@@ -34,9 +34,11 @@ void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& messa
   if (message.has_report_batch()) {
     HandleReports(caller, *message.mutable_report_batch());
   } else if (message.has_status_request()) {
-    wire::Message reply;
-    *reply.mutable_cluster()->mutable_status_reply() = GetStatus(message.status_request());
-    rpc_.Reply(caller, std::move(reply));
+    HandleStatusRequest(caller, message.status_request());
+  } else if (message.membership().has_admin_request()) {
+    ConfirmLeadership(caller, [this, caller, request = message.membership().admin_request()] {
+      HandleAdminRequest(caller, request);
+    });
   }
 }
 

@@ -4,6 +4,7 @@
 // Its state is soft. A new leader starts without reports, and therefore without claims.
 #pragma once
 
+#include "cluster/control/health_prober.h"
 #include "cluster/control/reconciler.h"
 #include "cluster/control/report_table.h"
 #include "cluster/topology/map_transfer.h"
@@ -19,8 +20,11 @@ class Controller {
  private:
   struct Health {
     TimePoint time;
+    // The map's revision, the last report batch, and LogStatus::min_slot_version.
+    std::tuple<uint64_t, uint64_t, Version> inputs;
     bool is_available = true;
-    bool is_healthy = true;  // Apart from the log.
+    bool awaits_first_report = false;  // Of a replica whose set has no serving one so far.
+    bool is_healthy = true;            // Apart from the log.
     std::optional<NodeId> coordinator;
     // Of each service that is assigned replicas: whether all of them serve.
     std::map<Address, bool> is_serving;
@@ -36,8 +40,17 @@ class Controller {
   void HandleReports(const Caller& caller, wire::ReportBatch& batch);
 
   // In controller_status.cc.
+  // Runs `task` if a majority confirms this leader after the call, and otherwise redirects
+  // `caller`.
+  void ConfirmLeadership(const Caller& caller, Task task);
+  ProbeTargets TakeProbeTargets();
+  void HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request);
+  void HandleStatusRequest(const Caller& caller, const wire::StatusRequest& request);
   Health ComputeHealth() const;
-  wire::StatusReply GetStatus(const wire::StatusRequest& request);
+  void RefreshHealth();
+  // These two use `health_`.
+  wire::StatusReply GetStatus(const wire::StatusRequest& request) const;
+  bool HoldsReplica(NodeId node) const;
   void AddOwnStatus(wire::StatusReply& status) const;
   void PublishOwnStatus();
 
@@ -49,6 +62,9 @@ class Controller {
   ReportTable reports_;
   Version inherited_version_;  // Linearizable reads wait for it, as it may have been acknowledged.
   std::optional<Health> health_;
+  std::set<Address> requested_targets_;  // Further ones, for the next round of probes.
+  size_t probing_change_count_ = 0;
+  HealthProber prober_{rpc_, [this] { return TakeProbeTargets(); }};
 };
 
 }  // namespace spantree

@@ -1,4 +1,4 @@
-// The controller's answers to status requests.
+// The controller's answers to status requests and to the operator's requests.
 #include <algorithm>
 
 #include "cluster/control/controller.h"
@@ -9,7 +9,8 @@
 namespace spantree {
 namespace {
 
-// In a large cluster, every node's health checks and scrapes then cost the leader O(1) each.
+// Health checks and scrapes then cost the leader O(1) each. In a small cluster a report ends it
+// too.
 constexpr Duration kMaxHealthAge = std::chrono::milliseconds(250);
 
 auto& AddService(wire::StatusReply& status, Address address, std::string_view state) {
@@ -22,8 +23,113 @@ auto& AddService(wire::StatusReply& status, Address address, std::string_view st
 
 }  // namespace
 
+// A leader that has been replaced does not know it yet, and would report an older version and map.
+void Controller::ConfirmLeadership(const Caller& caller, Task task) {
+  wire::Message request;
+  request.mutable_log()->mutable_bounds_request();
+  rpc_.Call(rpc_.runtime().GetAddress(), std::move(request), kLeaderCallTimeout,
+            [this, caller, task = std::move(task)](const Result<wire::Message>& reply) {
+              if (!reply) return rpc_.ReplyWithError(caller, reply.error());
+              if (!reply->log().has_bounds() || !RefreshLeadership()) {
+                return log_.RedirectToLeader(caller);
+              }
+              task();
+            });
+}
+
+// Nodes that already count as unreachable are omitted, since each round would wait for them.
+ProbeTargets Controller::TakeProbeTargets() {
+  ProbeTargets targets{.services = std::exchange(requested_targets_, {})};
+  for (const NodeId node : reconciler_.ListRespondingLogNodes()) {
+    targets.services.insert({node, ServiceKind::kLog});
+  }
+  for (const auto& [address, state] : reports_.services()) {
+    if (!reports_.IsReachable(state)) continue;
+    if (state.hub) {
+      targets.hub_clients[*state.hub].insert(address.node);
+    } else {
+      targets.services.insert({address.node, ServiceKind::kGateway});
+    }
+  }
+  return targets;
+}
+
+// The caller sends a copy every 300 ms, and an error counts only if no other copy is open. So only
+// a copy that has not waited for probes gets one. A redirect refuses a copy and asks for another.
+void Controller::HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request) {
+  const bool is_change = request.action() != wire::AdminRequest::LIST;
+  if (is_change) {
+    // The guard would otherwise compare the remaining nodes with no running node at all.
+    if (!reconciler_.HasRunInTerm() ||
+        std::ranges::any_of(reports_.services(), [this](const auto& entry) {
+          return reports_.AwaitsFirstReport(entry.first);
+        })) {
+      return log_.RedirectToLeader(caller);
+    }
+    if (const std::optional<Error> refusal = reconciler_.CheckAdminRequest(request)) {
+      if (probing_change_count_ > 0) return log_.RedirectToLeader(caller);
+      return rpc_.ReplyWithError(caller, *refusal);
+    }
+  }
+  if (request.action() == wire::AdminRequest::SET_ROLES) {
+    for (const NodeId node : request.nodes()) {
+      requested_targets_.insert({node, ServiceKind::kGateway});
+    }
+  }
+  probing_change_count_ += is_change ? 1 : 0;
+  prober_.RequestRound([this, caller, request, is_change](const wire::HealthReply& probes) {
+    probing_change_count_ -= is_change ? 1 : 0;
+    if (!RefreshLeadership()) return log_.RedirectToLeader(caller);
+    reconciler_.HandleAdminRequest(caller, request, probes);
+  });
+}
+
+void Controller::HandleStatusRequest(const Caller& caller, const wire::StatusRequest& request) {
+  // Without `probes`, the reports did not show a healthy cluster when the request arrived.
+  const auto answer = [this, caller, request](const std::optional<wire::HealthReply>& probes) {
+    ConfirmLeadership(caller, [this, caller, request, probes] {
+      RefreshHealth();
+      if (health_->awaits_first_report) return;  // A later copy of the request is answered.
+      wire::Message reply;
+      wire::StatusReply& status = *reply.mutable_cluster()->mutable_status_reply() =
+          GetStatus(request);
+      const auto holds_replica = std::bind_front(&Controller::HoldsReplica, this);
+      if (!probes || std::ranges::any_of(probes->silent_nodes(), holds_replica) ||
+          std::ranges::any_of(probes->unready_nodes(), holds_replica)) {
+        status.set_is_healthy(false);
+      }
+      rpc_.Reply(caller, std::move(reply));
+    });
+  };
+  if (request.skips_probes()) return answer(wire::HealthReply());
+  RefreshHealth();
+  if (!health_->is_healthy) return answer(std::nullopt);
+  prober_.RequestRound(answer);
+}
+
+bool Controller::HoldsReplica(NodeId node) const {
+  return IsLogMember(log_.GetMembers(), node) ||
+         health_->is_serving.contains({node, ServiceKind::kForest}) ||
+         health_->is_serving.contains({node, ServiceKind::kShard});
+}
+
+void Controller::RefreshHealth() {
+  const wire::Placement& placement = reports_.placement();
+  const std::tuple inputs(
+      placement.revision(),
+      IsLargeCluster(placement, context_.options) ? 0 : reports_.stamp().batch_number(),
+      log_.GetStatus().min_slot_version);
+  if (health_ && health_->inputs == inputs &&
+      rpc_.runtime().GetTime() - health_->time <= kMaxHealthAge) {
+    return;
+  }
+  health_ = ComputeHealth();
+  health_->inputs = inputs;
+}
+
 Controller::Health Controller::ComputeHealth() const {
-  Health health{rpc_.runtime().GetTime()};
+  Health health{.time = rpc_.runtime().GetTime(),
+                .is_healthy = HasAllHomeNodes(reports_.placement())};
   // A slot's last report may be older than the bulk run that makes it reload.
   const uint64_t min_slot_version = log_.GetStatus().min_slot_version.value;
   const auto check_replicas = [&](const wire::ReplicaSet& replicas, ServiceKind service,
@@ -37,7 +143,12 @@ Controller::Health Controller::ComputeHealth() const {
       serving_count += is_replica_serving ? 1 : 0;
       health.is_serving.try_emplace({node, service}, true).first->second &= is_replica_serving;
     }
-    if (serving_count == 0) health.is_available = false;
+    if (serving_count == 0) {
+      health.is_available = false;
+      health.awaits_first_report |= std::ranges::any_of(replicas.nodes(), [&](NodeId node) {
+        return reports_.AwaitsFirstReport({node, service});
+      });
+    }
     // A larger set is about to lose its substitutes, and with them the exports that they serve.
     if (serving_count < replicas.nodes_size() ||
         replicas.nodes_size() != replicas.home_nodes_size()) {
@@ -77,18 +188,14 @@ void Controller::PublishOwnStatus() {
   context_.status.SetEpochLag(log_.GetStatus().epoch_lag);
 }
 
-wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) {
+wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) const {
   wire::StatusReply status;
   const wire::Placement& placement = reports_.placement();
-  if (!health_ || !IsLargeCluster(placement, context_.options) ||
-      rpc_.runtime().GetTime() - health_->time > kMaxHealthAge) {
-    health_ = ComputeHealth();
-  }
   status.set_leader(rpc_.runtime().GetAddress().node);
   if (health_->coordinator) status.set_coordinator(*health_->coordinator);
   status.set_bounds(std::string(GetStructBytes(log_.GetBounds())));
   status.set_is_available(health_->is_available);
-  status.set_is_healthy(health_->is_healthy &&
+  status.set_is_healthy(health_->is_healthy && HasAllLogMembers(placement, log_.GetMembers()) &&
                         log_.GetBounds().last_epoch_version >= inherited_version_);
 
   const std::vector<NodeId> active_members = log_.GetStatus().active_members;

@@ -120,6 +120,14 @@ void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus
   }
 }
 
+std::vector<NodeId> Reconciler::ListRespondingLogNodes() const {
+  std::vector<NodeId> nodes = log_.GetStatus().active_members;
+  for (const auto& [node, contact] : log_contacts_) {
+    if (contact.is_responding) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
   const auto get_health = [this, first_new_id = placement.next_node_id()](NodeId node) {
     if (node >= first_new_id) return NodeHealth::kHealthy;
@@ -135,25 +143,52 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
   return {get_health, get_condition_};
 }
 
-void Reconciler::HandleMessage(const Caller& caller, const wire::MembershipMessage& message) {
+void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {
   if (!log_.IsServingLeader()) return log_.RedirectToLeader(caller);
-  if (log_.GetStatus().term != term_) return;
-  if (message.has_admin_request()) return HandleAdminRequest(caller, message.admin_request());
-  if (!message.has_join_request() || join_requests_.size() >= kMaxNodeCount) return;
-  join_requests_[GetAddressKey(message.join_request().node().address())] = message.join_request();
+  if (!HasRunInTerm() || join_requests_.size() >= kMaxNodeCount) return;
+  join_requests_[GetAddressKey(request.node().address())] = request;
   rpc_.Reply(caller, {});
 }
 
-void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request) {
-  context_.map.Update(rpc_.runtime(), log_.GetPlacement());
+ClusterHealth Reconciler::GetHealth(const wire::Placement& placement,
+                                    const wire::AdminRequest& request, bool trusts_reports) const {
+  ClusterHealth health = GetHealth(placement);
+  health.get_health = [this, &placement, &request, trusts_reports,
+                       get_reported_health = health.get_health](NodeId node) {
+    const bool is_silent = silent_nodes_.contains(node);
+    // A node without roles sends no reports.
+    if (request.action() == wire::AdminRequest::SET_ROLES &&
+        std::ranges::count(request.nodes(), node) > 0 &&
+        GetRoles(*FindNode(placement, node)) == NodeRoles()) {
+      return is_silent ? NodeHealth::kUnknown : NodeHealth::kHealthy;
+    }
+    return is_silent && !trusts_reports ? NodeHealth::kUnknown : get_reported_health(node);
+  };
+  return health;
+}
+
+std::optional<Error> Reconciler::CheckAdminRequest(const wire::AdminRequest& request) const {
   const auto placement = context_.map.GetPlacement();
-  const ClusterHealth health = GetHealth(*placement);
+  // One missed probe refuses nothing. By the caller's later copies, the node answers or is down.
+  const Result<wire::Placement> next = ApplyAdminRequest(
+      *placement, request, GetHealth(*placement, request, /*trusts_reports=*/true),
+      context_.options.max_memory_utilization);
+  return next ? std::nullopt : std::optional(next.error());
+}
+
+void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request,
+                                    const wire::HealthReply& probes) {
+  if (!HasRunInTerm()) return log_.RedirectToLeader(caller);
+  silent_nodes_ = {probes.silent_nodes().begin(), probes.silent_nodes().end()};
+  const auto placement = context_.map.GetPlacement();
+  const ClusterHealth health = GetHealth(*placement, request, /*trusts_reports=*/false);
   Result<wire::Placement> next =
       ApplyAdminRequest(*placement, request, health, context_.options.max_memory_utilization);
-  if (!next) return rpc_.ReplyWithError(caller, next.error());
+  if (!next) return log_.RedirectToLeader(caller);
   if (ProposeChange(*placement, std::move(*next))) return;  // The caller's next copy is answered.
   wire::Message reply;
-  *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
+  wire::NodeList& list = *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
+  if (!probes.silent_nodes().empty() || !probes.unready_nodes().empty()) list.set_is_settled(false);
   rpc_.Reply(caller, std::move(reply));
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/history/witness_table.h"
 #include "cluster/topology/cell_ranking.h"
@@ -22,7 +23,15 @@ class Reconciler {
   // Call it once per report interval on the serving leader. `placement` is the committed one, and
   // `get_condition` stays valid. All nodes that have asked to join enter in one revision.
   void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition);
-  void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
+  bool HasRunInTerm() const { return log_.GetStatus().term == term_; }
+  void HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request);
+  // Returns the refusal of a change that the reports already rule out. Needs HasRunInTerm.
+  std::optional<Error> CheckAdminRequest(const wire::AdminRequest& request) const;
+  // On the serving leader. `probes` is the result of a round that began after `request` arrived,
+  // and that included the nodes to which it gives roles. A refused request is redirected.
+  void HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request,
+                          const wire::HealthReply& probes);
+  std::vector<NodeId> ListRespondingLogNodes() const;
   WitnessTable& witnesses() { return witnesses_; }
   const CellRanking& cell_ranking() const { return cell_ranking_; }
 
@@ -35,7 +44,9 @@ class Reconciler {
   void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
   void ProbeLogNodes(const wire::Placement& placement, const LogStatus& status);
   ClusterHealth GetHealth(const wire::Placement& placement) const;
-  void HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request);
+  // The same, corrected by `silent_nodes_`.
+  ClusterHealth GetHealth(const wire::Placement& placement, const wire::AdminRequest& request,
+                          bool trusts_reports) const;
   // Returns false if the log already has a map that equals `next`.
   bool ProposeChange(const wire::Placement& placement, wire::Placement next);
 
@@ -46,6 +57,7 @@ class Reconciler {
   ConditionSource get_condition_;
   std::map<NodeId, LogContact> log_contacts_;
   std::map<AddressKey, wire::JoinRequest> join_requests_;
+  std::set<NodeId> silent_nodes_;  // In the probes for the last AdminRequest.
   CellRanking cell_ranking_;
   WitnessTable witnesses_;
   std::optional<uint64_t> last_witnessed_index_;  // At the last check for a blocked member change.

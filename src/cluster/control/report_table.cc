@@ -62,9 +62,7 @@ bool ReportTable::IsReachable(const ServiceState& state) const {
 }
 
 const wire::ReplicaReport* ReportTable::FindReport(Address address, Slot slot) const {
-  const wire::ServiceReport& report = services_.at(address).report;
-  const auto found = std::ranges::find(report.replicas(), slot, &wire::ReplicaReport::slot);
-  return found == report.replicas().end() ? nullptr : &*found;
+  return FindReplicaReport(services_.at(address).report.replicas(), slot);
 }
 
 const wire::ReplicaReport* ReportTable::FindClaim(Address address, Slot slot) const {

@@ -9,18 +9,9 @@
 #include <map>
 
 #include "cluster/topology/cluster_map.h"
-#include "graph/ids.h"
+#include "cluster/topology/placement.h"
 
 namespace spantree {
-
-// Calls `visit(replicas, service, slot)` for the forest, as slot 0, and for each slot.
-template <class Visitor>
-void VisitReplicaSets(const wire::Placement& placement, Visitor visit) {
-  visit(placement.forest(), ServiceKind::kForest, Slot{0});
-  for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    visit(placement.slots(slot), ServiceKind::kShard, static_cast<Slot>(slot));
-  }
-}
 
 class ReportTable {
  public:

@@ -33,7 +33,7 @@ struct ClusterStatus {
   NodeId leader = 0;
   std::optional<NodeId> coordinator;
   bool is_available = false;  // A forest replica and a replica of every slot are serving.
-  bool is_healthy = false;    // All replicas of all roles are serving, and have caught up.
+  bool is_healthy = false;    // Every role has all its replicas, and they are serving now.
   LogBounds bounds;
   std::vector<ServiceStatus> services;
 };
@@ -50,6 +50,7 @@ enum class StatusDetail : uint8_t {
   kNode,      // Only those of the node that is asked.
   kStandard,  // All, but in a large cluster without the shards' metrics.
   kFull,
+  kUnprobed,  // As kNode, but `is_healthy` rests on the last reports, so no node is probed.
 };
 
 // Every call completes within a few seconds, possibly before it returns. A read without
@@ -86,7 +87,8 @@ class Api {
   virtual void GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) = 0;
   virtual void GetNodeStatus(Callback<NodeStatus> callback) = 0;
   virtual void GetEndpoints(Callback<ClusterEndpoints> callback) = 0;
-  // Succeeds with the committed version if the cluster is available and this node has caught up.
+  // Succeeds with the committed version if the cluster is available and this node has caught up
+  // since its start.
   virtual void CheckReadiness(Callback<Version> callback) = 0;
 };
 

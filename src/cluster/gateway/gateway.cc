@@ -3,9 +3,11 @@
 #include "cluster/codec/analysis_codec.h"
 #include "cluster/codec/query_codec.h"
 #include "cluster/control/founder_table.h"
+#include "cluster/control/health_prober.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
 #include "log/catalog.h"
+#include "log/members.h"
 
 namespace spantree {
 namespace {
@@ -54,20 +56,9 @@ ClusterStatus DecodeStatus(const wire::Message& message) {
   return status;
 }
 
-Error MakeCatchUpError(std::string_view role, NodeId node) {
-  return {wire::UNAVAILABLE, fmt::format("the {} role of node {} has not caught up", role, node)};
-}
-
-Result<Version> GetReadiness(const ClusterStatus& status, NodeId node) {
-  if (!status.is_available) {
-    return Error{wire::UNAVAILABLE, "the forest or a slot has no serving replica"};
-  }
-  for (const ServiceStatus& service : status.services) {
-    if (service.node == node && (service.state == "recovering" || service.state == "unreachable")) {
-      return MakeCatchUpError(service.role, node);
-    }
-  }
-  return status.bounds.last_epoch_version;
+Error MakeCatchUpError(ServiceKind service, NodeId node, std::string_view cause) {
+  return {wire::UNAVAILABLE, fmt::format("the {} role of node {} has not caught up: {}",
+                                         GetServiceName(service), node, cause)};
 }
 
 }  // namespace
@@ -91,9 +82,7 @@ Gateway::Gateway(Runtime& runtime, NodeContext& context, PublishedView& publishe
       hubs_(*this, [this] { HandleSilentHub(); }),
       report_relay_(*this, context.map, hubs_),
       log_forwarder_(rpc()),
-      read_lease_renewer_(*this, published_view),
-      starting_services_(kServiceKinds) {
-  std::erase(starting_services_, ServiceKind::kGateway);
+      read_lease_renewer_(*this, published_view) {
   rpc().SetForwarderChooser(std::bind_front(&Gateway::ChooseForwarder, this));
 }
 
@@ -153,6 +142,7 @@ void Gateway::FillReport(wire::ServiceReport& report) {
 }
 
 void Gateway::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
+  if (message.has_health_probe()) return HandleHealthProbe(caller, message.health_probe());
   if (!message.has_report_batch()) return membership_.HandleMessage(caller, message.membership());
   report_relay_.HandleBatch(caller, std::move(*message.mutable_report_batch()));
 }
@@ -276,35 +266,11 @@ void Gateway::ReadChanges(Version from_version, Callback<std::vector<TreeChange>
 }
 
 void Gateway::GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) {
-  FetchStatus(detail, [this, callback = std::move(callback)](Result<ClusterStatus> status) {
-    if (!status || !status->is_healthy) return callback(std::move(status));
-    ConfirmLogMembers(std::move(*status), callback);
-  });
-}
-
-// The leader notices a failure late, and stopping the next log member on that basis can stop the
-// log.
-void Gateway::ConfirmLogMembers(ClusterStatus status, const Callback<ClusterStatus>& callback) {
-  const auto result = std::make_shared<ClusterStatus>(std::move(status));
-  const auto pending_count = std::make_shared<size_t>(GetLogMembers(placement()).size());
-  for (const NodeId member : GetLogMembers(placement())) {
-    ProbeService({member, ServiceKind::kLog}, [result, pending_count, callback](bool is_known) {
-      result->is_healthy &= is_known;
-      if (--*pending_count == 0) callback(std::move(*result));
-    });
-  }
-}
-
-void Gateway::ProbeService(Address service, std::function<void(bool)> callback) {
-  rpc().Call(service, MakeBootProbe(), kBootProbeTimeout,
-             [callback = std::move(callback)](const auto& reply) { callback(reply.has_value()); });
-}
-
-void Gateway::FetchStatus(StatusDetail detail, Callback<ClusterStatus> callback) {
   if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   wire::Message request;
   wire::StatusRequest& filter = *request.mutable_cluster()->mutable_status_request();
-  if (detail == StatusDetail::kNode) filter.set_node(node());
+  filter.set_skips_probes(detail == StatusDetail::kUnprobed);
+  if (detail == StatusDetail::kNode || filter.skips_probes()) filter.set_node(node());
   filter.set_omits_shard_metrics(detail == StatusDetail::kStandard && layout().is_large());
   log().CallLeader(std::move(request), MapResult<wire::Message>(std::move(callback), DecodeStatus));
 }
@@ -318,29 +284,66 @@ void Gateway::GetEndpoints(Callback<ClusterEndpoints> callback) {
   callback(std::move(endpoints));
 }
 
-void Gateway::CheckReadiness(Callback<Version> callback) {
-  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
-  if (!starting_services_.empty()) {
-    const ServiceKind kind = starting_services_.front();
-    return ProbeService({node(), kind}, [this, kind, callback](bool is_known) {
-      if (!is_known) {
-        // Without a leader, the error of the status says what the log waits for.
-        return FetchStatus(StatusDetail::kNode,
-                           MapResult<ClusterStatus>(callback, [this, kind](const ClusterStatus&) {
-                             return MakeCatchUpError(GetServiceName(kind), node());
-                           }));
-      }
-      std::erase(starting_services_, kind);
-      CheckReadiness(callback);
-    });
+std::optional<Error> Gateway::CheckCatchUp() {
+  if (!membership_.store().HasStoredMap()) {
+    return MakeCatchUpError(ServiceKind::kGateway, node(), "it has not stored the cluster map");
   }
-  FetchStatus(StatusDetail::kNode,
-              MapResult<ClusterStatus>(std::move(callback),
-                                       [this](const ClusterStatus& status) -> Result<Version> {
-                                         if (!membership_.store().HasStoredMap())
-                                           return MakeCatchUpError("gateway", node());
-                                         return GetReadiness(status, node());
-                                       }));
+  for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
+    if (const auto remaining_work = status_.GetRemainingWork(kind)) {
+      return MakeCatchUpError(kind, node(), *remaining_work);
+    }
+  }
+  return std::nullopt;
+}
+
+void Gateway::HandleHealthProbe(const Caller& caller, const wire::HealthProbe& probe) {
+  if (probe.hub_clients().empty()) {
+    if (const auto error = CheckCatchUp()) return rpc().ReplyWithError(caller, *error);
+    if (!read_lease_renewer_.PermitsStaleReads()) return rpc().Reply(caller, {});
+    return rpc().ReplyWithError(caller, {wire::UNAVAILABLE, "the node gets no read leases"});
+  }
+  ProbeTargets targets;
+  for (const NodeId client : probe.hub_clients()) {
+    targets.services.insert({client, ServiceKind::kGateway});
+  }
+  ProbeHealth(rpc(), targets, [this, caller](const wire::HealthReply& result) {
+    wire::Message reply;
+    *reply.mutable_cluster()->mutable_health_reply() = result;
+    rpc().Reply(caller, std::move(reply));
+  });
+}
+
+bool Gateway::HasLogCaughtUp(const ClusterStatus& status, bool is_log_started) const {
+  const wire::NodeInfo* info = FindNode(placement(), node());
+  const bool awaits_membership =
+      info != nullptr && GetRoles(*info).log && !IsVoter(placement().log_members(), node());
+  return is_log_started && !awaits_membership &&
+         std::ranges::none_of(status.services, [this](const ServiceStatus& service) {
+           return service.node == node() && service.role == GetServiceName(ServiceKind::kLog) &&
+                  service.state == "unreachable";
+         });
+}
+
+void Gateway::CheckReadiness(Callback<Version> callback) {
+  // The status comes first: without a leader, its error says what the log waits for.
+  const auto check_status = [this, callback = std::move(callback)](bool is_log_started) {
+    const auto get_readiness = [this,
+                                is_log_started](const ClusterStatus& status) -> Result<Version> {
+      if (!status.is_available) {
+        return Error{wire::UNAVAILABLE, "the forest or a slot has no serving replica"};
+      }
+      if (const auto error = CheckCatchUp()) return *error;
+      has_log_caught_up_ = has_log_caught_up_ || HasLogCaughtUp(status, is_log_started);
+      if (has_log_caught_up_) return status.bounds.last_epoch_version;
+      return MakeCatchUpError(ServiceKind::kLog, node(), "it is not an active voter yet");
+    };
+    GetStatus(StatusDetail::kUnprobed, MapResult<ClusterStatus>(callback, get_readiness));
+  };
+  if (has_log_caught_up_) return check_status(true);
+  // The leader may still know the log member only from its previous boot.
+  rpc().Call(
+      {node(), ServiceKind::kLog}, MakeBootProbe(), kBootProbeTimeout,
+      [check_status](const Result<wire::Message>& reply) { check_status(reply.has_value()); });
 }
 
 }  // namespace spantree

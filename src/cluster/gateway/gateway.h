@@ -64,10 +64,12 @@ class Gateway : public Member, public Api {
   // A read is linearizable if its min_version covers all that clients could have observed.
   void ResolveMinVersion(std::optional<Version> min_version, Callback<Version> callback);
 
-  void FetchStatus(StatusDetail detail, Callback<ClusterStatus> callback);
-  void ConfirmLogMembers(ClusterStatus status, const Callback<ClusterStatus>& callback);
-  // `callback` gets true if `service` is running and the leader knows its current boot.
-  void ProbeService(Address service, std::function<void(bool)> callback);
+  void HandleHealthProbe(const Caller& caller, const wire::HealthProbe& probe);
+  // Returns an error until this process has stored its map and loaded its forest and slot replicas.
+  std::optional<Error> CheckCatchUp();
+  // `is_log_started` says that the local log service had left the state "rejoining" before
+  // `status`.
+  bool HasLogCaughtUp(const ClusterStatus& status, bool is_log_started) const;
 
   SiteNameTable cached_site_names_;
   const PublishedView& published_view_;
@@ -81,8 +83,7 @@ class Gateway : public Member, public Api {
   ReadLeaseRenewer read_lease_renewer_;
   BroadcastRelay broadcast_relay_{runtime()};
   TimePoint client_call_deadline_ = TimePoint::min();
-  // The services of this node that the leader may still know only from their previous boot.
-  std::vector<ServiceKind> starting_services_;
+  bool has_log_caught_up_ = false;
 };
 
 }  // namespace spantree

@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kRenewalInterval = std::chrono::milliseconds(250);
 // The rest of the promised 2 s is left for the answer to reach its client.
 constexpr Duration kLeaseDuration = std::chrono::milliseconds(1750);
-// A node that gets no read index within this time is in a partition, and answers at any version.
+// A node that gets no read index at all for this long is in a partition, and answers at any
+// version.
 constexpr Duration kPartitionTimeout = std::chrono::milliseconds(1250);
 static_assert(kPartitionTimeout + kRenewalInterval < kLeaseDuration,
               "consecutive leases must overlap in a partition");
@@ -25,16 +26,19 @@ void ReadLeaseRenewer::RequestLease() {
   runtime.Schedule(kRenewalInterval, [this] { RequestLease(); });
   if (!FindReplica(member_.placement().forest(), member_.node())) return;
 
-  const auto add_lease = [this, expiry_time = runtime.GetTime() + kLeaseDuration](Version version) {
+  const TimePoint expiry_time = runtime.GetTime() + kLeaseDuration;
+  const auto add_lease = [this, expiry_time](Version version) {
     published_view_.AddLease({version, expiry_time}, member_.runtime().GetTime());
   };
-  const auto is_log_reachable = std::make_shared<bool>(false);
-  member_.log().ReadBounds([add_lease, is_log_reachable](const Result<LogBounds>& bounds) {
-    *is_log_reachable = bounds || bounds.error().code == wire::OVERLOADED;
+  member_.log().ReadBounds([this, add_lease](const Result<LogBounds>& bounds) {
+    if (bounds || bounds.error().code == wire::OVERLOADED) ++reply_count_;
     if (bounds) add_lease(bounds->last_epoch_version);
   });
-  runtime.Schedule(kPartitionTimeout, [add_lease, is_log_reachable] {
-    if (!*is_log_reachable) add_lease(Version(0));
+  // A late reply to an earlier request shows that the link is slow, and that this is no partition.
+  runtime.Schedule(kPartitionTimeout, [this, add_lease, expiry_time, reply_count = reply_count_] {
+    if (reply_count_ != reply_count) return;
+    partition_lease_end_ = expiry_time;
+    add_lease(Version(0));
   });
 }
 

@@ -14,12 +14,17 @@ class ReadLeaseRenewer {
  public:
   ReadLeaseRenewer(Member& member, PublishedView& published_view);
 
+  // True while a lease for any version is valid. The cluster must not count as healthy then.
+  bool PermitsStaleReads() const { return member_.runtime().GetTime() < partition_lease_end_; }
+
  private:
   // Repeats itself periodically.
   void RequestLease();
 
   Member& member_;
   PublishedView& published_view_;
+  uint64_t reply_count_ = 0;
+  TimePoint partition_lease_end_ = TimePoint::min();
 };
 
 }  // namespace spantree

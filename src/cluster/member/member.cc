@@ -44,6 +44,12 @@ void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
   rpc.ReplyWithError(caller, {wire::UNAVAILABLE, "the service is starting"});
 }
 
+const wire::ReplicaReport* FindReplicaReport(const ReplicaReports& replicas, Slot slot) {
+  const auto found = std::partition_point(replicas.begin(), replicas.end(),
+                                          [slot](const auto& each) { return each.slot() < slot; });
+  return found != replicas.end() && found->slot() == slot ? &*found : nullptr;
+}
+
 Member::Member(Runtime& runtime, NodeContext& context)
     : context_(context),
       rpc_(runtime),
@@ -52,6 +58,7 @@ Member::Member(Runtime& runtime, NodeContext& context)
       placement_(context.map.GetPlacement()),
       layout_(*placement_, context.options, node()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {
+    context.status.BeginCatchUp(runtime.GetAddress().service);
     rpc_.SetForwarderChooser([this](const wire::Message& /*request*/) -> std::optional<Address> {
       if (!layout_.is_large() || IsHub(*placement_, node())) return std::nullopt;
       return Address{node(), ServiceKind::kGateway};
@@ -159,11 +166,12 @@ void Member::SendReport() {
   if (report.replicas().empty()) report.clear_metrics();
   batch.set_is_idle(has_reported_ && report.replicas().empty());
 
+  auto complete_report = std::bind_front(&Member::CompleteReport, this, report.replicas());
   rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * kLeaderCallTimeout,
-            std::bind_front(&Member::CompleteReport, this));
+            std::move(complete_report));
 }
 
-void Member::CompleteReport(const Result<wire::Message>& result) {
+void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::Message>& result) {
   runtime().Schedule(result ? GetReportInterval(*placement_) : 50ms, [this] { SendReport(); });
   if (!result) return;
   has_reported_ = true;
@@ -175,7 +183,27 @@ void Member::CompleteReport(const Result<wire::Message>& result) {
   }
   RefreshPlacement();
   HandleReportReply(reply);
+  UpdateCatchUp(replicas, Version(reply.truncated_version()));
   RemoveObsoleteCheckpoints(Version(reply.truncated_version()));
+}
+
+void Member::UpdateCatchUp(const ReplicaReports& replicas, Version truncated_version) {
+  const Address self = runtime().GetAddress();
+  if (self.service == ServiceKind::kGateway) {
+    // An inactive service sends no reports, so it cannot tell whether its map is current.
+    for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
+      if (!IsServiceActive(*placement_, {node(), kind})) context_.status.UpdateCatchUp(kind, {});
+    }
+    return;
+  }
+  const auto has_replica = [&](Slot slot) {
+    const wire::ReplicaReport* report = FindReplicaReport(replicas, slot);
+    return report != nullptr && report->is_serving() &&
+           Version(report->checkpoint_version()) >= truncated_version;
+  };
+  if (!context_.status.GetRemainingWork(self.service)) return;
+  context_.status.UpdateCatchUp(self.service,
+                                DescribeMissingReplica(*placement_, self, has_replica));
 }
 
 // The checkpoint of a replica that has moved away is kept until the log no longer continues it.

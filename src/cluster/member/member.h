@@ -26,6 +26,10 @@ void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metric
 wire::Message MakeBootProbe();
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader);
 
+using ReplicaReports = google::protobuf::RepeatedPtrField<wire::ReplicaReport>;
+// `replicas` is in ascending order of slot. Returns null if it lacks `slot`.
+const wire::ReplicaReport* FindReplicaReport(const ReplicaReports& replicas, Slot slot);
+
 // The memory that a service will need for the data that it has already accepted.
 struct MemoryReserve {
   uint64_t peak_array_bytes = 0;  // Its large arrays during a rebuild.
@@ -78,7 +82,9 @@ class Member : public Service {
   void PublishStatus(const wire::ServiceReport& report);
   void FillResourceState(wire::ServiceReport& report) const;
   void SendReport();
-  void CompleteReport(const Result<wire::Message>& result);
+  void CompleteReport(const ReplicaReports& replicas, const Result<wire::Message>& result);
+  // `replicas` are those of a report that the leader has answered.
+  void UpdateCatchUp(const ReplicaReports& replicas, Version truncated_version);
   void RemoveObsoleteCheckpoints(Version truncated_version);
 
   NodeContext& context_;

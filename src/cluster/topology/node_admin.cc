@@ -16,7 +16,7 @@ std::optional<std::string> CheckReplicaCounts(const wire::Placement& current,
     for (const bool counts_failed_nodes : {true, false}) {
       const auto count_nodes = [&](const wire::Placement& placement) -> size_t {
         return std::ranges::count_if(FindNodes(placement, role.member), [&](NodeId node) {
-          return counts_failed_nodes || get_health(node) != NodeHealth::kFailed;
+          return counts_failed_nodes || get_health(node) == NodeHealth::kHealthy;
         });
       };
       const size_t required_count = std::min(kReplicaCount, count_nodes(current));
@@ -86,10 +86,13 @@ bool IsClusterSettled(const wire::Placement& placement, const ClusterHealth& hea
   for (const NodeId node : FindNodes(placement, &NodeRoles::shard)) {
     if (!health.get_condition({node, ServiceKind::kShard}, 0).is_healthy) return false;
   }
+  for (const NodeId node : GetLogMembers(placement)) {
+    if (health.get_health(node) != NodeHealth::kHealthy) return false;
+  }
   wire::Placement next = placement;
   PlanNextMap(next, health, /*starts_moves=*/true);
   return IsSettled(placement.forest(), ServiceKind::kForest, 0, health.get_condition) &&
-         placement.log_members().target().empty() &&
+         HasAllHomeNodes(placement) && placement.log_members().target().empty() &&
          GetLogMembers(placement) == FindNodes(placement, &NodeRoles::log) &&
          next.SerializeAsString() == placement.SerializeAsString();
 }

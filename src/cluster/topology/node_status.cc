@@ -3,6 +3,11 @@
 #include "io/logging.h"
 
 namespace spantree {
+namespace {
+
+constexpr std::string_view kInitialWork = "it has not reported to the log leader";
+
+}  // namespace
 
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics) {
   std::map<std::string, uint64_t> values;
@@ -30,6 +35,24 @@ NodeStatus NodeStatusStore::GetStatus() const {
                                DecodeMetrics(metrics)});
   }
   return status;
+}
+
+void NodeStatusStore::BeginCatchUp(ServiceKind service) {
+  const std::lock_guard lock(mutex_);
+  remaining_work_.erase(service);
+}
+
+void NodeStatusStore::UpdateCatchUp(ServiceKind service,
+                                    std::optional<std::string> remaining_work) {
+  const std::lock_guard lock(mutex_);
+  auto& stored_work = remaining_work_.try_emplace(service, kInitialWork).first->second;
+  if (stored_work) stored_work = std::move(remaining_work);
+}
+
+std::optional<std::string> NodeStatusStore::GetRemainingWork(ServiceKind service) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = remaining_work_.find(service);
+  return entry == remaining_work_.end() ? std::string(kInitialWork) : entry->second;
 }
 
 }  // namespace spantree

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "io/latency_histogram.h"
@@ -33,10 +34,18 @@ class NodeStatusStore {
   void SetEpochLag(const LatencyHistogram<>& epoch_lag);
   NodeStatus GetStatus() const;
 
+  // A forest or shard service catches up once per boot. Replicas that it gets later do not make its
+  // node unready: after a failure all other nodes load one at the same time, and still serve.
+  void BeginCatchUp(ServiceKind service);
+  // An absent `remaining_work` ends the catch-up. Calls after that have no effect.
+  void UpdateCatchUp(ServiceKind service, std::optional<std::string> remaining_work);
+  std::optional<std::string> GetRemainingWork(ServiceKind service) const;
+
  private:
   mutable std::mutex mutex_;
   std::map<Address, std::pair<std::string, Metrics>> services_;
   LatencyHistogram<> epoch_lag_;
+  std::map<ServiceKind, std::optional<std::string>> remaining_work_;
 };
 
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics);

@@ -1,5 +1,7 @@
 #include "cluster/topology/placement.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace spantree {
@@ -25,12 +27,51 @@ std::vector<NodeId> FindForestSubstitutes(const wire::Placement& placement) {
   return nodes;
 }
 
+int GetRequiredHomeCount(const wire::Placement& placement, bool NodeRoles::* role) {
+  return static_cast<int>(std::min(kReplicaCount, FindNodes(placement, role).size()));
+}
+
 }  // namespace
 
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node) {
   const auto found = std::ranges::find(replicas.nodes(), node);
   if (found == replicas.nodes().end()) return std::nullopt;
   return found - replicas.nodes().begin();
+}
+
+bool HasAllHomeNodes(const wire::Placement& placement) {
+  const int slot_home_count = GetRequiredHomeCount(placement, &NodeRoles::shard);
+  return placement.forest().home_nodes_size() >=
+             GetRequiredHomeCount(placement, &NodeRoles::forest) &&
+         std::ranges::all_of(placement.slots(), [&](const wire::ReplicaSet& replicas) {
+           return replicas.home_nodes_size() >= slot_home_count;
+         });
+}
+
+std::optional<std::string> DescribeMissingReplica(const wire::Placement& placement, Address service,
+                                                  const std::function<bool(Slot)>& has_replica) {
+  const bool is_forest = service.service == ServiceKind::kForest;
+  const auto role = is_forest ? &NodeRoles::forest : &NodeRoles::shard;
+  const wire::NodeInfo* node = FindNode(placement, service.node);
+  const int required_count =
+      node != nullptr && GetRoles(*node).*role ? GetRequiredHomeCount(placement, role) : 0;
+  std::optional<std::string> description;
+  VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind kind, Slot slot) {
+    if (description || kind != service.service) return;
+    const auto describe = [&](std::string_view state) {
+      description =
+          fmt::format("{} {}", is_forest ? "the forest" : fmt::format("slot {}", slot), state);
+    };
+    if (FindReplica(replicas, service.node)) {
+      if (!has_replica(slot)) describe("is loading");
+    } else if (std::ranges::count(replicas.home_nodes(), service.node) > 0) {
+      describe("has not moved back, which needs free memory and disk space on this node");
+    } else if (replicas.home_nodes_size() < required_count) {
+      describe(fmt::format("has {} of {} replicas; a further one needs free memory and disk space",
+                           replicas.home_nodes_size(), required_count));
+    }
+  });
+  return description;
 }
 
 wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,

@@ -18,6 +18,24 @@ struct ApplyTotals {
 // The index of `node` in `replicas`. Index 0 is the primary.
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node);
 
+// Calls `visit(replicas, service, slot)` for the forest, as slot 0, and for each slot.
+template <class Visitor>
+void VisitReplicaSets(const wire::Placement& placement, Visitor visit) {
+  visit(placement.forest(), ServiceKind::kForest, Slot{0});
+  for (int slot = 0; slot < placement.slots_size(); ++slot) {
+    visit(placement.slots(slot), ServiceKind::kShard, static_cast<Slot>(slot));
+  }
+}
+
+// False while the forest or a slot has fewer home nodes than kReplicaCount and than its role has
+// nodes: a cluster that has grown gets the further replicas a few at a time.
+bool HasAllHomeNodes(const wire::Placement& placement);
+
+// Names a replica that the forest or shard `service` still has to load, if there is one: it is
+// assigned and `has_replica` is false for it, or it is yet to be assigned.
+std::optional<std::string> DescribeMissingReplica(const wire::Placement& placement, Address service,
+                                                  const std::function<bool(Slot)>& has_replica);
+
 // What the controller knows about a node, for one replica set.
 struct NodeCondition {
   bool is_failed = false;        // Unreachable or unable to checkpoint for the replacement timeout.

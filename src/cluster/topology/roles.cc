@@ -157,6 +157,13 @@ std::vector<NodeId> ChooseLogMembers(const wire::Placement& placement,
   return members;
 }
 
+bool HasAllLogMembers(const wire::Placement& placement, const wire::LogMembers& members) {
+  return members.target().empty() &&
+         std::cmp_greater_equal(
+             members.voters_size(),
+             std::min(GetLogMemberCount(placement), FindNodes(placement, &NodeRoles::log).size()));
+}
+
 std::vector<NodeRoles> ChooseRoles(size_t node_count, uint32_t core_count,
                                    const wire::ClusterSettings& settings) {
   wire::Placement placement;

@@ -22,6 +22,9 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health);
 std::vector<NodeId> ChooseLogMembers(const wire::Placement& placement,
                                      const HealthSource& get_health);
 
+// False during a change of the log's members, and while it has fewer than it should and can have.
+bool HasAllLogMembers(const wire::Placement& placement, const wire::LogMembers& members);
+
 // The roles in a new cluster of `node_count` equal nodes.
 std::vector<NodeRoles> ChooseRoles(size_t node_count, uint32_t core_count = 1,
                                    const wire::ClusterSettings& settings = {});
