@@ -38,9 +38,9 @@ def find_free_ports(port_count: int) -> int:
     """Returns the first of consecutive ports. They lie below those of outgoing connections."""
     # Each pytest-xdist worker has its own range, above that of the history checker.
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    min_port = 21_000 + 2_000 * worker_index
+    min_port = 21_000 + 1_400 * worker_index
     while True:
-        base_port = random.SystemRandom().randrange(min_port, min_port + 2_000 - port_count)
+        base_port = random.SystemRandom().randrange(min_port, min_port + 1_400 - port_count)
         if all(is_port_free(base_port + index) for index in range(port_count)):
             return base_port
 

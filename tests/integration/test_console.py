@@ -1,12 +1,16 @@
 """The web console of a running cluster, in headless Chromium."""
 
 import json
+import os
+import shutil
+import signal
 
 import pytest
 from api_client import open_connection, send_request
 from browser import Browser
-from cluster_processes import run_command
+from cluster_processes import run_command, wait_until
 from graph_model import LINK_FIELDS
+from selenium.webdriver.common.keys import Keys
 
 
 @pytest.fixture(scope="module")
@@ -255,12 +259,104 @@ def test_unhealthy_nodes_are_listed_first_among_1000(start_cluster, browser):
     assert browser.read_texts("#node-rows td:first-child") == ["61"]
 
 
-def test_page_asks_for_a_token(start_cluster, browser, tmp_path):
-    authority = tmp_path / "authority"
+def test_answers_of_a_replaced_cluster_are_cleared(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    put_links(cluster, (1, 10, 20, 1))
+    browser.wait_for_text("#change-rows", "added\t1\t10\t20\t1")
+    browser.enter_text("#link-id", "1\n")
+    browser.wait_for_text("#answer", "Link 1 is in the tree")
+    cluster.stop()
+    shutil.rmtree(cluster.directory)
+    cluster.start()
+    update = {"op": "put", **dict(zip(LINK_FIELDS, (2, 10, 20, 77)))}
+    cluster.client.fetch_json("/v1/updates", {"updates": [update]})
+    browser.wait_for_text("#total-cost .value", "77")
+    assert browser.read_texts("#answer") == [""]
+    assert "added\t1\t10\t20\t1" not in browser.read_texts("#change-rows")[0]
+
+
+def test_restore_is_not_shown_as_an_update_rate(start_cluster, browser, tmp_path):
+    source, cluster = start_cluster(1), start_cluster(1)
+    put_links(source, (1, 10, 20, 1))
+    source.run_json_command("backup", tmp_path / "backup")
+    open_console(browser, cluster)
+    browser.wait_for_text("#update-rate .value", "0")
+    version = cluster.run_json_command("restore", tmp_path / "backup")["version"]
+    browser.wait_for_text("#cluster-summary", f"Version {version:,}")
+    assert float(browser.read_texts("#update-rate .maximum")[0].replace(",", "")) < 10
+
+
+def test_values_of_a_paused_node_are_marked_before_the_request_fails(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    with cluster.pause_node(0):
+        wait_until(lambda: browser.read_texts("#health") != ["healthy"], "the health has changed")
+        assert browser.read_texts("#health, #node-summary") == ["unknown", "1 unknown"]
+        browser.wait_for_text("#total-cost.stale", "Total cost")
+    browser.wait_for_text("#health", "healthy")
+
+
+def test_name_that_ends_with_a_no_break_space_is_another_site(start_cluster, browser):
+    cluster = start_cluster(1)
+    rows = [(1, "Bonn", "Köln", 5), (2, "Bonn\N{NO-BREAK SPACE}", "Köln", 7)]
+    updates = [{"op": "put", **dict(zip(LINK_FIELDS, row))} for row in rows]
+    cluster.client.fetch_json("/v1/updates?names=true&literal_names=true", {"updates": updates})
+    open_console(browser, cluster)
+    browser.enter_text("#site-a", rows[1][1])
+    browser.enter_text("#site-b", " Köln \n")
+    browser.wait_for_text("#answer", "The most expensive link")
+    assert "costs 7." in browser.read_texts("#answer")[0]
+
+
+def test_scrolling_by_touch_runs_no_query(start_cluster, browser):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    put_links(cluster, (1, 10, 20, 1))
+    browser.wait_for_text("#change-rows", "added")
+    script = """for (const type of arguments[0]) {
+          const event = new PointerEvent(type, { bubbles: true, pointerType: "touch" });
+          document.querySelector("#change-rows tr").dispatchEvent(event);
+        }
+        return document.getElementById("link-id").value"""
+    assert browser.driver.execute_script(script, ["pointerdown", "pointercancel"]) == ""
+    assert browser.driver.execute_script(script, ["pointerdown", "pointerup"]) == "1"
+
+
+def open_console_with_tokens(start_cluster, browser, authority):
     assert run_command("security", "init", "--dir", authority).returncode == 0
     cluster = start_cluster(1, "--security-dir", str(authority / "hosts/localhost"))
     browser.driver.get(cluster.endpoints[0])
     browser.wait_for_text("dialog[open]", "needs a token")
+    return cluster
+
+
+def test_cancelled_or_revoked_token_is_not_kept_and_values_become_stale(
+    start_cluster, browser, tmp_path
+):
+    authority = tmp_path / "authority"
+    cluster = open_console_with_tokens(start_cluster, browser, authority)
+    token = (authority / "read.token").read_text().strip()
+    browser.enter_text("#token", token + Keys.ESCAPE)
+    token_input = browser.driver.find_element("id", "token")
+    wait_until(lambda: token_input.get_property("value") == "", "the dialog has closed")
+    assert browser.driver.execute_script("return sessionStorage.length") == 0
+    browser.wait_for_text("dialog[open]", "needs a token")
+    browser.enter_text("#token", token + "\n")
+    browser.wait_for_text("#health", "healthy")
+
+    (authority / "read.token").unlink()
+    assert run_command("security", "init", "--dir", authority).returncode == 0
+    os.kill(cluster.nodes[0]["pid"], signal.SIGHUP)
+    browser.wait_for_text("dialog[open]", "refused this token")
+    browser.wait_for_text("#health", "unknown")
+    browser.wait_for_text("#total-cost.stale", "Total cost")
+    assert browser.driver.execute_script("return sessionStorage.length") == 0
+
+
+def test_page_asks_for_a_token(start_cluster, browser, tmp_path):
+    authority = tmp_path / "authority"
+    cluster = open_console_with_tokens(start_cluster, browser, authority)
     browser.enter_text("#token", "wrong\n")
     browser.wait_for_text("dialog[open]", "refused this token")
     assert browser.driver.find_element("id", "token").get_property("value") == ""

@@ -4,18 +4,32 @@ import { getElement } from "./dom.js";
 const TIMEOUT_MS = 10000;
 const TOKEN_KEY = "spantree-token";
 
+let clusterId = null;
+
 export function sleep(durationMs) {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
 
 async function askForToken(wasRefused) {
   const dialog = getElement("token-dialog");
-  getElement("token-error").textContent = wasRefused ? "The node refused this token." : "";
+  sessionStorage.removeItem(TOKEN_KEY);
+  if (wasRefused) getElement("token-error").textContent = "The node refused this token.";
   if (!dialog.open) dialog.showModal();
   await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
-  const input = getElement("token");
-  if (input.validity.valid) sessionStorage.setItem(TOKEN_KEY, input.value.trim());
-  input.value = "";
+  getElement("token").value = "";
+}
+
+// Escape closes the dialog without this event.
+getElement("token").form.addEventListener("submit", () => {
+  sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
+  getElement("token-error").textContent = "";
+});
+
+// Nothing on the page holds for another cluster, whose response is therefore never used.
+async function reloadIfClusterChanged(response) {
+  const responseId = response.headers.get("Spantree-Cluster-Id");
+  clusterId = clusterId || responseId;
+  if (responseId && responseId !== clusterId) await new Promise(() => location.reload());
 }
 
 // `createSignal` is called for each attempt, so that a timeout excludes the token dialog.
@@ -29,6 +43,7 @@ async function sendRequest(path, parameters, createSignal, body) {
       cache: "no-store",
       signal: createSignal(),
     }).catch(() => Promise.reject(new Error("the node does not respond")));
+    await reloadIfClusterChanged(response);
     if (response.ok) return response;
     const { error } = await response.json().catch(() => ({}));
     if (!error) throw new Error(`a proxy returned HTTP status ${response.status}`);

@@ -15,6 +15,7 @@ let changeCount = 0;
 let rows = [];
 let renderedRows = rows;
 let isPaused = false;
+let pressedLink = null;
 
 // A link that is both removed and added gets one row.
 function convertToRows({ version, removed, added }) {
@@ -35,8 +36,7 @@ function createChangeRow({ version, kind, link, note }) {
   }
   const badge = createBadge(kind, TONES[kind]);
   const row = createRow([formatDecimal(version), badge, ...getLinkCells(link)]);
-  // A click would be lost if the table were redrawn before the button is released.
-  row.addEventListener("pointerdown", () => queryLink(link));
+  row.addEventListener("pointerdown", () => pressedLink = link);
   return row;
 }
 
@@ -72,8 +72,7 @@ function skipToVersion(version) {
 async function readNewChanges() {
   const { version } = await fetchJson("v1/tree");
   if (feedVersion === null) feedVersion = version;
-  if (feedVersion > version) skipToVersion(version); // Another cluster has this address now.
-  if (feedVersion === version) return;
+  if (feedVersion >= version) return;
   // A repriced or moved link counts twice in max_links.
   const parameters = { from_version: feedVersion, names: true, max_links: 2 * MAX_ROW_COUNT };
   try {
@@ -94,6 +93,13 @@ export async function refreshChanges() {
     `${formatCount(changeCount, "change")} so far. Click a row to query it.`;
   return changeCount;
 }
+
+// A click would be lost if the table were redrawn before the button is released. Scrolling by
+// touch ends with pointercancel.
+document.addEventListener("pointerdown", () => pressedLink = null, { capture: true });
+getElement("change-rows").addEventListener("pointerup", () => {
+  if (pressedLink) queryLink(pressedLink);
+});
 
 getElement("pause").addEventListener("click", ({ target }) => {
   isPaused = !isPaused;

@@ -6,6 +6,8 @@ import { formatCount, formatDecimal, getElement } from "./dom.js";
 import { markNodesUnknown, renderNodes } from "./nodes.js";
 
 const POLL_INTERVAL_MS = 1000;
+// While a poll waits longer, for the node or for a token, its values are shown as stale.
+const MAX_FRESH_POLL_MS = 2000;
 // Bounds the log leader's work: the services of 1,000 nodes are read every 5 s.
 const NODE_POLL_INTERVAL_MS_PER_SERVICE = 5;
 
@@ -29,6 +31,7 @@ const measureUpdateRate = createRateMeter();
 const measureEpochRate = createRateMeter();
 const measureChangeRate = createRateMeter();
 let nextNodePollTime = 0;
+let previousVersion = 0;
 
 function setHealth(textContent, tone) {
   Object.assign(getElement("health"), { textContent, className: `badge ${tone}` });
@@ -46,21 +49,29 @@ function refreshNodes(status) {
   renderNodes(status);
 }
 
+// `error` is absent if the poll is still pending.
+function markStatusStale(error) {
+  if (error) setHealth(error.code ? "unavailable" : "unreachable", "bad");
+  else setHealth("unknown", "warning");
+  markNodesUnknown();
+  nextNodePollTime = 0;
+  updateChart.markStale();
+  lagChart.markStale();
+}
+
 async function refreshStatus() {
   const detail = performance.now() >= nextNodePollTime ? "standard" : "node";
-  const status = await fetchJson("v1/status", { detail }).catch((error) => {
-    setHealth(error.code ? "unavailable" : "unreachable", "bad");
-    markNodesUnknown();
-    nextNodePollTime = 0;
-    throw error;
-  });
+  const status = await fetchJson("v1/status", { detail });
   if (status.healthy) setHealth("healthy", "good");
   else if (status.available) setHealth("degraded", "warning");
   else setHealth("unavailable", "bad");
   getElement("cluster-summary").textContent =
     `Version ${formatDecimal(status.visible_version)} · served by node ${status.node}`;
 
-  const updateRate = measureUpdateRate(status.version);
+  // A restore jumps from version 0 to its base version, so 0 is no baseline for a later version.
+  const growthRate = measureUpdateRate(status.version);
+  const updateRate = previousVersion === 0 && status.version > 0 ? NaN : growthRate;
+  previousVersion = status.version;
   const lag = status.version - status.visible_version;
   const duration = updateRate > 0 ? `, about ${Math.round(1000 * lag / updateRate)} ms` : "";
   lagChart.addSample(lag, `updates not yet visible${duration}`);
@@ -74,19 +85,24 @@ async function refreshChangeRate() {
   if (rate >= 0) changeChart.addSample(rate, "links added or removed; a reprice is both");
 }
 
-async function pollForever(refresh, bannerId, subject, charts) {
+async function pollForever(refresh, bannerId, subject, markStale) {
   for (;;) {
+    const timer = setTimeout(() => {
+      getElement(bannerId).textContent = `Waiting for ${subject}. The values are outdated.`;
+      markStale();
+    }, MAX_FRESH_POLL_MS);
     try {
       await refresh();
       getElement(bannerId).textContent = "";
     } catch (error) {
       getElement(bannerId).textContent = `Cannot read ${subject}: ${error.message}. Retrying.`;
-      for (const chart of charts) chart.markStale();
+      markStale(error);
     }
+    clearTimeout(timer);
     await sleep(POLL_INTERVAL_MS);
   }
 }
 
-pollForever(refreshTree, "tree-error", "the tree", [costChart]);
-pollForever(refreshStatus, "status-error", "the cluster's status", [updateChart, lagChart]);
-pollForever(refreshChangeRate, "change-error", "the changes", [changeChart]);
+pollForever(refreshTree, "tree-error", "the tree", () => costChart.markStale());
+pollForever(refreshStatus, "status-error", "the cluster's status", markStatusStale);
+pollForever(refreshChangeRate, "change-error", "the changes", () => changeChart.markStale());

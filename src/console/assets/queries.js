@@ -20,7 +20,9 @@ function getLinkId() {
 }
 
 function getSites() {
-  const [site_a, site_b] = ["site-a", "site-b"].map((id) => getElement(id).value.trim());
+  // trim() would also remove characters that a name can end with, such as U+00A0.
+  const getText = (id) => getElement(id).value.replace(/^[ \t]+|[ \t]+$/g, "");
+  const [site_a, site_b] = ["site-a", "site-b"].map(getText);
   if (site_a && site_b) return { site_a, site_b };
   throw new Error("Enter two sites, each as a name or an unsigned integer id.");
 }
