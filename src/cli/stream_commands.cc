@@ -14,6 +14,7 @@ struct ExportFlags {
   std::string sites_path;
   std::string column_mapping;
   std::string encoding;
+  bool drops_leading_zeros = false;
   bool prints_site_ids = false;
 };
 
@@ -25,11 +26,12 @@ class TreeFormatter {
     if (!flags.format.empty() && (flags.format == "geojson") == flags.sites_path.empty()) {
       throw InputError("--format geojson needs --sites FILE, and no other format accepts it");
     }
+    if (flags.format == "csv" && is_json) throw InputError("--format csv excludes --json");
     text_ = is_json_ ? R"({"links":[)" : kGraphCsvHeader;
     if (flags.sites_path.empty()) return;
     try {
       geojson_writer_.emplace(InputFile(flags.sites_path).stream(), flags.column_mapping,
-                              flags.encoding);
+                              flags.encoding, flags.drops_leading_zeros);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", flags.sites_path, error.what()));
     }
@@ -48,7 +50,7 @@ class TreeFormatter {
       }
       if (!names.lines().empty()) text_ = InsertSiteNames(text_, names);
     } else {
-      AppendNamedCsvRows(links, names, text_);
+      csv_writer_.AppendRows(links, names, text_);
     }
     link_count_ += links.size();
     return std::exchange(text_, {});
@@ -68,6 +70,7 @@ class TreeFormatter {
 
  private:
   bool is_json_;
+  GraphCsvWriter csv_writer_;
   std::optional<GeoJsonWriter> geojson_writer_;
   std::string text_;  // The header is not printed until the export has started.
   uint64_t link_count_ = 0;
@@ -148,6 +151,10 @@ void AddExportCommand(CLI::App& app) {
       ->type_name("FIELD=TITLE,...")
       ->needs("--sites");
   command.add_option("--encoding", flags->encoding, "The encoding of the sites file")
+      ->needs("--sites");
+  command
+      .add_flag("--no-site-names", flags->drops_leading_zeros,
+                "Read 007 in the sites file as the id 7, as import does with this flag")
       ->needs("--sites");
   command.add_flag("--site-ids", flags->prints_site_ids, kSiteIdsDescription);
 }

@@ -279,6 +279,22 @@ bool CsvHeader::IsRow(CsvRecord record) const {
          !std::ranges::equal(record.subspan(1), std::span(titles_).subspan(1));
 }
 
+// psql ends a table with "(3 rows)", and sqlcmd with "(3 rows affected)".
+bool CsvHeader::ConsumeFooter(const CsvTokenizer& tokenizer, uint64_t row_count) {
+  std::string_view text = tokenizer.fields()[0];
+  if (tokenizer.fields().size() > 1 || !text.starts_with('(')) return false;
+  text.remove_prefix(1);
+  uint64_t expected_count = 0;
+  if (!ConsumeDigits(text, expected_count) || !text.starts_with(" row") || !text.ends_with(')'))
+    return false;
+  const uint64_t actual_count = row_count - std::exchange(row_count_at_footer_, row_count);
+  if (actual_count == expected_count) return true;
+  throw InputError(
+      fmt::format("line {}: the footer counts {} rows, but the table has {}; export it again, or "
+                  "remove the footer",
+                  tokenizer.line_number(), expected_count, actual_count));
+}
+
 bool CsvHeader::IsFieldColumn(size_t column_index) const {
   return std::ranges::count(column_indices_, column_index) > 0;
 }

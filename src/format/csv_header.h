@@ -39,6 +39,8 @@ class CsvHeader {
 
   // False for a blank line, a repetition of the header, and the horizontal rule of a text table.
   bool IsRow(CsvRecord record) const;
+  // True if the last record is a footer that counts rows. `row_count` is that of the input so far.
+  bool ConsumeFooter(const CsvTokenizer& tokenizer, uint64_t row_count);
 
   bool HasField(size_t field) const { return column_indices_[field] != kNoColumn; }
   size_t column_count() const { return titles_.size(); }
@@ -67,6 +69,7 @@ class CsvHeader {
   std::vector<std::string> titles_;
   std::vector<size_t> column_indices_;
   uint64_t line_number_ = 0;
+  uint64_t row_count_at_footer_ = 0;
 };
 
 }  // namespace spantree

@@ -85,31 +85,6 @@ std::optional<NumberParts> SplitNumber(std::string_view text) {
   return HasOnlyDigits(text.substr(MeasureSign(text))) ? std::optional(parts) : std::nullopt;
 }
 
-// Replaces the minus sign, apostrophe and spaces of typesetting by ASCII, and removes directional
-// marks. FoldLookAlikes is unsuitable, because it would read a superscript as a digit.
-std::string ReplaceTypography(std::string_view text) {
-  constexpr auto kReplacements =
-      std::to_array<std::pair<std::string_view, std::string_view>>({{"\u00a0", " "},
-                                                                    {"\u202f", " "},
-                                                                    {"\u2009", " "},
-                                                                    {"\u2007", " "},
-                                                                    {"\u2212", "-"},
-                                                                    {"\u2019", "'"},
-                                                                    {"\u200e", ""},
-                                                                    {"\u200f", ""},
-                                                                    {"\ufeff", ""}});
-  std::string result;
-  while (!text.empty()) {
-    const auto is_next = [&](const auto& entry) { return text.starts_with(entry.first); };
-    const auto entry = IsAscii(text.substr(0, 1)) ? kReplacements.end()
-                                                  : std::ranges::find_if(kReplacements, is_next);
-    result += entry == kReplacements.end() ? text.substr(0, 1) : entry->second;
-    text.remove_prefix(entry == kReplacements.end() ? 1 : entry->first.size());
-  }
-  result.erase(result.find_last_not_of(' ') + 1);
-  return result.erase(0, result.find_first_not_of(' '));
-}
-
 // Returns the digits of a number without sign or thousands separator, if it is an integer.
 std::optional<std::string> ExpandInteger(const NumberParts& parts) {
   uint8_t exponent = 0;
@@ -157,6 +132,38 @@ bool MayBeFormattedInteger(std::string_view text) {
   const std::optional<NumberParts> parts = SplitNumber(text);
   return parts && parts->sign != "-" && !MayBeIpAddress(text) &&
          (parts->is_ambiguous || ExpandInteger(*parts) || parts->exponent.find('+') != text.npos);
+}
+
+std::string_view RemoveLeadingZeros(std::string_view text) {
+  const std::string_view digits = text.substr(0, text.size() - (text.ends_with(".0") ? 2 : 0));
+  if (!text.starts_with('0') || !HasOnlyDigits(digits)) return text;
+  const std::string_view integer =
+      digits.substr(std::min(digits.find_first_not_of('0'), digits.size() - 1));
+  // With more digits, a floating-point value may have been rounded.
+  return digits.size() == text.size() || integer.size() <= 15 ? integer : text;
+}
+
+std::string ReplaceTypography(std::string_view text) {
+  constexpr auto kReplacements =
+      std::to_array<std::pair<std::string_view, std::string_view>>({{"\u00a0", " "},
+                                                                    {"\u202f", " "},
+                                                                    {"\u2009", " "},
+                                                                    {"\u2007", " "},
+                                                                    {"\u2212", "-"},
+                                                                    {"\u2019", "'"},
+                                                                    {"\u200e", ""},
+                                                                    {"\u200f", ""},
+                                                                    {"\ufeff", ""}});
+  std::string result;
+  while (!text.empty()) {
+    const auto is_next = [&](const auto& entry) { return text.starts_with(entry.first); };
+    const auto entry = IsAscii(text.substr(0, 1)) ? kReplacements.end()
+                                                  : std::ranges::find_if(kReplacements, is_next);
+    result += entry == kReplacements.end() ? text.substr(0, 1) : entry->second;
+    text.remove_prefix(entry == kReplacements.end() ? 1 : entry->first.size());
+  }
+  result.erase(result.find_last_not_of(' ') + 1);
+  return result.erase(0, result.find_first_not_of(' '));
 }
 
 std::string RoundCost(std::string_view text) {

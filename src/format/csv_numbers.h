@@ -19,6 +19,13 @@ DecimalSeparator ParseDecimalSeparator(std::string_view text);
 // True if `text` is a non-negative integer in some locale, as "12.0", "1,234" and "1e5" are.
 bool MayBeFormattedInteger(std::string_view text);
 
+// Returns "7" for "007" and for "007.0", and any text but such an integer unchanged.
+std::string_view RemoveLeadingZeros(std::string_view text);
+
+// Replaces the minus sign, apostrophe and spaces of typesetting by ASCII, and removes directional
+// marks. FoldLookAlikes is unsuitable, because it would read a superscript as a digit.
+std::string ReplaceTypography(std::string_view text);
+
 // Rounds a cost in the notation of Cost::Parse to 17 significant digits, half to even. Returns any
 // other text unchanged, as well as a cost that needs no rounding.
 std::string RoundCost(std::string_view text);

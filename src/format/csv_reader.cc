@@ -5,7 +5,6 @@
 #include "format/csv_writer.h"
 #include "format/site_fields.h"
 #include "graph/check.h"
-#include "graph/decimal_digits.h"
 #include "graph/parallel_for.h"
 
 namespace spantree {
@@ -19,6 +18,10 @@ constexpr auto kUpdateFields = std::to_array<CsvField>({{"op", {"operation", "ac
                                                         {"site_a", {"source", "from"}},
                                                         {"site_b", {"target", "to"}},
                                                         {"cost", {"weight"}}});
+
+bool IsPlainId(std::string_view text) {
+  return HasOnlyDigits(text) && (text[0] != '0' || text.size() == 1);
+}
 
 // An unquoted comma in a cost passes the check of the field count if the last column is empty.
 void CheckCostIsNotSplit(const CsvHeader& header, CsvRecord record) {
@@ -58,6 +61,9 @@ CsvReader::CsvReader(std::string_view text, CsvOptions options)
 
 void CsvReader::CheckHeader() {
   line_number_ = tokenizer_.line_number();
+  has_export_header_ =
+      header_.column_count() == 4 &&
+      tokenizer_.record_text().starts_with(kGraphCsvHeader.substr(0, kGraphCsvHeader.size() - 1));
   if (HasField(kOpField) || !options_.first_link_id) header_.RequireField(kLinkIdField);
   // A file of deletes or reprices needs no site columns.
   if (!HasField(kOpField)) {
@@ -98,7 +104,7 @@ bool CsvReader::ReadRow(Update& update) {
   while (!allows_plain_rows_ || !ConsumePlainRow(ParsePlainCsvRow(tokenizer_.GetUnreadText(),
                                                                   GetPlainDialect(), update))) {
     if (!tokenizer_.ReadRecord()) return false;
-    if (!header_.IsRow(tokenizer_.fields()) || ConsumeRowCountFooter()) continue;
+    if (!header_.IsRow(tokenizer_.fields()) || header_.ConsumeFooter(tokenizer_, row_count_)) continue;
     line_number_ = tokenizer_.line_number();
     ++row_count_;
     try {
@@ -113,22 +119,6 @@ bool CsvReader::ReadRow(Update& update) {
     has_read_cost_ |= update.operation != Operation::kDelete;
   }
   return true;
-}
-
-// psql ends a table with "(3 rows)", and sqlcmd with "(3 rows affected)".
-bool CsvReader::ConsumeRowCountFooter() {
-  std::string_view text = tokenizer_.fields()[0];
-  if (tokenizer_.fields().size() > 1 || !text.starts_with('(')) return false;
-  text.remove_prefix(1);
-  uint64_t expected_count = 0;
-  if (!ConsumeDigits(text, expected_count) || !text.starts_with(" row") || !text.ends_with(')'))
-    return false;
-  const uint64_t actual_count = row_count_ - std::exchange(row_count_at_footer_, row_count_);
-  if (actual_count == expected_count) return true;
-  throw InputError(
-      fmt::format("line {}: the footer counts {} rows, but the table has {}; export it again, or "
-                  "remove the footer",
-                  tokenizer_.line_number(), expected_count, actual_count));
 }
 
 // The field parsers also serve JSON, to which these options do not apply.
@@ -234,9 +224,7 @@ Update CsvReader::ParseRow() {
   }
   if (HasField(kCostField)) fields[kCostField] = NormalizeCost(fields[kCostField]);
   fields[kLinkIdField] = NormalizeId(kLinkIdField, fields[kLinkIdField]);
-  // Among ids, a word is a damaged value and not a name.
-  if (options_.detects_site_names && !has_read_put_ && ResemblesSiteName(fields[kSiteAField]) &&
-      ResemblesSiteName(fields[kSiteBField])) {
+  if (options_.detects_site_names && ShowsSiteNames(fields[kSiteAField], fields[kSiteBField])) {
     options_.detects_site_names = false;
     allows_plain_rows_ = false;
   }
@@ -259,25 +247,46 @@ Update CsvReader::ParseRow() {
   return update;
 }
 
-// For a site that is not in plain digits, in an input that was detected to have ids.
+// Among ids, a word is a damaged value and not a name, unless the row shows otherwise.
+bool CsvReader::ShowsSiteNames(std::string_view site_a, std::string_view site_b) const {
+  if (options_.refuses_site_names || (IsPlainId(site_a) && IsPlainId(site_b))) return false;
+  if (!has_read_put_ && ResemblesSiteName(site_a) && ResemblesSiteName(site_b)) return true;
+  // The marker of GraphCsvWriter. Other programs also quote a number that has a comma.
+  const bool is_marked = has_export_header_ && tokenizer_.fields().size() == 4 &&
+                         !tokenizer_.IsQuoted(0) && tokenizer_.IsQuoted(1) &&
+                         tokenizer_.IsQuoted(2);
+  return std::ranges::any_of(std::array{site_a, site_b}, [&](std::string_view site) {
+    if (site.empty() || TryParseSiteId(site)) return false;
+    if (is_marked && (ResemblesSiteName(site) || site.find(',') == site.npos)) return true;
+    return options_.site_names->IsStoredName(RemoveFormulaGuard(site)) &&
+           !IsMissingValueMarker(site) && !number_format_.ParseFormattedId(site);
+  });
+}
+
+// For a site that is a number but no plain id, in an input that has not shown names.
 void CsvReader::CheckSiteIsNoName(UpdateField field, std::string_view text) const {
-  if (HasOnlyDigits(text)) {
-    throw InputError(fmt::format(
-        "{} {} has a leading zero; pass --site-names to keep it, or --no-site-names to drop it",
-        kUpdateFieldNames[field], QuoteValue(text)));
+  if (text[0] == '0' && HasOnlyDigits(text)) {
+    throw InputError(
+        fmt::format("{} {} has a leading zero; pass --site-names to keep it, or --no-site-names to "
+                    "drop it (HTTP: names=true or names=false)",
+                    kUpdateFieldNames[field], QuoteValue(text)));
   }
   if (options_.site_names->IsStoredName(text)) {
     throw InputError(
-        fmt::format("{} {} is both an id and a stored name; pass --site-names or --no-site-names",
+        fmt::format("{} {} is both an id and a stored name; pass --site-names or --no-site-names "
+                    "(HTTP: names=true or names=false)",
                     kUpdateFieldNames[field], QuoteValue(text)));
   }
 }
 
 std::string_view CsvReader::NormalizeId(UpdateField field, std::string_view text) {
-  if (text.size() <= 1 || (text[0] != '0' && HasOnlyDigits(text))) return text;
+  if (text.size() <= 1 || IsPlainId(text)) return text;
   const std::optional<uint64_t> id = number_format_.ParseFormattedId(text);
-  if (options_.detects_site_names && field != kLinkIdField && (id || text[0] == '0'))
-    CheckSiteIsNoName(field, text);
+  if (options_.detects_site_names && field != kLinkIdField) {
+    if (id || HasOnlyDigits(text)) CheckSiteIsNoName(field, text);
+  } else if (!id) {
+    return RemoveLeadingZeros(text);
+  }
   if (!id) return text;
   return normalized_fields_[field] = fmt::to_string(*id);
 }

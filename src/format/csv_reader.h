@@ -24,13 +24,14 @@ struct CsvOptions {
   std::optional<LinkId> first_link_id;
   // If set, sites may be names, which are added to this collector.
   SiteNameCollector* site_names = nullptr;
-  // If true, that holds only if both sites of the first put resemble names.
+  // If true, that holds only from the row on that shows it. Before it, a name is refused.
   bool detects_site_names = false;
   std::string encoding;  // As in CsvTokenizer.
   // The cost of every put, for an input without a cost column.
   std::optional<Cost> constant_cost;
   bool rounds_costs = false;
   bool ignores_extra_columns = false;  // Disables the checks of ExtraColumns.
+  bool refuses_site_names = false;     // With detects_site_names: no row shows names.
 };
 
 struct RowSummary {
@@ -72,8 +73,8 @@ class CsvReader {
   bool ReadRow(Update& update);
   PlainCsvDialect GetPlainDialect() const;
   bool ConsumePlainRow(size_t length);
-  bool ConsumeRowCountFooter();
   Update ParseRow();
+  bool ShowsSiteNames(std::string_view site_a, std::string_view site_b) const;
   void CheckSiteIsNoName(UpdateField field, std::string_view text) const;
   std::string_view NormalizeId(UpdateField field, std::string_view text);
   std::string_view NormalizeCost(std::string_view text);
@@ -86,11 +87,11 @@ class CsvReader {
   CsvNumberFormat number_format_{options_.decimal_separator, tokenizer_.delimiter(),
                                  std::bind_front(&CsvReader::ScanNextCosts, this)};
   std::optional<ExtraColumns> extra_columns_;
+  bool has_export_header_ = false;
   bool allows_plain_rows_ = false;
   bool has_read_put_ = false;
   bool has_read_cost_ = false;
   uint64_t row_count_ = 0;
-  uint64_t row_count_at_footer_ = 0;
   uint64_t line_number_ = 0;
   std::array<std::string, kUpdateFieldNames.size()> normalized_fields_;
 };

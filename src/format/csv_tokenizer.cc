@@ -119,6 +119,14 @@ bool CsvTokenizer::ReadRecord() {
   return true;
 }
 
+bool CsvTokenizer::IsQuoted(size_t field_index) const {
+  const char* const start = fields_[field_index].data();
+  const std::less<> is_before;
+  // Only a field with escaped quotes is outside the record.
+  if (is_before(start, record_text_.begin()) || is_before(record_text_.end(), start)) return true;
+  return start != record_text_.begin() && start[-1] == '"';
+}
+
 void CsvTokenizer::UnreadRecord() {
   unread_ = {record_text_.data(), record_text_.size() + unread_.size()};
   next_line_number_ = line_number_;

@@ -51,6 +51,8 @@ class CsvTokenizer {
   char delimiter() const { return delimiter_; }
   // Valid until the next call of a non-const method.
   std::span<const std::string_view> fields() const { return fields_; }
+  // True if the field with this index was in quotes, without spaces after the opening one.
+  bool IsQuoted(size_t field_index) const;
   std::string_view record_text() const { return record_text_; }
   // The line on which the last record starts.
   uint64_t line_number() const { return line_number_; }

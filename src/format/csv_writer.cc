@@ -1,5 +1,6 @@
 #include "format/csv_writer.h"
 
+#include "format/site_fields.h"
 #include "format/text_builder.h"
 #include "graph/site_names.h"
 
@@ -11,13 +12,22 @@ bool ResemblesFormula(std::string_view name) {
   return index != name.npos && std::string_view("=+-@").find(name[index]) != name.npos;
 }
 
-void AppendSite(SiteId id, std::string_view name, std::string& output) {
-  if (name.empty()) return AppendText(output, id);
-  const std::string_view quote = name.find_first_of("\",;|") == name.npos ? "" : "\"";
-  output += quote;
+void AppendSite(SiteId id, std::string_view name, bool forces_quotes, std::string& output) {
+  const bool is_quoted = forces_quotes || name.find_first_of("\",;|") != name.npos;
+  if (is_quoted) output += '"';
+  if (name.empty()) AppendText(output, id);
   if (ResemblesFormula(name)) output += '\'';
   for (const char character : name) output.append(character == '"' ? 2 : 1, character);
-  output += quote;
+  if (is_quoted) output += '"';
+}
+
+void AppendNamedRow(const Link& link, const SiteNameTable& names, bool forces_quotes,
+                    std::string& output) {
+  AppendText(output, link.id);
+  for (const SiteId site : {link.site_a, link.site_b}) {
+    AppendSite(site, names.FindName(site), forces_quotes, output += ',');
+  }
+  AppendText(output, ",", link.cost, "\n");
 }
 
 }  // namespace
@@ -44,17 +54,25 @@ void AppendUpdatesCsvRows(std::span<const Update> updates, std::string& output) 
 void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
                         std::string& output) {
   if (names.lines().empty()) return AppendGraphCsvRows(links, output);
-  for (const Link& link : links) {
-    AppendText(output, link.id);
-    for (const SiteId site : {link.site_a, link.site_b}) {
-      AppendSite(site, names.FindName(site), output += ',');
-    }
-    AppendText(output, ",", link.cost, "\n");
-  }
+  for (const Link& link : links) AppendNamedRow(link, names, /*forces_quotes=*/false, output);
 }
 
 std::string_view RemoveFormulaGuard(std::string_view field) {
   return field.substr(field.starts_with('\'') && ResemblesFormula(field) ? 1 : 0);
+}
+
+void GraphCsvWriter::AppendRows(std::span<const Link> links, const SiteNameTable& names,
+                                std::string& output) {
+  for (; !links.empty() && !has_shown_names_ && !names.lines().empty(); links = links.subspan(1)) {
+    const std::string_view name_a = names.FindName(links[0].site_a);
+    const std::string_view name_b = names.FindName(links[0].site_b);
+    const bool is_detected =
+        !std::exchange(has_rows_, true) && ResemblesSiteName(name_a) && ResemblesSiteName(name_b);
+    has_shown_names_ = !name_a.empty() || !name_b.empty();
+    AppendNamedRow(links[0], names, /*forces_quotes=*/has_shown_names_ && !is_detected, output);
+  }
+  has_rows_ |= !links.empty();
+  AppendNamedCsvRows(links, names, output);
 }
 
 }  // namespace spantree

@@ -24,4 +24,16 @@ void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
                         std::string& output);
 std::string_view RemoveFormulaGuard(std::string_view field);
 
+// Writes the rows of one graph.csv, part by part, so that a CsvReader needs no option for them.
+// Unless the first row shows that sites are names, the first row with a name has both sites in
+// quotes.
+class GraphCsvWriter {
+ public:
+  void AppendRows(std::span<const Link> links, const SiteNameTable& names, std::string& output);
+
+ private:
+  bool has_rows_ = false;
+  bool has_shown_names_ = false;
+};
+
 }  // namespace spantree

@@ -21,8 +21,9 @@ std::string DescribeIdRemedy(std::string_view field_name, std::string_view text,
     return "; write it without a fraction or thousands separators";
   if (IsMissingValueMarker(text))
     return ", but a missing-value marker; fill in the value or remove the row";
-  if (const auto character = FindInvisibleCharacter(text); character && IsUtf8(text)) {
-    return fmt::format("; remove the character {}", *character);
+  if (text.size() <= kMaxSiteNameBytes && IsUtf8(text)) {
+    if (const auto character = FindInvisibleCharacter(text))
+      return fmt::format("; remove the character {}", *character);
   }
   if ((field_name == "site_a" || field_name == "site_b") && ResemblesSiteName(text)) {
     return "; if it is a name, pass --site-names (HTTP: names=true)";

@@ -24,7 +24,8 @@ constexpr auto kSiteFields = std::to_array<CsvField>({{"site_id", {"id", "nodeid
 
 // No valid value has a thousands separator, so a comma is the decimal separator.
 double ParseDegrees(std::string_view field_name, std::string_view text, int limit) {
-  std::string number(text.substr(text.starts_with('+') ? 1 : 0));
+  std::string number = ReplaceTypography(text);
+  if (number.starts_with('+') && !number.starts_with("+-")) number.erase(0, 1);
   std::ranges::replace(number, ',', '.');
   double degrees = NAN;
   const char* const end = number.data() + number.size();
@@ -38,17 +39,18 @@ double ParseDegrees(std::string_view field_name, std::string_view text, int limi
 }  // namespace
 
 GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, const std::string& column_mapping,
-                             std::string_view encoding) {
+                             std::string_view encoding, bool drops_leading_zeros)
+    : drops_leading_zeros_(drops_leading_zeros) {
   CsvTokenizer tokenizer(sites_input, encoding);
-  const CsvHeader header(tokenizer, kSiteFields, {column_mapping});
+  CsvHeader header(tokenizer, kSiteFields, {column_mapping});
   if (!header.HasField(kNameField)) header.RequireField(kSiteIdField);
   header.RequireField(kLongitudeField);
   header.RequireField(kLatitudeField);
   while (tokenizer.ReadRecord()) {
-    if (!header.IsRow(tokenizer.fields())) continue;
+    if (!header.IsRow(tokenizer.fields()) || header.ConsumeFooter(tokenizer, sites_.size())) continue;
     try {
       header.CheckFieldCount(tokenizer, /*allows_fewer=*/false);
-      AddSite(header, tokenizer.fields());
+      AddSite(header, tokenizer);
     } catch (const InputError& error) {
       throw InputError(
           fmt::format("line {}: {}", tokenizer.line_number(), header.AppendColumn(error.what())));
@@ -56,35 +58,55 @@ GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, const std::string& colum
   }
 }
 
+// Returns the sites that `import` may have stored for `text`, the most likely first.
+std::vector<SiteId> GeoJsonWriter::ListMeanings(std::string_view text) const {
+  if (drops_leading_zeros_) text = RemoveLeadingZeros(text);
+  if (const std::optional<SiteId> id = TryParseSiteId(text)) return {*id};
+  if (text.empty()) return {};
+  std::vector<SiteId> ids;
+  if (const std::optional<uint64_t> id = number_format_.ParseFormattedId(text))
+    ids.emplace_back(*id);
+  ids.push_back(HashSiteName(text));
+  if (const std::string composed_name = ConvertToNfc(text); composed_name != text)
+    ids.push_back(HashSiteName(composed_name));
+  return ids;
+}
+
 // A site is found by its id and by its name, because the graph may use either.
-void GeoJsonWriter::AddSite(const CsvHeader& header, CsvRecord record) {
-  const Site site{ParseDegrees("longitude", header.GetValue(record, kLongitudeField), 180),
-                  ParseDegrees("latitude", header.GetValue(record, kLatitudeField), 90),
-                  std::string(RemoveFormulaGuard(header.GetValue(record, kNameField)))};
-  CheckUtf8("name", site.name);
+void GeoJsonWriter::AddSite(const CsvHeader& header, const CsvTokenizer& tokenizer) {
+  const CsvRecord record = tokenizer.fields();
+  const size_t index = sites_.size();
+  sites_.push_back({ParseDegrees("longitude", header.GetValue(record, kLongitudeField), 180),
+                    ParseDegrees("latitude", header.GetValue(record, kLatitudeField), 90),
+                    std::string(RemoveFormulaGuard(header.GetValue(record, kNameField))),
+                    tokenizer.line_number()});
+  CheckUtf8("name", sites_[index].name);
   const SiteField key_field = header.HasField(kSiteIdField) ? kSiteIdField : kNameField;
   const std::string_view key_name = kSiteFields[key_field].name;
   const std::string_view key = RemoveFormulaGuard(header.GetValue(record, key_field));
-  const bool is_name = key_field == kNameField ? !TryParseSiteId(key) : ResemblesSiteName(key);
-  if (is_name) CheckSiteName(key_name, key);
-  const SiteId id = is_name ? HashSiteName(key) : SiteId(ParseUnsigned(key_name, key));
-  if (!sites_.emplace(id, site).second) {
+  if (!TryParseSiteId(key)) CheckSiteName(key_name, key);
+  for (const SiteId id : ListMeanings(key)) {
+    if (std::exchange(row_indices_[id].by_key, index) == RowIndices::kNone) continue;
     throw InputError(fmt::format("{} {} appears twice", key_name, QuoteValue(key)));
   }
-  const auto add_name = [&](std::string_view name) {
-    if (name.empty() || HashSiteName(name) == id) return;
-    const auto [position, is_new] = sites_.emplace(HashSiteName(name), site);
-    position->second.is_ambiguous = !is_new;
-  };
-  add_name(site.name);
-  const std::string_view name = is_name ? key : site.name;
-  const std::string composed_name = ConvertToNfc(name);
-  if (composed_name != name && composed_name != site.name) add_name(composed_name);
+  for (const SiteId id : ListMeanings(sites_[index].name)) {
+    RowIndices& rows = row_indices_[id];
+    rows.has_repeated_name = rows.by_name != RowIndices::kNone;
+    // A row that has the site in both columns takes precedence.
+    if (!rows.has_repeated_name || rows.by_key == index) rows.by_name = index;
+  }
 }
 
 const GeoJsonWriter::Site* GeoJsonWriter::FindSite(SiteId id) const {
-  const auto position = sites_.find(id);
-  return position == sites_.end() || position->second.is_ambiguous ? nullptr : &position->second;
+  const auto position = row_indices_.find(id);
+  if (position == row_indices_.end()) return nullptr;
+  const auto [by_key, by_name, has_repeated_name] = position->second;
+  if (by_key == RowIndices::kNone) return has_repeated_name ? nullptr : &sites_[by_name];
+  if (by_name == RowIndices::kNone || by_name == by_key) return &sites_[by_key];
+  throw InputError(fmt::format(
+      "the sites file has site {} as the site_id on line {} and as the name on line {}; pass "
+      "--columns name= if the graph uses that site_id, or --columns site_id= if it uses the name",
+      QuoteValue(sites_[by_name].name), sites_[by_key].line_number, sites_[by_name].line_number));
 }
 
 // Section 3.1.9 of the RFC cuts a line at the antimeridian.

@@ -4,6 +4,7 @@
 #include <istream>
 
 #include "format/csv_header.h"
+#include "format/csv_numbers.h"
 #include "graph/link.h"
 #include "graph/site_names.h"
 
@@ -11,12 +12,14 @@ namespace spantree {
 
 class GeoJsonWriter {
  public:
-  // Reads the sites file; `column_mapping` is as in CsvLayout. Throws InputError.
+  // Reads the sites file; `column_mapping` is as in CsvLayout. With `drops_leading_zeros`, 007 is
+  // the id 7 and not a name. Throws InputError.
   GeoJsonWriter(std::istream& sites_input, const std::string& column_mapping,
-                std::string_view encoding = {});
+                std::string_view encoding = {}, bool drops_leading_zeros = false);
 
   // Appends one line per link, with the commas of a JSON array between them, also across calls.
-  // Returns the links whose geometry is null, because a site has no unique position.
+  // Returns the links whose geometry is null, because a site has no unique position. Throws
+  // InputError for a site that is the id of one row and the name of another.
   std::vector<Link> AppendFeatures(std::span<const Link> links, const SiteNameTable& names,
                                    std::string& output);
 
@@ -25,16 +28,29 @@ class GeoJsonWriter {
     double longitude = 0;
     double latitude = 0;
     std::string name;
-    bool is_ambiguous = false;  // Several sites with ids have this name.
+    uint64_t line_number = 0;
   };
 
-  void AddSite(const CsvHeader& header, CsvRecord record);
+  // The indices in `sites_` of the rows that have a site in their key column or as their name.
+  struct RowIndices {
+    static constexpr size_t kNone = SIZE_MAX;
+
+    size_t by_key = kNone;
+    size_t by_name = kNone;
+    bool has_repeated_name = false;
+  };
+
+  std::vector<SiteId> ListMeanings(std::string_view text) const;
+  void AddSite(const CsvHeader& header, const CsvTokenizer& tokenizer);
   const Site* FindSite(SiteId id) const;
   static void AppendLine(const Site& start, const Site& end, std::string& output);
   static void AppendFeature(const Link& link, const Site* start, const Site* end,
                             const SiteNameTable& names, std::string& output);
 
-  boost::unordered_flat_map<SiteId, Site> sites_;
+  bool drops_leading_zeros_;
+  CsvNumberFormat number_format_{DecimalSeparator::kDetect, ',', nullptr};  // Only for ids.
+  std::vector<Site> sites_;
+  boost::unordered_flat_map<SiteId, RowIndices> row_indices_;
   bool has_features_ = false;
 };
 

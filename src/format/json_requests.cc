@@ -23,12 +23,25 @@ Query ParseQuery(Columns columns, SiteResolver* resolver) {
     return resolver != nullptr ? resolver->ResolveSite(kQueryFieldNames[field], columns[field])
                                : ParseSite(kQueryFieldNames[field], columns[field], nullptr);
   };
-  if (type == "in_tree")
+  const auto check_unused = [&](std::initializer_list<UpdateField> fields) {
+    for (const UpdateField field : fields) {
+      if (columns[field].empty()) continue;
+      throw InputError(fmt::format("{} {} must be empty for type {}", kQueryFieldNames[field],
+                                   QuoteValue(columns[field]), type));
+    }
+  };
+  if (type == "in_tree") {
+    check_unused({kSiteAField, kSiteBField});
     return InTreeQuery{LinkId(ParseUnsigned("link_id", columns[kLinkIdField]))};
+  }
   if (type == "path_max") {
+    check_unused({kLinkIdField});
     return PathMaxQuery{parse_site(kSiteAField), parse_site(kSiteBField)};
   }
-  if (type == "total") return TotalQuery{};
+  if (type == "total") {
+    check_unused({kLinkIdField, kSiteAField, kSiteBField});
+    return TotalQuery{};
+  }
   throw InputError(fmt::format("type {} is not total, in_tree or path_max", QuoteValue(type)));
 }
 

@@ -110,7 +110,12 @@ class TableHandler {
   bool on_string(Text text, size_t, ErrorCode&) { return SetScalar(text); }
   bool on_int64(int64_t, Text text, ErrorCode&) { return SetScalar(text); }
   bool on_uint64(uint64_t, Text text, ErrorCode&) { return SetScalar(text); }
-  bool on_double(double, Text text, ErrorCode&) { return SetScalar(text); }
+  bool on_double(double value, Text text, ErrorCode&) {
+    // pandas writes 12.0 for 12 in a column with missing values. The string "12.0" stays text.
+    const bool is_integer = parts_.empty() && text.ends_with(".0") && value >= 0 &&
+                            value <= static_cast<double>(kMaxExactDouble);
+    return SetScalar(text.substr(0, text.size() - (is_integer ? 2 : 0)));
+  }
   bool on_bool(bool value, ErrorCode&) { return SetScalar(value ? "true" : "false"); }
   bool on_null(ErrorCode&) {
     if (!IsAtScalarField()) RejectValue("null");

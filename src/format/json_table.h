@@ -1,6 +1,6 @@
 // A streaming parser for the one shape that request bodies have: an object with scalar fields and
 // one array of rows, each row an object with scalar fields. Scalars are delivered as their text, so
-// no number passes through a double; null and absent fields are empty.
+// no number passes through a double; null and absent fields are empty. The number 12.0 is "12".
 #pragma once
 
 #include <functional>

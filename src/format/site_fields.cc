@@ -11,6 +11,9 @@
 namespace spantree {
 namespace {
 
+// Canonical decomposition at most triples the size of UTF-8.
+constexpr size_t kMaxDecomposedNameBytes = 3 * kMaxSiteNameBytes;
+
 // Spreadsheets also group thousands with apostrophes and no-break spaces.
 bool ResemblesNumber(std::string_view text) {
   constexpr std::string_view kNumberBytes = "0123456789.,+-eE '\u2019\u00a0\u202f";
@@ -68,10 +71,13 @@ void CheckSiteName(std::string_view field_name, std::string_view text) {
 }
 
 SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameCollector* names) {
-  if (names == nullptr || text.empty() || TryParseSiteId(text)) {
-    return SiteId(ParseUnsigned(field_name, text));
-  }
-  return names->AddName(field_name, text);
+  if (const std::optional<SiteId> id = TryParseSiteId(text)) return *id;
+  if (names != nullptr && !text.empty()) return names->AddName(field_name, text);
+  const uint64_t id = ParseUnsigned(field_name, text);
+  throw InputError(
+      fmt::format("{} {} is a name and not the id {}; write that id in plain digits, or pass "
+                  "--site-names (HTTP: names=true)",
+                  field_name, QuoteValue(text), id));
 }
 
 std::optional<bool> SiteResolver::LookUpName(std::string_view name) {
@@ -82,7 +88,8 @@ std::optional<bool> SiteResolver::LookUpName(std::string_view name) {
 
 SiteId SiteResolver::ResolveSite(std::string_view field_name, std::string_view text) {
   if (const std::optional<SiteId> id = TryParseSiteId(text)) return *id;
-  if (!text.empty()) {
+  if (text.empty()) throw InputError(fmt::format("{} is missing", field_name));
+  if (text.size() <= kMaxDecomposedNameBytes) {
     const std::optional<bool> is_stored = LookUpName(text);
     if (is_stored != true && !IsAscii(text)) {
       const std::string composed_name = ConvertToNfc(text);
@@ -90,9 +97,9 @@ SiteId SiteResolver::ResolveSite(std::string_view field_name, std::string_view t
     }
     if (is_stored != false) return HashSiteName(text);
   }
-  if (!ResemblesSiteName(text)) return SiteId(ParseUnsigned(field_name, text));
-  throw InputError(fmt::format("{} {} is not an unsigned 64-bit integer or a stored site name",
-                               field_name, QuoteValue(text)));
+  throw InputError(fmt::format(
+      "{} {} is not an unsigned 64-bit integer or a stored site name{}", field_name, QuoteValue(text),
+      ResemblesSiteName(text) ? "" : "; write an id in plain digits, without a leading zero"));
 }
 
 std::vector<SiteId> FindNamedSites(std::span<const Link> links) {

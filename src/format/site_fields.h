@@ -1,5 +1,5 @@
-// Sites as text. Decimal digits without a leading zero are always an id, so a text names one site
-// wherever it appears.
+// Sites as text. Decimal digits without a leading zero are an id, and any other text is a name. An
+// interface may refuse a name, but never reads it as an id, so a text means one site everywhere.
 #pragma once
 
 #include <optional>

@@ -50,13 +50,13 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
   const SiteId id = HashSiteName(name);
   if (!name.empty() && table_.FindName(id) == name) return id;
   CheckSiteName(field_name, name);
-  if (has_literal_names_) return table_.AddName(name);
-
   if (const std::string composed_name = ConvertToNfc(name); composed_name != name) {
     // If `name` proves to be stored, FindConflict needs this answer in the next pass.
     lookup_(composed_name);
     if (!IsStoredName(name)) return AddName(field_name, composed_name);
   }
+  if (has_literal_names_) return table_.AddName(name);
+
   std::string folded_name = FoldLookAlikes(name);
   std::string defect = FindSuspectSpelling(name, folded_name);
   if (defect.empty() || !IsNewName(name)) defect = FindConflict(name, folded_name);

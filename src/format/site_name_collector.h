@@ -2,8 +2,8 @@
 //
 // A valid name is suspect if it probably stands for something else: a missing value, an id, or
 // another name that looks the same. Storing it would merge or split sites without an error. A
-// suspect name is accepted only if the cluster has stored it, or if names are literal. With
-// the same exceptions, a name is converted to Unicode NFC.
+// suspect name is accepted only if the cluster has stored it, or if names are literal. Every
+// name is converted to Unicode NFC, unless the cluster has stored it as written.
 #pragma once
 
 #include <functional>

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 #include <utf8proc.h>
 
+#include <array>
 #include <boost/nowide/utf/convert.hpp>
-#include <memory>
+#include <vector>
 
 namespace spantree {
 namespace {
@@ -35,14 +36,29 @@ std::basic_string<Output> ConvertText(const Input& text) {
   return boost::nowide::utf::convert_string<Output>(text.data(), text.data() + text.size());
 }
 
-std::string NormalizeText(std::string_view text, int options) {
-  if (IsAscii(text)) return std::string(text);
-  utf8proc_uint8_t* bytes = nullptr;
-  const utf8proc_ssize_t length =
-      utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text), &bytes,
-                   static_cast<utf8proc_option_t>(options | UTF8PROC_STABLE | UTF8PROC_COMPOSE));
-  const std::unique_ptr<void, void (*)(void*)> owner(bytes, std::free);
-  return length < 0 ? std::string(text) : std::string(bytes, bytes + length);
+// utf8proc_map would order combining marks by an exchange sort, which takes quadratic time.
+std::string NormalizeText(std::string_view text, int extra_options) {
+  if (IsAscii(text) || !IsUtf8(text)) return std::string(text);
+  const auto options =
+      static_cast<utf8proc_option_t>(extra_options | UTF8PROC_STABLE | UTF8PROC_COMPOSE);
+  std::vector<utf8proc_int32_t> characters;
+  for (const char32_t character : ConvertText<char32_t>(text)) {
+    std::array<utf8proc_int32_t, 18> parts;  // The longest decomposition is that of U+FDFA.
+    const utf8proc_ssize_t part_count =
+        utf8proc_decompose_char(character, parts.data(), parts.size(), options, nullptr);
+    if (part_count < 0 || part_count > std::ssize(parts)) return std::string(text);
+    characters.insert(characters.end(), parts.begin(), parts.begin() + part_count);
+  }
+  const auto get_class = [](utf8proc_int32_t character) {
+    return utf8proc_get_property(character)->combining_class;
+  };
+  for (auto start = characters.begin(); start != characters.end();) {
+    const auto end = std::ranges::find(start + 1, characters.end(), 0, get_class);
+    if (end - start > 1) std::ranges::stable_sort(start, end, {}, get_class);
+    start = end;
+  }
+  characters.resize(utf8proc_normalize_utf32(characters.data(), std::ssize(characters), options));
+  return ConvertText<char>(characters);
 }
 
 bool IsWhiteSpace(char32_t character) {

@@ -106,13 +106,14 @@ HandlerResult HandleExport(Connection& connection, Request& request) {
 
   bool is_open = co_await connection.StartStream("text/csv; charset=utf-8", page->version);
   std::string text(kGraphCsvHeader);
+  GraphCsvWriter writer;
   while (is_open && page) {
     std::vector<SiteId> named_sites;
     if (request.target.GetFlag("names")) named_sites = FindNamedSites(page->links);
     const auto names = co_await FetchSiteNames(connection, std::move(named_sites));
     if (!names) break;
     co_await connection.RunWork<bool>(page->links.size() >= kMinBulkLinkCount, [&] {
-      AppendNamedCsvRows(page->links, *names, text);
+      writer.AppendRows(page->links, *names, text);
       return true;
     });
     is_open = co_await connection.WriteChunk(text);

@@ -97,7 +97,7 @@ TEST(SiteNamesTest, QueryDoesNotTakeAnUnknownNameForACollidingOne) {
   SiteResolver resolver{.stored_names = SiteNameTable()};
   const SiteId id = resolver.stored_names->AddName("site-12855586");
   EXPECT_EQ(resolver.ResolveSite("site_a", "site-12855586"), id);
-  EXPECT_EQ(resolver.ResolveSite("site_a", "010"), SiteId(10));
+  EXPECT_EQ(resolver.ResolveSite("site_a", "10"), SiteId(10));
   EXPECT_THROW(resolver.ResolveSite("site_a", "site-34307493"), InputError);
 }
 

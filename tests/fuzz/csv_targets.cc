@@ -102,7 +102,7 @@ bool CheckNamesRoundTrip(std::string_view input, const CsvOptions& input_options
   const auto links = TryParse<InputError>([&] { return read_links(input, input_options); });
   if (!links) return false;
   std::string text(kGraphCsvHeader);
-  AppendNamedCsvRows(*links, names, text);
+  GraphCsvWriter().AppendRows(*links, names, text);
   FUZZ_EXPECT(read_links(text, {}) == links);
   for (const Link& link : *links) {
     const std::string_view name = names.FindName(link.site_a);
@@ -131,9 +131,11 @@ bool CheckSitesCsv(std::string_view input) {
   auto writer = TryParse<InputError>([&] { return GeoJsonWriter(stream, ""); });
   if (!writer) return false;
   std::string feature;
-  const bool has_geometry =
-      writer->AppendFeatures(std::array{MakeLink(1, 1, 2, "1")}, {}, feature).empty();
-  FUZZ_EXPECT(boost::json::parse(feature).at("geometry").is_object() == has_geometry);
+  const auto has_geometry = TryParse<InputError>([&] {
+    return writer->AppendFeatures(std::array{MakeLink(1, 1, 2, "1")}, {}, feature).empty();
+  });
+  if (!has_geometry) return false;
+  FUZZ_EXPECT(boost::json::parse(feature).at("geometry").is_object() == *has_geometry);
   return true;
 }
 

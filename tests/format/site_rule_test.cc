@@ -1,0 +1,153 @@
+// A site's text means the same site in every format.
+#include <random>
+#include <sstream>
+
+#include "format/csv_conversion.h"
+#include "format/geojson.h"
+#include "format/json_requests.h"
+#include "format/random_updates.h"
+#include "format/site_fields.h"
+
+namespace spantree {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+SiteNameCollector MakeCollector(std::string stored_name, bool has_literal_names = false) {
+  return SiteNameCollector(has_literal_names,
+                           [=](std::string_view name) { return name == stored_name; });
+}
+
+TEST(SiteRuleTest, QueryNeverReadsAnUnknownNameAsAnId) {
+  SiteResolver resolver{.stored_names = SiteNameTable()};
+  for (const char* name : {"01067", "00", "12.0", "012.0"}) {
+    EXPECT_THAT([&] { resolver.ResolveSite("site_a", name); },
+                ThrowsMessage<InputError>(HasSubstr("or a stored site name")));
+    const SiteId expected = resolver.stored_names->AddName(name);
+    EXPECT_EQ(resolver.ResolveSite("site_a", name), expected);
+  }
+  EXPECT_EQ(resolver.ResolveSite("site_a", "0"), SiteId(0));
+}
+
+TEST(SiteRuleTest, JsonStringIsNeverReadAsAnotherId) {
+  const auto parse_site = [](std::string_view value) {
+    return ParseUpdatesRequest(
+               fmt::format(
+                   R"({{"updates":[{{"op":"put","link_id":1,"site_a":{},"site_b":2,"cost":1}}]}})",
+                   value))
+        .updates.at(0)
+        .link.site_a;
+  };
+  for (const char* value : {"12", "12.0", R"("12")"}) EXPECT_EQ(parse_site(value), SiteId(12));
+  for (const char* value : {R"("012")", R"("12.0")"}) {
+    EXPECT_THAT([&] { parse_site(value); }, ThrowsMessage<InputError>(HasSubstr("names=true")));
+  }
+  EXPECT_THROW(parse_site("9007199254740992.0"), InputError);
+}
+
+TEST(SiteRuleTest, QueryRefusesAFieldThatItDoesNotUse) {
+  for (const char* query : {R"("type":"total","site_a":1)", R"("type":"total","link_id":1)",
+                            R"("type":"in_tree","link_id":1,"site_b":2)",
+                            R"("type":"path_max","link_id":1,"site_a":1,"site_b":2)"}) {
+    EXPECT_THAT([&] { ParseQueriesRequest(fmt::format(R"({{"queries":[{{{}}}]}})", query)); },
+                ThrowsMessage<InputError>(HasSubstr("must be empty for type")));
+  }
+}
+
+TEST(SiteRuleTest, LeadingZeroIsDroppedOnlyOnRequest) {
+  const std::string text = "link_id,site_a,site_b,cost\n1,007,00,1\n";
+  EXPECT_THAT(ConvertCsv(text), IsErrorWith("leading zero"));
+  EXPECT_EQ(CsvReader(text).ReadUpdates(1).at(0).link, MakeLink(1, 7, 0, "1"));
+  EXPECT_THAT(ConvertCsv("from,to,cost\n1,007.0,1\n"), IsErrorWith("--site-names"));
+}
+
+TEST(SiteRuleTest, StoredNameNeedsNoOptionAmongIds) {
+  for (const std::string name : {"Aachen", "A", "01067", "3-4"}) {
+    const std::string rows = "1,5,6,1\n2,6," + name + ",1\n";
+    const std::string text = std::string(kGraphCsvHeader) + rows;
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 3"));
+    EXPECT_EQ(ConvertCsv(text, {}, MakeCollector(name)), rows);
+  }
+  EXPECT_THAT(ConvertCsv("from,to,cost\n1,NA,1\n", {}, MakeCollector("NA")),
+              IsErrorWith("missing-value marker"));
+}
+
+TEST(SiteRuleTest, LiteralNamesAreComposedUnlessStoredAsWritten) {
+  const std::string text = "from,to,cost\nNone,Forli\u0300,1\n";
+  EXPECT_EQ(ConvertCsv(text, {}, MakeCollector("", true)), "1,None,Forl\u00ec,1\n");
+  EXPECT_EQ(ConvertCsv(text, {}, MakeCollector("Forli\u0300", true)), "1,None,Forli\u0300,1\n");
+}
+
+TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
+  const std::vector<std::string> sites = {"7",    "0",   "10115", "01067", "Aachen",  "3-4", "=x",
+                                          "a\"b", "1.5", "# x",   "-5",    "Halle, S"};
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 5000; ++round) {
+    SiteNameCollector collector;
+    GraphCsvWriter writer;
+    std::string text(kGraphCsvHeader);
+    std::vector<Link> links;
+    const auto draw_site = [&] {
+      return ParseSite("site_a", sites[random() % sites.size()], &collector).value;
+    };
+    for (uint64_t part_count = 1 + random() % 3; part_count > 0; --part_count) {
+      const size_t start = links.size();
+      for (uint64_t link_count = random() % 3; link_count > 0; --link_count)
+        links.push_back(MakeLink(links.size(), draw_site(), draw_site(), "1"));
+      writer.AppendRows(std::span(links).subspan(start), collector.table(), text);
+    }
+    std::string expected;
+    AppendNamedCsvRows(links, collector.table(), expected);
+    ASSERT_EQ(ConvertCsv(text), expected) << text;
+  }
+}
+
+TEST(SiteRuleTest, OrdinaryQuotesDoNotMakeADamagedIdAName) {
+  const std::string header(kGraphCsvHeader);
+  for (const std::string& text :
+       {header + "1,5,6,1\n2,6,\"x, y\",1\n", header + "1,5,6,1\n\"2\",\"6\",\"x\",\"1\"\n",
+        std::string("\"link_id\",\"site_a\",\"site_b\",\"cost\"\n1,5,6,1\n2,\"6\",\"x\",1\n")}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 3", "--site-names")) << text;
+  }
+  EXPECT_EQ(ConvertCsv(header + "1,\"1,200,000\",\"1,300,000\",1\n"), "1,1200000,1300000,1\n");
+}
+
+// Returns the feature of a link from `site` to the last row, or the error.
+std::string LocateSite(const std::string& rows, SiteId site, bool drops_leading_zeros = false) {
+  std::istringstream input("id|name|lon|lat\n99|Last|0|0\n" + rows);
+  std::string feature;
+  try {
+    GeoJsonWriter(input, "", {}, drops_leading_zeros)
+        .AppendFeatures(std::array{MakeLink(9, site.value, 99, "1")}, {}, feature);
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return feature;
+}
+
+TEST(SiteRuleTest, SitesFileResolvesBothColumnsLikeAnImport) {
+  const auto is_located = HasSubstr("[[6,50],[0,0]]");
+  for (const std::string name : {"01067", "10-20", "3E", "10.0.0.1"}) {
+    EXPECT_THAT(LocateSite(name + "||6|50\n", HashSiteName(name)), is_located) << name;
+    EXPECT_THAT(LocateSite("1|" + name + "|6|50\n", HashSiteName(name)), is_located) << name;
+  }
+  for (const std::string id : {"100000", "1e+05", "100000.0", "1.00000e+05"}) {
+    EXPECT_THAT(LocateSite(id + "||6|50\n", SiteId(100'000)), is_located) << id;
+    EXPECT_THAT(LocateSite("1|" + id + "|6|50\n", SiteId(100'000)), is_located) << id;
+  }
+  EXPECT_THAT(LocateSite("01067||6|50\n", SiteId(1067)), HasSubstr(":null"));
+  EXPECT_THAT(LocateSite("01067||6|50\n", SiteId(1067), /*drops_leading_zeros=*/true), is_located);
+  EXPECT_THAT(LocateSite("1|1|6|50\n2|1|7|51\n(3 rows)\n", SiteId(1)), is_located);
+  EXPECT_THAT(LocateSite("1||\u22126,5|50\n", SiteId(1)), HasSubstr("[[-6.5,50],[0,0]]"));
+}
+
+TEST(SiteRuleTest, SitesFileRefusesASiteThatTwoColumnsClaim) {
+  for (const char* rows : {"1|Aachen|6|50\n3|1|13|52\n", "3|1|13|52\n1|Aachen|6|50\n"}) {
+    EXPECT_THAT(LocateSite(rows, SiteId(1)), HasSubstr("--columns name="));
+    EXPECT_THAT(LocateSite(rows, SiteId(3)), HasSubstr("[[13,52],[0,0]]"));
+  }
+}
+
+}  // namespace
+}  // namespace spantree
