@@ -3,13 +3,15 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
 #include <optional>
 #include <ranges>
+#include <set>
 
+#include "format/csv_numbers.h"
 #include "format/fields.h"
-#include "format/input_signature.h"
-#include "format/site_fields.h"
+#include "format/row_delimiter.h"
 #include "format/unicode_text.h"
 #include "graph/check.h"
 
@@ -17,6 +19,10 @@ namespace spantree {
 namespace {
 
 constexpr size_t kMaxRecordsBeforeHeader = 100;
+constexpr size_t kMaxSampledRowCount = 100;
+// A longer title is compared without Unicode folding, which can expand a text elevenfold.
+constexpr size_t kMaxFoldedTitleBytes = 255;
+constexpr std::string_view kHeaderDelimiters = ",;\t|";
 
 std::string QuoteLine(std::string_view line) {
   return QuoteValue(line.substr(0, line.find_last_not_of("\r\n") + 1));
@@ -46,16 +52,52 @@ class ColumnMatcher {
         title = &mapped_titles_[field - fields.begin()].emplace(item.substr(item.find('=') + 1));
       }
     }
+    for (size_t field = 0; field < fields.size(); ++field) {
+      expected_titles_.push_back(
+          NormalizeTitle(mapped_titles_[field].value_or(std::string(fields[field].name))));
+    }
   }
 
+  // Returns the matching column indices of each field.
+  std::vector<std::vector<size_t>> MatchColumns(CsvRecord titles) const {
+    std::vector<std::string> normalized_titles(titles.size());
+    std::ranges::transform(titles, normalized_titles.begin(), NormalizeTitle);
+    std::vector<std::vector<size_t>> matches(fields_.size());
+    for (size_t field = 0; field < fields_.size(); ++field)
+      matches[field] = FindColumns(titles, normalized_titles, field);
+    return matches;
+  }
+
+  bool IsHeader(CsvRecord record) const {
+    return std::ranges::count_if(MatchColumns(record), std::not_fn(&std::vector<size_t>::empty)) >=
+           2;
+  }
+
+  // For an input without a header, whose titles are indices.
+  std::vector<MappedColumn> ListMappedColumns() const {
+    std::vector<MappedColumn> columns;
+    for (size_t field = 0; field < fields_.size(); ++field) {
+      const std::string title = GetMappedTitle(field);
+      const uint64_t number = title.empty() ? 0 : ParseUnsigned("the column index", title);
+      if (number > 0)
+        columns.push_back({number - 1, fields_[field].kind == CsvField::Kind::kNumber});
+    }
+    if (!columns.empty()) return columns;
+    throw InputError("--no-header needs column indices, as in --columns site_a=1,site_b=2,cost=3");
+  }
+
+  std::string GetMappedTitle(size_t field) const { return mapped_titles_[field].value_or(""); }
+
+ private:
   // A field's name takes precedence over its aliases, and an exact title over a similar one.
-  std::vector<size_t> FindColumns(CsvRecord titles, size_t field) const {
+  std::vector<size_t> FindColumns(CsvRecord titles, std::span<const std::string> normalized_titles,
+                                  size_t field) const {
     const std::optional<std::string>& mapped_title = mapped_titles_[field];
-    const std::string expected = NormalizeTitle(mapped_title ? *mapped_title : fields_[field].name);
+    const std::string& expected = expected_titles_[field];
     std::vector<size_t> exact_matches;
     std::vector<size_t> other_matches;
     for (size_t index = 0; index < titles.size(); ++index) {
-      const std::string title = NormalizeTitle(titles[index]);
+      const std::string& title = normalized_titles[index];
       if (titles[index].empty() || (!mapped_title && IsMapped(title))) continue;
       if (mapped_title ? titles[index] == *mapped_title : title == expected) {
         exact_matches.push_back(index);
@@ -68,41 +110,26 @@ class ColumnMatcher {
     return exact_matches.empty() ? other_matches : exact_matches;
   }
 
-  size_t CountFoundFields(CsvRecord record) const {
-    const auto is_found = [&](size_t field) { return !FindColumns(record, field).empty(); };
-    return std::ranges::count_if(std::views::iota(size_t{0}, fields_.size()), is_found);
-  }
-
-  // For an input without a header, whose titles are indices.
-  size_t GetMaxMappedIndex() const {
-    size_t max_index = 0;
-    for (const std::optional<std::string>& title : mapped_titles_) {
-      if (title && !title->empty()) {
-        max_index = std::max<size_t>(max_index, ParseUnsigned("the column index", *title));
-      }
-    }
-    if (max_index > 0) return max_index;
-    throw InputError("--no-header needs column indices, as in --columns site_a=1,site_b=2,cost=3");
-  }
-
-  std::string GetMappedTitle(size_t field) const { return mapped_titles_[field].value_or(""); }
-
- private:
   bool IsMapped(std::string_view normalized_title) const {
-    return std::ranges::any_of(mapped_titles_, [&](const std::optional<std::string>& title) {
-      return title && NormalizeTitle(*title) == normalized_title;
+    return std::ranges::any_of(std::views::iota(size_t{0}, fields_.size()), [&](size_t field) {
+      return mapped_titles_[field] && expected_titles_[field] == normalized_title;
     });
   }
 
   std::span<const CsvField> fields_;
   std::vector<std::optional<std::string>> mapped_titles_;  // An empty one matches no column.
+  std::vector<std::string> expected_titles_;               // Normalized.
 };
+
+bool IsOperationName(std::string_view text) {
+  return std::ranges::any_of(kOperationNames,
+                             [&](std::string_view name) { return IsAnyWord(text, {name}); });
+}
 
 // Distinguishes a row, which must not be skipped, from a title.
 bool ResemblesRow(CsvRecord record) {
   const auto is_value = [](std::string_view field) {
-    return std::ranges::count(kOperationNames, NormalizeTitle(field)) > 0 ||
-           (!field.empty() && field.find_first_not_of("0123456789") == field.npos);
+    return IsOperationName(field) || HasOnlyDigits(field);
   };
   return std::ranges::count_if(record, is_value) >= 2;
 }
@@ -114,43 +141,12 @@ CsvRecord RereadRecord(CsvTokenizer& tokenizer, char delimiter) {
   return tokenizer.fields();
 }
 
-// Returns the delimiters to try, and sets the first.
-std::string StartDelimiterSearch(CsvTokenizer& tokenizer, const CsvLayout& layout) {
-  // In a row, a comma may be a decimal separator.
-  std::string delimiters = layout.has_header ? ",;\t|" : "\t;|, ";
-  if (layout.delimiter) delimiters = *layout.delimiter;
-  tokenizer.set_delimiter(delimiters[0]);
-  return delimiters;
-}
-
-// Returns the titles, and appends the lines before them to `skipped_lines`.
-std::vector<std::string> SeekHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
-                                    std::span<const CsvField> fields, const CsvLayout& layout,
-                                    std::vector<std::string>& skipped_lines) {
-  const std::string delimiters = StartDelimiterSearch(tokenizer, layout);
-  std::string first_line;
-  while (skipped_lines.size() < kMaxRecordsBeforeHeader && tokenizer.ReadRecord()) {
-    bool resembles_row = false;
-    for (const char delimiter : delimiters) {
-      CsvRecord record = RereadRecord(tokenizer, delimiter);
-      const bool is_comment = delimiter == ' ' && record[0] == "#";
-      if (is_comment) record = record.subspan(1);
-      if (matcher.CountFoundFields(record) >= 2) return {record.begin(), record.end()};
-      resembles_row |= !is_comment && ResemblesRow(record);
-    }
-    if (first_line.empty() && !IsBlank(tokenizer.fields())) {
-      first_line = fmt::format(
-          "line {} is {}; --columns FIELD=TITLE,... maps other titles, and --delimiter sets "
-          "another delimiter, such as space; "
-          "if the header is missing, pass --no-header (HTTP: header=false) with column indices, as "
-          "in --columns site_a=1,site_b=2,cost=3",
-          tokenizer.line_number(), QuoteLine(tokenizer.record_text()));
-    }
-    if (resembles_row) break;
-    skipped_lines.emplace_back(tokenizer.record_text());
-  }
-  throw InputError(fmt::format("expected a header with columns among {}, but {}", JoinNames(fields),
-                               first_line.empty() ? "the input is empty" : first_line));
+bool IsHorizontalRule(CsvRecord record) {
+  const auto is_rule = [](std::string_view field) {
+    return field.empty() || (!IsDecimalDigit(field[0]) && field.size() > 1 &&
+                             field.find_first_not_of("-+:= ") == field.npos);
+  };
+  return std::ranges::all_of(record, is_rule);
 }
 
 // A name may start with the comment character, as "#12" does.
@@ -159,37 +155,100 @@ bool IsComment(std::string_view line) {
   return length > 0 && (length == line.npos || line.find_first_of(" \r\n") == length);
 }
 
-// Consumes the comments before the first row, and returns the indices of that row's columns.
-std::vector<std::string> SeekFirstRow(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
-                                      std::span<const CsvField> fields, const CsvLayout& layout) {
-  const size_t min_column_count = matcher.GetMaxMappedIndex();
-  const std::string delimiters = StartDelimiterSearch(tokenizer, layout);
+struct HeaderSearch {
+  std::vector<std::string> titles;  // Empty if there is no header.
+  std::vector<std::string> skipped_lines;
+  std::string first_line;  // The number and the text of the first line that is not blank.
+};
+
+// Consumes the header, and sets the tokenizer's delimiter.
+HeaderSearch SearchHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
+                          std::string_view delimiters) {
+  HeaderSearch search;
+  tokenizer.set_delimiter(delimiters[0]);
+  while (search.skipped_lines.size() < kMaxRecordsBeforeHeader &&
+         tokenizer.consumed_bytes() < CsvTokenizer::kMaxRecordBytes && tokenizer.ReadRecord()) {
+    bool resembles_row = false;
+    for (const char delimiter : delimiters) {
+      CsvRecord record = RereadRecord(tokenizer, delimiter);
+      const bool is_comment = delimiter == ' ' && record[0] == "#";
+      if (is_comment) record = record.subspan(1);
+      if (record.size() >= 2 && matcher.IsHeader(record)) {
+        search.titles.assign(record.begin(), record.end());
+        return search;
+      }
+      resembles_row |= !is_comment && ResemblesRow(record);
+    }
+    if (search.first_line.empty() && !IsBlank(tokenizer.fields())) {
+      search.first_line =
+          fmt::format("line {} is {}", tokenizer.line_number(), QuoteLine(tokenizer.record_text()));
+    }
+    if (resembles_row) break;
+    search.skipped_lines.emplace_back(tokenizer.record_text());
+  }
+  return search;
+}
+
+// A title line such as "Links from Aachen to Bonn" also has two titles between spaces. So the space
+// is the delimiter only if no other gives a header, and the first row has a field for each title.
+bool IsSpaceDelimited(std::string_view text, const ColumnMatcher& matcher) try {
+  CsvTokenizer other_tokenizer(text, kHeaderDelimiters[0]);
+  if (!SearchHeader(other_tokenizer, matcher, kHeaderDelimiters).titles.empty()) return false;
+  CsvTokenizer tokenizer(text, ' ');
+  const size_t title_count = SearchHeader(tokenizer, matcher, " ").titles.size();
+  while (title_count > 0 && tokenizer.ReadRecord()) {
+    // One more field may be a row name, for which a later check names the remedy.
+    if (!IsHorizontalRule(tokenizer.fields())) return tokenizer.fields().size() - title_count <= 1;
+  }
+  return false;
+} catch (const InputError&) {
+  return false;  // The search in the whole input reports it.
+}
+
+HeaderSearch SeekHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
+                        std::span<const CsvField> fields, std::optional<char> delimiter) {
+  if (!delimiter && IsSpaceDelimited(tokenizer.GetUnreadLines(), matcher)) delimiter = ' ';
+  HeaderSearch search = SearchHeader(
+      tokenizer, matcher, delimiter ? std::string_view(&*delimiter, 1) : kHeaderDelimiters);
+  if (!search.titles.empty()) return search;
+  throw InputError(fmt::format(
+      "expected a header with columns among {}, but {}", JoinNames(fields),
+      search.first_line.empty()
+          ? "the input is empty"
+          : search.first_line +
+                "; --columns FIELD=TITLE,... maps other titles, and --delimiter sets another "
+                "delimiter, such as space; if the header is missing, pass --no-header (HTTP: "
+                "header=false) with column indices, as in --columns site_a=1,site_b=2,cost=3"));
+}
+
+// Consumes the comments before the first row. The titles are the indices of that row's columns.
+HeaderSearch SeekFirstRow(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
+                          std::span<const CsvField> fields, std::optional<char> delimiter) {
+  const std::vector<MappedColumn> columns = matcher.ListMappedColumns();
+  const size_t max_index = std::ranges::max(columns, {}, &MappedColumn::index).index;
+  tokenizer.set_delimiter(delimiter.value_or('\t'));
   do {
     if (!tokenizer.ReadRecord()) throw InputError("the input has no rows");
   } while (IsBlank(tokenizer.fields()) || IsComment(tokenizer.record_text()));
   const std::string line =
       fmt::format("line {}: {}", tokenizer.line_number(), QuoteLine(tokenizer.record_text()));
-  for (const char delimiter : delimiters) {
-    const CsvRecord record = RereadRecord(tokenizer, delimiter);
-    if (record.size() < min_column_count) continue;
-    if (ColumnMatcher(fields, "").CountFoundFields(record) >= 2) {
-      throw InputError(line + " is a header; omit --no-header (HTTP: header=false)");
-    }
-    std::vector<std::string> titles;
-    while (titles.size() < record.size()) titles.push_back(fmt::to_string(titles.size() + 1));
-    tokenizer.UnreadRecord();
-    return titles;
+  tokenizer.UnreadRecord();
+  if (!delimiter) delimiter = DetectRowDelimiter(tokenizer.GetUnreadLines(), columns);
+  tokenizer.set_delimiter(delimiter.value_or('\t'));
+  tokenizer.ReadRecord();
+  const CsvRecord record = tokenizer.fields();
+  if (record.size() <= max_index) {
+    throw InputError(fmt::format("{} has fewer than {} columns; check --columns and --delimiter",
+                                 line, max_index + 1));
   }
-  throw InputError(fmt::format("{} has fewer than {} columns; check --columns and --delimiter",
-                               line, min_column_count));
-}
-
-bool IsHorizontalRule(CsvRecord record) {
-  const auto is_rule = [](std::string_view field) {
-    return field.empty() || (!IsDecimalDigit(field[0]) && field.size() > 1 &&
-                             field.find_first_not_of("-+:= ") == field.npos);
-  };
-  return std::ranges::all_of(record, is_rule);
+  if (ColumnMatcher(fields, "").IsHeader(record)) {
+    throw InputError(line + " is a header; omit --no-header (HTTP: header=false)");
+  }
+  HeaderSearch search;
+  for (size_t number = 1; number <= record.size(); ++number)
+    search.titles.push_back(fmt::to_string(number));
+  tokenizer.UnreadRecord();
+  return search;
 }
 
 }  // namespace
@@ -216,7 +275,9 @@ char ParseDelimiter(std::string_view text) {
 
 std::string NormalizeTitle(std::string_view title) {
   std::string normalized;
-  for (const unsigned char byte : FoldLookAlikes(title)) {
+  const bool is_folded = title.size() <= kMaxFoldedTitleBytes && !IsAscii(title);
+  for (const unsigned char byte :
+       is_folded ? RemoveSymbols(FoldLookAlikes(title)) : std::string(title)) {
     if (byte >= 0x80 || std::isalnum(byte) != 0)
       normalized += static_cast<char>(std::tolower(byte));
   }
@@ -225,17 +286,24 @@ std::string NormalizeTitle(std::string_view title) {
 
 bool IsBlank(CsvRecord record) { return std::ranges::all_of(record, &std::string_view::empty); }
 
+size_t MeasureCommentMarker(std::string_view text) {
+  if (text.starts_with("-- ")) return 2;
+  if (text.starts_with('/') && !text.starts_with("//")) return 0;
+  return std::min(text.find_first_not_of("#%/"), text.size());
+}
+
 CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
                      const CsvLayout& layout)
     : fields_(fields), has_titles_(layout.has_header) {
   const ColumnMatcher matcher(fields, layout.column_mapping);
-  std::vector<std::string> skipped_lines;
-  titles_ = has_titles_ ? SeekHeader(tokenizer, matcher, fields, layout, skipped_lines)
-                        : SeekFirstRow(tokenizer, matcher, fields, layout);
-  const std::vector<std::string_view> titles(titles_.begin(), titles_.end());
+  HeaderSearch search =
+      (has_titles_ ? SeekHeader : SeekFirstRow)(tokenizer, matcher, fields, layout.delimiter);
+  titles_ = std::move(search.titles);
+  const std::vector<std::vector<size_t>> matches_by_field =
+      matcher.MatchColumns(std::vector<std::string_view>(titles_.begin(), titles_.end()));
   line_number_ = tokenizer.line_number();
   for (size_t field = 0; field < fields.size(); ++field) {
-    const std::vector<size_t> matches = matcher.FindColumns(titles, field);
+    const std::vector<size_t>& matches = matches_by_field[field];
     if (matches.size() > 1) {
       throw InputError(fmt::format(
           "line {}: columns {} and {} both name {}; select one by --columns", line_number_,
@@ -251,8 +319,33 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
           fmt::format("--columns maps two fields to {}", QuoteValue(titles_[matches[0]])));
     }
     column_indices_.push_back(matches.empty() ? kNoColumn : matches[0]);
+    field_titles_.push_back(NormalizeTitle(fields[field].name));
+    field_titles_.insert(field_titles_.end(), fields[field].aliases.begin(),
+                         fields[field].aliases.end());
+    if (has_titles_ && !matches.empty())
+      field_titles_.push_back(NormalizeTitle(titles_[matches[0]]));
   }
-  for (const std::string& line : skipped_lines) CheckLineIsNoRow(line, tokenizer.delimiter());
+  for (const std::string& line : search.skipped_lines)
+    CheckLineIsNoRow(line, tokenizer.delimiter());
+}
+
+bool CsvHeader::HasNumberField() const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, fields_.size()), [&](size_t field) {
+    return HasField(field) && fields_[field].kind == CsvField::Kind::kNumber;
+  });
+}
+
+// True if `record` could be stored, apart from its field count.
+bool CsvHeader::HasRowValues(CsvRecord record) const {
+  bool has_values = true;
+  for (size_t field = 0; field < fields_.size(); ++field) {
+    if (!HasField(field)) continue;
+    const std::string_view value = GetValue(record, field);
+    // The operation decides which other fields have a value.
+    if (fields_[field].kind == CsvField::Kind::kOperation) return IsOperationName(value);
+    has_values &= fields_[field].kind == CsvField::Kind::kNumber ? IsNumber(value) : !value.empty();
+  }
+  return has_values;
 }
 
 // Sorting a file moves rows above its header, where they would be skipped as title lines.
@@ -260,23 +353,29 @@ void CsvHeader::CheckLineIsNoRow(std::string_view line, char delimiter) const {
   CsvTokenizer tokenizer(line, delimiter);
   if (IsComment(line) || !tokenizer.ReadRecord()) return;
   const CsvRecord record = tokenizer.fields();
-  if (record.size() != titles_.size() || !IsRow(record)) return;
-  for (size_t field = 0; field < fields_.size(); ++field) {
-    if (HasField(field) && GetValue(record, field).empty()) return;
-  }
-  if (ResemblesSiteName(GetValue(record, fields_.size() - 1))) return;
-  throw InputError(
-      fmt::format("line {}: the header follows the row {}; move the header above all rows",
-                  line_number_, QuoteLine(line)));
+  if (!IsRow(record) || !HasRowValues(record)) return;
+  // Without a number, only its field count distinguishes a title from a row.
+  if (!HasNumberField() && !IsBlank(record.subspan(std::min(record.size(), titles_.size()))))
+    return;
+  throw InputError(fmt::format(
+      "line {}: the header follows the row {}; move the header above all rows, or remove that line",
+      line_number_, QuoteLine(line)));
 }
 
 bool CsvHeader::IsRow(CsvRecord record) const {
   if (IsHorizontalRule(record)) return false;
-  // Each of several concatenated files may start with a byte order mark.
-  const std::string_view first_field =
-      record[0].substr(record[0].starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  return !has_titles_ || first_field != titles_[0] ||
-         !std::ranges::equal(record.subspan(1), std::span(titles_).subspan(1));
+  if (!has_titles_ || record.size() != titles_.size()) return true;
+  // Without a number, a line in another letter case could be a link between two names.
+  const auto is_title = [&](std::string_view value, std::string_view title) {
+    return value.size() == title.size() &&
+           (value == title || (HasNumberField() && boost::iequals(value, title)));
+  };
+  return !std::ranges::equal(record, titles_, is_title);
+}
+
+bool CsvHeader::IsFieldTitle(std::string_view text) const {
+  const std::string title = NormalizeTitle(text);
+  return !title.empty() && std::ranges::count(field_titles_, title) > 0;
 }
 
 // psql ends a table with "(3 rows)", and sqlcmd with "(3 rows affected)".
@@ -324,6 +423,50 @@ void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer
                   record.size(), has_titles_ ? "header" : "first row", titles_.size(),
                   record.size() < titles_.size() ? "complete or remove the row"
                                                  : "quote any value that contains the delimiter"));
+}
+
+// If the last column is empty, such rows look like rows that end with a delimiter. They are
+// ambiguous if the first fields are distinct and the rows are also valid without them.
+void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const {
+  std::set<std::string> row_names;
+  const auto may_have_name = [&](const CsvTokenizer& row) {
+    const std::string_view line = row.record_text();
+    const bool has_dropped_field =
+        row.delimiter() == ' ' && line.substr(0, line.find_first_of("\r\n")).ends_with(' ');
+    return row.fields().size() + (has_dropped_field ? 1 : 0) == titles_.size() + 1 &&
+           HasRowValues(row.fields().subspan(1)) && row_names.emplace(row.fields()[0]).second;
+  };
+  if (!has_titles_ || !may_have_name(tokenizer)) return;
+  CsvTokenizer next_rows(tokenizer.GetUnreadLines(), tokenizer.delimiter());
+  while (row_names.size() < kMaxSampledRowCount && next_rows.TryReadRecord()) {
+    // Concatenated tables repeat their row names.
+    if (IsHorizontalRule(next_rows.fields())) continue;
+    if (!IsRow(next_rows.fields())) break;
+    if (!may_have_name(next_rows)) return;
+  }
+  throw InputError(fmt::format(
+      "{} has one field more than the header, so its columns are ambiguous; if the first field is "
+      "a "
+      "row name, as R writes it, add a title before the first one, and otherwise after the last",
+      QuoteLine(tokenizer.record_text())));
+}
+
+// In a record with a real multiline field, at most one line looks like a row.
+void CsvHeader::CheckQuotesHideNoRow(const CsvTokenizer& tokenizer) const {
+  if (!tokenizer.has_multiline_record()) return;
+  std::string text(tokenizer.record_text());
+  std::ranges::replace(text, '"', '\'');
+  size_t row_count = 0;
+  for (CsvTokenizer lines(text, tokenizer.delimiter()); lines.TryReadRecord();) {
+    const bool has_operation = HasField(0) && fields_[0].kind == CsvField::Kind::kOperation;
+    if (lines.fields().size() < titles_.size() && !has_operation) continue;
+    if (!HasRowValues(lines.fields()) || ++row_count < 2) continue;
+    throw InputError(fmt::format(
+        "a quoted field continues on line {}, which looks like a row; if the quotes are literal, "
+        "as ditto marks are, remove or escape them; if that line belongs to the field, pass "
+        "--ignore-extra-columns (HTTP: ignore_extra_columns=true)",
+        tokenizer.line_number() + lines.line_number() - 1));
+  }
 }
 
 std::string CsvHeader::AppendColumn(std::string_view message) const {

@@ -13,8 +13,11 @@ namespace spantree {
 using CsvRecord = std::span<const std::string_view>;
 
 struct CsvField {
+  enum class Kind : uint8_t { kText, kNumber, kOperation };
+
   std::string_view name;
   std::array<std::string_view, 4> aliases;  // In lower case, without punctuation.
+  Kind kind = Kind::kText;
 };
 
 struct CsvLayout {
@@ -26,21 +29,27 @@ struct CsvLayout {
 // Accepts a punctuation character, a tab or a space, or the name of a common delimiter. Throws
 // InputError.
 char ParseDelimiter(std::string_view text);
-// Returns the title in lower case, without punctuation, white space or invisible characters.
+// Returns the title in lower case, without punctuation, symbols, white space or invisible
+// characters.
 std::string NormalizeTitle(std::string_view title);
 bool IsBlank(CsvRecord record);
+// Returns the length of the #, %, // or "-- " with which `text` starts, or 0.
+size_t MeasureCommentMarker(std::string_view text);
 
 // A field is an index into `fields`. Every failure is an InputError.
 class CsvHeader {
  public:
   // Consumes the lines before the first row, and sets the tokenizer's delimiter. `fields` must
-  // outlive the header, and the values of the last one are numbers.
+  // outlive the header.
   CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields, const CsvLayout& layout);
 
   // False for a blank line, a repetition of the header, and the horizontal rule of a text table.
   bool IsRow(CsvRecord record) const;
   // True if the last record is a footer that counts rows. `row_count` is that of the input so far.
   bool ConsumeFooter(const CsvTokenizer& tokenizer, uint64_t row_count);
+
+  // True if `text` is the name or an alias of a field, or the title of a field's column.
+  bool IsFieldTitle(std::string_view text) const;
 
   bool HasField(size_t field) const { return column_indices_[field] != kNoColumn; }
   size_t column_count() const { return titles_.size(); }
@@ -56,18 +65,26 @@ class CsvHeader {
   }
   // With a field too many or too few, the values of the last record may be in the wrong columns.
   void CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer) const;
+  // The last record is the first row. R writes a name before each row, and no title for it.
+  void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const;
+  // Two literal quotes, such as ditto marks, make the rows between them one field of the last
+  // record.
+  void CheckQuotesHideNoRow(const CsvTokenizer& tokenizer) const;
   // Returns `message`, followed by the column of the field whose name it starts with.
   std::string AppendColumn(std::string_view message) const;
 
  private:
   static constexpr size_t kNoColumn = SIZE_MAX;
 
+  bool HasNumberField() const;
+  bool HasRowValues(CsvRecord record) const;
   void CheckLineIsNoRow(std::string_view line, char delimiter) const;
 
   std::span<const CsvField> fields_;
   bool has_titles_;
   std::vector<std::string> titles_;
   std::vector<size_t> column_indices_;
+  std::vector<std::string> field_titles_;  // Normalized.
   uint64_t line_number_ = 0;
   uint64_t row_count_at_footer_ = 0;
 };

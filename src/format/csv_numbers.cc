@@ -13,9 +13,6 @@ namespace {
 
 using Role = CsvNumberFormat::Role;
 
-// Bounds the search for an exception to the decimal point, which is the default between commas.
-constexpr size_t kMaxSampledCostCount = 1000;
-
 struct NumberParts {
   Role GetRole(char separator) const {
     if (separator == thousands_separator) return Role::kThousands;
@@ -134,6 +131,17 @@ bool MayBeFormattedInteger(std::string_view text) {
          (parts->is_ambiguous || ExpandInteger(*parts) || parts->exponent.find('+') != text.npos);
 }
 
+bool IsNumber(std::string_view text) {
+  const std::string ascii_text = ReplaceTypography(text);
+  return SplitNumber(ascii_text) && !ascii_text.ends_with(',');
+}
+
+bool HasAmbiguousSeparator(std::string_view text) {
+  const std::string ascii_text = ReplaceTypography(text);
+  const std::optional<NumberParts> parts = SplitNumber(ascii_text);
+  return parts && parts->is_ambiguous;
+}
+
 std::string_view RemoveLeadingZeros(std::string_view text) {
   const std::string_view digits = text.substr(0, text.size() - (text.ends_with(".0") ? 2 : 0));
   if (!text.starts_with('0') || !HasOnlyDigits(digits)) return text;
@@ -185,16 +193,14 @@ std::string RoundCost(std::string_view text) {
   return fmt::format("{}{}{}", parts->sign, digits, parts->exponent);
 }
 
-CsvNumberFormat::CsvNumberFormat(DecimalSeparator separator, char delimiter,
-                                 CostScanner scan_next_costs)
+CsvNumberFormat::CsvNumberFormat(DecimalSeparator separator, CostScanner scan_next_costs)
     : is_separator_explicit_(separator != DecimalSeparator::kDetect),
-      is_comma_delimited_(delimiter == ','),
       scan_next_costs_(std::move(scan_next_costs)) {
   if (separator == DecimalSeparator::kPoint) roles_ = {Role::kDecimal, Role::kThousands};
   if (separator == DecimalSeparator::kComma) roles_ = {Role::kThousands, Role::kDecimal};
 }
 
-std::string_view CsvNumberFormat::NormalizeCost(std::string_view text, bool is_first_cost) {
+std::string_view CsvNumberFormat::NormalizeCost(std::string_view text) {
   const std::string_view suffix = text.substr(CountLeadingDigits(text));
   if (suffix.empty()) return text;
   if ((suffix[0] == '.' || suffix[0] == ',') && GetRole(suffix[0]) == Role::kDecimal &&
@@ -209,7 +215,7 @@ std::string_view CsvNumberFormat::NormalizeCost(std::string_view text, bool is_f
   std::optional<NumberParts> parts = SplitNumber(number);
   if (!parts) return text;
   if (std::exchange(parts->is_ambiguous, false) &&
-      ResolveRole(parts->decimal_separator, text, is_first_cost) == Role::kThousands) {
+      ResolveRole(parts->decimal_separator, text) == Role::kThousands) {
     std::swap(parts->decimal_separator, parts->thousands_separator);
   }
   for (const char separator : {'.', ','}) AssignRole(separator, parts->GetRole(separator), text);
@@ -238,36 +244,17 @@ void CsvNumberFormat::AssignRole(char separator, Role role, std::string_view cos
 
 Role CsvNumberFormat::FindRoleInNextRows(char separator) const {
   Role role = Role::kUnknown;
-  size_t remaining_count =
-      is_comma_delimited_ && separator == '.' ? kMaxSampledCostCount : SIZE_MAX;
   scan_next_costs_([&](std::string_view cost) {
     const std::string ascii_text = ReplaceTypography(cost);
     if (const auto parts = SplitNumber(ascii_text)) role = parts->GetRole(separator);
-    return role == Role::kUnknown && --remaining_count > 0;
+    return role == Role::kUnknown;
   });
   return role;
 }
 
-// A program pads either all fractions with zeros or none, so it does not write 950 beside 1.250.
-bool CsvNumberFormat::HasUniformFractions(std::string_view cost, bool is_first_cost) const {
-  bool has_integer = !is_first_cost;
-  bool has_padded_fraction = cost.ends_with('0');
-  size_t remaining_count = kMaxSampledCostCount;
-  scan_next_costs_([&](std::string_view next_cost) {
-    has_integer |= HasOnlyDigits(next_cost) && next_cost != "0";
-    has_padded_fraction |= next_cost.find('.') != next_cost.npos && next_cost.ends_with('0');
-    return --remaining_count > 0;
-  });
-  return !has_integer || !has_padded_fraction;
-}
-
-Role CsvNumberFormat::ResolveRole(char separator, std::string_view cost, bool is_first_cost) const {
+Role CsvNumberFormat::ResolveRole(char separator, std::string_view cost) const {
   if (GetRole(separator) != Role::kUnknown) return GetRole(separator);
   if (const Role role = FindRoleInNextRows(separator); role != Role::kUnknown) return role;
-  if (is_comma_delimited_ && separator == '.' && GetRole(',') != Role::kDecimal &&
-      HasUniformFractions(cost, is_first_cost)) {
-    return Role::kDecimal;
-  }
   throw InputError(fmt::format(
       "cost {0} is ambiguous: pass --decimal-separator {1} if it has a fraction, or "
       "--decimal-separator {2} if the {1} is a thousands separator (HTTP: decimal_separator)",

@@ -19,6 +19,12 @@ DecimalSeparator ParseDecimalSeparator(std::string_view text);
 // True if `text` is a non-negative integer in some locale, as "12.0", "1,234" and "1e5" are.
 bool MayBeFormattedInteger(std::string_view text);
 
+// True if `text` is a number in some locale.
+bool IsNumber(std::string_view text);
+
+// True for a number such as "1.250", whose separator could also group thousands.
+bool HasAmbiguousSeparator(std::string_view text);
+
 // Returns "7" for "007" and for "007.0", and any text but such an integer unchanged.
 std::string_view RemoveLeadingZeros(std::string_view text);
 
@@ -38,11 +44,11 @@ class CsvNumberFormat {
   // Passes the costs of the next rows to its argument, until that returns false.
   using CostScanner = std::function<void(const std::function<bool(std::string_view)>&)>;
 
-  CsvNumberFormat(DecimalSeparator separator, char delimiter, CostScanner scan_next_costs);
+  CsvNumberFormat(DecimalSeparator separator, CostScanner scan_next_costs);
 
   // Returns a text that is no number unchanged. The result is valid until the next call. Throws
   // InputError if the cost is ambiguous, or contradicts the other costs.
-  std::string_view NormalizeCost(std::string_view text, bool is_first_cost);
+  std::string_view NormalizeCost(std::string_view text);
   // Returns the value of an id in floating-point notation or with thousands separators, unless it
   // is ambiguous or may have been rounded.
   std::optional<uint64_t> ParseFormattedId(std::string_view text) const;
@@ -56,12 +62,10 @@ class CsvNumberFormat {
   Role GetRole(char separator) const { return roles_[separator == ',' ? 1 : 0]; }
   void AssignRole(char separator, Role role, std::string_view cost);
   Role FindRoleInNextRows(char separator) const;
-  bool HasUniformFractions(std::string_view cost, bool is_first_cost) const;
-  Role ResolveRole(char separator, std::string_view cost, bool is_first_cost) const;
+  Role ResolveRole(char separator, std::string_view cost) const;
 
   std::array<Role, 2> roles_{};  // Of the point and the comma.
   bool is_separator_explicit_;
-  bool is_comma_delimited_;
   CostScanner scan_next_costs_;
   bool has_read_thousands_separator_ = false;
   std::string normalized_cost_;

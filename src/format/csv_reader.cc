@@ -13,11 +13,12 @@ namespace {
 constexpr size_t kMinPlainRowBytes = 8;
 
 // Indexed by UpdateField.
-constexpr auto kUpdateFields = std::to_array<CsvField>({{"op", {"operation", "action"}},
-                                                        {"link_id", {"id", "edgeid"}},
-                                                        {"site_a", {"source", "from"}},
-                                                        {"site_b", {"target", "to"}},
-                                                        {"cost", {"weight"}}});
+constexpr auto kUpdateFields =
+    std::to_array<CsvField>({{"op", {"operation", "action"}, CsvField::Kind::kOperation},
+                             {"link_id", {"id", "edgeid"}},
+                             {"site_a", {"source", "from"}},
+                             {"site_b", {"target", "to"}},
+                             {"cost", {"weight"}, CsvField::Kind::kNumber}});
 
 bool IsPlainId(std::string_view text) {
   return HasOnlyDigits(text) && (text[0] != '0' || text.size() == 1);
@@ -104,7 +105,8 @@ bool CsvReader::ReadRow(Update& update) {
   while (!allows_plain_rows_ || !ConsumePlainRow(ParsePlainCsvRow(tokenizer_.GetUnreadText(),
                                                                   GetPlainDialect(), update))) {
     if (!tokenizer_.ReadRecord()) return false;
-    if (!header_.IsRow(tokenizer_.fields()) || header_.ConsumeFooter(tokenizer_, row_count_)) continue;
+    if (!header_.IsRow(tokenizer_.fields()) || header_.ConsumeFooter(tokenizer_, row_count_))
+      continue;
     line_number_ = tokenizer_.line_number();
     ++row_count_;
     try {
@@ -114,10 +116,7 @@ bool CsvReader::ReadRow(Update& update) {
       RejectRow(AppendRemedy(error.what()));
     }
   }
-  if (!has_read_put_) [[unlikely]] {
-    has_read_put_ |= update.operation == Operation::kPut;
-    has_read_cost_ |= update.operation != Operation::kDelete;
-  }
+  has_read_put_ |= update.operation == Operation::kPut;
   return true;
 }
 
@@ -154,7 +153,8 @@ uint64_t CsvReader::SkipRows(uint64_t max_count, RowSummary& summary) {
     if (!ReadRow(update)) break;
     summary.has_only_puts &= update.operation == Operation::kPut;
   }
-  summary.has_thousands_separators = number_format_.has_read_thousands_separator();
+  summary.has_thousands_separators =
+      number_format_.has_read_thousands_separator() || has_read_ambiguous_id_;
   summary.row_count += summary.link_ids.size();
   return summary.link_ids.size();
 }
@@ -211,6 +211,7 @@ bool CsvReader::ConsumePlainRow(size_t length) {
 }
 
 Update CsvReader::ParseRow() {
+  CheckRowIsNoComment();
   std::array<std::string_view, kUpdateFields.size()> fields;
   for (size_t field = 0; field < fields.size(); ++field) {
     fields[field] = header_.GetValue(tokenizer_.fields(), field);
@@ -233,10 +234,15 @@ Update CsvReader::ParseRow() {
     fields[field] = site_names != nullptr ? RemoveFormulaGuard(fields[field])
                                           : NormalizeId(field, fields[field]);
   }
+  const size_t name_byte_count = site_names != nullptr ? site_names->table().lines().size() : 0;
   Update update = ParseUpdate(fields, site_names);
+  if (site_names != nullptr && site_names->table().lines().size() > name_byte_count)
+    CheckRowIsNoHeader(fields[kSiteAField], fields[kSiteBField]);
   const bool is_delete = update.operation == Operation::kDelete;
   header_.CheckFieldCount(tokenizer_, /*allows_fewer=*/is_delete);
   CheckCostIsNotSplit(header_, tokenizer_.fields());
+  if (row_count_ == 1) header_.CheckRowsHaveNoNames(tokenizer_);
+  if (extra_columns_) header_.CheckQuotesHideNoRow(tokenizer_);
   if (extra_columns_ && !is_delete) extra_columns_->CheckRow(tokenizer_.fields(), update.link.cost);
   if (!HasField(kLinkIdField)) {
     update.link.id = *options_.first_link_id + (row_count_ - 1);
@@ -245,6 +251,52 @@ Update CsvReader::ParseRow() {
     }
   }
   return update;
+}
+
+// A line that is commented out is still a valid row if its first column holds any text. A marker
+// can also be part of a value: of the name "#12", or of every value of an extra column.
+void CsvReader::CheckRowIsNoComment() {
+  const std::string_view value = tokenizer_.fields()[0];
+  const size_t marker_length = MeasureCommentMarker(value);
+  const bool is_marked = marker_length > 0 && !tokenizer_.IsQuoted(0);
+  const std::string_view suffix = value.substr(marker_length);
+  const auto reject_line = [](uint64_t line_number, std::string_view option) {
+    throw InputError(
+        fmt::format("line {} seems to be commented out; remove it, or if the marker is part of its "
+                    "first value, quote that value{}",
+                    line_number, option));
+  };
+  if (!header_.IsFieldColumn(0)) {
+    if (!extra_columns_ || value.empty()) return;
+    if (is_marked) marked_line_number_ = line_number_;
+    has_unmarked_line_ |= marker_length == 0;
+    if ((is_marked && (suffix.empty() || suffix[0] == ' ')) ||
+        (marked_line_number_ > 0 && has_unmarked_line_)) {
+      reject_line(marked_line_number_,
+                  " or pass --ignore-extra-columns (HTTP: ignore_extra_columns=true)");
+    }
+  } else if (is_marked && !suffix.empty() && !IsDecimalDigit(suffix[0]) &&
+             !IsMissingValueMarker(value) && options_.site_names != nullptr &&
+             (header_.GetColumnIndex(kSiteAField) == 0 ||
+              header_.GetColumnIndex(kSiteBField) == 0) &&
+             !options_.site_names->AcceptsSuspectName(value)) {
+    reject_line(line_number_, " or pass --literal-names (HTTP: literal_names=true)");
+  }
+}
+
+// Without a cost or an id, the header of a concatenated file is a valid row, whatever its spelling.
+void CsvReader::CheckRowIsNoHeader(std::string_view site_a, std::string_view site_b) const {
+  if (HasField(kCostField) || HasField(kLinkIdField) || !header_.IsFieldTitle(site_a) ||
+      !header_.IsFieldTitle(site_b)) {
+    return;
+  }
+  // Both names are looked up in the first pass of an HTTP request.
+  const bool accepts_site_a = options_.site_names->AcceptsSuspectName(site_a);
+  if (options_.site_names->AcceptsSuspectName(site_b) && accepts_site_a) return;
+  throw InputError(
+      fmt::format("{} and {} seem to be the titles of another header; remove the line, or pass "
+                  "--literal-names (HTTP: literal_names=true) if they are sites",
+                  QuoteValue(site_a), QuoteValue(site_b)));
 }
 
 // Among ids, a word is a damaged value and not a name, unless the row shows otherwise.
@@ -288,23 +340,21 @@ std::string_view CsvReader::NormalizeId(UpdateField field, std::string_view text
     return RemoveLeadingZeros(text);
   }
   if (!id) return text;
+  has_read_ambiguous_id_ |=
+      options_.decimal_separator != DecimalSeparator::kDetect && HasAmbiguousSeparator(text);
   return normalized_fields_[field] = fmt::to_string(*id);
 }
 
 std::string_view CsvReader::NormalizeCost(std::string_view text) {
-  text = number_format_.NormalizeCost(text, /*is_first_cost=*/!has_read_cost_);
+  text = number_format_.NormalizeCost(text);
   if (!options_.rounds_costs) return text;
   return normalized_fields_[kCostField] = RoundCost(text);
 }
 
 void CsvReader::ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const {
   CsvTokenizer tokenizer(tokenizer_.GetUnreadLines(), tokenizer_.delimiter());
-  try {
-    while (tokenizer.ReadRecord()) {
-      if (!on_cost(header_.GetValue(tokenizer.fields(), kCostField))) return;
-    }
-  } catch (const InputError&) {
-    return;  // The text may end within a quoted field. ReadRow reports any real defect.
+  while (tokenizer.TryReadRecord()) {
+    if (!on_cost(header_.GetValue(tokenizer.fields(), kCostField))) return;
   }
 }
 

@@ -37,8 +37,8 @@ struct CsvOptions {
 struct RowSummary {
   uint64_t row_count = 0;
   bool has_only_puts = true;
-  bool has_thousands_separators = false;
-  std::vector<LinkId> link_ids;  // Of the last call only.
+  bool has_thousands_separators = false;  // Or an id whose separator could be one.
+  std::vector<LinkId> link_ids;           // Of the last call only.
 };
 
 class CsvReader {
@@ -74,6 +74,8 @@ class CsvReader {
   PlainCsvDialect GetPlainDialect() const;
   bool ConsumePlainRow(size_t length);
   Update ParseRow();
+  void CheckRowIsNoComment();
+  void CheckRowIsNoHeader(std::string_view site_a, std::string_view site_b) const;
   bool ShowsSiteNames(std::string_view site_a, std::string_view site_b) const;
   void CheckSiteIsNoName(UpdateField field, std::string_view text) const;
   std::string_view NormalizeId(UpdateField field, std::string_view text);
@@ -84,14 +86,18 @@ class CsvReader {
   CsvTokenizer tokenizer_;
   CsvOptions options_;
   CsvHeader header_;
-  CsvNumberFormat number_format_{options_.decimal_separator, tokenizer_.delimiter(),
+  CsvNumberFormat number_format_{options_.decimal_separator,
                                  std::bind_front(&CsvReader::ScanNextCosts, this)};
   std::optional<ExtraColumns> extra_columns_;
   bool has_export_header_ = false;
   bool allows_plain_rows_ = false;
   bool has_read_put_ = false;
-  bool has_read_cost_ = false;
+  bool has_read_ambiguous_id_ = false;
   uint64_t row_count_ = 0;
+  // For a first column that holds no field: the last line whose value starts with a comment marker,
+  // and whether one has another value.
+  uint64_t marked_line_number_ = 0;
+  bool has_unmarked_line_ = false;
   uint64_t line_number_ = 0;
   std::array<std::string, kUpdateFieldNames.size()> normalized_fields_;
 };

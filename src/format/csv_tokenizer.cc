@@ -92,6 +92,7 @@ bool CsvTokenizer::ReadRecord() {
 
   const char* cursor = unread_.begin();
   const char* const end = unread_.substr(0, kMaxRecordBytes + 1).end();
+  if (unread_.starts_with(kByteOrderMark)) cursor += kByteOrderMark.size();
   const bool is_space_delimited = delimiter_ == ' ';
   if (is_space_delimited) cursor = std::find_if_not(cursor, end, IsSpace);
   while (true) {
@@ -105,6 +106,10 @@ bool CsvTokenizer::ReadRecord() {
     }
     if (is_space_delimited) cursor = std::find_if_not(cursor, end, IsSpace);
     if (cursor == end || IsLineEnd(*cursor)) break;
+    if (fields_.size() == kMaxFieldCount) {
+      throw InputError(
+          fmt::format("line {}: the row has more than {} fields", line_number_, kMaxFieldCount));
+    }
     if (!is_space_delimited) ++cursor;
   }
   if (cursor != end && *cursor == '\r') ++cursor;
@@ -117,6 +122,14 @@ bool CsvTokenizer::ReadRecord() {
   }
   unread_.remove_prefix(record_text_.size());
   return true;
+}
+
+bool CsvTokenizer::TryReadRecord() {
+  try {
+    return ReadRecord();
+  } catch (const InputError&) {
+    return false;
+  }
 }
 
 bool CsvTokenizer::IsQuoted(size_t field_index) const {

@@ -1,5 +1,6 @@
 // Splits RFC 4180 text into records and fields. A line ends with LF, CRLF or CR. Spaces around a
-// field are dropped. The delimiter ' ' stands for any run of spaces and tabs.
+// field are dropped. The delimiter ' ' stands for any run of spaces and tabs. Any record may start
+// with a byte order mark, as in concatenated files.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +19,8 @@ namespace spantree {
 class CsvTokenizer {
  public:
   static constexpr size_t kMaxRecordBytes = 1 << 20;
+  // As in a spreadsheet. It bounds the memory of a record, and of a header.
+  static constexpr size_t kMaxFieldCount = 16'384;
 
   // `input` and `text` must outlive the tokenizer. Both constructors convert from `encoding` unless
   // it is empty, skip a byte order mark, and throw InputError for the signature of another format.
@@ -32,6 +35,8 @@ class CsvTokenizer {
   bool IsAtEnd();
   // Returns false at the end of the input. Throws InputError for a malformed quoted field.
   bool ReadRecord();
+  // For a preview, which may end within a quoted field: returns false for a malformed record too.
+  bool TryReadRecord();
   // Undoes the last ReadRecord, so that it can be repeated with another delimiter.
   void UnreadRecord();
 
@@ -54,6 +59,7 @@ class CsvTokenizer {
   // True if the field with this index was in quotes, without spaces after the opening one.
   bool IsQuoted(size_t field_index) const;
   std::string_view record_text() const { return record_text_; }
+  bool has_multiline_record() const { return next_line_number_ > line_number_ + 1; }
   // The line on which the last record starts.
   uint64_t line_number() const { return line_number_; }
   uint64_t consumed_bytes() const { return loaded_bytes_ - unread_.size(); }

@@ -1,5 +1,7 @@
 #include "format/csv_writer.h"
 
+#include "format/csv_numbers.h"
+#include "format/csv_tokenizer.h"
 #include "format/site_fields.h"
 #include "format/text_builder.h"
 #include "graph/site_names.h"
@@ -28,6 +30,24 @@ void AppendNamedRow(const Link& link, const SiteNameTable& names, bool forces_qu
     AppendSite(site, names.FindName(site), forces_quotes, output += ',');
   }
   AppendText(output, ",", link.cost, "\n");
+}
+
+// Returns false if no cost in the rows from `offset` on has a fraction.
+bool ShowDecimalPoint(std::string& text, size_t offset) {
+  std::optional<size_t> ambiguous_cost_end;
+  while ((offset = text.find('.', offset)) != text.npos) {
+    const size_t end = text.find('\n', offset);
+    const size_t start = text.rfind(',', end) + 1;
+    // A reader looks this far ahead.
+    if (end - ambiguous_cost_end.value_or(end) > CsvTokenizer::kMaxRecordBytes / 2) break;
+    const std::string_view cost = std::string_view(text).substr(start, end - start);
+    offset = end;
+    if (cost.find('.') == cost.npos) continue;
+    if (!HasAmbiguousSeparator(cost)) return true;
+    ambiguous_cost_end = ambiguous_cost_end.value_or(end);
+  }
+  if (ambiguous_cost_end) text.insert(*ambiguous_cost_end, "0");
+  return ambiguous_cost_end.has_value();
 }
 
 }  // namespace
@@ -63,6 +83,7 @@ std::string_view RemoveFormulaGuard(std::string_view field) {
 
 void GraphCsvWriter::AppendRows(std::span<const Link> links, const SiteNameTable& names,
                                 std::string& output) {
+  const size_t offset = output.size();
   for (; !links.empty() && !has_shown_names_ && !names.lines().empty(); links = links.subspan(1)) {
     const std::string_view name_a = names.FindName(links[0].site_a);
     const std::string_view name_b = names.FindName(links[0].site_b);
@@ -73,6 +94,7 @@ void GraphCsvWriter::AppendRows(std::span<const Link> links, const SiteNameTable
   }
   has_rows_ |= !links.empty();
   AppendNamedCsvRows(links, names, output);
+  has_shown_decimal_point_ = has_shown_decimal_point_ || ShowDecimalPoint(output, offset);
 }
 
 }  // namespace spantree

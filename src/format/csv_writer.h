@@ -26,7 +26,7 @@ std::string_view RemoveFormulaGuard(std::string_view field);
 
 // Writes the rows of one graph.csv, part by part, so that a CsvReader needs no option for them.
 // Unless the first row shows that sites are names, the first row with a name has both sites in
-// quotes.
+// quotes. If no cost near it shows that the point is decimal, a cost such as 1.251 becomes 1.2510.
 class GraphCsvWriter {
  public:
   void AppendRows(std::span<const Link> links, const SiteNameTable& names, std::string& output);
@@ -34,6 +34,7 @@ class GraphCsvWriter {
  private:
   bool has_rows_ = false;
   bool has_shown_names_ = false;
+  bool has_shown_decimal_point_ = false;
 };
 
 }  // namespace spantree

@@ -9,6 +9,11 @@
 namespace spantree {
 namespace {
 
+constexpr std::string_view kAbsentLinkDefect =
+    "which may mark an absent link, but the link would be stored; remove the row, or give it the "
+    "op "
+    "delete";
+
 bool ContainsAnyWord(std::string_view text, std::initializer_list<std::string_view> words) {
   return std::ranges::any_of(words,
                              [&](std::string_view word) { return text.find(word) != text.npos; });
@@ -22,8 +27,58 @@ bool IsReverseTitle(std::string_view title, std::string_view forward_title) {
           IsAnyWord(title.substr(forward_title.size()), {"reverse", "rev"}));
 }
 
-bool IsFalse(std::string_view value) {
-  return IsAnyWord(value, {"0", "0.0", "f", "false", "n", "no", "off"});
+// The words are those of English and of localized spreadsheets. A number is true unless it is zero.
+std::optional<bool> ParseFlag(std::string_view value) {
+  if (IsAnyWord(value, {"f", "false", "n", "no", "off", "falsch", "faux", "falso", "onwaar", "nein",
+                        "non", "nee"})) {
+    return false;
+  }
+  if (IsAnyWord(value, {"t",    "true",      "y",          "yes",  "on",     "x",     "wahr",
+                        "vrai", "verdadero", "verdadeiro", "vero", "waar",   "j",     "ja",
+                        "oui",  "si",        "s\u00ed",    "sim",  "\u2713", "\u2714"})) {
+    return true;
+  }
+  if (!IsNumber(value)) return std::nullopt;
+  return value.substr(0, value.find_first_of("eE")).find_first_of("123456789") != value.npos;
+}
+
+// MySQL writes a date of zeros. Other punctuation than "-" may be a check mark.
+bool DeniesDeletion(std::string_view value) {
+  if (const std::optional<bool> flag = ParseFlag(value)) return !*flag;
+  const auto is_letter = [](unsigned char byte) { return std::isalpha(byte) != 0; };
+  return value.find_first_not_of("0-:. ") == value.npos ||
+         (std::ranges::any_of(value, is_letter) && IsMissingValueMarker(value)) ||
+         IsAnyWord(value, {"active", "enabled"});
+}
+
+bool ConfirmsPresence(std::string_view value) {
+  return ParseFlag(value).value_or(IsAnyWord(value, {"active", "enabled", "aktiv", "actif"}));
+}
+
+// Returns the title without an affix that marks a flag, as in is_active and active_flag.
+std::string_view RemoveFlagAffix(std::string_view title) {
+  if (title.starts_with("is")) title.remove_prefix(2);
+  for (const std::string_view suffix : {"flag", "ind", "yn"}) {
+    if (title.ends_with(suffix)) return title.substr(0, title.size() - suffix.size());
+  }
+  return title;
+}
+
+// A prefix, as in length_unit, names what the unit measures. Many things have a unit, such as
+// business_unit, but a currency is that of the cost unless the prefix is another column's title.
+bool IsCostUnitTitle(std::string_view title, std::span<const std::string_view> cost_titles,
+                     const ExtraColumns::TitleSet& extra_titles) {
+  for (const std::string_view word : {"currency", "ccy", "unitofmeasure", "units", "unit", "uom"}) {
+    const size_t index = title.find(word);
+    if (index == title.npos ||
+        !IsAnyWord(title.substr(index + word.size()), {"", "code", "iso", "id", "name"})) {
+      continue;
+    }
+    const std::string_view prefix = title.substr(0, index);
+    if (prefix.empty() || std::ranges::count(cost_titles, prefix) > 0) return true;
+    return !extra_titles.contains(prefix) && (word[0] == 'c' || cost_titles[0].starts_with(prefix));
+  }
+  return false;
 }
 
 bool NamesOtherOperationThanPut(std::string_view value) {
@@ -56,27 +111,35 @@ ExtraColumns::ExtraColumns(const CsvHeader& header, CsvNumberFormat& number_form
       header.HasField(kCostField)
           ? NormalizeTitle(header.GetTitle(header.GetColumnIndex(kCostField)))
           : "cost";
+  TitleSet extra_titles;
   for (size_t index = 0; index < header.column_count(); ++index) {
     if (header.IsFieldColumn(index)) continue;
-    columns_.push_back({index, ClassifyTitle(NormalizeTitle(header.GetTitle(index)), cost_title)});
+    columns_.push_back({index});
+    extra_titles.insert(NormalizeTitle(header.GetTitle(index)));
+  }
+  // Other columns may refer to the cost by a generic word, unless that is a title too.
+  std::vector<std::string_view> cost_titles = {cost_title};
+  for (const std::string_view title : {"cost", "weight", "price"}) {
+    if (!extra_titles.contains(title)) cost_titles.push_back(title);
+  }
+  for (Column& column : columns_) {
+    const std::string title = NormalizeTitle(header.GetTitle(column.index));
+    column.kind = ClassifyTitle(title, cost_titles, extra_titles);
   }
 }
 
 ExtraColumns::Kind ExtraColumns::ClassifyTitle(std::string_view title,
-                                               std::string_view cost_title) {
-  if (IsReverseTitle(title, cost_title) || IsReverseTitle(cost_title, title)) {
+                                               std::span<const std::string_view> cost_titles,
+                                               const TitleSet& extra_titles) {
+  const auto is_reverse = [&](std::string_view forward) { return IsReverseTitle(title, forward); };
+  if (std::ranges::any_of(cost_titles, is_reverse) || IsReverseTitle(cost_titles[0], title))
     return Kind::kReverseCost;
-  }
-  const std::string_view flag = title.substr(title.starts_with("is") ? 2 : 0);
+  if (IsCostUnitTitle(title, cost_titles, extra_titles)) return Kind::kUnit;
+  const std::string_view flag = RemoveFlagAffix(title);
   if (ContainsAnyWord(title, {"delete", "remove"}) || IsAnyWord(flag, {"disabled", "inactive"})) {
     return Kind::kDeletedFlag;
   }
-  if (IsAnyWord(flag, {"active", "enabled"})) return Kind::kActiveFlag;
-  const std::string_view suffix =
-      title.substr(title.starts_with(cost_title) ? cost_title.size() : 0);
-  if (IsAnyWord(suffix, {"unit", "units", "uom", "currency", "currencycode", "ccy"})) {
-    return Kind::kUnit;
-  }
+  if (IsAnyWord(flag, {"active", "enabled", "aktiv", "actif"})) return Kind::kActiveFlag;
   if (title.empty() ||
       ContainsAnyWord(title, {"note", "comment", "remark", "descr", "bemerk", "beschreib",
                               "kommentar", "notiz", "remarque", "coment", "observac", "opmerk"})) {
@@ -104,6 +167,7 @@ void ExtraColumns::CheckRow(CsvRecord record, Cost cost) {
 std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord record, Cost cost) {
   const std::string_view value = record[column.index];
   if (column.kind == Kind::kReverseCost) return FindDirectedCost(value, cost);
+  if (column.kind == Kind::kActiveFlag) return FindInactiveLink(column, value);
   if (value.empty()) return std::nullopt;
   if (!header_.HasField(kOpField) &&
       (NamesOtherOperationThanPut(value) ||
@@ -111,10 +175,8 @@ std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord re
     return "but the header has no column op, so the row would be stored as a put; name a column "
            "of put, delete and reprice with --columns 'op=TITLE'";
   }
-  if (column.kind == Kind::kDeletedFlag ? !IsFalse(value) && !IsMissingValueMarker(value)
-                                        : column.kind == Kind::kActiveFlag && IsFalse(value)) {
-    return "but the link would be stored; remove the row, or give it the op delete";
-  }
+  if (column.kind == Kind::kDeletedFlag && !DeniesDeletion(value))
+    return std::string(kAbsentLinkDefect);
   if (column.kind == Kind::kUnit) {
     if (column.first_value.empty()) column.first_value = value;
     if (value != column.first_value) {
@@ -123,6 +185,18 @@ std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord re
     }
   }
   return FindSplitCost(column, record);
+}
+
+// An empty value means nothing in an unused column, but "no" beside a mark such as "x".
+std::optional<std::string> ExtraColumns::FindInactiveLink(Column& column, std::string_view value) {
+  if (!value.empty() && !ConfirmsPresence(value)) return std::string(kAbsentLinkDefect);
+  column.has_empty_value |= value.empty();
+  if (column.first_value.empty()) column.first_value = value;
+  if (!column.has_empty_value || column.first_value.empty()) return std::nullopt;
+  return fmt::format(
+      "but an empty value beside {} may mark an absent link, which would be stored; fill in the "
+      "empty values or remove their rows",
+      QuoteValue(column.first_value));
 }
 
 // In pgRouting's edge tables, a negative cost marks an absent direction, and an undirected link
@@ -137,8 +211,7 @@ std::optional<std::string> ExtraColumns::FindDirectedCost(std::string_view rever
   }
   if (reverse_cost.empty() || !IsDecimalDigit(reverse_cost.back())) return std::nullopt;
   try {
-    const Cost other_cost =
-        Cost::Parse(RoundCost(number_format_.NormalizeCost(reverse_cost, /*is_first_cost=*/false)));
+    const Cost other_cost = Cost::Parse(RoundCost(number_format_.NormalizeCost(reverse_cost)));
     if (other_cost < Cost() || other_cost >= cost) return std::nullopt;
   } catch (const InputError& error) {
     return fmt::format("which cannot be compared with the cost: {}; correct it", error.what());

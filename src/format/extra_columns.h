@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@ namespace spantree {
 
 class ExtraColumns {
  public:
+  using TitleSet = std::set<std::string, std::less<>>;
+
   // The fields of `header` are those of UpdateField. Both arguments must outlive this object.
   ExtraColumns(const CsvHeader& header, CsvNumberFormat& number_format);
 
@@ -35,12 +38,16 @@ class ExtraColumns {
   struct Column {
     size_t index = 0;
     Kind kind = Kind::kOther;
-    std::string first_value;  // Of a kUnit.
+    std::string first_value;  // Of a kUnit or a kActiveFlag.
+    bool has_empty_value = false;
   };
 
-  static Kind ClassifyTitle(std::string_view title, std::string_view cost_title);
+  // All titles are normalized. The first of `cost_titles` is that of the cost column.
+  static Kind ClassifyTitle(std::string_view title, std::span<const std::string_view> cost_titles,
+                            const TitleSet& extra_titles);
   // These return the cause and the remedy.
   std::optional<std::string> FindDefect(Column& column, CsvRecord record, Cost cost);
+  static std::optional<std::string> FindInactiveLink(Column& column, std::string_view value);
   std::optional<std::string> FindDirectedCost(std::string_view reverse_cost, Cost cost);
   std::optional<std::string> FindSplitCost(const Column& column, CsvRecord record);
 

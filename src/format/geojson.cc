@@ -17,10 +17,11 @@ namespace spantree {
 namespace {
 
 enum SiteField : uint8_t { kSiteIdField, kNameField, kLongitudeField, kLatitudeField };
-constexpr auto kSiteFields = std::to_array<CsvField>({{"site_id", {"id", "nodeid"}},
-                                                      {"name", {"sitename", "site", "node"}},
-                                                      {"longitude", {"lon", "lng", "long", "x"}},
-                                                      {"latitude", {"lat", "y"}}});
+constexpr auto kSiteFields =
+    std::to_array<CsvField>({{"site_id", {"id", "nodeid"}},
+                             {"name", {"sitename", "site", "node"}},
+                             {"longitude", {"lon", "lng", "long", "x"}, CsvField::Kind::kNumber},
+                             {"latitude", {"lat", "y"}, CsvField::Kind::kNumber}});
 
 // No valid value has a thousands separator, so a comma is the decimal separator.
 double ParseDegrees(std::string_view field_name, std::string_view text, int limit) {
@@ -47,9 +48,11 @@ GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, const std::string& colum
   header.RequireField(kLongitudeField);
   header.RequireField(kLatitudeField);
   while (tokenizer.ReadRecord()) {
-    if (!header.IsRow(tokenizer.fields()) || header.ConsumeFooter(tokenizer, sites_.size())) continue;
+    if (!header.IsRow(tokenizer.fields()) || header.ConsumeFooter(tokenizer, sites_.size()))
+      continue;
     try {
       header.CheckFieldCount(tokenizer, /*allows_fewer=*/false);
+      if (sites_.empty()) header.CheckRowsHaveNoNames(tokenizer);
       AddSite(header, tokenizer);
     } catch (const InputError& error) {
       throw InputError(

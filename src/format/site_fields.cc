@@ -98,7 +98,8 @@ SiteId SiteResolver::ResolveSite(std::string_view field_name, std::string_view t
     if (is_stored != false) return HashSiteName(text);
   }
   throw InputError(fmt::format(
-      "{} {} is not an unsigned 64-bit integer or a stored site name{}", field_name, QuoteValue(text),
+      "{} {} is not an unsigned 64-bit integer or a stored site name{}", field_name,
+      QuoteValue(text),
       ResemblesSiteName(text) ? "" : "; write an id in plain digits, without a leading zero"));
 }
 

@@ -29,6 +29,9 @@ class SiteNameCollector {
   // Throws an InputError that names `field_name` for a name that is invalid or not accepted.
   SiteId AddName(std::string_view field_name, std::string_view name);
   bool IsStoredName(std::string_view name) const { return lookup_(name).value_or(false); }
+  bool AcceptsSuspectName(std::string_view name) const {
+    return has_literal_names_ || !IsNewName(name);
+  }
 
   SiteNameTable& table() { return table_; }
 

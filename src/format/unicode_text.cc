@@ -135,4 +135,14 @@ std::string FoldLookAlikes(std::string_view text) {
   return ConvertText<char>(folded);
 }
 
+std::string RemoveSymbols(std::string_view text) {
+  if (!IsUtf8(text)) return std::string(text);
+  std::u32string characters = ConvertText<char32_t>(text);
+  std::erase_if(characters, [](char32_t character) {
+    const char major_class = utf8proc_category_string(character)[0];
+    return major_class == 'P' || major_class == 'S';
+  });
+  return ConvertText<char>(characters);
+}
+
 }  // namespace spantree

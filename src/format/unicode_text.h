@@ -20,11 +20,13 @@ std::optional<std::string> FindInvisibleCharacter(std::string_view text);
 // Returns "U+2019" or the like for the first character of `text` that differs from `other`.
 std::string DescribeFirstDifference(std::string_view text, std::string_view other);
 
-// Both return a text that is not UTF-8 unchanged.
+// These return a text that is not UTF-8 unchanged.
 std::string ConvertToNfc(std::string_view text);
 // Maps texts that look alike to one text: NFKC, without invisible characters, with single U+0020
 // between words, and with ASCII for typographic punctuation and for Greek and Cyrillic homoglyphs.
 // It keeps case and accents.
 std::string FoldLookAlikes(std::string_view text);
+// Removes the punctuation and the symbols, such as currency signs, of any script.
+std::string RemoveSymbols(std::string_view text);
 
 }  // namespace spantree

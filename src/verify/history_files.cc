@@ -6,7 +6,7 @@
 namespace spantree::verify {
 
 Version ReadConsecutiveUpdates(std::istream& input, Version base_version, History& history) {
-  CsvReader reader(input);
+  CsvReader reader(input, {DecimalSeparator::kPoint});
   while (true) {
     const std::vector<Update> updates = reader.ReadUpdates(kMaxUpdatesPerRequest);
     if (updates.empty()) return base_version;

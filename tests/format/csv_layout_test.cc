@@ -45,7 +45,7 @@ TEST(CsvLayoutTest, ReadsColumnsByIndexWithoutAHeader) {
 }
 
 TEST(CsvLayoutTest, ReadsOtherDelimitersOnRequest) {
-  for (const auto& [name, text] : {std::pair("space", "# from to cost\n5 6 1.5\n6  7 3\n"),
+  for (const auto& [name, text] : {std::pair("~", "from~to~cost\n5~6~1.5\n6~7~3\n"),
                                    {":", "from:to:cost\n5:6:1.5\n6:7:3\n"}}) {
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("--delimiter"));
     EXPECT_EQ(ConvertCsv(text, {.layout = {.delimiter = ParseDelimiter(name)}}), kExpectedRows);

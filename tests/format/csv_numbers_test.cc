@@ -63,9 +63,14 @@ TEST(CsvNumbersTest, AmbiguousCostNeedsAnotherRowOrTheOption) {
   EXPECT_THAT(ConvertCosts('\t', {"2.751", "3.125"}), IsErrorWith("ambiguous"));
 }
 
-TEST(CsvNumbersTest, PointIsDecimalInTheCommaSeparatedOutputOfPrograms) {
-  EXPECT_EQ(ConvertCosts(',', {"640", "2.751"}), "640 2.751");
-  EXPECT_EQ(ConvertCosts(',', {"640.000", "2.750"}), "640 2.75");
+TEST(CsvNumbersTest, PointIsAlsoAmbiguousBetweenCommas) {
+  for (std::vector<std::string> costs :
+       {std::vector<std::string>{"640", "2.751"}, {"1.251", "2.304"}, {"640.000", "2.750"}}) {
+    EXPECT_THAT(ConvertCosts(',', costs), IsErrorWith("ambiguous", "--decimal-separator point"));
+    costs.insert(costs.end(), 5000, "7");
+    costs.emplace_back("0.125");
+    EXPECT_THAT(ConvertCosts(',', costs), testing::EndsWith(" 7 0.125"));
+  }
 }
 
 TEST(CsvNumbersTest, RefusesMalformedAndContradictoryCosts) {

@@ -14,7 +14,7 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-SiteNameCollector MakeCollector(std::string stored_name, bool has_literal_names = false) {
+SiteNameCollector MakeCollector(const std::string& stored_name, bool has_literal_names = false) {
   return SiteNameCollector(has_literal_names,
                            [=](std::string_view name) { return name == stored_name; });
 }
@@ -80,8 +80,9 @@ TEST(SiteRuleTest, LiteralNamesAreComposedUnlessStoredAsWritten) {
 }
 
 TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
-  const std::vector<std::string> sites = {"7",    "0",   "10115", "01067", "Aachen",  "3-4", "=x",
-                                          "a\"b", "1.5", "# x",   "-5",    "Halle, S"};
+  const std::vector<std::string> sites = {"7",  "0",    "10115", "01067", "Aachen", "3-4",
+                                          "=x", "a\"b", "1.5",   "# x",   "-5",     "Halle, S"};
+  const std::vector<std::string> costs = {"950", "1.251", "-2.304", "999.001", "1234", "4.5"};
   std::mt19937_64 random(1);
   for (int round = 0; round < 5000; ++round) {
     SiteNameCollector collector;
@@ -94,7 +95,8 @@ TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
     for (uint64_t part_count = 1 + random() % 3; part_count > 0; --part_count) {
       const size_t start = links.size();
       for (uint64_t link_count = random() % 3; link_count > 0; --link_count)
-        links.push_back(MakeLink(links.size(), draw_site(), draw_site(), "1"));
+        links.push_back(
+            MakeLink(links.size(), draw_site(), draw_site(), costs[random() % costs.size()]));
       writer.AppendRows(std::span(links).subspan(start), collector.table(), text);
     }
     std::string expected;

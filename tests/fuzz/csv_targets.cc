@@ -52,7 +52,7 @@ bool CheckCsv(std::string_view input) {
   FUZZ_EXPECT(std::ranges::equal(*updates, summary.link_ids, {}, get_id));
   FUZZ_EXPECT(summary.has_only_puts == EncodesOnlyPuts(EncodeUpdates(*updates)));
   const std::string text = FormatUpdatesCsv(*updates);
-  FUZZ_EXPECT(CsvReader(text).ReadUpdates(SIZE_MAX) == updates);
+  FUZZ_EXPECT(CsvReader(text, {DecimalSeparator::kPoint}).ReadUpdates(SIZE_MAX) == updates);
   return true;
 }
 

@@ -1,0 +1,159 @@
+// Inputs with more than one reading are refused, and their ordinary relatives are not.
+#include "format/csv_conversion.h"
+
+namespace spantree {
+namespace {
+
+CsvOptions MakeConstantCostOptions() { return {.constant_cost = Cost::Parse("1")}; }
+
+TEST(AmbiguousRowsTest, RefusesRowsThatMayStartWithARowName) {
+  for (const char* text :
+       {"\"from\"\t\"to\"\t\"weight\"\t\"note\"\n\"1\"\t10\t20\t4\t\n\"2\"\t20\t30\t7\t\n",
+        "from;to;weight;note\n8;10;20;4,5;\n3;20;30;7;\n", "id|from|to|cost|x\n1|1|10|20|4|\n",
+        "from,to,weight,note\n1,10,20.0,4,\n", "from to weight note\n\"1\" 10 20 4 \n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 2", "row name")) << text;
+  }
+  EXPECT_THAT(ConvertCsv("from;to;note\n1;10;20;\n2;20;30;\n", MakeConstantCostOptions()),
+              IsErrorWith("row name"));
+  for (const char* text :
+       {"from;to;cost\n5;6;1;\n5;7;2;\n", "from;to;cost;x\n5;6;1;a;\n5;7;2;b;\n",
+        "from;to;cost;x\n5;6;1;40;\n5;7;2;10;\n", "from to cost\n5 6 1 \n5 7 2\n",
+        "from;to;cost;x;\n5;6;1;40;\n5;7;2;10;\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,5,7,2\n") << text;
+  }
+}
+
+TEST(AmbiguousRowsTest, RefusesAnyValidRowAboveTheHeader) {
+  for (const char* text :
+       {"Aue;Bonn;73;\nfrom;to;cost\n", "Aue;Bonn;73\nfrom;to;cost;note\n",
+        "1.0;2.0;3,5;\nfrom;to;cost\n", "Aue;Bonn;\u22127\nfrom;to;cost\n",
+        "delete;1.0;;;\nop;id;from;to;cost\n", "Aue;Bonn;73;new\nfrom;to;cost\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("the header follows the row")) << text;
+  }
+  for (const std::string title : {"Links;2027", "Exported;by;2027-01-08", "Links from A to B"})
+    EXPECT_EQ(ConvertCsv(title + "\nfrom;to;cost\n5;6;1\n"), "1,5,6,1\n") << title;
+}
+
+TEST(AmbiguousRowsTest, ChoosesTheDelimiterThatFitsTheMappedColumns) {
+  CsvOptions options = MakeConstantCostOptions();
+  options.layout = {"site_a=1,site_b=2", {}, /*has_header=*/false};
+  for (const auto& [text, expected] :
+       {std::pair("5 6 {'weight': 3, 'capacity': 10}\n", "1,5,6,1\n"),
+        {"Aue Hof {'weight': 3, 'capacity': 10}\n", "1,Aue,Hof,1\n"},
+        {"5 6 3,5\n", "1,5,6,1\n"},
+        {"5,6,a;b\n", "1,5,6,1\n"},
+        {"Aue,Hof,a|b\n", "1,Aue,Hof,1\n"},
+        {"5, 6\n", "1,5,6,1\n"},
+        {"Old Mill,New Town\n", "1,Old Mill,New Town,1\n"},
+        {"Old Mill\tNew Town\n", "1,Old Mill,New Town,1\n"},
+        {"Am Old Mill,Hof\nHof,Aue\n", "1,Am Old Mill,Hof,1\n2,Hof,Aue,1\n"}}) {
+    EXPECT_EQ(ConvertCsv(text, options), expected) << text;
+  }
+  EXPECT_THAT(ConvertCsv("Aue Hof aerial, old\n", options), IsErrorWith("pass --delimiter"));
+}
+
+TEST(AmbiguousRowsTest, StoresALinkOnlyIfItsFlagIsKnownToMeanPresent) {
+  const auto convert_flags = [](std::string_view title, std::string_view first,
+                                std::string_view second) {
+    return ConvertCsv(fmt::format("from;to;cost;{}\n5;6;1;{}\n6;7;2;{}\n", title, first, second));
+  };
+  for (const auto& [title, present, absent] : {std::tuple("deleted", "0", "-1"),
+                                               {"deleted", "", "*"},
+                                               {"deleted", "FALSCH", "WAHR"},
+                                               {"deleted_at", "0000-00-00 00:00:00", "2026-05-01"},
+                                               {"is_deleted", "0.00", "-1.0"},
+                                               {"active", "WAHR", "FALSCH"},
+                                               {"active", "VRAI", "FAUX"},
+                                               {"active", "1,00", "0,00"},
+                                               {"active", "1.0e+00", "0.0e+01"},
+                                               {"active", "-1", "nej"},
+                                               {"active_flag", "Y", "N"},
+                                               {"enabled", "x", "-"},
+                                               {"enabled", "x", ""}}) {
+    EXPECT_THAT(convert_flags(title, present, absent), IsErrorWith("would be stored")) << absent;
+    EXPECT_THAT(convert_flags(title, absent, present), IsErrorWith("would be stored")) << absent;
+    EXPECT_EQ(convert_flags(title, present, present), "1,5,6,1\n2,6,7,2\n") << present;
+  }
+  EXPECT_EQ(convert_flags("active", "", ""), "1,5,6,1\n2,6,7,2\n");
+}
+
+TEST(AmbiguousRowsTest, ChecksUnitsAndReverseCostsUnderAnyTitleOfTheCost) {
+  const auto convert_table = [](std::string_view titles) {
+    return ConvertCsv(fmt::format("from;to;{}\n5;6;3;9;1\n6;7;4;2;1\n", titles));
+  };
+  for (const char* titles :
+       {"weight;cost_currency;x", "weight;Price currency;x", "weight;cost_unit;x",
+        "cost;billing_ccy;x", "cost;Unit of measure;x"}) {
+    EXPECT_THAT(convert_table(titles), IsErrorWith("one unit")) << titles;
+  }
+  EXPECT_THAT(convert_table("weight;reverse_cost;x"), IsErrorWith("less than the cost"));
+  for (const char* titles : {"cost;business_unit;x", "cost;rent_currency;rent",
+                             "cost;weight_unit;weight", "cost;community;x"}) {
+    EXPECT_EQ(convert_table(titles), "1,5,6,3\n2,6,7,4\n") << titles;
+  }
+}
+
+TEST(AmbiguousRowsTest, TitleIgnoresSymbolsOfAnyScript) {
+  EXPECT_EQ(ConvertCsv("from,to,Cost \u20ac,Weight\n5,6,5000,12\n"), "1,5,6,5000\n");
+  EXPECT_THAT(ConvertCsv("from,to,Cost \u00a3,Cost (%)\n"), IsErrorWith("both name cost"));
+}
+
+TEST(AmbiguousRowsTest, RefusesARowThatIsCommentedOut) {
+  for (const std::string marker : {"# ", "#", "% ", "//", "-- "}) {
+    const std::string text = "from,to,cost\nAue,Hof,5\n" + marker + "Hof,Ulm,9\n";
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 3 seems to be commented out")) << marker;
+    EXPECT_THAT(ConvertCsv(text, {}, SiteNameCollector(/*has_literal_names=*/true)),
+                testing::EndsWith("Hof,Ulm,9\n"));
+    for (const std::string& rows :
+         {"0,5,6,1\n" + marker + "1,6,7,1\n", marker + "0,5,6,1\n1,6,7,1\n"})
+      EXPECT_THAT(ConvertCsv(",from,to,cost\n" + rows), IsErrorWith("commented out")) << rows;
+  }
+  EXPECT_EQ(ConvertCsv("from,to,cost\n#12,#Hof,5\n\"# A\",B,1\n"), "1,#12,#Hof,5\n2,# A,B,1\n");
+  EXPECT_EQ(ConvertCsv("color,from,to,cost\n#f00,5,6,1\n,6,7,1\n"), "1,5,6,1\n2,6,7,1\n");
+}
+
+TEST(AmbiguousRowsTest, RefusesQuotesThatHideARow) {
+  for (const char* text : {"from\tto\tcost\tnote\n5\t6\t1\t\"\n6\t7\t1\t\"\n",
+                           "from,to,cost,note\nA,B,1,\"old\nB,C,1,\nC,D,1,duct 4\"\n",
+                           "note,from,to,cost\n\",5,6,1\n\",6,7,1\n",
+                           "op,id,cost,note\nreprice,1,1,\"\ndelete,2\nreprice,3,1,\"\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("continues on line 3")) << text;
+    EXPECT_THAT(ConvertCsv(text, {.ignores_extra_columns = true}), testing::EndsWith(",1\n"));
+  }
+  for (const char* text : {"from,to,cost,note\n5,6,1,\"north, then\neast, left, 200\n\"\n",
+                           "note,from,to,cost\n\"first\nsecond\",5,6,1\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n") << text;
+  }
+}
+
+TEST(AmbiguousRowsTest, NeverStoresAnotherHeaderAsALink) {
+  for (const std::string header : {"from,to", "To,From", "Source,Target", "site a,site b"}) {
+    EXPECT_THAT(
+        ConvertCsv("From,To\nAue,Hof\n" + header + "\nHof,Ulm\n", MakeConstantCostOptions()),
+        IsErrorWith("line 3", "another header"));
+  }
+  EXPECT_EQ(ConvertCsv("from,to\nsource,Hof\nHof,target\n", MakeConstantCostOptions()),
+            "1,source,Hof,1\n2,Hof,target,1\n");
+  EXPECT_EQ(ConvertCsv("from,to,cost\nsource,target,1\nFROM,TO,COST\n"), "1,source,target,1\n");
+}
+
+TEST(AmbiguousRowsTest, ReadsConcatenatedAndSpaceDelimitedFiles) {
+  for (const char* text :
+       {"\ufeff\"from\",\"to\",\"cost\"\n5,6,1.5\n\ufeff\"from\",\"to\",\"cost\"\n6,7,3\n",
+        "from to cost\n5 6 1.5\n6  7 3\n", "Backbone\n# from to cost\n5 6 1,5\n6\t7 3\n",
+        " from  to  cost\n----- --- -----\n    5   6   1.5\n    6   7     3\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,5,6,1.5\n2,6,7,3\n") << text;
+  }
+  EXPECT_THAT(ConvertCsv("# Links from A to B\n5 6 1\n"), IsErrorWith("--no-header"));
+}
+
+TEST(AmbiguousRowsTest, ReportsThatAnIdDependsOnTheDecimalSeparator) {
+  for (const DecimalSeparator separator : {DecimalSeparator::kPoint, DecimalSeparator::kComma}) {
+    RowSummary summary;
+    CsvReader("id;from;to;cost\n1;1.000;2;4\n", {separator}).SkipRows(1, summary);
+    EXPECT_TRUE(summary.has_thousands_separators);
+  }
+}
+
+}  // namespace
+}  // namespace spantree
