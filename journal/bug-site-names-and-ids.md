@@ -7,6 +7,7 @@
 | `POST /v1/updates` stored the name `01067` as site 1067 | Without `names`, the body was read as with `--no-site-names` | It is refused; only an explicit `names=false` drops the zero of a CSV site |
 | A query for the unknown name `01067` was answered for site 1067 | `ResolveSite` fell back to `ParseUnsigned` | No fallback. The JSON number `12.0` is converted by the JSON parser, so the string `"12.0"` stays a name |
 | `export --sites` missed `01067`, gave the name `1` the position of the id 1, and lost a `site_id` that was another row's `name` | `GeoJsonWriter` had its own rules, and one map for both columns | Both columns are resolved like an import's sites. A site that two rows claim is an error when a link uses it |
+| The JSON value `false` was stored as the name `false` | Booleans were passed on as text | No field takes one, so the parser refuses them |
 | `--literal-names` split `Forlì` in two | The flag also skipped NFC | It skips only the checks for suspect names |
 | `import` refused an export whose first link had a numeric site | Only the first link could show names | A stored name shows them too, and an export marks its first name |
 

@@ -116,7 +116,7 @@ class TableHandler {
                             value <= static_cast<double>(kMaxExactDouble);
     return SetScalar(text.substr(0, text.size() - (is_integer ? 2 : 0)));
   }
-  bool on_bool(bool value, ErrorCode&) { return SetScalar(value ? "true" : "false"); }
+  bool on_bool(bool value, ErrorCode&) { RejectValue(value ? "true" : "false"); }
   bool on_null(ErrorCode&) {
     if (!IsAtScalarField()) RejectValue("null");
     return true;

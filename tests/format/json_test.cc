@@ -36,7 +36,8 @@ TEST(JsonTest, ErrorsNameTheRowFieldAndValue) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {prefix + R"({"op":"delete","link_id":1.5}]})", R"(updates[1] (row 2): link_id "1.5")"},
       {prefix + R"({"op":"delete"}]})", "link_id is missing"},
-      {prefix + R"({"op":"delete","link_id":true}]})", R"(link_id "true")"},
+      {prefix + R"({"op":"delete","link_id":true}]})",
+       "link_id must be a string or a number, not true"},
       {prefix + R"({"op":"delete","link_id":[1]}]})", "link_id must be a string or a number"},
       {prefix + R"({"link_id":1,"link_id":2}]})", "link_id appears twice"},
       {prefix + R"({"op":"reprice","link_id":1,"cost":1e400}]})", R"(cost "1e400" is out of)"},

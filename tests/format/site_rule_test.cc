@@ -44,6 +44,8 @@ TEST(SiteRuleTest, JsonStringIsNeverReadAsAnotherId) {
     EXPECT_THAT([&] { parse_site(value); }, ThrowsMessage<InputError>(HasSubstr("names=true")));
   }
   EXPECT_THROW(parse_site("9007199254740992.0"), InputError);
+  EXPECT_THAT([&] { parse_site("false"); },
+              ThrowsMessage<InputError>(HasSubstr("site_a must be a string or a number")));
 }
 
 TEST(SiteRuleTest, QueryRefusesAFieldThatItDoesNotUse) {
