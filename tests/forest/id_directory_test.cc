@@ -45,5 +45,25 @@ TEST(IdDirectoryTest, OverflowsFromTheLastBucketIntoTheFirst) {
   CheckLookups(ids, 100);
 }
 
+// A lookup reads an element for each matching tag, so the reads measure its overflow chain.
+TEST(IdDirectoryTest, LinksOfOneSlotSpreadOverAllBuckets) {
+  constexpr uint32_t kElementCount = 1 << 18;
+  constexpr uint32_t kAbsentCount = 1000;
+  std::vector<LinkId> ids;
+  for (uint64_t value = 0; ids.size() < kElementCount + kAbsentCount; ++value) {
+    if (GetSlot(LinkId(value), 8) == 0) ids.emplace_back(value);
+  }
+  const IdDirectory directory(0, kElementCount, [&](uint32_t index) { return ids[index]; });
+  uint64_t read_count = 0;
+  const auto read_id = [&](uint32_t index) {
+    ++read_count;
+    return ids[index];
+  };
+  for (const LinkId id : std::span(ids).last(kAbsentCount)) {
+    EXPECT_EQ(directory.FindIndex(id, read_id), IdDirectory::kNotFound);
+  }
+  EXPECT_LT(read_count, kAbsentCount / 10);
+}
+
 }  // namespace
 }  // namespace spantree
