@@ -88,8 +88,9 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
   } catch (const std::exception& cause) {
     throw CorruptionError(fmt::format("{} has a missing or invalid field: {}", path, cause.what()));
   }
-  // Release 0.1.0 did not record earlier restores. Their base versions precede the copied log.
-  if (lost_versions == nullptr && manifest.GetVersion() >= kMinRestoredVersion) {
+  // Nodes of release 0.1.0 did not report earlier restores, so the field is absent or empty. Their
+  // base versions precede the copied log.
+  if (manifest.lost_versions.ranges().empty() && manifest.GetVersion() >= kMinRestoredVersion) {
     AddLostVersions(manifest.lost_versions, Version(0),
                     OpenBackupFile(directory / kBackupUpdatesName).header().version);
   }

@@ -1,6 +1,7 @@
 #include "backup/backup_reader.h"
 
 #include "graph/array_codec.h"
+#include "io/slot_checkpoint.h"
 
 namespace spantree {
 
@@ -10,8 +11,10 @@ BackupReader::BackupReader(std::filesystem::path directory)
   for (Slot slot = 0; slot < manifest_.slot_count; ++slot) {
     const CheckpointReader links = OpenFile(slot);
     slot_versions_.push_back(links.header().version);
-    checksums.push_back(ScanBlocks(
-        links, [&](std::string_view block) { link_count_ += block.size() / sizeof(Link); }));
+    checksums.push_back(ScanBlocks(links, [&](std::string_view block) {
+      CheckSlotBlock(slot, manifest_.slot_count, block);
+      link_count_ += block.size() / sizeof(Link);
+    }));
   }
   update_count_ = link_count_;
   const CheckpointReader updates = OpenFile(manifest_.slot_count);

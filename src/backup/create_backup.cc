@@ -8,6 +8,7 @@
 #include "backup/backup_client.h"
 #include "io/checkpoint_transfer.h"
 #include "io/posix_file_system.h"
+#include "io/slot_checkpoint.h"
 #include "io/temporary_file.h"
 
 namespace spantree {
@@ -57,6 +58,10 @@ class BackupAttempt {
   BackupManifest Run() {
     BackupManifest manifest{.slot_count = static_cast<uint32_t>(layout_.slots_size()),
                             .lost_versions = layout_.lost_versions()};
+    // A node of release 0.1.0 does not send the field. Any version before its restore may be lost.
+    if (!layout_.has_lost_versions()) {
+      AddLostVersions(manifest.lost_versions, Version(0), Version(layout_.base_version()));
+    }
     WriteCheckpoint(
         files_, kBackupUpdatesName, {.version = log_version_}, [&](const BlockSink& sink) {
           // The start of the log is truncated soonest, so it is copied before the long downloads.
@@ -125,7 +130,8 @@ class BackupAttempt {
       for (const NodeId node : std::views::reverse(replicas.nodes())) {
         try {
           DownloadCheckpoint(client, slot, node);
-          return ScanBlocks(OpenBackupFile(directory_ / name));
+          return ScanBlocks(OpenBackupFile(directory_ / name),
+                            std::bind_front(CheckSlotBlock, slot, layout_.slots_size()));
         } catch (const SourceError& error) {
           causes += fmt::format("; node {}: {}", node, error.what());
         } catch (const CorruptionError& error) {

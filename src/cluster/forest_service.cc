@@ -73,7 +73,6 @@ void ForestService::RetryRecovery(const Error& cause) {
 }
 
 void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
-  rebuild_time_.reset();
   RunDiskTask<std::unique_ptr<Forest>>(
       runtime(), wire::INTERNAL,
       [reader = point.reader, version = point.bounds.base_version] {
@@ -85,6 +84,7 @@ void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
           checkpointer_->RejectRecoveryPoint(forest.error().message);
           return RecoverReplica();
         }
+        rebuild_time_.reset();
         checkpointer_->ClaimRecoveryPoint(point);
         components_ = std::make_unique<Components>(*this, std::move(*forest), point.bounds);
       }));

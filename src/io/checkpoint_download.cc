@@ -19,6 +19,8 @@ constexpr Duration kRequestTimeout = std::chrono::minutes(2);
 constexpr int kMaxSilentIntervals = 8;
 // Once there is a usable offer, other sources have this many intervals to offer a newer file.
 constexpr int kOfferIntervals = 2;
+// A source that replies, but delivers no chunk for this long, is left if there is another.
+constexpr Duration kChunkTimeout = std::chrono::seconds(20);
 constexpr int kAttemptsPerSource = 3;
 
 struct Offer {
@@ -35,14 +37,13 @@ struct OutputFile {
 };
 
 void VerifyCheckpoint(const TemporaryFile& file, const std::string& name,
-                      const CheckpointHeader& expected_header) {
+                      const CheckpointHeader& expected_header, const BlockSink& check_block) {
   CheckpointReader reader(file.file(), name);
   if (reader.header() != expected_header) {
     throw CorruptionError(fmt::format("checkpoint {} has epoch {}, expected {}", name,
                                       reader.header().epoch, expected_header.epoch));
   }
-  while (reader.ReadBlock()) {
-  }
+  while (const std::optional<std::string> block = reader.ReadBlock()) check_block(*block);
 }
 
 }  // namespace
@@ -118,9 +119,11 @@ class CheckpointDownload::Attempt {
 
   void CompareOffer(const Offer& offer) {
     const CheckpointHeader& minimum = download_.minimum_;
-    if (offer.header.epoch < minimum.epoch || offer.header.version < minimum.version ||
-        (offer_ && std::tie(offer.header.epoch, offer.header.version) <=
-                       std::tie(offer_->header.epoch, offer_->header.version))) {
+    const bool is_usable =
+        offer.header.epoch >= minimum.epoch && offer.header.version >= minimum.version;
+    usable_offer_count_ += is_usable;
+    if (!is_usable || (offer_ && std::tie(offer.header.epoch, offer.header.version) <=
+                                     std::tie(offer_->header.epoch, offer_->header.version))) {
       SendClose(offer.source);
       return;
     }
@@ -152,6 +155,7 @@ class CheckpointDownload::Attempt {
       return;
     }
     is_copying_ = true;
+    progress_time_ = runtime_.GetTime();
     FillWindow();
   }
 
@@ -182,6 +186,7 @@ class CheckpointDownload::Attempt {
       if (reply) retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
     } else if (reply) {
       requested_offsets_.erase(offset);
+      progress_time_ = runtime_.GetTime();
       WriteChunk(offset, std::move(*reply->mutable_checkpoint()->mutable_chunk()));
     } else if (reply.error().code != wire::OVERLOADED) {
       AbandonSource(reply.error());
@@ -191,11 +196,14 @@ class CheckpointDownload::Attempt {
   void RetryChunks() {
     if (requested_offsets_.empty()) {
       // The local disk is the bottleneck.
+      progress_time_ = runtime_.GetTime();
       wire::Message request = CreateRequest();
       request.mutable_checkpoint()->mutable_renew();
       runtime_.Send(offer_->source, std::move(request));
     } else if (++silent_copy_intervals_ > kMaxSilentIntervals) {
       AbandonSource({wire::TIMEOUT, "the source stopped replying"});
+    } else if (runtime_.GetTime() - progress_time_ > kChunkTimeout && usable_offer_count_ > 1) {
+      AbandonSource({wire::NOT_FOUND, "the source stopped reading the file"});
     } else if (silent_copy_intervals_ > 1) {
       for (const uint64_t offset : requested_offsets_) RequestChunk(offset);
     }
@@ -215,12 +223,13 @@ class CheckpointDownload::Attempt {
   // cancelled during verification replaces nothing.
 
   void InstallFile() {
-    RunOnOutput([name = download_.name_, header = offer_->header](
-                    TemporaryFile& file) { VerifyCheckpoint(file, name, header); },
-                [this] {
-                  RunOnOutput([name = download_.name_](TemporaryFile& file) { file.Commit(name); },
-                              [this] { Finish(offer_->header); });
-                });
+    RunOnOutput(
+        [name = download_.name_, header = offer_->header, check_block = download_.check_block_](
+            TemporaryFile& file) { VerifyCheckpoint(file, name, header, check_block); },
+        [this] {
+          RunOnOutput([name = download_.name_](TemporaryFile& file) { file.Commit(name); },
+                      [this] { Finish(offer_->header); });
+        });
   }
 
   void RunOnOutput(std::function<void(TemporaryFile&)> work, Task on_success) {
@@ -266,6 +275,7 @@ class CheckpointDownload::Attempt {
 
   std::map<Address, int> silent_intervals_;  // Of each source that has not answered yet.
   std::optional<Offer> offer_;               // The newest usable one.
+  int usable_offer_count_ = 0;
   int offer_intervals_ = 0;
 
   bool is_copying_ = false;
@@ -273,14 +283,19 @@ class CheckpointDownload::Attempt {
   std::set<uint64_t> requested_offsets_;
   size_t queued_write_count_ = 0;
   int silent_copy_intervals_ = 0;
+  TimePoint progress_time_;
 
   Lifetime lifetime_;
 };
 
 CheckpointDownload::CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources,
                                        std::string name, CheckpointHeader minimum,
-                                       Callback<CheckpointHeader> callback)
-    : rpc_(rpc), name_(std::move(name)), minimum_(minimum), callback_(std::move(callback)) {
+                                       BlockSink check_block, Callback<CheckpointHeader> callback)
+    : rpc_(rpc),
+      name_(std::move(name)),
+      minimum_(minimum),
+      check_block_(std::move(check_block)),
+      callback_(std::move(callback)) {
   for (const Address source : sources) remaining_attempts_[source] = kAttemptsPerSource;
   StartAttempt();
 }

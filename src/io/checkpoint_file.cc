@@ -1,8 +1,11 @@
 #include "io/checkpoint_file.h"
 
+#include <filesystem>
+
 #include "io/checksum.h"
 #include "io/struct_codec.h"
 #include "io/temporary_file.h"
+#include "wire/checkpoint.pb.h"
 
 namespace spantree {
 namespace {
@@ -35,7 +38,18 @@ uint64_t ComputeBlockChecksum(uint64_t previous_checksum, uint64_t byte_count,
   return ComputeChecksum(block, previous_checksum ^ byte_count);
 }
 
-void WriteContents(TemporaryFile& file, const CheckpointHeader& checkpoint,
+// A backup holds "slot-0.checkpoint" as "slot-0".
+std::string GetStem(const std::string& name) { return std::filesystem::path(name).stem(); }
+
+std::string EncodeOrigin(const std::string& name, const FileIdentity& identity) {
+  wire::CheckpointOrigin origin;
+  origin.set_stem(GetStem(name));
+  origin.set_inode_number(identity.inode_number);
+  origin.set_birth_time_ns(identity.birth_time_ns);
+  return origin.SerializeAsString();
+}
+
+void WriteContents(TemporaryFile& file, const std::string& name, const CheckpointHeader& checkpoint,
                    const wire::History& history,
                    const std::function<void(const BlockSink&)>& write_blocks) {
   uint64_t offset = 0;
@@ -54,7 +68,7 @@ void WriteContents(TemporaryFile& file, const CheckpointHeader& checkpoint,
     append_bytes(block);
   };
   const BlockSink sink = [&](std::string_view block) { append_block(block.size(), block); };
-  sink(history.SerializeAsString());
+  sink(history.SerializeAsString() + EncodeOrigin(name, file.file()->GetIdentity()));
   write_blocks(sink);
   append_block(kEndMarker, "");
 }
@@ -67,7 +81,7 @@ void WriteCheckpoint(FileSystem& file_system, const std::string& name,
                      const wire::History& history) {
   TemporaryFile file(file_system, name);
   try {
-    WriteContents(file, header, history, write_blocks);
+    WriteContents(file, name, header, history, write_blocks);
     file.Commit(name);
   } catch (...) {
     file.Discard();
@@ -105,8 +119,20 @@ CheckpointReader::CheckpointReader(std::shared_ptr<File> file, std::string name)
   header_ = header.checkpoint;
   checksum_ = header.checksum;
   if (header.format_version == kFormatVersionWithoutHistory) return;
-  const std::optional<std::string> block = ReadBlock();
+  std::optional<std::string> block = ReadBlock();
+  if (block) block->resize(block->size() - CheckOrigin(*block));
   if (!block || !history_.ParseFromString(*block)) ThrowCorruptionError("invalid history");
+}
+
+size_t CheckpointReader::CheckOrigin(const std::string& first_block) {
+  wire::CheckpointOrigin origin;
+  if (!origin.ParseFromString(first_block) || !origin.has_stem()) return 0;
+  if (origin.stem() != GetStem(name_)) {
+    ThrowCorruptionError(fmt::format("it was written as {}", origin.stem()));
+  }
+  const FileIdentity identity{origin.inode_number(), origin.birth_time_ns()};
+  is_copy_ = !file_->GetIdentity().Matches(identity);
+  return EncodeOrigin(name_, identity).size();
 }
 
 std::optional<std::string> CheckpointReader::ReadBlock() {

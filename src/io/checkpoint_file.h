@@ -1,4 +1,5 @@
-// A checkpoint file: a versioned header, a history, checksummed blocks and an end marker. Blocking.
+// A checkpoint file: a versioned header, a history, its origin, checksummed blocks and an end
+// marker. Blocking.
 #pragma once
 
 #include "graph/background.h"
@@ -27,25 +28,30 @@ void WriteCheckpoint(FileSystem& file_system, const std::string& name,
 // Removes the temporary files that a crash has left.
 void RemoveIncompleteCheckpoints(FileSystem& file_system);
 
-// Throws CorruptionError for a damaged or incomplete file. A later format version is an InputError,
-// which terminates a node instead of making it replace the file.
+// Throws CorruptionError for a damaged or incomplete file, and for one that was written under
+// another name. A later format version is an InputError, which terminates a node instead of making
+// it replace the file.
 class CheckpointReader {
  public:
   // Returns null if the file does not exist. The header is durable when this returns.
   static std::unique_ptr<CheckpointReader> Open(FileSystem& file_system, const std::string& name);
 
-  // `name` appears in error messages.
+  // `name` may be a path, and its extension is not compared.
   CheckpointReader(std::shared_ptr<File> file, std::string name);
 
   const CheckpointHeader& header() const { return header_; }
   // Empty in format version 1.
   const wire::History& history() const { return history_; }
+  // True if this is not the file that was written, but a copy. False if it records no origin.
+  bool is_copy() const { return is_copy_; }
   // Of everything read so far.
   uint64_t checksum() const { return checksum_; }
   // Returns nullopt after the last block.
   std::optional<std::string> ReadBlock();
 
  private:
+  // Returns the size of the origin at the end of `first_block`, or 0 if there is none.
+  size_t CheckOrigin(const std::string& first_block);
   std::string ReadBytes(uint64_t byte_count);
   [[noreturn]] void ThrowCorruptionError(std::string_view cause) const;
 
@@ -55,6 +61,7 @@ class CheckpointReader {
   uint64_t offset_ = 0;
   uint64_t checksum_ = 0;  // Of the previous block, or of the header.
   bool is_at_end_ = false;
+  bool is_copy_ = false;
   CheckpointHeader header_;
   wire::History history_;
 };

@@ -56,8 +56,10 @@ class CheckpointDownload {
   // least those of `minimum`, to the same name here: verified, atomically and durably. It moves on
   // to the next source if one fails or is damaged. The error is NOT_FOUND if no source that
   // responds has a usable file, and DISK_FULL if the file cannot be stored.
+  // `check_block` runs on another thread, and refuses a file by throwing CorruptionError.
   CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources, std::string name,
-                     CheckpointHeader minimum, Callback<CheckpointHeader> callback);
+                     CheckpointHeader minimum, BlockSink check_block,
+                     Callback<CheckpointHeader> callback);
   ~CheckpointDownload();
 
  private:
@@ -69,6 +71,7 @@ class CheckpointDownload {
   std::map<Address, int> remaining_attempts_;  // By source; always positive.
   std::string name_;
   CheckpointHeader minimum_;
+  BlockSink check_block_;
   Callback<CheckpointHeader> callback_;
   std::unique_ptr<Attempt> attempt_;
 };

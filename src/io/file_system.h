@@ -24,6 +24,18 @@ class CorruptionError : public IoError {
   using IoError::IoError;
 };
 
+// A file keeps it through renames and restarts, but a copy of the file has another.
+struct FileIdentity {
+  uint64_t inode_number = 0;
+  uint64_t birth_time_ns = 0;  // 0 if the file system does not report it.
+
+  // The birth time has precedence, because file systems reuse inode numbers.
+  bool Matches(const FileIdentity& other) const {
+    return birth_time_ns != 0 && other.birth_time_ns != 0 ? birth_time_ns == other.birth_time_ns
+                                                          : inode_number == other.inode_number;
+  }
+};
+
 // An open file stays readable after it is removed or replaced.
 class File {
  public:
@@ -34,6 +46,7 @@ class File {
   virtual void Write(uint64_t offset, std::string_view bytes) = 0;
   virtual void Truncate(uint64_t byte_count) = 0;
   virtual uint64_t GetSize() = 0;
+  virtual FileIdentity GetIdentity() = 0;
   // After a failure the unsynced data may be gone, even if a later call succeeds.
   virtual void Sync() = 0;
   // A hint that the synced contents will not be read soon.

@@ -80,6 +80,15 @@ class PosixFile final : public File {
     return status.st_size;
   }
 
+  FileIdentity GetIdentity() override {
+    struct statx status = {};
+    CheckResult(statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),
+                "get the status of", path_);
+    const statx_timestamp birth_time =
+        (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp();
+    return {status.stx_ino, birth_time.tv_sec * uint64_t{1'000'000'000} + birth_time.tv_nsec};
+  }
+
   // fdatasync also flushes the file size.
   void Sync() override { CheckResult(fdatasync(descriptor_.get()), "sync", path_); }
 

@@ -36,5 +36,14 @@ TEST(ManifestTest, FirstReleaseBackupOfARestoredClusterCoversOnlyItsCopiedLog) {
   EXPECT_FALSE(ReadFirstReleaseManifest(Version(1'000'000'000)).CheckVersion(Version(1)));
 }
 
+TEST(ManifestTest, RestoredClusterWithEmptyLostVersionsCoversOnlyItsCopiedLog) {
+  constexpr Version kClockVersion(130'000'000'000'000);
+  const TemporaryDirectory directory;
+  const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(directory.path());
+  WriteCheckpoint(*files, kBackupUpdatesName, {.version = kClockVersion}, [](const BlockSink&) {});
+  WriteManifest(*files, {.tree = {{"version", kClockVersion.value}}, .slot_count = 1});
+  EXPECT_TRUE(LostVersions(ReadManifest(directory.path()).lost_versions).CheckVersion(Version(1)));
+}
+
 }  // namespace
 }  // namespace spantree

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "io/posix_file_system.h"
+#include "io/temporary_directory.h"
+#include "io/temporary_file.h"
 #include "io/test_checkpoints.h"
 #include "sim_runtime/disk.h"
 
@@ -59,10 +62,29 @@ TEST_F(CheckpointFileTest, PowerLossAtEveryStepLeavesOneCompleteCheckpoint) {
 }
 
 TEST_F(CheckpointFileTest, OpenMakesAnUnsyncedRenameDurable) {
-  file_system().RenameFile(kCheckpointName, "renamed");
-  ASSERT_NE(CheckpointReader::Open(file_system(), "renamed"), nullptr);
+  file_system().RenameFile(kCheckpointName, "state.renamed");
+  ASSERT_NE(CheckpointReader::Open(file_system(), "state.renamed"), nullptr);
   disk.LosePower(sim::PowerLossMode::kDropUnsynced);
-  EXPECT_THAT(disk.OpenDirectory()->ListFiles(), ElementsAre("renamed"));
+  EXPECT_THAT(disk.OpenDirectory()->ListFiles(), ElementsAre("state.renamed"));
+}
+
+TEST_F(CheckpointFileTest, DetectsTheFileOfAnotherName) {
+  file_system().RenameFile(kCheckpointName, "other");
+  EXPECT_THROW(CheckpointReader::Open(file_system(), "other"), CorruptionError);
+}
+
+TEST_F(CheckpointFileTest, TellsACopyFromTheOriginal) {
+  const TemporaryDirectory directory;
+  const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(directory.path());
+  WriteTestCheckpoint(*files, old_checkpoint);
+  EXPECT_FALSE(CheckpointReader::Open(*files, kCheckpointName)->is_copy());
+  const std::shared_ptr<File> original = files->OpenFile(kCheckpointName);
+  // Birth times have the granularity of the kernel's clock tick.
+  do {
+    ReplaceFile(*files, kCheckpointName, original->Read(0, original->GetSize()));
+  } while (files->OpenFile(kCheckpointName)->GetIdentity().birth_time_ns ==
+           std::max<uint64_t>(original->GetIdentity().birth_time_ns, 1));
+  EXPECT_TRUE(CheckpointReader::Open(*files, kCheckpointName)->is_copy());
 }
 
 TEST_F(CheckpointFileTest, DetectsEveryFlippedBit) {

@@ -58,7 +58,7 @@ class CheckpointTransferTest : public testing::TestWithParam<uint64_t> {
     TransferService& service = GetService(0);
     result_.reset();
     service.download = std::make_unique<CheckpointDownload>(
-        service.rpc, std::vector<Address>{{1}, {2}}, kCheckpointName, minimum,
+        service.rpc, std::vector<Address>{{1}, {2}}, kCheckpointName, minimum, check_block,
         [this, &service](Result<CheckpointHeader> result) {
           service.download.reset();
           EXPECT_FALSE(result_.has_value());
@@ -92,6 +92,7 @@ class CheckpointTransferTest : public testing::TestWithParam<uint64_t> {
   }
 
   sim::World world{GetParam()};
+  BlockSink check_block = [](std::string_view) {};
 
  private:
   std::optional<Result<CheckpointHeader>> result_;
@@ -128,6 +129,27 @@ TEST_P(CheckpointTransferTest, SkipsADamagedSource) {
   ASSERT_TRUE(GetDisk(2).FlipRandomBit(ServiceKind::kLog));
   StartDownload();
   ExpectDownload(intact);
+}
+
+TEST_P(CheckpointTransferTest, SkipsASourceWhoseBlocksAreRefused) {
+  const TestCheckpoint accepted = StoreCheckpoint(1, 5);
+  StoreCheckpoint(2, 6);
+  check_block = [&](std::string_view block) {
+    if (block != accepted.blocks.front()) throw CorruptionError("foreign block");
+  };
+  StartDownload();
+  ExpectDownload(accepted);
+}
+
+TEST_P(CheckpointTransferTest, MovesOnWhenTheDiskOfTheSourceStalls) {
+  const TestCheckpoint older = StoreCheckpoint(1, 5);
+  StoreCheckpoint(2, 6, 12);
+  StartDownload();
+  WaitForFirstWrite();
+  Runtime& source = GetService(2).rpc.runtime();
+  GetDisk(2).options().sync_latency = minutes(60);
+  source.RunInBackground(Lane::kBulkDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
+  ExpectDownload(older);
 }
 
 TEST_P(CheckpointTransferTest, MovesOnWhenTheSourceDies) {

@@ -59,8 +59,10 @@ void Inode::Record(Modification modification) {
   unsynced_.push_back(std::move(modification));
 }
 
-Directory::Directory(const DirectoryImage& image) {
-  for (const auto& [name, content] : image) cached_[name] = std::make_shared<Inode>(content);
+Directory::Directory(const DirectoryImage& image, bool is_copy) {
+  for (const auto& [name, content] : image) {
+    cached_[name] = std::make_shared<Inode>(content, is_copy);
+  }
   durable_ = cached_;
 }
 
@@ -80,14 +82,17 @@ void Directory::Sync() {
   unsynced_.clear();
 }
 
-DirectoryImage Directory::DrawSurvivingImage(PowerLossMode mode, Random& random) const {
+Directory Directory::DrawSurvivingDirectory(PowerLossMode mode, Random& random) const {
   Entries entries = durable_;
   for (const Modification& modification : unsynced_) {
     if (mode == PowerLossMode::kRandom && random.DrawBool()) Apply(modification, entries);
   }
-  DirectoryImage image;
-  for (const auto& [name, inode] : entries) image[name] = inode->DrawSurvivingContent(mode, random);
-  return image;
+  for (auto& [name, inode] : entries) {
+    inode = std::make_shared<Inode>(inode->DrawSurvivingContent(mode, random), inode->is_copy());
+  }
+  Directory directory;
+  directory.cached_ = directory.durable_ = entries;
+  return directory;
 }
 
 void Directory::Apply(const Modification& modification, Entries& entries) {

@@ -21,9 +21,11 @@ using DirectoryImage = std::map<std::string, std::string>;
 
 class Inode {
  public:
-  explicit Inode(std::string content = {}) : cached_(content), durable_(std::move(content)) {}
+  explicit Inode(std::string content = {}, bool is_copy = false)
+      : cached_(content), durable_(std::move(content)), is_copy_(is_copy) {}
 
   const std::string& content() const { return cached_; }
+  bool is_copy() const { return is_copy_; }
   size_t GetDurableSize() const { return durable_.size(); }
 
   void Write(uint64_t offset, std::string_view bytes) { Record({offset, std::string(bytes)}); }
@@ -47,6 +49,7 @@ class Inode {
 
   std::string cached_;
   std::string durable_;
+  bool is_copy_;
   std::vector<Modification> unsynced_;
 };
 
@@ -54,7 +57,7 @@ class Directory {
  public:
   using Entries = std::map<std::string, std::shared_ptr<Inode>>;
 
-  explicit Directory(const DirectoryImage& image = {});
+  explicit Directory(const DirectoryImage& image = {}, bool is_copy = false);
 
   const Entries& entries() const { return cached_; }
   // Returns null if the file does not exist.
@@ -64,7 +67,7 @@ class Directory {
   void Rename(const std::string& from, const std::string& to) { Record({from, to, Find(from)}); }
   void Remove(const std::string& name) { Record({name, std::nullopt, Find(name)}); }
   void Sync();
-  DirectoryImage DrawSurvivingImage(PowerLossMode mode, Random& random) const;
+  Directory DrawSurvivingDirectory(PowerLossMode mode, Random& random) const;
 
  private:
   // Atomically unlinks `inode` from `old_name` and links it to `new_name`.

@@ -33,6 +33,9 @@ class Disk::OpenInode final : public File {
 
   uint64_t GetSize() override { return inode_->content().size(); }
 
+  // Only the comparison of a file with its own earlier identity is modelled.
+  FileIdentity GetIdentity() override { return {.inode_number = inode_->is_copy() ? 2U : 1U}; }
+
   void Sync() override {
     disk_.BeginOperation(generation_);
     disk_.busy_time_ += disk_.options_.sync_latency;
@@ -100,11 +103,10 @@ std::unique_ptr<FileSystem> Disk::OpenDirectory(ServiceKind service) {
 }
 
 void Disk::LosePower(PowerLossMode mode) {
-  DiskImage image;
-  for (const auto& [service, directory] : directories_) {
-    image[service] = directory->DrawSurvivingImage(mode, random_);
+  for (auto& [service, directory] : directories_) {
+    directory = std::make_shared<Directory>(directory->DrawSurvivingDirectory(mode, random_));
   }
-  Restore(image);
+  ++generation_;
   scheduled_power_loss_.reset();
   ++power_loss_count_;
 }
@@ -126,10 +128,10 @@ DiskImage Disk::TakeSnapshot() const {
   return image;
 }
 
-void Disk::Restore(const DiskImage& image) {
+void Disk::Restore(const DiskImage& image, RestoreMode mode) {
   directories_.clear();
   for (const auto& [service, files] : image) {
-    directories_[service] = std::make_shared<Directory>(files);
+    directories_[service] = std::make_shared<Directory>(files, mode == RestoreMode::kFileCopy);
   }
   ++generation_;
 }

@@ -23,6 +23,11 @@ enum class SyncFailure : uint8_t {
   kDataStillCached,  // Reads return it until the next power loss, but it never becomes durable.
 };
 
+enum class RestoreMode : uint8_t {
+  kBlockImage,  // The files keep their identities.
+  kFileCopy,
+};
+
 class Disk {
  public:
   explicit Disk(uint64_t seed) : random_(seed) {}
@@ -46,7 +51,7 @@ class Disk {
   // The files as reads see them.
   DiskImage TakeSnapshot() const;
   // Replaces all files. The node must be down.
-  void Restore(const DiskImage& image);
+  void Restore(const DiskImage& image, RestoreMode mode = RestoreMode::kBlockImage);
   void Erase() { Restore({}); }
   // Flips a bit of synced data. `byte_offset` must lie within it.
   void FlipBit(ServiceKind service, const std::string& name, uint64_t byte_offset,

@@ -6,6 +6,7 @@
 #include "forest/streaming_kruskal.h"
 #include "graph/array_codec.h"
 #include "io/disk_task.h"
+#include "io/slot_checkpoint.h"
 
 namespace spantree {
 
@@ -62,6 +63,7 @@ void ForestRebuild::DownloadSlot() {
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), GetAddresses(member_.placement().slots(slot_), ServiceKind::kShard),
       GetSlotCheckpointName(slot_), CheckpointHeader{Epoch(0), bounds_.truncated_version},
+      std::bind_front(CheckSlotBlock, slot_, member_.slot_count()),
       [this](const Result<CheckpointHeader>& header) {
         if (!header) return FinishRebuild(header.error());
         if (header->version > bounds_.last_epoch_version) {

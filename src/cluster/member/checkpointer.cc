@@ -3,6 +3,7 @@
 #include "io/disk_task.h"
 #include "io/diverged_file.h"
 #include "io/logging.h"
+#include "io/slot_checkpoint.h"
 
 namespace spantree {
 
@@ -16,6 +17,8 @@ namespace {
 constexpr uint64_t kForestBytesPerInterval = 512 << 20;
 constexpr uint64_t kAllSlotsBytesPerInterval = 5 * kForestBytesPerInterval;
 constexpr uint64_t kMaxIntervalFactor = 4;
+// A read error can be transient, and the local file may be the only copy.
+constexpr Duration kLocalRetryDelay = 5s;
 
 bool IsCommitted(const CheckpointHeader& header, const LogBounds& bounds) {
   return header.version <= bounds.last_epoch_version && header.epoch <= bounds.last_epoch;
@@ -64,7 +67,7 @@ void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
     if (!bounds) {
       member_.runtime().Schedule(
           50ms, lifetime_.Guard([this, callback] { FindRecoveryPoint(callback); }));
-    } else if (is_local_file_damaged_) {
+    } else if (local_retry_time_ && member_.runtime().GetTime() < *local_retry_time_) {
       Download(*bounds, callback);
     } else {
       OpenLocalFile(*bounds, callback);
@@ -119,12 +122,15 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     std::erase_if(peers,
                   [&](Address peer) { return std::ranges::count(nearby_forests, peer.node) == 0; });
   }
+  const auto check_block = [slot = slot_, count = member_.slot_count()](std::string_view block) {
+    if (slot) CheckSlotBlock(*slot, count, block);
+  };
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds),
+      member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds), check_block,
       [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (header) {
           LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
-          is_local_file_damaged_ = false;
+          local_retry_time_.reset();
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }
@@ -139,7 +145,7 @@ void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) { Claim(point.
 
 void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
   LogWarning(member_.runtime(), "{} is unusable: {}", name_, cause);
-  is_local_file_damaged_ = true;
+  local_retry_time_ = member_.runtime().GetTime() + kLocalRetryDelay;
 }
 
 void Checkpointer::Claim(const CheckpointHeader& header) {
@@ -196,7 +202,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
       lifetime_.Guard([this](const Result<CheckpointHeader>& header) {
         is_writing_ = false;
         if (!header) return HandleWriteFailure(header.error().message);
-        is_local_file_damaged_ = false;
+        local_retry_time_.reset();
         Claim(*header);
         RestartInterval();
       }));

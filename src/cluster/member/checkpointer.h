@@ -43,7 +43,7 @@ class Checkpointer {
   void FindRecoveryPoint(const Callback<RecoveryPoint>& callback);
   // Every block of the recovery point has been read.
   void ClaimRecoveryPoint(const RecoveryPoint& point);
-  // A block of the recovery point is damaged: the next search ignores the local file.
+  // A block of the recovery point is unreadable: searches ignore the local file for a while.
   void RejectRecoveryPoint(std::string_view cause);
 
   // Starts writing the committed state `state` if a checkpoint is due. `take_snapshot` is called at
@@ -75,7 +75,7 @@ class Checkpointer {
   TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
-  bool is_local_file_damaged_ = false;
+  std::optional<TimePoint> local_retry_time_;  // Of a local file that was rejected.
   std::unique_ptr<CheckpointDownload> download_;
   Lifetime lifetime_;
 };

@@ -4,6 +4,7 @@
 #include "graph/array_codec.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
+#include "io/slot_checkpoint.h"
 
 namespace spantree {
 namespace {
@@ -52,7 +53,11 @@ void SlotLoader::ReadBlock() {
   using Block = std::optional<std::string>;
   RunDiskTask<Block>(
       member_.runtime(), wire::INTERNAL,
-      [reader = point_.reader] { return reader ? reader->ReadBlock() : Block(); },
+      [reader = point_.reader, slot = slot_, slot_count = member_.slot_count()] {
+        Block block = reader ? reader->ReadBlock() : Block();
+        if (block) CheckSlotBlock(slot, slot_count, *block);
+        return block;
+      },
       lifetime_.Guard([this](const Result<Block>& block) {
         if (!block) {
           checkpointer_.RejectRecoveryPoint(block.error().message);
