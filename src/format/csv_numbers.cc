@@ -142,6 +142,15 @@ bool HasAmbiguousSeparator(std::string_view text) {
   return parts && parts->is_ambiguous;
 }
 
+bool MayBeRoundedId(std::string_view text, uint64_t id) {
+  return text.find("e+") != text.npos && id >= 1'000'000 &&
+         text == fmt::format("{:g}", static_cast<double>(id));
+}
+
+bool ExcludesRoundedIds(std::string_view text) {
+  return HasOnlyDigits(text) ? text.size() > 6 : text.ends_with("e+05");
+}
+
 std::string_view RemoveLeadingZeros(std::string_view text) {
   const std::string_view digits = text.substr(0, text.size() - (text.ends_with(".0") ? 2 : 0));
   if (!text.starts_with('0') || !HasOnlyDigits(digits)) return text;

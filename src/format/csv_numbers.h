@@ -25,6 +25,13 @@ bool IsNumber(std::string_view text);
 // True for a number such as "1.250", whose separator could also group thousands.
 bool HasAmbiguousSeparator(std::string_view text);
 
+// printf's %g writes an id from 10^6 on with an exponent and at most 6 digits, and no other id so.
+// This is true for "1e+06", which stands for 1000000 in R's output and for 1000004 too in that of
+// %g.
+bool MayBeRoundedId(std::string_view text, uint64_t id);
+// True for an id that %g would have written otherwise, such as "1000001" and "1e+05".
+bool ExcludesRoundedIds(std::string_view text);
+
 // Returns "7" for "007" and for "007.0", and any text but such an integer unchanged.
 std::string_view RemoveLeadingZeros(std::string_view text);
 

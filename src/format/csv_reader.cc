@@ -65,6 +65,8 @@ void CsvReader::CheckHeader() {
   has_export_header_ =
       header_.column_count() == 4 &&
       tokenizer_.record_text().starts_with(kGraphCsvHeader.substr(0, kGraphCsvHeader.size() - 1));
+  // R quotes its titles, and rounds no id.
+  has_shown_exact_ids_ = options_.layout.has_header && tokenizer_.IsQuoted(0);
   if (HasField(kOpField) || !options_.first_link_id) header_.RequireField(kLinkIdField);
   // A file of deletes or reprices needs no site columns.
   if (!HasField(kOpField)) {
@@ -331,7 +333,25 @@ void CsvReader::CheckSiteIsNoName(UpdateField field, std::string_view text) cons
   }
 }
 
+// For an id that MayBeRoundedId. Another id in this or the next rows can show that it is exact.
+void CsvReader::CheckIdIsNotRounded(UpdateField field, std::string_view text) {
+  const auto shows_exact_ids = [&](CsvRecord record) {
+    return std::ranges::any_of(
+        std::array{kLinkIdField, kSiteAField, kSiteBField},
+        [&](auto id_field) { return ExcludesRoundedIds(header_.GetValue(record, id_field)); });
+  };
+  has_shown_exact_ids_ = shows_exact_ids(tokenizer_.fields());
+  CsvTokenizer next_rows(tokenizer_.GetUnreadLines(), tokenizer_.delimiter());
+  while (!has_shown_exact_ids_ && next_rows.TryReadRecord())
+    has_shown_exact_ids_ = shows_exact_ids(next_rows.fields());
+  if (has_shown_exact_ids_) return;
+  throw InputError(
+      fmt::format("{} {} may have lost digits, as in the format %g; write all ids in plain digits",
+                  kUpdateFieldNames[field], QuoteValue(text)));
+}
+
 std::string_view CsvReader::NormalizeId(UpdateField field, std::string_view text) {
+  has_shown_exact_ids_ = has_shown_exact_ids_ || ExcludesRoundedIds(text);
   if (text.size() <= 1 || IsPlainId(text)) return text;
   const std::optional<uint64_t> id = number_format_.ParseFormattedId(text);
   if (options_.detects_site_names && field != kLinkIdField) {
@@ -340,6 +360,7 @@ std::string_view CsvReader::NormalizeId(UpdateField field, std::string_view text
     return RemoveLeadingZeros(text);
   }
   if (!id) return text;
+  if (!has_shown_exact_ids_ && MayBeRoundedId(text, *id)) CheckIdIsNotRounded(field, text);
   has_read_ambiguous_id_ |=
       options_.decimal_separator != DecimalSeparator::kDetect && HasAmbiguousSeparator(text);
   return normalized_fields_[field] = fmt::to_string(*id);

@@ -78,6 +78,7 @@ class CsvReader {
   void CheckRowIsNoHeader(std::string_view site_a, std::string_view site_b) const;
   bool ShowsSiteNames(std::string_view site_a, std::string_view site_b) const;
   void CheckSiteIsNoName(UpdateField field, std::string_view text) const;
+  void CheckIdIsNotRounded(UpdateField field, std::string_view text);
   std::string_view NormalizeId(UpdateField field, std::string_view text);
   std::string_view NormalizeCost(std::string_view text);
   void ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const;
@@ -93,6 +94,7 @@ class CsvReader {
   bool allows_plain_rows_ = false;
   bool has_read_put_ = false;
   bool has_read_ambiguous_id_ = false;
+  bool has_shown_exact_ids_ = false;
   uint64_t row_count_ = 0;
   // For a first column that holds no field: the last line whose value starts with a comment marker,
   // and whether one has another value.

@@ -115,7 +115,6 @@ TEST(CsvNumbersTest, ReadsFormattedIdsUnlessTheyMayBeRounded) {
                                        {"7 000", 7000},
                                        {"1,234,567", 1'234'567},
                                        {"3e+05", 300'000},
-                                       {"1.2e+07", 12'000'000},
                                        {"4.200000000000000000e+01", 42},
                                        {"0.000e+00", 0},
                                        {"1.23E+02", 123}}) {
@@ -131,6 +130,17 @@ TEST(CsvNumbersTest, ReadsFormattedIdsUnlessTheyMayBeRounded) {
   }
   EXPECT_EQ(ConvertCsv("from;to;cost\n7.000;7,000;1\n", {DecimalSeparator::kComma}),
             "1,7000,7,1\n");
+}
+
+TEST(CsvNumbersTest, ReadsAnAbbreviatedIdOnlyIfTheInputShowsThatIdsAreExact) {
+  const std::string row = "5;1.2e+07;1\n";
+  EXPECT_THAT(ConvertCsv("from;to;cost\n" + row + "1e+06;999999;1\n"),
+              IsErrorWith("line 2", "may have lost digits"));
+  for (const std::string& text :
+       {"\"from\";\"to\";\"cost\"\n" + row, "from;to;cost\n" + row + "5;1000001;1\n",
+        "from;to;cost\n5;1e+05;1\n" + row, "from;to;cost\n12000001;5;1\n" + row}) {
+    EXPECT_THAT(ConvertCsv(text), testing::HasSubstr(",5,12000000,1\n")) << text;
+  }
 }
 
 }  // namespace
