@@ -23,6 +23,24 @@ paths:
                 properties:
                   session: {$ref: "#/components/schemas/Id"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sessions/renew:
+    post:
+      operationId: renewSession
+      summary: Restart the timeout of a session
+      security: [{token: [write]}, {}]
+      parameters:
+        - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: The session expires after this many seconds without a request
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [timeout_s]
+                properties:
+                  timeout_s: {type: number}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sessions/{session}:
     delete:
       operationId: closeSession
@@ -47,6 +65,7 @@ paths:
         - {name: session, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: sequence, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: bulk, in: query, schema: {enum: ["true", last, "false"]}}
+        - {name: job_checksum, in: query, description: Stored in the session's job, schema: {$ref: "#/components/schemas/Id"}}
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
         - {name: columns, in: query, schema: {type: string}}
         - {name: decimal_separator, in: query, schema: {enum: [point, comma]}}
@@ -387,6 +406,7 @@ paths:
                 properties:
                   update_count: {$ref: "#/components/schemas/Count"}
                   other_update_count: {$ref: "#/components/schemas/Count"}
+                  job_checksum: {$ref: "#/components/schemas/Id"}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/finish:
     post:
@@ -397,10 +417,33 @@ paths:
         - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
       responses:
         "200":
-          description: The session has no job
+          description: The session has ended, and has no job
           content:
             application/json:
               schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/link-ids/guard:
+    post:
+      operationId: guardLinkIds
+      summary: Refuse a session's consecutive puts once they reach an id that another client has put
+      security: [{token: [write]}, {}]
+      parameters:
+        - {name: session, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - name: first_link_id
+          in: query
+          required: true
+          example: "100"
+          schema: {$ref: "#/components/schemas/Id"}
+      responses:
+        "200":
+          description: The guard covers all updates after this version
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version]
+                properties:
+                  version: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -871,5 +914,6 @@ components:
             code:
               enum: [invalid_argument, not_found, too_large, session_expired, sequence_conflict,
                      history_truncated, overloaded, unavailable, disk_full, memory_full,
-                     outcome_unknown, unauthenticated, forbidden, cluster_exists, internal]
+                     outcome_unknown, unauthenticated, forbidden, cluster_exists, conflict,
+                     internal]
             message: {type: string}

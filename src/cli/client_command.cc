@@ -83,13 +83,17 @@ boost::json::value ClientCommand::AnswerAnalysis(const AnalysisQuery& query) {
       [&](const auto& callback) { client_.AnswerAnalysis(query, callback); });
 }
 
+void ClientCommand::AwaitVersion(Version version) {
+  Await<QueryResults>(
+      [&](const auto& callback) { client_.AnswerQueries({TotalQuery{}}, version, callback); });
+}
+
 // A linearizable read omits the rows of an open bulk run, and the status may be stale.
 Version ClientCommand::AwaitStoredVersion() {
   const boost::json::value status = SendRequest("GET", "/v1/status");
   const Version version = std::max(AnswerQuery(TotalQuery{}).version,
                                    Version(status.at("version").to_number<uint64_t>()));
-  Await<QueryResults>(
-      [&](const auto& callback) { client_.AnswerQueries({TotalQuery{}}, version, callback); });
+  AwaitVersion(version);
   return version;
 }
 

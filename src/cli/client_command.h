@@ -31,7 +31,9 @@ class ClientCommand {
   }
   QueryResults AnswerQuery(const Query& query);
   boost::json::value AnswerAnalysis(const AnalysisQuery& query);
-  // Returns the version of all stored updates once it is visible, which makes it the version floor.
+  // Returns once `version` is visible, which raises the version floor to it.
+  void AwaitVersion(Version version);
+  // The same for the version of all stored updates, which it returns.
   Version AwaitStoredVersion();
   // The version of any forest replica, or nullopt if none answers promptly.
   std::optional<Version> FindReplicaVersion() const;

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cli/import_job.h"
+#include "cli/import_session.h"
 #include "cli/numbered_rows.h"
 #include "cli/site_name_client.h"
 #include "client/bulk_writer.h"
@@ -12,6 +13,8 @@
 
 namespace spantree {
 namespace {
+
+constexpr uint64_t kRowsPerSkip = 4096;
 
 volatile std::sig_atomic_t is_interrupted = 0;
 
@@ -68,11 +71,13 @@ class FileImport {
           "the input has a link_id column; omit --first-link-id, or ignore the column with "
           "--columns link_id=");
     }
-    if (options_.job_name != "") ResumeJob(input.FinishHash());
+    if (options_.job_name != "") OpenJob(input.FinishHash());
     if (!file_rows_ && reader.NeedsDistinctIds()) pipe_link_ids_.emplace();
     SkipRows(reader);
+    if (job_) SkipResumedRows(reader);
     if (!reader.HasField(kLinkIdField)) {
       numbered_rows_.emplace(command_.options(), options_, skipped_row_count_);
+      if (!options_.replaces_links) numbered_rows_->GuardIds(OpenSessionOnce());
     }
     WriteRows(reader);
     if (numbered_rows_ && !report_.error) numbered_rows_->WarnOfRemainingLink(GetLastStoredRow());
@@ -88,14 +93,36 @@ class FileImport {
         fmt::format("cannot skip {} rows: the input has {}", skipped_row_count_, row_count));
   }
 
-  void ResumeJob(uint64_t content_hash) {
+  SessionId OpenSessionOnce() {
+    if (!session_) session_.emplace(command_);
+    return session_->id();
+  }
+
+  void OpenJob(uint64_t content_hash) {
     // Only then can two values of --decimal-separator give different costs for the same content.
     if (file_rows_ && file_rows_->has_thousands_separators) {
       content_hash += static_cast<uint64_t>(options_.csv.decimal_separator);
     }
-    job_.emplace(command_, options_, content_hash, /*is_pipe=*/!file_rows_);
+    job_.emplace(command_, options_, OpenSessionOnce(), content_hash, /*is_pipe=*/!file_rows_);
+    if (!options_.restarts_job) job_->StartJob();
+  }
+
+  void SkipResumedRows(CsvReader& reader) {
     const uint64_t resumed_row_count = job_->GetResumedRowCount();
     if (resumed_row_count == 0) return;
+    for (uint64_t remaining_count = resumed_row_count; remaining_count > 0;) {
+      const std::vector<Update> rows =
+          ReadRows(reader, std::min<uint64_t>(kRowsPerSkip, remaining_count));
+      if (rows.empty()) {
+        throw InputError(fmt::format(
+            "an interrupted run of this job has stored {} rows, but the input has only {}; pass "
+            "--restart to apply all rows",
+            resumed_row_count, resumed_row_count - remaining_count));
+      }
+      job_->ExtendChecksum(rows);
+      remaining_count -= rows.size();
+    }
+    job_->CheckResumedRows();
     skipped_row_count_ += resumed_row_count;
     fmt::print(stderr,
                "resuming after row {} of an interrupted run; --restart applies all rows again\n",
@@ -104,8 +131,8 @@ class FileImport {
 
   void SkipRows(CsvReader& reader) {
     RowSummary rows;
-    while (reader.SkipRows(std::min<uint64_t>(4096, skipped_row_count_ - rows.row_count), rows) >
-           0) {
+    while (reader.SkipRows(std::min<uint64_t>(kRowsPerSkip, skipped_row_count_ - rows.row_count),
+                           rows) > 0) {
       if (pipe_link_ids_) pipe_link_ids_->AddIds(rows.link_ids);
     }
     CheckSkippedRowCount(rows.row_count);
@@ -138,15 +165,23 @@ class FileImport {
     return file_rows_ ? std::nullopt : std::optional(site_count - rows.row_count);
   }
 
+  // Of a pipe, enough rows to choose a bulk run, or else to check the first request.
+  size_t GetPrefetchedRowCount() const {
+    if (file_rows_) return 0;
+    return options_.is_bulk ? options_.rows_per_request.value_or(kRowsPerBulkRequest)
+                            : kMinBulkRowCount;
+  }
+
   void WriteRows(CsvReader& reader) {
-    const std::vector<Update> prefetched_rows =
-        ReadRows(reader, file_rows_ || options_.is_bulk ? 0 : kMinBulkRowCount);
+    const std::vector<Update> prefetched_rows = ReadRows(reader, GetPrefetchedRowCount());
     const auto is_put = [](const Update& update) { return update.operation == Operation::kPut; };
     const RowSummary rows =
         file_rows_
             ? RowSummary{file_rows_->row_count - skipped_row_count_, file_rows_->has_only_puts}
             : RowSummary{prefetched_rows.size(), std::ranges::all_of(prefetched_rows, is_put)};
     PrepareRows(rows.row_count);
+    // Only now, so that a refused command leaves the job's count.
+    if (job_ && options_.restarts_job) job_->StartJob();
 
     BulkWriteOptions options{.prefetched_rows = prefetched_rows,
                              .bulk_start_row = ChooseBulkStartRow(rows)};
@@ -156,6 +191,7 @@ class FileImport {
     options.take_site_names = [&](std::span<const Update> batch) {
       return site_name_client_.TakeUnsentNames(site_names_.table(), batch);
     };
+    if (job_) options.extend_job_checksum = std::bind_front(&ImportJob::ExtendChecksum, &*job_);
     ProgressReporter progress("storing");
     options.on_progress = [&](uint64_t row_count) {
       const double fraction =
@@ -215,6 +251,7 @@ class FileImport {
                                 [this](std::string_view name) { return IsStoredName(name); }};
   std::optional<RowSummary> file_rows_;  // Absent for a pipe.
   std::optional<DistinctLinkIds> pipe_link_ids_;
+  std::optional<ImportSession> session_;
   std::optional<ImportJob> job_;
   std::optional<NumberedRows> numbered_rows_;
   uint64_t skipped_row_count_ = options_.skipped_row_count;

@@ -1,6 +1,7 @@
 #include "cli/import_job.h"
 
 #include "io/checksum.h"
+#include "io/struct_codec.h"
 
 namespace spantree {
 namespace {
@@ -21,20 +22,43 @@ std::string DeriveJobName(const ImportOptions& options, uint64_t content_hash) {
 
 }  // namespace
 
-ImportJob::ImportJob(ClientCommand& command, const ImportOptions& options, uint64_t content_hash,
-                     bool is_pipe)
+ImportJob::ImportJob(ClientCommand& command, const ImportOptions& options, SessionId session,
+                     uint64_t content_hash, bool is_pipe)
     : command_(command),
       options_(options),
       name_(options.job_name.value_or(DeriveJobName(options, content_hash))),
-      is_input_identified_(!is_pipe || options.job_name) {
-  const boost::json::value session = command_.SendRequest("POST", "/v1/sessions");
-  session_ = SessionId(ParseUnsigned("session", session.at("session").as_string()));
-  command_.client().UseOnlySession(session_);
+      is_input_identified_(!is_pipe || options.job_name),
+      session_(session) {}
+
+void ImportJob::StartJob() {
   const boost::json::value job = command_.SendRequest(
       "POST", fmt::format("/v1/jobs?key={}&session={}&restart={}", ComputeChecksum(name_), session_,
-                          options.restarts_job));
+                          options_.restarts_job));
   stored_row_count_ = job.at("update_count").to_number<uint64_t>();
   other_update_count_ = job.at("other_update_count").to_number<uint64_t>();
+  if (const boost::json::value* checksum = job.as_object().if_contains("job_checksum")) {
+    stored_checksum_ = ParseUnsigned("job_checksum", checksum->as_string());
+  }
+}
+
+// The log stores the result, so this function is part of its format.
+uint64_t ImportJob::ExtendChecksum(std::span<const Update> rows) {
+  for (const auto& [operation, link] : rows) {
+    const std::array<uint64_t, 5> fields = {static_cast<uint64_t>(operation), link.id.value,
+                                            link.site_a.value, link.site_b.value,
+                                            static_cast<uint64_t>(link.cost.key())};
+    checksum_ = ComputeChecksum(GetStructBytes(fields), checksum_);
+  }
+  return checksum_;
+}
+
+void ImportJob::CheckResumedRows() const {
+  if (stored_checksum_.value_or(checksum_) == checksum_) return;
+  throw InputError(
+      fmt::format("an interrupted run of this job has stored {} rows, which differ from the first "
+                  "rows of this input; pass --restart to apply all rows, or with it --skip-rows {} "
+                  "to apply only the later ones",
+                  stored_row_count_, options_.skipped_row_count + stored_row_count_));
 }
 
 void ImportJob::FinishJob() {

@@ -1,6 +1,7 @@
 // The job (log/catalog.h) within which an import writes. Its key is the input's hash, so the
 // cluster knows how many rows an earlier run has stored. By default they are skipped only if no
-// other update, which could have overwritten them, has been stored.
+// other update, which could have overwritten them, has been stored. The job also keeps a checksum
+// of those rows, so that an input with the same name but other rows is not resumed.
 #pragma once
 
 #include "cli/client_command.h"
@@ -10,14 +11,20 @@ namespace spantree {
 
 class ImportJob {
  public:
-  // Starts the job, whose session the client of `command` then uses. Of a pipe, `content_hash`
-  // covers only the first block. `command` and `options` must outlive the job.
-  ImportJob(ClientCommand& command, const ImportOptions& options, uint64_t content_hash,
-            bool is_pipe);
+  // Of a pipe, `content_hash` covers only the first block. `command` and `options` must outlive the
+  // job.
+  ImportJob(ClientCommand& command, const ImportOptions& options, SessionId session,
+            uint64_t content_hash, bool is_pipe);
 
+  // Ends the job's previous session. With --restart, it also erases the job's count.
+  void StartJob();
   // Returns the number of rows that earlier runs have stored. Throws InputError if skipping them
   // needs the user's decision.
   uint64_t GetResumedRowCount() const;
+  // Takes the job's rows in order, from its first. Returns the checksum of all so far.
+  uint64_t ExtendChecksum(std::span<const Update> rows);
+  // Follows ExtendChecksum of the resumed rows. Throws InputError unless they are the stored ones.
+  void CheckResumedRows() const;
   void FinishJob();
   // Tells the user how to resume this job.
   std::string DescribeResumption() const;
@@ -30,6 +37,8 @@ class ImportJob {
   SessionId session_;
   uint64_t stored_row_count_ = 0;
   uint64_t other_update_count_ = 0;  // Stored outside the job since its first row.
+  std::optional<uint64_t> stored_checksum_;
+  uint64_t checksum_ = 0;
 };
 
 }  // namespace spantree

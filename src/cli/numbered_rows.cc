@@ -7,9 +7,17 @@ NumberedRows::NumberedRows(const ClientOptions& client_options, const ImportOpti
     : command_(client_options),
       first_link_id_(*options.csv.first_link_id),
       replaces_links_(options.replaces_links),
-      needs_check_(!replaces_links_ && command_.AwaitStoredVersion() != Version()),
       checked_row_count_(skipped_row_count) {
   fmt::print(stderr, "no link_id column: rows are numbered from {}\n", first_link_id_);
+}
+
+void NumberedRows::GuardIds(SessionId session) {
+  const boost::json::value guard =
+      command_.SendRequest("POST", fmt::format("/v1/link-ids/guard?session={}&first_link_id={}",
+                                               session, first_link_id_ + checked_row_count_));
+  const Version version(guard.at("version").to_number<uint64_t>());
+  command_.AwaitVersion(version);
+  needs_check_ = version != Version();
 }
 
 void NumberedRows::CheckIdsAreUnused(uint64_t last_row) {

@@ -32,6 +32,7 @@ class BulkWriter {
   struct Batch {
     std::vector<Update> updates;
     std::string site_names;
+    std::optional<uint64_t> job_checksum;
     bool is_last = false;
     std::optional<std::string> error;
   };
@@ -57,6 +58,9 @@ class BulkWriter {
       parsed_row_count_ += batch.updates.size();
       if (options_.on_rows_parsed) options_.on_rows_parsed(parsed_row_count_);
       if (options_.take_site_names) batch.site_names = options_.take_site_names(batch.updates);
+      if (options_.extend_job_checksum) {
+        batch.job_checksum = options_.extend_job_checksum(batch.updates);
+      }
       return batch;
     } catch (const std::runtime_error& error) {
       return {.error = error.what()};
@@ -77,7 +81,7 @@ class BulkWriter {
     ++pending_request_count_;
     sent_row_count_ += batch.updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
-    client_.WriteInBulk(batch.updates, batch.site_names, GetBulkRole(batch),
+    client_.WriteInBulk(batch.updates, {batch.site_names, GetBulkRole(batch), batch.job_checksum},
                         [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
                           --pending_request_count_;
                           range ? RecordSuccess(last_row, *range)

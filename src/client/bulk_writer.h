@@ -39,6 +39,8 @@ struct BulkWriteOptions {
   std::function<void(uint64_t parsed_row_count)> on_rows_parsed;
   // Called on the parser's thread after that. Returns the site names to store with these rows.
   std::function<std::string(std::span<const Update>)> take_site_names;
+  // Called on the parser's thread after that. Returns the job_checksum of these rows' request.
+  std::function<uint64_t(std::span<const Update>)> extend_job_checksum;
   // Called after each acknowledgement.
   std::function<void(uint64_t stored_row_count)> on_progress;
   // Polled before each request. If it returns true, only the pending requests are completed.

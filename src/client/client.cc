@@ -113,13 +113,13 @@ Client::~Client() {
 }
 
 void Client::Write(std::span<const Update> updates, Callback<VersionRange> callback) {
-  WriteInBulk(updates, /*site_names=*/"", BulkRole::kNone, std::move(callback));
+  WriteInBulk(updates, {}, std::move(callback));
 }
 
-void Client::WriteInBulk(std::span<const Update> updates, std::string_view site_names,
-                         BulkRole role, Callback<VersionRange> callback) {
+void Client::WriteInBulk(std::span<const Update> updates, const WriteOptions& options,
+                         Callback<VersionRange> callback) {
   write_session_->Write(FormatWriteBody(updates, transport_->options().update_encoding),
-                        updates.size(), site_names, role, std::move(callback));
+                        updates.size(), options, std::move(callback));
 }
 
 void Client::UseOnlySession(SessionId session) { write_session_->UseOnlySession(session); }

@@ -22,6 +22,14 @@
 
 namespace spantree {
 
+// What a request of an import carries besides its updates.
+struct WriteOptions {
+  std::string_view site_names;  // As in SiteNameTable::lines(). Stored only if the updates are.
+  // kEnd for the last request of a bulk run (docs/import.md), and kContinuation for the others.
+  BulkRole bulk_role = BulkRole::kNone;
+  std::optional<uint64_t> job_checksum;
+};
+
 class Client {
  public:
   Client(boost::asio::io_context& io_context, ClientOptions options);
@@ -34,9 +42,8 @@ class Client {
   // new one, so a failed write never applies after a later one.
   void Write(std::span<const Update> updates, Callback<VersionRange> callback);
   // Like Write, but puts may join a bulk run (docs/import.md). They are durable on success, and
-  // visible only after the run has ended. `role` is kEnd for the last request, else kContinuation.
-  // `site_names`, as in SiteNameTable::lines(), are stored only if the updates are.
-  void WriteInBulk(std::span<const Update> updates, std::string_view site_names, BulkRole role,
+  // visible only after the run has ended.
+  void WriteInBulk(std::span<const Update> updates, const WriteOptions& options,
                    Callback<VersionRange> callback);
   // Writes in `session`, which is unused, until a write fails; its expiry is such a failure. No
   // write may be pending.

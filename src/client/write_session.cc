@@ -12,9 +12,14 @@ constexpr auto kRetryDelayPerBodyByte = std::chrono::nanoseconds(20);
 // The time that a write takes follows its update count, whatever its encoding.
 constexpr size_t kNominalBytesPerUpdate = 50;
 
-std::string_view FormatBulkParameter(BulkRole role) {
-  if (role == BulkRole::kNone) return "";
-  return role == BulkRole::kEnd ? "&bulk=last" : "&bulk=true";
+std::string FormatParameters(const WriteOptions& options) {
+  std::string text;
+  if (options.bulk_role != BulkRole::kNone) {
+    text = options.bulk_role == BulkRole::kEnd ? "&bulk=last" : "&bulk=true";
+  }
+  if (!options.site_names.empty()) text += fmt::format("&name_bytes={}", options.site_names.size());
+  if (options.job_checksum) text += fmt::format("&job_checksum={}", *options.job_checksum);
+  return text;
 }
 
 bool HasUnknownOutcome(wire::ErrorCode code) {
@@ -33,12 +38,12 @@ WriteSession::WriteSession(std::shared_ptr<Transport> transport)
   SPANTREE_CHECK(window >= 1 && window <= kMaxPipelinedWrites, "max_pipelined_writes={}", window);
 }
 
-void WriteSession::Write(std::string body, size_t update_count, std::string_view site_names,
-                         BulkRole bulk_role, Callback<VersionRange> callback) {
-  const Duration timeout =
-      transport_->GetAttemptTimeout(update_count * kNominalBytesPerUpdate + site_names.size());
-  body += site_names;
-  writes_.push_back({std::move(body), std::move(callback), timeout, bulk_role, site_names.size()});
+void WriteSession::Write(std::string body, size_t update_count, const WriteOptions& options,
+                         Callback<VersionRange> callback) {
+  const Duration timeout = transport_->GetAttemptTimeout(update_count * kNominalBytesPerUpdate +
+                                                         options.site_names.size());
+  body += options.site_names;
+  writes_.push_back({std::move(body), std::move(callback), timeout, FormatParameters(options)});
   Advance();
 }
 
@@ -133,10 +138,9 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
                                                                      uint64_t sequence) {
   HttpRequest request{.method = "POST",
                       .target = fmt::format("/v1/updates?session={}&sequence={}{}", *session_,
-                                            sequence, FormatBulkParameter(write.bulk_role)),
+                                            sequence, write.parameters),
                       .content_type = GetContentType(transport_->options().update_encoding),
                       .body = write.body};
-  if (write.name_bytes > 0) request.target += fmt::format("&name_bytes={}", write.name_bytes);
   const Routing routing =
       transport_->options().distribute_writes ? Routing::kFewestPending : Routing::kFirstEndpoint;
   const auto response = co_await transport_->SendAttempt(request, routing, write.timeout);

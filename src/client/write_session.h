@@ -9,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 
+#include "client/client.h"
 #include "client/transport.h"
 #include "graph/update.h"
 
@@ -18,7 +19,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
  public:
   explicit WriteSession(std::shared_ptr<Transport> transport);
 
-  void Write(std::string body, size_t update_count, std::string_view site_names, BulkRole bulk_role,
+  void Write(std::string body, size_t update_count, const WriteOptions& options,
              Callback<VersionRange> callback);
   void UseOnlySession(SessionId session);
   // Blocks for one attempt, without running the transport's io_context. If that fails, the session
@@ -32,8 +33,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     std::string body;
     Callback<VersionRange> callback;
     Duration timeout;
-    BulkRole bulk_role = BulkRole::kNone;
-    size_t name_bytes = 0;  // At the end of `body`.
+    std::string parameters;  // Of the URL, after session and sequence.
     State state = State::kWaiting;
     bool may_be_applied = false;
   };

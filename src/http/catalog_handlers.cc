@@ -1,4 +1,5 @@
-// Site names and jobs.
+// Site names, jobs and link id guards.
+#include <boost/json/object.hpp>
 #include <boost/json/serialize.hpp>
 #include <ranges>
 
@@ -71,8 +72,10 @@ HandlerResult HandleStartJob(Connection& connection, Request& request) {
   call.set_restarts_job(request.target.GetFlag("restart"));
   const auto reply = co_await CallCatalog(connection, std::move(call));
   if (!reply) co_return MakeWriteErrorResponse(reply.error());
-  co_return Response{fmt::format("{{\"update_count\":{},\"other_update_count\":{}}}\n",
-                                 reply->update_count(), reply->other_update_count())};
+  boost::json::object job_state = {{"update_count", reply->update_count()},
+                                   {"other_update_count", reply->other_update_count()}};
+  if (reply->has_job_checksum()) job_state["job_checksum"] = std::to_string(reply->job_checksum());
+  co_return Response{boost::json::serialize(job_state) + '\n'};
 }
 
 HandlerResult HandleFinishJob(Connection& connection, Request& request) {
@@ -81,6 +84,16 @@ HandlerResult HandleFinishJob(Connection& connection, Request& request) {
   const auto reply = co_await CallCatalog(connection, std::move(call));
   if (!reply) co_return MakeWriteErrorResponse(reply.error());
   co_return Response{"{}\n"};
+}
+
+HandlerResult HandleGuardLinkIds(Connection& connection, Request& request) {
+  wire::CatalogRequest call;
+  wire::LinkIdGuard& guard = *call.mutable_guard_link_ids();
+  guard.set_session(request.target.GetUnsigned("session"));
+  guard.set_first_link_id(request.target.GetUnsigned("first_link_id"));
+  const auto reply = co_await CallCatalog(connection, std::move(call));
+  if (!reply) co_return MakeWriteErrorResponse(reply.error());
+  co_return Response{fmt::format("{{\"version\":{}}}\n", reply->version())};
 }
 
 }  // namespace spantree

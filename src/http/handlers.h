@@ -11,6 +11,7 @@ inline constexpr size_t kMinBulkBodyBytes = 64 << 10;
 
 // update_handlers.cc
 HandlerResult HandleCreateSession(Connection& connection, Request& request);
+HandlerResult HandleRenewSession(Connection& connection, Request& request);
 HandlerResult HandleCloseSession(Connection& connection, Request& request);
 HandlerResult HandleUpdates(Connection& connection, Request& request);
 
@@ -19,6 +20,7 @@ HandlerResult HandleGetSites(Connection& connection, Request& request);
 HandlerResult HandleAddSites(Connection& connection, Request& request);
 HandlerResult HandleStartJob(Connection& connection, Request& request);
 HandlerResult HandleFinishJob(Connection& connection, Request& request);
+HandlerResult HandleGuardLinkIds(Connection& connection, Request& request);
 
 // query_handlers.cc
 HandlerResult HandleTotal(Connection& connection, Request& request);

@@ -25,6 +25,7 @@ unsigned GetHttpStatus(wire::ErrorCode code) {
       return 404;
     case wire::SEQUENCE_CONFLICT:
     case wire::CLUSTER_EXISTS:
+    case wire::CONFLICT:
       return 409;
     case wire::SESSION_EXPIRED:
     case wire::HISTORY_TRUNCATED:

@@ -12,7 +12,7 @@ struct Route {
   std::string_view path;  // One segment may be a {placeholder}.
   Access access;
   HandlerResult (*handle)(Connection&, Request&);
-  std::array<std::string_view, 14> parameter_names;
+  std::array<std::string_view, 15> parameter_names;
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
@@ -29,11 +29,18 @@ constexpr auto kRoutes = std::to_array<Route>({
      Access::kWrite,
      HandleUpdates,
      {"session", "sequence", "decimal_separator", "bulk", "names", "name_bytes", "literal_names",
-      "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
+      "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns",
+      "job_checksum"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
+    {"POST", "/v1/sessions/renew", Access::kWrite, HandleRenewSession, {"session"}},
     {"DELETE", "/v1/sessions/{session}", Access::kWrite, HandleCloseSession},
     {"POST", "/v1/jobs", Access::kWrite, HandleStartJob, {"key", "session", "restart"}},
     {"POST", "/v1/jobs/finish", Access::kWrite, HandleFinishJob, {"session"}},
+    {"POST",
+     "/v1/link-ids/guard",
+     Access::kWrite,
+     HandleGuardLinkIds,
+     {"session", "first_link_id"}},
     {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids"}},
     {"POST", "/v1/sites/add", Access::kWrite, HandleAddSites, {"dry_run", "literal_names"}},
     {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version", "names"}},

@@ -95,7 +95,8 @@ Result<WriteRequest> ParseWriteRequest(Request& request, SiteNameCollector names
                       static_cast<uint32_t>(update_count),
                       is_binary ? std::move(request.body) : EncodeUpdates(body.updates),
                       ParseBulkParameter(request.target),
-                      names.table().lines()};
+                      names.table().lines(),
+                      request.target.FindUnsigned<uint64_t>("job_checksum")};
 }
 
 }  // namespace
@@ -104,6 +105,15 @@ HandlerResult HandleCreateSession(Connection& connection, Request&) {
   const auto session = co_await connection.CallApi<SessionId>(&Api::CreateSession);
   if (!session) co_return MakeErrorResponse(session.error());
   co_return Response{FormatSession(*session)};
+}
+
+HandlerResult HandleRenewSession(Connection& connection, Request& request) {
+  wire::CatalogRequest call;
+  call.set_renew_session(request.target.GetUnsigned("session"));
+  const auto reply = co_await CallCatalog(connection, std::move(call));
+  if (!reply) co_return MakeWriteErrorResponse(reply.error());
+  const std::chrono::duration<double> timeout = Duration(reply->session_timeout_us());
+  co_return Response{fmt::format("{{\"timeout_s\":{}}}\n", timeout.count())};
 }
 
 HandlerResult HandleCloseSession(Connection& connection, Request& request) {

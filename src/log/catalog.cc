@@ -3,11 +3,14 @@
 namespace spantree {
 
 Catalog::Catalog(const wire::CatalogSnapshot& snapshot)
-    : job_table_(snapshot), unindexed_site_names_(snapshot.site_names()) {}
+    : job_table_(snapshot),
+      link_id_guards_(snapshot),
+      unindexed_site_names_(snapshot.site_names()) {}
 
 wire::CatalogSnapshot Catalog::MakeSnapshot() const {
   wire::CatalogSnapshot snapshot;
   job_table_.FillSnapshot(snapshot);
+  link_id_guards_.FillSnapshot(snapshot);
   snapshot.set_site_names(site_names_.lines() + unindexed_site_names_);
   return snapshot;
 }
@@ -18,9 +21,9 @@ SessionId Catalog::Apply(const wire::CatalogRequest& request) {
     return job_table_.FinishJob(SessionId(request.finish_job_of_session()));
   }
   if (request.has_start_job()) {
-    const wire::Job& job = request.start_job();
-    return job_table_.StartJob(job.key(), SessionId(job.session()), request.restarts_job());
+    return job_table_.StartJob(request.start_job(), request.restarts_job());
   }
+  if (request.has_guard_link_ids()) link_id_guards_.AddGuard(request.guard_link_ids());
   unindexed_site_names_ += request.add_site_names();
   return {};
 }

@@ -1,8 +1,10 @@
-// The part of the log's state that outlives sessions: site names and unfinished jobs.
+// The part of the log's state that clients change besides updates: site names, unfinished jobs and
+// link id guards.
 #pragma once
 
 #include "graph/site_names.h"
 #include "log/job_table.h"
+#include "log/link_id_guards.h"
 
 namespace spantree {
 
@@ -17,10 +19,13 @@ class Catalog {
 
   JobTable& job_table() { return job_table_; }
   const JobTable& job_table() const { return job_table_; }
+  LinkIdGuards& link_id_guards() { return link_id_guards_; }
+  const LinkIdGuards& link_id_guards() const { return link_id_guards_; }
   const SiteNameTable& GetSiteNames() const;
 
  private:
   JobTable job_table_;
+  LinkIdGuards link_id_guards_;
   // Only a leader looks names up, so followers and compaction do not spend the time to index them.
   mutable SiteNameTable site_names_;
   mutable std::string unindexed_site_names_;

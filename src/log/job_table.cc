@@ -30,30 +30,44 @@ void JobTable::FillSnapshot(wire::CatalogSnapshot& snapshot) const {
   snapshot.set_evicted_job_filter(evicted_key_filter_);
 }
 
-SessionId JobTable::StartJob(uint64_t key, SessionId session, bool resets_count) {
-  const wire::Job* previous = FindJob(key);
+SessionId JobTable::StartJob(const wire::Job& request, bool resets_count) {
+  const wire::Job* previous = FindJob(request.key());
   const SessionId previous_session(previous != nullptr ? previous->session() : 0);
-  if (previous_session == session) return {};  // A retry.
+  if (previous_session.value == request.session()) return {};  // A retry.
   wire::Job job = previous != nullptr ? RemoveJob(previous_session) : wire::Job();
   if (resets_count) job.Clear();
-  job.set_key(key);
-  job.set_session(session.value);
+  job.set_key(request.key());
+  job.set_session(request.session());
+  job.set_session_index(request.session_index());
+  job.clear_next_checksum();
   AddJob(job);
   return previous_session;
 }
 
 SessionId JobTable::FinishJob(SessionId session) {
   if (!jobs_.contains(session)) return {};
-  jobs_.at(session).clear_update_count();
+  ResetCount(session);
   HandleSessionEnd(session);
   return session;
 }
 
+void JobTable::ResetCount(SessionId session) {
+  jobs_.at(session).clear_update_count();
+  jobs_.at(session).clear_checksum();
+}
+
+void JobTable::SetNextChecksum(SessionId session, uint64_t checksum) {
+  jobs_.at(session).set_next_checksum(checksum);
+}
+
 void JobTable::CountUpdates(SessionId session, Version base_version, uint64_t update_count) {
-  if (const auto job = jobs_.find(session); job != jobs_.end()) {
-    if (job->second.update_count() == 0) job->second.set_base_version(base_version.value);
-    job->second.set_update_count(job->second.update_count() + update_count);
-  }
+  if (!jobs_.contains(session)) return;
+  wire::Job& job = jobs_.at(session);
+  if (job.update_count() == 0) job.set_base_version(base_version.value);
+  job.set_update_count(job.update_count() + update_count);
+  job.clear_checksum();
+  if (job.has_next_checksum()) job.set_checksum(job.next_checksum());
+  job.clear_next_checksum();
 }
 
 void JobTable::HandleSessionEnd(SessionId session) {

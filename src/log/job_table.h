@@ -2,7 +2,8 @@
 //
 // A job counts the updates that successive sessions have stored under one key, so that a client
 // can resume an input exactly. It has one session at a time: starting it again ends the previous
-// one, whose delayed requests are then refused.
+// one, whose delayed requests are then refused. A job passes only to a session that was created
+// later, so a delayed start cannot take it back.
 //
 // A job whose session has ended is interrupted. The session table bounds all others. Beyond
 // kMaxInterruptedJobCount, the oldest is evicted and its key enters a Bloom filter, so that an
@@ -28,8 +29,11 @@ class JobTable {
   void FillSnapshot(wire::CatalogSnapshot& snapshot) const;
 
   // Both return the session that ends, or session 0.
-  SessionId StartJob(uint64_t key, SessionId session, bool resets_count);
+  SessionId StartJob(const wire::Job& request, bool resets_count);
   SessionId FinishJob(SessionId session);
+  // These two require that `session` has a job.
+  void ResetCount(SessionId session);
+  void SetNextChecksum(SessionId session, uint64_t checksum);
   void CountUpdates(SessionId session, Version base_version, uint64_t update_count);
   // Idempotent.
   void HandleSessionEnd(SessionId session);

@@ -112,6 +112,7 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
     write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
   }
   if (!request.site_names.empty()) write.set_site_names(std::move(request.site_names));
+  if (request.job_checksum) write.set_job_checksum(*request.job_checksum);
   write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
   leader_caller_.Call(std::move(message),
                       request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite,

@@ -21,6 +21,7 @@ struct WriteRequest {
   // Lets a request of puts join a bulk run. Success then means stored, but not soon visible.
   BulkRole bulk_role = BulkRole::kNone;
   std::string site_names;  // As in SiteNameTable::lines(). A refused request stores none of them.
+  std::optional<uint64_t> job_checksum;  // Stored with the updates in the session's job.
 };
 
 // The updates (from_version, version] of one or more whole requests.

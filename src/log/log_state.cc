@@ -14,9 +14,10 @@ LogState::LogState(const Snapshot& snapshot)
   SPANTREE_CHECK(state.ParseFromString(snapshot.encoded), "index={}", last_header_.index);
   catalog_ = Catalog(state.catalog());
   for (const wire::LogSnapshot::Session& session : state.sessions()) {
-    session_table_.AddSession(SessionId(session.id()),
-                              {session.last_sequence(), Duration(session.last_use_us()),
-                               DecodeArray<AppliedWrite>(session.recent_writes())});
+    session_table_.AddSession(
+        SessionId(session.id()),
+        {session.last_sequence(), Duration(session.last_use_us()),
+         DecodeArray<AppliedWrite>(session.recent_writes()), session.creation_index()});
   }
   for (const wire::Job& job : state.catalog().jobs()) {
     if (const SessionId id(job.session()); !sessions().contains(id)) EndSession(id);
@@ -37,6 +38,7 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
     encoded.set_id(id.value);
     encoded.set_last_sequence(session.last_sequence);
     encoded.set_last_use_us(session.last_use.count());
+    encoded.set_creation_index(session.creation_index);
     encoded.set_recent_writes(EncodeArray(session.recent_writes));
   }
   *state.mutable_placement() = placement_;
@@ -90,11 +92,13 @@ void LogState::RecordWrite(const EntryHeader& header) {
   session_table_.RecordWrite(header.session, header.sequence, header.log_time,
                              {{last_header_.version + 1, header.version}, header.payload_hash});
   catalog_.job_table().CountUpdates(header.session, last_header_.version, header.update_count);
+  catalog_.link_id_guards().CountUpdates(header.session, header.update_count);
 }
 
 void LogState::EndSession(SessionId id) {
   session_table_.RemoveSession(id);
   catalog_.job_table().HandleSessionEnd(id);
+  catalog_.link_id_guards().RemoveGuard(id);
 }
 
 void LogState::ExpireSessions(Duration min_last_use) {
@@ -125,14 +129,27 @@ void LogState::ApplyCommand(const Entry& entry) {
     AppendTimeline(history_, command.timeline());
   }
   if (command.has_create_session()) {
-    session_table_.AddSession(SessionId(command.create_session()),
-                              {.last_use = entry.header.log_time});
+    session_table_.AddSession(
+        SessionId(command.create_session()),
+        {.last_use = entry.header.log_time, .creation_index = entry.header.index});
   } else if (command.has_expire_sessions_before_us()) {
     ExpireSessions(Duration(command.expire_sessions_before_us()));
   } else if (command.has_evict_sessions()) {
     for (const uint64_t id : command.evict_sessions().ids()) EndSession(SessionId(id));
+  } else if (command.catalog().has_renew_session()) {
+    session_table_.RenewSession(SessionId(command.catalog().renew_session()),
+                                entry.header.log_time);
   } else if (command.has_catalog()) {
     EndSession(catalog_.Apply(command.catalog()));
+  } else if (command.has_reset_job_of_session()) {
+    catalog_.job_table().ResetCount(SessionId(command.reset_job_of_session()));
+  } else if (command.has_next_job_checksum()) {
+    const wire::Job& job = command.next_job_checksum();
+    catalog_.job_table().SetNextChecksum(SessionId(job.session()), job.next_checksum());
+  } else if (command.has_link_id_conflicts()) {
+    for (const wire::LinkIdGuard& conflict : command.link_id_conflicts().guards()) {
+      catalog_.link_id_guards().RecordConflict(conflict);
+    }
   } else if (command.has_forced_recovery()) {
     ++forced_recovery_count_;
   } else if (command.has_restore()) {

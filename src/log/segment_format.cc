@@ -61,9 +61,8 @@ bool ParseFile(std::string_view bytes, google::protobuf::MessageLite& message) {
   return content && message.ParseFromArray(content->data(), static_cast<int>(content->size()));
 }
 
-bool HasCurrentFormatVersion(std::string_view bytes) {
-  return bytes.size() >= kFileHeaderBytes &&
-         DecodeStruct<FileHeader>(bytes).version == kLogFormatVersion;
+uint64_t ReadFormatVersion(std::string_view bytes) {
+  return bytes.size() >= kFileHeaderBytes ? DecodeStruct<FileHeader>(bytes).version : 0;
 }
 
 std::string EncodeRecordHeader(const EntryHeader& header, EntryLocation location) {

@@ -7,7 +7,7 @@
 
 namespace spantree {
 
-inline constexpr uint64_t kLogFormatVersion = 2;
+inline constexpr uint64_t kLogFormatVersion = 3;
 inline constexpr size_t kFileHeaderBytes = 24;
 inline constexpr size_t kRecordHeaderBytes = sizeof(uint64_t) + sizeof(EntryHeader);
 inline constexpr const char* kTermFileName = "term";
@@ -24,8 +24,8 @@ std::string EncodeFile(std::string_view content);
 std::optional<std::string_view> DecodeFile(std::string_view bytes);
 // Like DecodeFile, for content that is a message. Returns false if it is corrupt.
 bool ParseFile(std::string_view bytes, google::protobuf::MessageLite& message);
-// Reads only the file header, and does not verify its checksum.
-bool HasCurrentFormatVersion(std::string_view bytes);
+// Reads only the file header, and does not verify its checksum. Returns 0 if there is none.
+uint64_t ReadFormatVersion(std::string_view bytes);
 
 // The checksum covers `location`, so a record is valid only where it was written.
 std::string EncodeRecordHeader(const EntryHeader& header, EntryLocation location);

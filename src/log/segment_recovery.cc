@@ -8,11 +8,11 @@
 namespace spantree {
 namespace {
 
-// Format version 1 has no synced end. Version 2 creates that file before any other.
+// Format version 1 has no synced end. Later versions create that file before any other.
 bool RequiresSyncedEnd(FileSystem& file_system) {
   return std::ranges::any_of(file_system.ListFiles(), [&](const std::string& name) {
     return (name == kTermFileName || name == kSnapshotFileName || ParseSegmentName(name)) &&
-           HasCurrentFormatVersion(ReadLogFile(file_system, name, kFileHeaderBytes).value_or(""));
+           ReadFormatVersion(ReadLogFile(file_system, name, kFileHeaderBytes).value_or("")) >= 2;
   });
 }
 
@@ -89,7 +89,7 @@ void SegmentStore::RecoverHardState() {
   if (!ParseFile(bytes, content)) return;
   stored_hard_state_ = {content.term(), DecodePosition(content.lost_position()),
                         content.has_joined()};
-  is_format_current_ = HasCurrentFormatVersion(bytes);
+  is_format_current_ = ReadFormatVersion(bytes) == kLogFormatVersion;
 }
 
 // Only a repair may replace a synced end that is lost or corrupt.

@@ -154,6 +154,13 @@ bool Sequencer::IsExpired(const Session& session) const {
   return session.last_use < GetLogTime() - options_.session_timeout;
 }
 
+std::optional<Error> Sequencer::CheckSession(SessionId id) {
+  const std::map<SessionId, Session>& sessions = UpdateTailState().sessions();
+  if (sessions.contains(id) && IsExpired(sessions.at(id))) ExpireSessions();
+  if (sessions.contains(id)) return std::nullopt;
+  return Error{wire::SESSION_EXPIRED, fmt::format("session {} is expired or unknown", id)};
+}
+
 void Sequencer::ExpireSessions() {
   wire::LogCommand command;
   command.set_expire_sessions_before_us((GetLogTime() - options_.session_timeout).count());

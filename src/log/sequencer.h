@@ -51,6 +51,8 @@ class Sequencer {
   std::optional<Error> CheckStorage() const;
   void CreateSession(const Caller& caller);
   bool IsExpired(const Session& session) const;
+  // Returns SESSION_EXPIRED unless `id` is open at the end of the log.
+  std::optional<Error> CheckSession(SessionId id);
   void ExpireSessions();
   void EvictSessions();
   void CommitDelta(const Caller& caller, wire::DeltaRecord delta);
@@ -59,6 +61,14 @@ class Sequencer {
   void HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request);
   // Appends an entry with the new names among `lines`, if there are any and this is no dry run.
   std::optional<Error> AddSiteNames(std::string_view lines, bool is_dry_run = false);
+  // These validate `request`, append its entries and return its reply.
+  Result<wire::CatalogReply> ChangeCatalog(const wire::CatalogRequest& request);
+  Result<wire::CatalogReply> StartJob(const wire::CatalogRequest& request);
+  Result<wire::CatalogReply> GuardLinkIds(const wire::CatalogRequest& request);
+  void AppendCatalogCommand(const wire::CatalogRequest& request);
+  std::optional<Error> CheckWriteAgainstCatalog(const wire::WriteProposal& write) const;
+  // Appends what the catalog has to know of `write`, whose entry is the next.
+  void RecordWriteInCatalog(const wire::WriteProposal& write);
 
   // sequencer_restore.cc
   void StartRestore(const Caller& caller, const wire::Restore& restore);

@@ -8,9 +8,13 @@ namespace {
 std::optional<Error> CheckRestore(const LogState& state, const wire::Restore& restore) {
   const uint64_t last_version = state.last_header().version.value;
   const wire::Restore& previous = state.restore();
-  if (!state.sessions().contains(SessionId(restore.session()))) {
-    return Error{wire::SESSION_EXPIRED,
-                 fmt::format("session {} is expired or unknown", restore.session())};
+  const auto previous_session = state.sessions().find(SessionId(previous.session()));
+  if (previous_session != state.sessions().end() &&
+      previous_session->second.creation_index >
+          state.sessions().at(SessionId(restore.session())).creation_index) {
+    return Error{wire::CONFLICT,
+                 fmt::format("the restore has passed to session {}, which is newer than session {}",
+                             previous.session(), restore.session())};
   }
   if (restore.base_version() == 0 ||
       std::max(restore.base_version(), restore.update_count()) > kMaxBaseVersion) {
@@ -39,9 +43,9 @@ std::optional<Error> CheckRestore(const LogState& state, const wire::Restore& re
 }  // namespace
 
 void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore) {
-  if (const auto error = CheckRestore(UpdateTailState(), restore)) {
-    return RefuseFinally(caller, *error);
-  }
+  std::optional<Error> error = CheckSession(SessionId(restore.session()));
+  if (!error) error = CheckRestore(tail_, restore);
+  if (error) return RefuseFinally(caller, *error);
   wire::LogCommand command;
   *command.mutable_restore() = restore;
   Entry entry = MakeEntry(tail_.last_header(), EntryKind::kCommand, command.SerializeAsString());

@@ -27,23 +27,22 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write) {
       write.sequence() > tail_.sessions().at(SessionId(write.session())).last_sequence + 1) {
     return HoldEarlyWrite(caller, std::move(write));
   }
+  if (const auto error = CheckWriteAgainstCatalog(write)) return RefuseFinally(caller, *error);
   // Names are never removed, so no refusal may follow their entry.
   if (const auto error = AddSiteNames(write.site_names())) return RefuseFinally(caller, *error);
+  RecordWriteInCatalog(write);
   AppendWrite(caller, std::move(write));
 }
 
 // Returns true if `write` is new and within its session's window. Otherwise it answers `caller`.
 bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& write) {
   const SessionId id(write.session());
-  const std::map<SessionId, Session>& sessions = UpdateTailState().sessions();
-  if (sessions.contains(id) && IsExpired(sessions.at(id))) ExpireSessions();
-  if (!sessions.contains(id)) {
-    RefuseFinally(caller,
-                  {wire::SESSION_EXPIRED, fmt::format("session {} is expired or unknown", id)});
+  if (const std::optional<Error> error = CheckSession(id)) {
+    RefuseFinally(caller, *error);
     return false;
   }
 
-  const Session& session = sessions.at(id);
+  const Session& session = tail_.sessions().at(id);
   const uint64_t sequence = write.sequence();
   if (sequence > session.last_sequence && sequence - session.last_sequence <= kSessionWindow) {
     return true;

@@ -28,6 +28,8 @@ struct Session {
   uint64_t last_sequence = 0;
   Duration last_use{0};                     // In log time.
   std::vector<AppliedWrite> recent_writes;  // The last one has last_sequence.
+  // Of the entry that created it, which orders sessions. 0 in a snapshot before log format 3.
+  uint64_t creation_index = 0;
 };
 
 class SessionTable {
@@ -35,6 +37,7 @@ class SessionTable {
   void AddSession(SessionId id, Session session);
   // No effect if `id` is absent.
   void RemoveSession(SessionId id);
+  void RenewSession(SessionId id, Duration log_time) { sessions_.at(id).last_use = log_time; }
   // `sequence` follows the last one of the session `id`.
   void RecordWrite(SessionId id, uint64_t sequence, Duration log_time, const AppliedWrite& write);
 

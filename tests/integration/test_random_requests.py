@@ -51,7 +51,7 @@ def generate_body(generator, path):
     return json.dumps(bodies[path]).encode() if path in bodies else generate_protobuf(generator, 3)
 
 
-def generate_request(generator, route, session):
+def generate_request(generator, route, session, parameter_probability):
     def draw_value(name):
         if generator.random() < 0.1:
             return generator.choice(TEXTS)
@@ -60,7 +60,11 @@ def generate_request(generator, route, session):
         return session if name == "session" else generator.choice(NUMBERS)
 
     method, path, parameter_names = route
-    parameters = {name: draw_value(name) for name in parameter_names if generator.random() < 0.6}
+    parameters = {
+        name: draw_value(name)
+        for name in parameter_names
+        if generator.random() < parameter_probability
+    }
     target = re.sub(r"\{\w+\}", lambda match: quote(str(draw_value(match[0]))), path)
     body = generate_body(generator, path) if method == "POST" else None
     return method, f"{target}?{urlencode(parameters)}", body
@@ -72,7 +76,12 @@ def test_no_request_stops_a_node(start_cluster, seed=1, requests_per_route=100):
     session = cluster.client.fetch_json("/v1/sessions", {})["session"]
     generator = random.Random(seed)
     routes = read_routes() * requests_per_route
-    requests = [generate_request(generator, route, session) for route in routes]
+    # With most of its parameters, a request to /v1/updates is almost never valid.
+    requests = [
+        generate_request(generator, route, session, parameter_probability)
+        for parameter_probability in (0.6, 0.1)
+        for route in routes
+    ]
 
     def fetch_status(request):
         with closing(open_connection(cluster.endpoints[0])) as connection:

@@ -116,7 +116,80 @@ TEST_F(CatalogTest, RestartResetsTheCountOnce) {
   session = cluster.CreateSession().value();
   EXPECT_EQ(StartJob(7, session, /*restarts_job=*/true).value().update_count(), 0);
   ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 2)));
-  EXPECT_EQ(StartJob(7, session, /*restarts_job=*/true).value().update_count(), 2);
+  EXPECT_EQ(GetErrorCode(StartJob(7, session, /*restarts_job=*/true)), wire::CONFLICT);
+  EXPECT_EQ(StartJob(7, session).value().update_count(), 2);
+}
+
+TEST_F(CatalogTest, SessionRestartsTheJobThatItHasResumed) {
+  ASSERT_EQ(ResumeJob(7), 0);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 3)));
+  ASSERT_EQ(ResumeJob(7), 3);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(StartJob(7, session, /*restarts_job=*/true).value().update_count(), 0);
+  }
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 2)));
+  EXPECT_EQ(ResumeJob(7), 2);
+}
+
+TEST_F(CatalogTest, DelayedStartOfAnOlderSessionHasNoEffect) {
+  const SessionId older_session = cluster.CreateSession().value();
+  ASSERT_EQ(ResumeJob(7), 0);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 5)));
+  EXPECT_EQ(GetErrorCode(StartJob(7, older_session)), wire::CONFLICT);
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 2)));
+
+  wire::CatalogRequest request;
+  request.set_close_session(session.value);
+  ASSERT_TRUE(CallCatalog(request));
+  session = cluster.CreateSession().value();
+  ASSERT_TRUE(cluster.Write(MakeWrite(9)));
+  cluster.TruncateAll();
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  EXPECT_EQ(GetErrorCode(StartJob(7, older_session, /*restarts_job=*/true)), wire::CONFLICT);
+  EXPECT_EQ(StartJob(7, session).value().update_count(), 6);
+}
+
+TEST_F(CatalogTest, FinishEndsASessionWhoseStartIsDelayed) {
+  session = cluster.CreateSession().value();
+  wire::CatalogRequest request;
+  request.set_finish_job_of_session(session.value);
+  ASSERT_TRUE(CallCatalog(request));
+  EXPECT_EQ(GetErrorCode(StartJob(7, session)), wire::SESSION_EXPIRED);
+}
+
+TEST_F(CatalogTest, JobHasTheChecksumOfItsLastStoredRequest) {
+  const auto write_with_checksum = [&](uint64_t sequence, std::optional<uint64_t> checksum) {
+    WriteRequest request = MakeSessionWrite(session, sequence);
+    request.job_checksum = checksum;
+    return GetErrorCode(cluster.Write(request));
+  };
+  session = cluster.CreateSession().value();
+  EXPECT_EQ(write_with_checksum(1, 10), wire::INVALID_ARGUMENT);
+  EXPECT_FALSE(StartJob(7, session).value().has_job_checksum());
+  EXPECT_EQ(write_with_checksum(1, 11), std::nullopt);
+  EXPECT_EQ(write_with_checksum(2, 12), std::nullopt);
+  EXPECT_EQ(write_with_checksum(1, 11), std::nullopt);
+  EXPECT_EQ(write_with_checksum(4, 14), wire::UNAVAILABLE);
+  cluster.TruncateAll();
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  EXPECT_EQ(StartJob(7, session).value().job_checksum(), 12);
+  EXPECT_EQ(write_with_checksum(3, std::nullopt), std::nullopt);
+  EXPECT_FALSE(StartJob(7, session).value().has_job_checksum());
+}
+
+TEST_F(CatalogTest, RenewedSessionOutlastsItsTimeout) {
+  const Duration timeout = LogOptions().session_timeout;
+  session = cluster.CreateSession().value();
+  wire::CatalogRequest request;
+  request.set_renew_session(session.value);
+  for (int step = 0; step < 2; ++step) {
+    cluster.world().RunFor(timeout * 2 / 3);
+    EXPECT_EQ(CallCatalog(request).value().session_timeout_us(), timeout.count());
+  }
+  cluster.world().RunFor(timeout + std::chrono::seconds(2));
+  EXPECT_EQ(GetErrorCode(CallCatalog(request)), wire::SESSION_EXPIRED);
 }
 
 TEST_F(CatalogTest, InterruptedJobsBlockNoNewJobAndAnEvictedOneIsNotTakenForNew) {

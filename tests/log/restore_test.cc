@@ -43,6 +43,16 @@ TEST_F(RestoreTest, OnlyTheLatestSessionWritesUntilTheBackupIsStored) {
   EXPECT_EQ(GetErrorCode(StartRestore(3000)), wire::INVALID_ARGUMENT);
 }
 
+TEST_F(RestoreTest, DelayedStartOfAnOlderSessionHasNoEffect) {
+  const SessionId older_session = cluster.CreateSession().value();
+  wire::Restore restore = StartRestore(1000).value();
+  const SessionId session(restore.session());
+  restore.set_session(older_session.value);
+  const auto call = cluster.StartCall<wire::Restore>(&LogClient::StartRestore, restore);
+  EXPECT_EQ(GetErrorCode(cluster.WaitForResult(call)), wire::CONFLICT);
+  EXPECT_EQ(cluster.Write(MakeSessionWrite(session, 1)).value(), MakeRange(1001, 1001));
+}
+
 TEST_F(RestoreTest, UsedLogAndBaseVersionOutOfRangeAreRefused) {
   EXPECT_EQ(GetErrorCode(StartRestore(0)), wire::INVALID_ARGUMENT);
   EXPECT_EQ(GetErrorCode(StartRestore(kMaxBaseVersion + 1)), wire::INVALID_ARGUMENT);

@@ -10,11 +10,12 @@ std::string EncodeFileHeader(uint64_t version, std::string_view content) {
   return "SPTR-LOG" + EncodeArray(std::array{version, ComputeChecksum(content, version)});
 }
 
-sim::DirectoryImage ConvertToFormatVersion1(sim::DirectoryImage files) {
+// The result has no synced end, like every directory of version 1.
+sim::DirectoryImage ConvertToFormatVersion(uint64_t version, sim::DirectoryImage files) {
   files.erase(kSyncedEndFileName);
   for (auto& [name, bytes] : files) {
     const std::string content = ParseSegmentName(name) ? "" : bytes.substr(kFileHeaderBytes);
-    bytes.replace(0, kFileHeaderBytes, EncodeFileHeader(1, content));
+    bytes.replace(0, kFileHeaderBytes, EncodeFileHeader(version, content));
   }
   return files;
 }
@@ -188,7 +189,7 @@ TEST_F(SegmentStoreTest, PowerLossAtEachStepOfAppendsIsNoCorruption) {
 TEST_F(SegmentStoreTest, FormatVersion1OpensAndItsTermFileIsUpgradedBeforeAnyNewEntry) {
   WriteThreeSegments();
   Compact(2);
-  const sim::DirectoryImage files = ConvertToFormatVersion1(GetFiles());
+  const sim::DirectoryImage files = ConvertToFormatVersion(1, GetFiles());
   std::set<LogIndex> last_indexes;
   for (uint64_t trial = 0; trial < 25 * 20; ++trial) {
     SetFiles(files);
@@ -199,16 +200,23 @@ TEST_F(SegmentStoreTest, FormatVersion1OpensAndItsTermFileIsUpgradedBeforeAnyNew
     const StoredLog log = Reopen();
     ASSERT_EQ(log.hard_state, HardState{.term = 1}) << "trial=" << trial << ": " << log.corruption;
     const LogIndex last_index = GetLastPosition(log).index;
-    ASSERT_TRUE(last_index == 12 || HasCurrentFormatVersion(GetFiles().at(kTermFileName)));
+    ASSERT_TRUE(last_index == 12 ||
+                ReadFormatVersion(GetFiles().at(kTermFileName)) == kLogFormatVersion);
     last_indexes.insert(last_index);
   }
   EXPECT_EQ(last_indexes, (std::set<LogIndex>{12, 13}));
 }
 
+TEST_F(SegmentStoreTest, FormatVersion2WithoutItsSyncedEndIsDamaged) {
+  WriteThreeSegments();
+  SetFiles(ConvertToFormatVersion(2, GetFiles()));
+  EXPECT_TRUE(IsDamaged(Reopen()));
+}
+
 TEST_F(SegmentStoreTest, LossRecordedByFormatVersion1StaysUntilTheMemberHasRejoined) {
   wire::LogTermFile term_file;
   *term_file.mutable_lost_position() = EncodePosition({1, 12});
-  SetFiles(ConvertToFormatVersion1({{kTermFileName, EncodeFile(term_file.SerializeAsString())}}));
+  SetFiles(ConvertToFormatVersion(1, {{kTermFileName, EncodeFile(term_file.SerializeAsString())}}));
   Reopen();
   Write(MakeAppend(1, 1, 2));
   EXPECT_EQ(Reopen().hard_state.lost_position, (LogPosition{1, 12}));
