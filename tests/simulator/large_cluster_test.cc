@@ -201,5 +201,75 @@ TEST_F(HubTest, ReadIndexRequestsOfOneCellAreShared) {
   EXPECT_LT(4 * received_count, sent_count);
 }
 
+// Five cells, four candidates and three read replicas.
+class CellFailureTest : public testing::Test {
+ protected:
+  static constexpr NodeId kFirstShard = 15;
+
+  static ClusterConfig MakeConfig() {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 12, 10));
+    config.options.max_direct_node_count = 0;
+    config.options.shards_per_cell = 2;
+    config.options.replacement_timeout = 600s;
+    return config;
+  }
+
+  void SeparateCellsFrom(bool NodeRoles::* role) {
+    std::vector<NodeId> cells = FindNodes(MakeConfig(), &NodeRoles::forest);
+    std::erase_if(cells, [](NodeId node) { return !GetLayout(MakeConfig(), 0).IsCell(node); });
+    ASSERT_EQ(cells.size(), 5);
+    scenario.world().network().Partition(cells, FindNodes(MakeConfig(), role));
+  }
+
+  void ExpectServiceAtAShard() {
+    scenario.world().RunFor(25s);
+    for (int step = 0; step < 10; ++step) {
+      const auto versions = scenario.WriteOnce(kFirstShard, scenario.generator().DrawUpdates());
+      ASSERT_TRUE(versions) << versions.error().message;
+      scenario.world().RunFor(1s);
+    }
+    const Version version = scenario.client().floor();
+    int attempt_count = 1;
+    while (!scenario.Export(kFirstShard, version)) ASSERT_LE(++attempt_count, 5);
+  }
+
+  Scenario scenario{MakeConfig()};
+};
+
+TEST_F(CellFailureTest, ShardsUseOtherReplicasIfNoCellIsReachable) {
+  SeparateCellsFrom(&NodeRoles::shard);
+  ExpectServiceAtAShard();
+}
+
+TEST_F(CellFailureTest, ShardsUseOtherHubsIfNoCellReachesTheLog) {
+  SeparateCellsFrom(&NodeRoles::log);
+  ExpectServiceAtAShard();
+}
+
+TEST(LastForestReplicaTest, DedicatedCandidateServesTheShards) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 8, 3));
+  config.options.replacement_timeout = 2s;
+  Scenario scenario(config);
+  const NodeId candidate = GetLayout(config, 0).takeover_order().front();
+  ASSERT_FALSE(GetLayout(config, 0).IsCell(candidate));
+  const auto set_shard_memory = [&](double utilization) {
+    for (const NodeId node : FindNodes(config, &NodeRoles::shard)) {
+      scenario.GetMachine(node).SetMemoryUtilization(utilization);
+    }
+  };
+  set_shard_memory(0.99);  // Otherwise a substitute on a shard node becomes a cell.
+  for (const NodeId node : FindNodes(config, &NodeRoles::forest)) {
+    if (node != candidate) scenario.GetMachine(node).CutPower();
+  }
+  scenario.WaitUntil("no cell remains", [&] {
+    return CellLayout(scenario.cluster().GetPlacement(), config.options, 0).cell_count() == 0;
+  });
+  // An empty list of cells fails an assertion of the sanitize build.
+  scenario.world().RunFor(10s);
+  set_shard_memory(0.1);
+  scenario.CommitRandomRequests(3);
+  scenario.CheckAllLinks();
+}
+
 }  // namespace
 }  // namespace spantree::sim

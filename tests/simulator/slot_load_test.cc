@@ -96,5 +96,31 @@ TEST_F(SlotLoadTest, WaitsForASlowLabelSourceIfNoOtherHasTheSplices) {
       20);
 }
 
+TEST(LaggingShardTest, CatchesUpInBoundedMessagesWithoutAReload) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, kSlotCount));
+  config.options.max_epoch_updates = 50;
+  config.options.history_bytes = 1 << 30;
+  config.options.replacement_timeout = 600s;
+  Scenario scenario(config, 1, {.link_count = 200, .max_request_size = 20});
+  scenario.GetMachine(kLoadingNode).Pause();
+  const Version first_version = scenario.client().floor();
+  while (scenario.CommitRandomRequests(1) - first_version < 3000) continue;
+
+  // Like a message above the transport's limit, or one that takes longer than its timeout.
+  constexpr size_t kMaxReplyBytes = 20'000;
+  size_t load_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::ClusterMessage& message = envelope.message.cluster();
+    if (message.has_label_request() && !message.label_request().has_label_epoch()) ++load_count;
+    return message.work_reply().ByteSizeLong() > kMaxReplyBytes ? Verdict::kDrop
+                                                                : Verdict::kDeliver;
+  });
+  scenario.GetMachine(kLoadingNode).Resume();
+  scenario.GetMachine(kLoadingNode - 1).Crash();
+  scenario.CommitRandomRequests(1);
+  EXPECT_EQ(load_count, 0);
+  scenario.CheckAllLinks();
+}
+
 }  // namespace
 }  // namespace spantree::sim

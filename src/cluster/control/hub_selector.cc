@@ -71,10 +71,14 @@ void HubSelector::RecordMessage(NodeId node) {
 void HubSelector::RecordUseAsHub() { use_as_hub_time_ = member_.runtime().GetTime(); }
 
 void HubSelector::RecordOutcome(std::optional<Address> hub, bool has_reached_leader) {
-  if (has_reached_leader) return ProbeHomeHub();
+  if (has_reached_leader) {
+    fallback_ = {};
+    return ProbeHomeHub();
+  }
   if (hub != GetHub() || (hub && !has_answered_)) return;
   const bool returns_home = !hub || std::exchange(has_skipped_live_hub_, true);
-  SelectHub(returns_home ? 0 : index_ + 1);
+  if (returns_home) fallback_.RecordFailure(member_.runtime().GetTime());
+  SelectHub(returns_home ? 0 : index_ + 1 + fallback_.GetIndex(kMaxHubCount));
 }
 
 void HubSelector::SelectHub(size_t index) {

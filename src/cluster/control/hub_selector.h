@@ -2,7 +2,7 @@
 // works. It runs in the gateway, through which the node's other services send.
 //
 // A silent hub is left for the next one. A hub that answers but reaches no leader is left only for
-// one other, so that an outage of the log does not connect every node to every hub.
+// one other at a time, so that an outage of the log does not connect every node to every hub.
 #pragma once
 
 #include "cluster/member/member.h"
@@ -40,6 +40,7 @@ class HubSelector {
   bool has_answered_ = false;
   bool is_awaited_ = false;
   bool has_skipped_live_hub_ = false;
+  FallbackCursor fallback_;  // The hubs to skip besides one that reaches no leader.
   std::optional<TimePoint> use_as_hub_time_;
   Lifetime probe_lifetime_;
 };

@@ -24,7 +24,7 @@ Cell::Cell(Member& member, const ForestReplica& replica, Task on_coverage)
     : member_(member),
       replica_(replica),
       on_coverage_(std::move(on_coverage)),
-      feed_(member.runtime(), replica, member.slot_count()) {}
+      feed_(member.runtime(), replica, member.slot_count(), member.options().max_epoch_updates) {}
 
 uint64_t Cell::CountRequestedUpdates() const {
   const ForestView& view = *replica_.view();

@@ -118,6 +118,14 @@ bool EpochHistory::CanTranslate(Epoch epoch, uint64_t tour_hash) const {
          splices_[splices_.size() - (epoch_ - epoch)].base_tour_hash == tour_hash;
 }
 
+bool EpochHistory::ExceedsSpliceLimit(Epoch from_epoch) const {
+  uint64_t byte_count = 0;
+  for (size_t index = splices_.size() - (epoch_ - from_epoch); index < splices_.size(); ++index) {
+    byte_count += GetByteCount(splices_[index]);
+  }
+  return byte_count > kMaxRetainedSpliceBytes;
+}
+
 void EpochHistory::FillSpliceRun(Epoch from_epoch, wire::SpliceRun& run) const {
   run.set_epoch(epoch_.value);
   run.set_version(epoch_version_.value);

@@ -37,7 +37,8 @@ class EpochHistory {
 
   // True if the retained splices lead from a tour with `tour_hash` at `epoch` to the current one.
   bool CanTranslate(Epoch epoch, uint64_t tour_hash) const;
-  // Requires CanTranslate for `from_epoch`.
+  // Both require CanTranslate for `from_epoch`.
+  bool ExceedsSpliceLimit(Epoch from_epoch) const;
   void FillSpliceRun(Epoch from_epoch, wire::SpliceRun& run) const;
 
   // Adds a bounded number of epochs that end after `from_version` >= first_version().

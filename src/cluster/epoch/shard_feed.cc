@@ -11,6 +11,8 @@ namespace {
 
 // The current attempt, the last epoch, and the range of one lagging shard.
 constexpr size_t kMaxPartitionCount = 3;
+// The slower replicas of a slot are normally this far behind.
+constexpr uint64_t kNormalEpochLag = 2;
 
 }  // namespace
 
@@ -18,6 +20,18 @@ bool ShardFeed::IsAhead(const wire::WorkRequest::Slot& state) const {
   // The start of a restore raises the version without an epoch.
   return Epoch(state.label_epoch()) > replica_.view()->GetEpoch() ||
          Version(state.version()) > replica_.view()->GetVersion();
+}
+
+bool ShardFeed::ExceedsUpdateLimit(const wire::WorkRequest& request) const {
+  uint64_t lag_sum = 0;
+  for (const wire::WorkRequest::Slot& state : request.slots()) {
+    const Version version(state.version());
+    if (!IsAhead(state) && version >= replica_.history().first_version()) {
+      lag_sum += replica_.view()->GetVersion() - version;
+    }
+  }
+  // The hash gives each slot an equal share of the updates.
+  return lag_sum / slot_count_ > kNormalEpochLag * max_epoch_updates_;
 }
 
 bool ShardFeed::NeedsSearch(const wire::WorkRequest& request, const Attempt* attempt) const {
@@ -40,18 +54,26 @@ void ShardFeed::FillWork(const wire::WorkRequest& request, const Attempt* attemp
   const Version version = view.GetVersion();
   Epoch oldest_epoch = view.GetEpoch();
   bool needs_search = false;
+  const bool exceeds_update_limit = ExceedsUpdateLimit(request);
 
   for (const wire::WorkRequest::Slot& state : request.slots()) {
     if (IsAhead(state)) continue;
     wire::WorkReply::Slot& work = *reply.add_slots();
     *work.mutable_from() = state;
     const Version from_version(state.version());
+    const Epoch label_epoch(state.label_epoch());
+    const bool is_lagging = view.GetEpoch() - label_epoch > kNormalEpochLag;
     if (from_version < history.first_version() ||
-        !history.CanTranslate(Epoch(state.label_epoch()), state.tour_hash())) {
+        !history.CanTranslate(label_epoch, state.tour_hash()) ||
+        (is_lagging && history.ExceedsSpliceLimit(label_epoch))) {
       work.set_must_reload(true);
       continue;
     }
-    oldest_epoch = std::min(oldest_epoch, Epoch(state.label_epoch()));
+    if (is_lagging && exceeds_update_limit) {
+      work.set_must_read_log(true);
+      continue;
+    }
+    oldest_epoch = std::min(oldest_epoch, label_epoch);
     if (from_version < version) {
       const SlotUpdates& committed = GetSlotUpdates(state.slot(), from_version, version);
       if (state.attempt_version() != version.value) {

@@ -13,8 +13,12 @@ namespace spantree {
 
 class ShardFeed {
  public:
-  ShardFeed(const Runtime& runtime, const ForestReplica& replica, uint32_t slot_count)
-      : runtime_(runtime), replica_(replica), slot_count_(slot_count) {}
+  ShardFeed(const Runtime& runtime, const ForestReplica& replica, uint32_t slot_count,
+            uint64_t max_epoch_updates)
+      : runtime_(runtime),
+        replica_(replica),
+        slot_count_(slot_count),
+        max_epoch_updates_(max_epoch_updates) {}
 
   // Divides `updates`, which follow `from_version`, by slot. FillWork would decode them again.
   void AddPartition(Version from_version, std::span<const Update> updates);
@@ -42,11 +46,14 @@ class ShardFeed {
   };
 
   bool IsAhead(const wire::WorkRequest::Slot& state) const;
+  // True if the committed updates that all replicas of `request` lack are too many for one reply.
+  bool ExceedsUpdateLimit(const wire::WorkRequest& request) const;
   const SlotUpdates& GetSlotUpdates(Slot slot, Version from_version, Version version);
 
   const Runtime& runtime_;
   const ForestReplica& replica_;
   const uint32_t slot_count_;
+  const uint64_t max_epoch_updates_;
   std::deque<Partition> recent_partitions_;
   Duration route_duration_{};
   Duration label_duration_{};

@@ -126,18 +126,22 @@ void ForestRouter::HandleReply(const std::shared_ptr<PendingRead>& read, Attempt
   const bool is_latest_attempt = open_attempts_.erase(attempt) > 0;
   if (!read->callback) return;
   if (reply || reply.error().code == wire::TOO_LARGE) {
+    member_.RecordForestOutcome(attempt.first, /*has_answered=*/true);
     return std::exchange(read->callback, nullptr)(std::move(reply));
   }
   if (!is_latest_attempt) return;
-  if (reply.error().code == wire::UNAVAILABLE) {
-    failure_times_[attempt.first] = member_.runtime().GetTime();
-  }
+  if (reply.error().code == wire::UNAVAILABLE) RecordFailure(attempt.first);
   if (!read->error || !EndsAfterOneRound(read->request, *read->error)) read->error = reply.error();
   TryNextForest(read);
 }
 
-void ForestRouter::RerouteReads(NodeId node) {
+void ForestRouter::RecordFailure(NodeId node) {
   failure_times_[node] = member_.runtime().GetTime();
+  member_.RecordForestOutcome(node, /*has_answered=*/false);
+}
+
+void ForestRouter::RerouteReads(NodeId node) {
+  RecordFailure(node);
   const std::vector attempts(open_attempts_.lower_bound({node, 0}),
                              open_attempts_.upper_bound({node, UINT64_MAX}));
   for (const auto& [attempt, read] : attempts) {

@@ -49,6 +49,7 @@ class ForestRouter {
   std::vector<NodeId> ListForests() const;
   std::optional<NodeId> ChooseForest(const std::vector<NodeId>& excluded_nodes) const;
   void TryNextForest(const std::shared_ptr<PendingRead>& read);
+  void RecordFailure(NodeId node);
   void MonitorAttempt(AttemptKey attempt);
   void HandleReply(const std::shared_ptr<PendingRead>& read, AttemptKey attempt,
                    Result<ForestReply> reply);

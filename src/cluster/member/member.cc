@@ -1,6 +1,7 @@
 #include "cluster/member/member.h"
 
 #include <ranges>
+#include <span>
 
 #include "cluster/member/checkpointer.h"
 #include "cluster/topology/placement.h"
@@ -109,10 +110,24 @@ double Member::GetApplyDuration(NodeId node) const {
 
 std::vector<NodeId> Member::ListNearbyForests(size_t count) const {
   std::vector<NodeId> forests = layout_.preferred_forests();
-  std::ranges::stable_partition(forests | std::views::drop(2),
-                                std::bind_front(&Member::IsForestServing, this));
+  const auto further = std::span(forests).subspan(std::min<size_t>(2, forests.size()));
+  const auto others =
+      std::ranges::stable_partition(further, std::bind_front(&Member::IsForestServing, this));
+  if (const auto serving = further.first(further.size() - others.size()); !serving.empty()) {
+    std::ranges::rotate(serving,
+                        serving.subspan(forest_fallback_.GetIndex(serving.size())).begin());
+  }
   forests.resize(std::min(count, forests.size()));
   return forests;
+}
+
+void Member::RecordForestOutcome(NodeId node, bool has_answered) {
+  if (!layout_.is_large()) return;
+  if (has_answered) {
+    if (node == layout_.preferred_forests().front()) forest_fallback_ = {};
+  } else if (const auto forests = ListNearbyForests(3); forests.size() == 3 && forests[2] == node) {
+    forest_fallback_.RecordFailure(runtime().GetTime());
+  }
 }
 
 void Member::RefreshPlacement() {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/member/fallback_cursor.h"
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/cluster_map.h"
 #include "io/checkpoint_transfer.h"
@@ -58,8 +59,10 @@ class Member : public Service {
   bool IsForestServing(NodeId node) const;
   // The same, for CellRanking::GetApplyDuration.
   double GetApplyDuration(NodeId node) const;
-  // Up to `count` forests: the two most preferred, then the serving ones, then the others.
+  // Up to `count` forests: the two most preferred, then the serving ones, then the others. While
+  // the first three fail, RecordForestOutcome rotates the serving ones.
   std::vector<NodeId> ListNearbyForests(size_t count) const;
+  void RecordForestOutcome(NodeId node, bool has_answered);
 
   // When this forest service last received a staging request of a bulk run.
   std::optional<TimePoint> staging_request_time() const { return staging_request_time_; }
@@ -95,6 +98,7 @@ class Member : public Service {
   std::shared_ptr<const wire::Placement> placement_;
   CellLayout layout_;
   std::map<NodeId, double> serving_forests_;  // With their apply durations.
+  FallbackCursor forest_fallback_;
   Version truncated_version_;
   wire::ReportStamp last_reply_stamp_;
   bool has_reported_ = false;

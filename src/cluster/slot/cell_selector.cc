@@ -59,7 +59,8 @@ std::vector<NodeId> CellSelector::ListCells() const {
     std::ranges::rotate(cells,
                         cells.begin() + static_cast<int>(layout.shard_rank() % cells.size()));
   } else if (!is_long_failure) {
-    cells.resize(layout.cell_count());
+    // No cell remains if only a dedicated candidate does.
+    cells.resize(std::max<size_t>(layout.cell_count(), 1));
   }
   return cells;
 }
@@ -83,6 +84,7 @@ void CellSelector::SendCopy(const std::shared_ptr<PendingCall>& call) {
                        if (reply) {
                          first_failure_time_.reset();
                          refusal_count_ = 0;
+                         member_.RecordForestOutcome(cell.node, /*has_answered=*/true);
                          return call->DeliverResult(CellReply{cell, std::move(*reply)});
                        }
                        if (reply.error().code == wire::TIMEOUT)
@@ -130,6 +132,7 @@ void CellSelector::LeaveCell(Address cell) {
   const std::vector<NodeId> cells = ListCells();
   const size_t next_index = std::ranges::find(cells, cell.node) - cells.begin() + 1;
   cell_ = cells[next_index < cells.size() ? next_index : 0];
+  member_.RecordForestOutcome(cell.node, /*has_answered=*/false);
 }
 
 void CellSelector::ProbeHomeCell() {

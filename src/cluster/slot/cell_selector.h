@@ -1,8 +1,8 @@
 // Chooses the forest replica to which a shard node is attached: its home cell while that works, and
 // otherwise the next one. It moves to a new home only once that has answered.
 //
-// In a large cluster it changes cells later, and only among three. A stall that affects all cells
-// would otherwise connect every shard node to every one of them.
+// In a large cluster it changes cells later, and only among three at a time. A stall that affects
+// all cells would otherwise connect every shard node to every one of them.
 #pragma once
 
 #include <optional>

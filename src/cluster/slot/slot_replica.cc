@@ -21,8 +21,6 @@ SlotReplica::SlotReplica(Member& member, CellSelector& cells, Slot slot)
 }
 
 void SlotReplica::Load(Version min_version) {
-  // A store that has never served was loading until now, so its label source still has the splices.
-  if (is_serving_) store_.reset();
   is_serving_ = false;
   attempt_version_ = Version(0);
   loader_ =
@@ -55,6 +53,10 @@ bool SlotReplica::Advance(const SpliceRun& run, const wire::WorkReply::Slot& wor
       LogWarning(member_.runtime(), "reloading slot {}: its cell has no history from version {}",
                  slot_, store_->version());
     }
+    // A store that is not serving was loading until now, so its label source still has the splices.
+    if (is_serving_) store_.reset();
+  }
+  if (work.must_reload() || work.must_read_log()) {
     Load(run.version);
     return false;
   }

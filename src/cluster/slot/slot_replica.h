@@ -30,6 +30,7 @@ class SlotReplica {
   uint64_t GetLinkCount() const { return store_ ? store_->links().GetLinkCount() : 0; }
 
  private:
+  // Continues `store_` unless that is null.
   void Load(Version min_version);
   void WriteCheckpointIfDue();
 

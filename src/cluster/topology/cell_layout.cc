@@ -113,6 +113,14 @@ CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& o
   }
   AppendMissingNodes(cells, preferred_forests_);
   AppendMissingNodes(forest.nodes(), preferred_forests_);
+  if (is_large_ && preferred_forests_.size() > cells_.size()) {
+    // If three cells fail, the cause probably affects all. Their shards spread over the others.
+    const auto others = std::span(preferred_forests_).subspan(cells_.size());
+    std::ranges::rotate(others, others.subspan(shard_rank_ % others.size()).begin());
+    const auto further =
+        std::span(preferred_forests_).subspan(std::min(kMinCellCount, cells_.size()));
+    std::ranges::rotate(further, further.last(others.size()).begin());
+  }
 }
 
 bool CellLayout::IsCell(NodeId node) const { return std::ranges::count(cells_, node) > 0; }

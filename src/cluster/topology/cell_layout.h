@@ -41,7 +41,7 @@ class CellLayout {
   int GetTakeoverRank(NodeId incumbent) const;
 
   // All forest replicas in the order in which this node uses them: its home cell, the other cells,
-  // then the rest.
+  // then the rest. In a large cluster the rest comes after three cells.
   const std::vector<NodeId>& preferred_forests() const { return preferred_forests_; }
   // The index of this node among the shard nodes, or its id if it is none.
   size_t shard_rank() const { return shard_rank_; }
