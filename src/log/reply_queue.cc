@@ -7,6 +7,7 @@ namespace spantree {
 namespace {
 
 constexpr size_t kMaxPendingReplies = 131'072;
+constexpr size_t kMaxPendingReadBytes = 64 << 20;
 
 wire::Message MakeWriteReply(VersionRange versions) {
   wire::Message message;
@@ -19,7 +20,7 @@ wire::Message MakeWriteReply(VersionRange versions) {
 }  // namespace
 
 bool ReplyQueue::IsFull() const {
-  return replies_.size() + writes_.size() + bounds_.size() >= kMaxPendingReplies;
+  return replies_.size() + writes_.size() + reads_.size() >= kMaxPendingReplies;
 }
 
 void ReplyQueue::ReplyAfterCommit(const Caller& caller, wire::Message reply) {
@@ -35,8 +36,38 @@ void ReplyQueue::ConfirmBulkWrite(const Caller& caller, VersionRange versions) {
   ReplyAfterCommit(caller, MakeWriteReply(versions));
 }
 
+void ReplyQueue::ReplyAfterConfirmation(const Caller& caller, uint64_t round, size_t request_bytes,
+                                        ReplyBuilder build_reply) {
+  if (read_bytes_ + request_bytes > kMaxPendingReadBytes) {
+    return rpc_.ReplyWithError(
+        caller,
+        {wire::OVERLOADED,
+         fmt::format("{} bytes of reads await the log leader's confirmation", read_bytes_)});
+  }
+  read_bytes_ += request_bytes;
+  reads_.push_back({caller, round, request_bytes, rpc_.runtime().GetTime() + kLeaderCallTimeout,
+                    std::move(build_reply)});
+}
+
 void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
-  bounds_.push_back({caller, round});
+  ReplyAfterConfirmation(caller, round, /*request_bytes=*/0, [this](const LogState& committed) {
+    wire::Message message;
+    wire::LogBounds& bounds = *message.mutable_log()->mutable_bounds() = committed.GetBounds();
+    bounds.set_observable_version(
+        std::max(inherited_version_, GetAcknowledgedVersion(committed)).value);
+    return message;
+  });
+}
+
+// An acknowledgement promises visibility within 2 s, and one update can make an epoch take longer.
+Version ReplyQueue::GetAcknowledgedVersion(const LogState& committed) const {
+  const EntryHeader& header = committed.last_header();
+  return options_.acknowledges_before_epoch ? header.version : header.epoch_version;
+}
+
+void ReplyQueue::RemoveFirstRead() {
+  read_bytes_ -= reads_.front().request_bytes;
+  reads_.pop_front();
 }
 
 void ReplyQueue::SendFinalReplies(const LogState& committed) {
@@ -46,27 +77,22 @@ void ReplyQueue::SendFinalReplies(const LogState& committed) {
     rpc_.Reply(replies_.front().caller, std::move(replies_.front().reply));
   }
 
-  // An acknowledgement promises visibility within 2 s, and one update can make an epoch take
-  // longer.
-  const Version version =
-      options_.acknowledges_before_epoch ? header.version : header.epoch_version;
+  const Version version = GetAcknowledgedVersion(committed);
   for (; !writes_.empty() && writes_.begin()->first <= version; writes_.erase(writes_.begin())) {
     const auto& [last_version, write] = *writes_.begin();
     rpc_.Reply(write.caller, MakeWriteReply({write.first_version, last_version}));
   }
 
-  const uint64_t round = bounds_.empty() ? 0 : raft_.GetConfirmedRound();
-  for (; !bounds_.empty() && bounds_.front().round <= round; bounds_.pop_front()) {
-    wire::Message message;
-    wire::LogBounds& bounds = *message.mutable_log()->mutable_bounds() = committed.GetBounds();
-    bounds.set_observable_version(std::max(inherited_version_, version).value);
-    rpc_.Reply(bounds_.front().caller, std::move(message));
+  const uint64_t round = reads_.empty() ? 0 : raft_.GetConfirmedRound();
+  for (; !reads_.empty() && reads_.front().round <= round; RemoveFirstRead()) {
+    rpc_.Reply(reads_.front().caller, reads_.front().build_reply(committed));
   }
 }
 
-void ReplyQueue::DropExpiredWrites() {
+void ReplyQueue::DropExpiredRequests() {
   const TimePoint now = rpc_.runtime().GetTime();
   std::erase_if(writes_, [&](const auto& write) { return write.second.deadline < now; });
+  while (!reads_.empty() && reads_.front().deadline < now) RemoveFirstRead();
 }
 
 void ReplyQueue::RedirectAll(const wire::LeaderHint& hint) {
@@ -77,7 +103,7 @@ void ReplyQueue::RedirectAll(const wire::LeaderHint& hint) {
   for (const auto& [version, write] : writes_) {
     rpc_.Reply(write.caller, MakeRedirect(hint, /*is_outcome_unknown=*/true));
   }
-  for (const PendingBounds& pending : bounds_) {
+  for (const PendingRead& pending : reads_) {
     rpc_.Reply(pending.caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
   }
 }

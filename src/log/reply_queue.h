@@ -13,24 +13,31 @@ namespace spantree {
 
 class ReplyQueue {
  public:
+  using ReplyBuilder = std::function<wire::Message(const LogState& committed)>;
+
   // No earlier leader has acknowledged a version above `inherited_version`. One that ran release
   // 0.1.0 may have acknowledged writes that no epoch covers.
   ReplyQueue(Rpc& rpc, const Raft& raft, const LogOptions& options, Version inherited_version)
       : rpc_(rpc), raft_(raft), options_(options), inherited_version_(inherited_version) {}
 
   bool IsFull() const;
-  // Sends `reply` once the last entry of the log is committed.
+  // Sends `reply` once the last entry of the log is committed. It must be small, since only the
+  // number of these is limited, and a full disk delays the commit without a bound.
   void ReplyAfterCommit(const Caller& caller, wire::Message reply);
   // Acknowledges a write once an epoch that covers it is committed.
   void AcknowledgeWrite(const Caller& caller, VersionRange versions);
   // Tells a write of a bulk run its versions once it is committed. That is no acknowledgement.
   void ConfirmBulkWrite(const Caller& caller, VersionRange versions);
-  // Sends the committed bounds once the confirmation round `round` is complete.
+  // Builds and sends the reply to a read once the confirmation round `round` is complete, which
+  // needs no disk. `request_bytes` is the memory that `build_reply` holds until then.
+  void ReplyAfterConfirmation(const Caller& caller, uint64_t round, size_t request_bytes,
+                              ReplyBuilder build_reply);
+  // The same, for the committed bounds.
   void ReplyWithBounds(const Caller& caller, uint64_t round);
 
   void SendFinalReplies(const LogState& committed);
-  // Forgets the writes whose clients have stopped waiting.
-  void DropExpiredWrites();
+  // Forgets the writes and reads whose clients have stopped waiting.
+  void DropExpiredRequests();
   // For the end of the term.
   void RedirectAll(const wire::LeaderHint& hint);
 
@@ -45,10 +52,16 @@ class ReplyQueue {
     Version first_version;
     TimePoint deadline;
   };
-  struct PendingBounds {
+  struct PendingRead {
     Caller caller;
     uint64_t round = 0;
+    size_t request_bytes = 0;
+    TimePoint deadline;
+    ReplyBuilder build_reply;
   };
+
+  Version GetAcknowledgedVersion(const LogState& committed) const;
+  void RemoveFirstRead();
 
   Rpc& rpc_;
   const Raft& raft_;
@@ -56,7 +69,8 @@ class ReplyQueue {
   const Version inherited_version_;
   std::deque<PendingReply> replies_;
   std::multimap<Version, PendingWrite> writes_;  // By last version.
-  std::deque<PendingBounds> bounds_;
+  std::deque<PendingRead> reads_;
+  size_t read_bytes_ = 0;  // The sum of their request_bytes.
 };
 
 }  // namespace spantree

@@ -84,7 +84,7 @@ void Sequencer::HandleTick() {
   backlog_limit_.RecordProgress(rpc_.runtime().GetTime(), tail.last_header().epoch_version);
   RefuseExpiredEarlyWrites();
   if (++tick_count_ % kCleanupIntervalTicks != 0) return;
-  replies_.DropExpiredWrites();
+  replies_.DropExpiredRequests();
   const auto is_expired = [this](const auto& session) { return IsExpired(session.second); };
   if (std::ranges::any_of(tail.sessions(), is_expired)) ExpireSessions();
   EvictSessions();

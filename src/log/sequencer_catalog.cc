@@ -43,6 +43,15 @@ std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest&
   return std::nullopt;
 }
 
+wire::Message FindSiteNames(const wire::SiteIds& sites, const LogState& committed) {
+  const SiteNameTable& names = committed.catalog().GetSiteNames();
+  wire::Message message;
+  std::string& lines = *message.mutable_log()->mutable_catalog_reply()->mutable_site_names();
+  if (sites.ids().empty()) lines = names.lines();
+  AppendSiteNames(names, sites, lines);
+  return message;
+}
+
 }  // namespace
 
 std::optional<Error> Sequencer::AddSiteNames(std::string_view lines, bool is_dry_run) {
@@ -59,23 +68,20 @@ std::optional<Error> Sequencer::AddSiteNames(std::string_view lines, bool is_dry
 }
 
 void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request) {
-  const Catalog& catalog = UpdateTailState().catalog();
-  wire::Message message;
-  wire::CatalogReply& reply = *message.mutable_log()->mutable_catalog_reply();
   if (request.has_find_site_names()) {
+    // Only a leader that has not been replaced knows that a name is absent.
     const wire::SiteIds& sites = request.find_site_names();
-    if (sites.ids().empty()) reply.set_site_names(catalog.GetSiteNames().lines());
-    // A name never changes, but only a leader that can still commit knows that one is absent.
-    if (!AppendSiteNames(catalog.GetSiteNames(), sites, *reply.mutable_site_names())) {
-      AppendCommand({});
-    }
-    return replies_.ReplyAfterCommit(caller, std::move(message));
+    return replies_.ReplyAfterConfirmation(caller, raft_.StartConfirmationRound(),
+                                           sites.ids_size() * sizeof(SiteId),
+                                           std::bind_front(FindSiteNames, sites));
   }
 
+  UpdateTailState();
   if (const std::optional<Error> error = CheckStorage()) return rpc_.ReplyWithError(caller, *error);
   const Result<wire::CatalogReply> result = ChangeCatalog(request);
   if (!result) return RefuseFinally(caller, result.error());
-  reply = *result;
+  wire::Message message;
+  *message.mutable_log()->mutable_catalog_reply() = *result;
   replies_.ReplyAfterCommit(caller, std::move(message));
 }
 

@@ -248,6 +248,25 @@ TEST_F(CatalogTest, OnlyAnAcceptedWriteStoresItsNames) {
   EXPECT_EQ(cluster.ReadBounds().value().last_version, Version(5));
 }
 
+TEST_F(CatalogTest, LookupsAreAnsweredOnFullDisksAndAppendNoEntry) {
+  ASSERT_TRUE(AddNames("Aachen\n"));
+  const LogService& leader = cluster.GetService(cluster.WaitUntilSettled());
+  const uint64_t commit_index = leader.GetStatus().commit_index;
+  for (const NodeId member : cluster.members()) {
+    sim::Disk& disk = cluster.GetMachine(member).disk();
+    disk.options().capacity_bytes = disk.GetUsedBytes();
+  }
+  EXPECT_EQ(FindAllNames().value().site_names(), "Aachen\n");
+  wire::CatalogRequest request;
+  request.mutable_find_site_names()->add_ids(HashSiteName("Wesel").value);
+  request.mutable_find_site_names()->add_ids(HashSiteName("Aachen").value);
+  EXPECT_EQ(CallCatalog(request).value().site_names(), "Aachen\n");
+
+  for (const NodeId member : cluster.members()) cluster.GetMachine(member).disk().options() = {};
+  cluster.world().RunFor(std::chrono::seconds(1));
+  EXPECT_EQ(leader.GetStatus().commit_index, commit_index);
+}
+
 TEST_F(CatalogTest, DeposedLeaderDoesNotOmitANewerName) {
   const NodeId old_leader = cluster.WaitForLeader();
   cluster.world().Isolate({old_leader});
