@@ -14,6 +14,7 @@ Reserving the range in the log was rejected. A killed client would block the ran
 length, and a concurrent put with an explicit id would either still be overwritten, or be refused on behalf of a dead client.
 With guards the first writer of an id wins. The price is that the loser may have stored a prefix, which its error states.
 
-**Tests.** `tests/log/link_id_guards_test.cc`, `test_numbered_import_stops_before_the_link_of_a_concurrent_import`.
+**Tests.** `tests/log/link_id_guards_test.cc`, `test_numbered_import_stops_before_the_link_of_a_concurrent_import`, and for Python's
+`put_links`, which had the same race, `test_numbered_links_do_not_replace_those_of_a_concurrent_call`.
 
 **Cost.** Log format 3. While a guard exists, the leader decodes and sorts the link ids of every other session's write. Not measured.

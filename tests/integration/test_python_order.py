@@ -144,6 +144,21 @@ def test_write_follows_the_pending_updates_of_a_batch_writer(proxy, uses_second_
     assert (pending.result(), version) == (2, 3)
 
 
+def test_numbered_links_do_not_replace_those_of_a_concurrent_call(proxy):
+    def put_competing_link(path, body, forward_request):
+        if path.startswith("/v1/updates"):
+            spantree.Client(proxy.endpoint).put_links([(7, 8, 5)], first_link_id=2)
+        return forward_request()
+
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    proxy.handle_request = put_competing_link
+    with pytest.raises(spantree.WriteError, match="conflict.*stored_count=0, unknown_count=0"):
+        client.put_links([(1, 2, 10), (2, 3, 20)])
+    proxy.handle_request = lambda path, body, forward_request: forward_request()
+    client.put_links([(site, site + 1, 1) for site in range(10, 20_011)], first_link_id=3)
+    assert client.get_total().total_cost == 20_006
+
+
 def submit_with_interrupt(writer, event_index):
     """Raises KeyboardInterrupt at a call or return, where Python runs signal handlers."""
     event_indices = itertools.count()

@@ -9,7 +9,8 @@ import multiprocessing.util
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any, NamedTuple
+from dataclasses import dataclass
+from typing import Any
 
 from ._errors import SpantreeError
 from ._idle_pool import IdlePool
@@ -22,9 +23,10 @@ _CLOSE_TIMEOUT_S = 0.5
 _CLOSE_ATTEMPT_COUNT = 3
 
 
-class _Session(NamedTuple):
+@dataclass
+class Session:
     session_id: str
-    next_sequence: int
+    next_sequence: int = 1
 
 
 class UnacknowledgedSessions:
@@ -53,24 +55,22 @@ class UnacknowledgedSessions:
         self._locks.pop(session_id, None)
 
 
-def _close_session(transport: Transport, session_id: str, state: RetryState) -> None:
+def _close_session(transport: Transport, session_id: str, state: RetryState | None = None) -> None:
+    """Without `state` it gives up within a second."""
+    state = state or RetryState(_CLOSE_TIMEOUT_S, _CLOSE_ATTEMPT_COUNT)
     transport.send_request(Request("DELETE", f"/v1/sessions/{session_id}"), state)
 
 
 def _release_resources(
-    transport: Transport, idle_sessions: IdlePool[_Session], unacknowledged: UnacknowledgedSessions
+    transport: Transport, idle_sessions: IdlePool[Session], unacknowledged: UnacknowledgedSessions
 ) -> None:
     """Stops at the first session that the cluster does not close."""
     with suppress(SpantreeError):
         for session_id in unacknowledged.list_abandoned_ids():
-            _close_session(
-                transport, session_id, RetryState(_CLOSE_TIMEOUT_S, _CLOSE_ATTEMPT_COUNT)
-            )
+            _close_session(transport, session_id)
             unacknowledged.remove_session(session_id)
-        for (session_id, _), _ in idle_sessions.take_items():
-            _close_session(
-                transport, session_id, RetryState(_CLOSE_TIMEOUT_S, _CLOSE_ATTEMPT_COUNT)
-            )
+        for session, _ in idle_sessions.take_items():
+            _close_session(transport, session.session_id)
     transport.close_connections()
 
 
@@ -90,8 +90,8 @@ def _parse_versions(headers: Any, body: bytes) -> range:
     return range(response["first_version"], response["version"] + 1)
 
 
-def _parse_new_session(headers: Any, body: bytes) -> tuple[Any, _Session]:
-    return headers, _Session(json.loads(body)["session"], 1)
+def _parse_new_session(headers: Any, body: bytes) -> tuple[Any, Session]:
+    return headers, Session(json.loads(body)["session"])
 
 
 class SessionPool:
@@ -108,7 +108,7 @@ class SessionPool:
         self._unacknowledged = unacknowledged
         self._check_cluster = check_cluster
         # A session is reused only after a success, so its next sequence is always known.
-        self._idle_sessions = IdlePool[_Session]()
+        self._idle_sessions = IdlePool[Session]()
         self._resources = transport, self._idle_sessions, unacknowledged
         # Unlike weakref.finalize, it also runs when a multiprocessing worker exits, and never
         # in a forked child.
@@ -122,34 +122,78 @@ class SessionPool:
         """Returns the versions. After any error but outcome_unknown, nothing was applied."""
         with _report_as_not_applied():
             self._close_abandoned_sessions(state)
-            session_id, sequence = self._take_session(state)
-        target = f"/v1/updates?session={session_id}&sequence={sequence}&{parameters}"
-        request = Request("POST", target, body)
+            session = self._take_session(state)
+        is_new = session.next_sequence == 1
+        try:
+            versions = self.send_write_in_session(session, parameters, body, state)
+        except SpantreeError as error:
+            if error.code != "session_expired" or is_new:
+                raise
+            return self.send_write(parameters, body, state)
+        self._idle_sessions.add_item(session)
+        return versions
+
+    def send_write_in_session(
+        self, session: Session, parameters: str, body: bytes, state: RetryState
+    ) -> range:
+        """Like send_write. After an error, `session` cannot be used again."""
+        position = f"session={session.session_id}&sequence={session.next_sequence}"
+        request = Request("POST", f"/v1/updates?{position}&{parameters}", body)
         state.may_be_applied = False
         try:
             versions = self._unacknowledged.run_request(
-                session_id, lambda: self._transport.fetch_response(request, state, _parse_versions)
+                session.session_id,
+                lambda: self._transport.fetch_response(request, state, _parse_versions),
             )
         except SpantreeError as error:
             # Every node gives an invalid request the same answer.
             if state.may_be_applied and error.code != "invalid_argument":
                 raise SpantreeError("outcome_unknown", error.message) from None
-            if error.code != "session_expired" or sequence == 1:
-                raise
-            return self.send_write(parameters, body, state)
-        self._idle_sessions.add_item(_Session(session_id, sequence + 1))
+            raise
+        session.next_sequence += 1
         return versions
+
+    @contextmanager
+    def open_guarded_session(
+        self, first_link_id: int, state: RetryState
+    ) -> Iterator[tuple[Session, int]]:
+        """Yields a session for the puts of consecutive ids, and a version.
+
+        Its request is refused if another client has put one of its ids after that version.
+        """
+        with _report_as_not_applied():
+            self._close_abandoned_sessions(state)
+            session = self._open_session(state)
+        try:
+            target = (
+                f"/v1/link-ids/guard?session={session.session_id}&first_link_id={first_link_id}"
+            )
+            with _report_as_not_applied():
+                response = self._transport.send_request(Request("POST", target, b""), state)
+            yield session, response["version"]
+        finally:
+            with suppress(SpantreeError):
+                _close_session(self._transport, session.session_id)
+                self._unacknowledged.remove_session(session.session_id)
+
+    def renew_session(self, session: Session, state: RetryState) -> None:
+        target = f"/v1/sessions/renew?session={session.session_id}"
+        with _report_as_not_applied():
+            self._transport.send_request(Request("POST", target, b""), state)
 
     def _close_abandoned_sessions(self, state: RetryState) -> None:
         for session_id in self._unacknowledged.list_abandoned_ids():
             _close_session(self._transport, session_id, state)
             self._unacknowledged.remove_session(session_id)
 
-    def _take_session(self, state: RetryState) -> _Session:
+    def _take_session(self, state: RetryState) -> Session:
         for session, idle_s in self._idle_sessions.take_items():
             if idle_s < _MAX_SESSION_IDLE_S:
                 return session
             _close_session(self._transport, session.session_id, state)
+        return self._open_session(state)
+
+    def _open_session(self, state: RetryState) -> Session:
         request = Request("POST", "/v1/sessions", b"")
         headers, session = self._transport.fetch_response(request, state, _parse_new_session)
         try:

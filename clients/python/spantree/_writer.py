@@ -2,14 +2,14 @@
 
 import functools
 import json
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 
 from . import _model as model
 from ._errors import SpantreeError, WriteError
 from ._process import ProcessLocal
 from ._reader import Reader
-from ._sessions import SessionPool, UnacknowledgedSessions
+from ._sessions import Session, SessionPool, UnacknowledgedSessions
 from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
 from ._updates import EncodedUpdates
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
@@ -45,16 +45,28 @@ class Writer:
         self._sessions.get_value().release_resources()
 
     def write_graph(self, updates: EncodedUpdates, unused_ids: range) -> model.WriteResult:
+        """`unused_ids` is empty, or has the ids of all rows, none of which may replace a link."""
+        if not unused_ids:
+            return self._write_graph(updates, None)
+        pool, state = self._sessions.get_value(), RetryState(self._timeout_s)
+        with ExitStack() as stack:
+            with _raise_as_write_error(0):
+                guard = pool.open_guarded_session(unused_ids.start, state)
+                session, version = stack.enter_context(guard)
+                if version > 0:
+                    self._check_unused_ids(unused_ids, session, version)
+            result = self._write_graph(updates, session)
+        return result
+
+    def _write_graph(self, updates: EncodedUpdates, session: Session | None) -> model.WriteResult:
         """A graph that is large relative to the tree is sent as a bulk run."""
         row_count = len(updates.objects)
         with _raise_as_write_error(0):
-            if unused_ids:
-                self._check_unused_ids(unused_ids)
             is_bulk = (
                 row_count >= _MIN_BULK_ROW_COUNT
                 and row_count >= self._reader.read_json("/v1/tree")["site_count"]
             )
-        result = self.write_rows(updates.objects, updates.site_texts, is_bulk)
+        result = self.write_rows(updates.objects, updates.site_texts, is_bulk, session)
         if is_bulk:
             request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
             try:
@@ -64,12 +76,10 @@ class Writer:
                 self._reader.raise_floor(result.version)
         return result
 
-    def _check_unused_ids(self, link_ids: range) -> None:
-        # A linearizable read omits the rows of an open bulk run, and the status may be stale.
-        version = max(
-            self._reader.fetch_json(path)["version"] for path in ("/v1/tree", "/v1/status")
-        )
-        for start in range(0, len(link_ids) if version > 0 else 0, _MAX_LINKS_PER_QUERY):
+    def _check_unused_ids(self, link_ids: range, session: Session, version: int) -> None:
+        for start in range(0, len(link_ids), _MAX_LINKS_PER_QUERY):
+            if start > 0:
+                self._sessions.get_value().renew_session(session, RetryState(self._timeout_s))
             queries = [{"link_id": link_id} for link_id in link_ids[start:][:_MAX_LINKS_PER_QUERY]]
             response = self._reader.fetch_json(
                 f"/v1/link-queries?min_version={version}", {"links": queries}, may_be_stale=True
@@ -81,13 +91,21 @@ class Writer:
                 )
 
     def write_rows(
-        self, all_rows: list[str], site_texts: Iterable[str] = (), is_bulk: bool = False
+        self,
+        all_rows: list[str],
+        site_texts: Iterable[str] = (),
+        is_bulk: bool = False,
+        session: Session | None = None,
     ) -> model.WriteResult:
         """After a successful bulk run, the caller raises the version floor."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
         result = model.WriteResult([])
         stored_count = 0
         rows: list[str] = []
+        pool = self._sessions.get_value()
+        send_write: Callable[[str, bytes, RetryState], range] = pool.send_write
+        if session:
+            send_write = functools.partial(pool.send_write_in_session, session)
         try:
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
@@ -96,9 +114,7 @@ class Writer:
                 is_last = stored_count + len(rows) == len(all_rows)
                 bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
                 body, parameters = self._encode_body(rows)
-                versions = self._sessions.get_value().send_write(
-                    f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s)
-                )
+                versions = send_write(f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s))
                 result.version_ranges.append(versions)
                 # A floor inside a bulk run would block other threads' reads until the run ends.
                 if not is_bulk:
