@@ -22,7 +22,7 @@ PYTHON_FILES = $(shell find $(wildcard tests bench scripts clients) -name '*.py'
 
 .PHONY: build package test demo lint format simulate clean test-release test-sanitize test-python \
 	lint-cxx lint-python lint-javascript build-packages test-packages fuzz fuzz-packages \
-	build-release build-sanitize build-tsan test-tsan
+	build-release build-sanitize build-tsan test-tsan test-arrow
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -73,6 +73,12 @@ test-tsan: build-tsan
 
 test-python: test-packages build
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
+
+# Debian has no pyarrow, so this runs the tests of the package's input with that of conda-forge.
+test-arrow: build
+	micromamba create --quiet --yes --prefix $(CURDIR)/build/arrow --channel conda-forge \
+		python=3.12 pandas=3.0 pyarrow=25 networkx pytest
+	build/arrow/bin/python -m pytest tests/integration/test_python_input.py
 
 lint: lint-javascript lint-python lint-cxx
 
