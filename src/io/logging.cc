@@ -1,6 +1,7 @@
 #include "io/logging.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
+#include <poll.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include <atomic>
 #include <boost/json/serialize.hpp>
 #include <boost/nowide/utf/convert.hpp>
+#include <climits>
 #include <cstring>
 
 namespace spantree {
@@ -15,8 +17,49 @@ namespace {
 
 std::atomic<bool> writes_json = false;
 
+// Drops lines while the reader of standard error has stalled. Waiting would stop every service.
+class StandardErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
+ private:
+  static constexpr int kTimeoutMs = 100;
+
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    if (dropped_count_ > 0) {
+      const std::string notice = fmt::format(
+          fmt::runtime(writes_json ? R"("message":"{}")" : "{}"),
+          fmt::format("dropped {} lines, because standard error was not writable", dropped_count_));
+      if (WriteLine({message.logger_name, spdlog::level::warn, notice})) dropped_count_ = 0;
+    }
+    if (dropped_count_ > 0 || !WriteLine(message)) ++dropped_count_;
+  }
+
+  void flush_() override {}
+
+  bool WriteLine(const spdlog::details::log_msg& message) {
+    spdlog::memory_buf_t line;
+    if (is_line_incomplete_) line.push_back('\n');
+    formatter_->format(message, line);
+    // The descriptor is shared with other processes, so O_NONBLOCK cannot be set. A pipe that is
+    // ready takes PIPE_BUF bytes without blocking.
+    for (size_t offset = 0; offset < line.size();) {
+      pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+      if (TEMP_FAILURE_RETRY(poll(&request, 1, dropped_count_ > 0 ? 0 : kTimeoutMs)) != 1) {
+        return false;
+      }
+      const ssize_t byte_count = TEMP_FAILURE_RETRY(write(
+          STDERR_FILENO, line.data() + offset, std::min<size_t>(line.size() - offset, PIPE_BUF)));
+      if (byte_count <= 0) return false;
+      offset += byte_count;
+      is_line_incomplete_ = line[offset - 1] != '\n';
+    }
+    return true;
+  }
+
+  uint64_t dropped_count_ = 0;
+  bool is_line_incomplete_ = false;
+};
+
 spdlog::logger& GetLogger() {
-  static const auto logger = spdlog::stderr_logger_mt("spantree");
+  static const auto logger = spdlog::synchronous_factory::create<StandardErrorSink>("spantree");
   return *logger;
 }
 
