@@ -70,7 +70,7 @@ class TreeFormatter {
 
  private:
   bool is_json_;
-  GraphCsvWriter csv_writer_;
+  GraphCsvWriter csv_writer_{GraphCsvWriter::PointMarker::kTrailingZero};
   std::optional<GeoJsonWriter> geojson_writer_;
   std::string text_;  // The header is not printed until the export has started.
   uint64_t link_count_ = 0;

@@ -19,6 +19,7 @@ namespace spantree {
 namespace {
 
 constexpr size_t kMaxRecordsBeforeHeader = 100;
+constexpr size_t kMaxHeaderBytes = 256 << 10;  // Including the lines before the header.
 constexpr size_t kMaxSampledRowCount = 100;
 // A longer title is compared without Unicode folding, which can expand a text elevenfold.
 constexpr size_t kMaxFoldedTitleBytes = 255;
@@ -69,6 +70,7 @@ class ColumnMatcher {
   }
 
   bool IsHeader(CsvRecord record) const {
+    if (record.size() < 2) return false;
     return std::ranges::count_if(MatchColumns(record), std::not_fn(&std::vector<size_t>::empty)) >=
            2;
   }
@@ -166,14 +168,18 @@ HeaderSearch SearchHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
                           std::string_view delimiters) {
   HeaderSearch search;
   tokenizer.set_delimiter(delimiters[0]);
-  while (search.skipped_lines.size() < kMaxRecordsBeforeHeader &&
-         tokenizer.consumed_bytes() < CsvTokenizer::kMaxRecordBytes && tokenizer.ReadRecord()) {
+  while (search.skipped_lines.size() < kMaxRecordsBeforeHeader && tokenizer.ReadRecord()) {
+    if (tokenizer.consumed_bytes() > kMaxHeaderBytes) {
+      if (search.first_line.empty())
+        search.first_line = fmt::format("there is none in the first {} bytes", kMaxHeaderBytes);
+      break;
+    }
     bool resembles_row = false;
     for (const char delimiter : delimiters) {
       CsvRecord record = RereadRecord(tokenizer, delimiter);
       const bool is_comment = delimiter == ' ' && record[0] == "#";
       if (is_comment) record = record.subspan(1);
-      if (record.size() >= 2 && matcher.IsHeader(record)) {
+      if (tokenizer.consumed_bytes() <= kMaxHeaderBytes && matcher.IsHeader(record)) {
         search.titles.assign(record.begin(), record.end());
         return search;
       }

@@ -202,9 +202,11 @@ std::string RoundCost(std::string_view text) {
   return fmt::format("{}{}{}", parts->sign, digits, parts->exponent);
 }
 
-CsvNumberFormat::CsvNumberFormat(DecimalSeparator separator, CostScanner scan_next_costs)
+CsvNumberFormat::CsvNumberFormat(DecimalSeparator separator, CostScanner scan_next_costs,
+                                 PointDefault is_point_default)
     : is_separator_explicit_(separator != DecimalSeparator::kDetect),
-      scan_next_costs_(std::move(scan_next_costs)) {
+      scan_next_costs_(std::move(scan_next_costs)),
+      is_point_default_(std::move(is_point_default)) {
   if (separator == DecimalSeparator::kPoint) roles_ = {Role::kDecimal, Role::kThousands};
   if (separator == DecimalSeparator::kComma) roles_ = {Role::kThousands, Role::kDecimal};
 }
@@ -264,6 +266,8 @@ Role CsvNumberFormat::FindRoleInNextRows(char separator) const {
 Role CsvNumberFormat::ResolveRole(char separator, std::string_view cost) const {
   if (GetRole(separator) != Role::kUnknown) return GetRole(separator);
   if (const Role role = FindRoleInNextRows(separator); role != Role::kUnknown) return role;
+  if (separator == '.' && GetRole(',') != Role::kDecimal && is_point_default_(cost))
+    return Role::kDecimal;
   throw InputError(fmt::format(
       "cost {0} is ambiguous: pass --decimal-separator {1} if it has a fraction, or "
       "--decimal-separator {2} if the {1} is a thousands separator (HTTP: decimal_separator)",

@@ -51,7 +51,12 @@ class CsvNumberFormat {
   // Passes the costs of the next rows to its argument, until that returns false.
   using CostScanner = std::function<void(const std::function<bool(std::string_view)>&)>;
 
-  CsvNumberFormat(DecimalSeparator separator, CostScanner scan_next_costs);
+  // Returns true if the point in this cost is decimal although no other cost shows that.
+  using PointDefault = std::function<bool(std::string_view cost)>;
+
+  // Without the two functions, only ParseFormattedId may be called.
+  explicit CsvNumberFormat(DecimalSeparator separator, CostScanner scan_next_costs = {},
+                           PointDefault is_point_default = {});
 
   // Returns a text that is no number unchanged. The result is valid until the next call. Throws
   // InputError if the cost is ambiguous, or contradicts the other costs.
@@ -74,6 +79,7 @@ class CsvNumberFormat {
   std::array<Role, 2> roles_{};  // Of the point and the comma.
   bool is_separator_explicit_;
   CostScanner scan_next_costs_;
+  PointDefault is_point_default_;
   bool has_read_thousands_separator_ = false;
   std::string normalized_cost_;
 };

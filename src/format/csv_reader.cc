@@ -62,9 +62,7 @@ CsvReader::CsvReader(std::string_view text, CsvOptions options)
 
 void CsvReader::CheckHeader() {
   line_number_ = tokenizer_.line_number();
-  has_export_header_ =
-      header_.column_count() == 4 &&
-      tokenizer_.record_text().starts_with(kGraphCsvHeader.substr(0, kGraphCsvHeader.size() - 1));
+  has_export_header_ = tokenizer_.record_text() == kGraphCsvHeader;
   // R quotes its titles, and rounds no id.
   has_shown_exact_ids_ = options_.layout.has_header && tokenizer_.IsQuoted(0);
   if (HasField(kOpField) || !options_.first_link_id) header_.RequireField(kLinkIdField);
@@ -118,7 +116,10 @@ bool CsvReader::ReadRow(Update& update) {
       RejectRow(AppendRemedy(error.what()));
     }
   }
-  has_read_put_ |= update.operation == Operation::kPut;
+  if (!has_read_put_) [[unlikely]] {
+    has_read_put_ |= update.operation == Operation::kPut;
+    has_read_cost_ |= update.operation != Operation::kDelete;
+  }
   return true;
 }
 
@@ -370,6 +371,24 @@ std::string_view CsvReader::NormalizeCost(std::string_view text) {
   text = number_format_.NormalizeCost(text);
   if (!options_.rounds_costs) return text;
   return normalized_fields_[kCostField] = RoundCost(text);
+}
+
+bool CsvReader::IsPointDefault(std::string_view cost) const {
+  if (has_export_header_) {
+    // The marker of GraphCsvWriter: this is the only line that ends with CRLF.
+    const std::string_view next_lines = tokenizer_.GetUnreadLines();
+    return tokenizer_.record_text().ends_with("\r\n") && next_lines.find('\r') == next_lines.npos;
+  }
+  if (!options_.is_api_encoding) return false;
+  // A program pads either all fractions with zeros or none, so it does not write 950 beside 1.250.
+  bool has_integer = has_read_cost_;
+  bool has_padded_fraction = cost.ends_with('0');
+  ScanNextCosts([&](std::string_view next_cost) {
+    has_integer |= HasOnlyDigits(next_cost) && next_cost != "0";
+    has_padded_fraction |= next_cost.find('.') != next_cost.npos && next_cost.ends_with('0');
+    return true;
+  });
+  return !has_integer || !has_padded_fraction;
 }
 
 void CsvReader::ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const {

@@ -32,6 +32,8 @@ struct CsvOptions {
   bool rounds_costs = false;
   bool ignores_extra_columns = false;  // Disables the checks of ExtraColumns.
   bool refuses_site_names = false;     // With detects_site_names: no row shows names.
+  // The input is the API's CSV encoding of updates, whose decimal separator is the point.
+  bool is_api_encoding = false;
 };
 
 struct RowSummary {
@@ -82,17 +84,20 @@ class CsvReader {
   std::string_view NormalizeId(UpdateField field, std::string_view text);
   std::string_view NormalizeCost(std::string_view text);
   void ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const;
+  bool IsPointDefault(std::string_view cost) const;
   std::string AppendRemedy(std::string message) const;
 
   CsvTokenizer tokenizer_;
   CsvOptions options_;
   CsvHeader header_;
   CsvNumberFormat number_format_{options_.decimal_separator,
-                                 std::bind_front(&CsvReader::ScanNextCosts, this)};
+                                 std::bind_front(&CsvReader::ScanNextCosts, this),
+                                 std::bind_front(&CsvReader::IsPointDefault, this)};
   std::optional<ExtraColumns> extra_columns_;
   bool has_export_header_ = false;
   bool allows_plain_rows_ = false;
   bool has_read_put_ = false;
+  bool has_read_cost_ = false;
   bool has_read_ambiguous_id_ = false;
   bool has_shown_exact_ids_ = false;
   uint64_t row_count_ = 0;

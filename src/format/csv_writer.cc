@@ -33,7 +33,7 @@ void AppendNamedRow(const Link& link, const SiteNameTable& names, bool forces_qu
 }
 
 // Returns false if no cost in the rows from `offset` on has a fraction.
-bool ShowDecimalPoint(std::string& text, size_t offset) {
+bool ShowDecimalPoint(std::string& text, size_t offset, char marker) {
   std::optional<size_t> ambiguous_cost_end;
   while ((offset = text.find('.', offset)) != text.npos) {
     const size_t end = text.find('\n', offset);
@@ -46,7 +46,7 @@ bool ShowDecimalPoint(std::string& text, size_t offset) {
     if (!HasAmbiguousSeparator(cost)) return true;
     ambiguous_cost_end = ambiguous_cost_end.value_or(end);
   }
-  if (ambiguous_cost_end) text.insert(*ambiguous_cost_end, "0");
+  if (ambiguous_cost_end) text.insert(*ambiguous_cost_end, 1, marker);
   return ambiguous_cost_end.has_value();
 }
 
@@ -94,7 +94,8 @@ void GraphCsvWriter::AppendRows(std::span<const Link> links, const SiteNameTable
   }
   has_rows_ |= !links.empty();
   AppendNamedCsvRows(links, names, output);
-  has_shown_decimal_point_ = has_shown_decimal_point_ || ShowDecimalPoint(output, offset);
+  has_shown_decimal_point_ = has_shown_decimal_point_ ||
+                             ShowDecimalPoint(output, offset, static_cast<char>(point_marker_));
 }
 
 }  // namespace spantree

@@ -24,14 +24,22 @@ void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
                         std::string& output);
 std::string_view RemoveFormulaGuard(std::string_view field);
 
-// Writes the rows of one graph.csv, part by part, so that a CsvReader needs no option for them.
-// Unless the first row shows that sites are names, the first row with a name has both sites in
-// quotes. If no cost near it shows that the point is decimal, a cost such as 1.251 becomes 1.2510.
+// Writes the rows of one graph.csv, part by part, so that a CsvReader needs no option for them. Its
+// two markers change no value. Unless the first row shows that sites are names, the first row with
+// a name has both sites in quotes. If the first cost with a fraction is ambiguous, as 1.251 is, and
+// no cost near it shows that the point is decimal, a PointMarker follows it.
 class GraphCsvWriter {
  public:
+  // A trailing zero survives a conversion of line ends, but the API's costs have none.
+  enum class PointMarker : char { kTrailingZero = '0', kCrLf = '\r' };
+
+  explicit GraphCsvWriter(PointMarker point_marker = PointMarker::kCrLf)
+      : point_marker_(point_marker) {}
+
   void AppendRows(std::span<const Link> links, const SiteNameTable& names, std::string& output);
 
  private:
+  PointMarker point_marker_;
   bool has_rows_ = false;
   bool has_shown_names_ = false;
   bool has_shown_decimal_point_ = false;

@@ -48,7 +48,7 @@ class GeoJsonWriter {
                             const SiteNameTable& names, std::string& output);
 
   bool drops_leading_zeros_;
-  CsvNumberFormat number_format_{DecimalSeparator::kDetect, nullptr};  // Only for ids.
+  CsvNumberFormat number_format_{DecimalSeparator::kDetect};
   std::vector<Site> sites_;
   boost::unordered_flat_map<SiteId, RowIndices> row_indices_;
   bool has_features_ = false;

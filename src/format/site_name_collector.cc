@@ -5,6 +5,7 @@
 #include "format/site_fields.h"
 #include "format/unicode_text.h"
 #include "graph/check.h"
+#include "io/checksum.h"
 
 namespace spantree {
 namespace {
@@ -57,7 +58,7 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
   }
   if (has_literal_names_) return table_.AddName(name);
 
-  std::string folded_name = FoldLookAlikes(name);
+  const std::string folded_name = FoldLookAlikes(name);
   std::string defect = FindSuspectSpelling(name, folded_name);
   if (defect.empty() || !IsNewName(name)) defect = FindConflict(name, folded_name);
   if (!defect.empty()) {
@@ -65,7 +66,7 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
         "{} {} {}, or pass --literal-names (HTTP: literal_names=true) to store this name",
         field_name, QuoteValue(name), defect));
   }
-  if (folded_name != name) ids_by_folded_name_.emplace(std::move(folded_name), id);
+  if (folded_name != name) ids_by_folded_name_.emplace(ComputeChecksum(folded_name), id);
   return table_.AddName(name);
 }
 
@@ -73,7 +74,7 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
 std::string SiteNameCollector::FindConflict(std::string_view name,
                                             std::string_view folded_name) const {
   if (folded_name == name && ids_by_folded_name_.empty()) return {};
-  const auto position = ids_by_folded_name_.find(std::string(folded_name));
+  const auto position = ids_by_folded_name_.find(ComputeChecksum(folded_name));
   const std::string_view other_name =
       position == ids_by_folded_name_.end() ? folded_name : table_.FindName(position->second);
   if (other_name == name || other_name.empty()) return {};

@@ -43,8 +43,9 @@ class SiteNameCollector {
   bool has_literal_names_;
   StoredNameLookup lookup_;
   SiteNameTable table_;
-  // The names in `table_` that FoldLookAlikes changes.
-  boost::unordered_flat_map<std::string, SiteId> ids_by_folded_name_;
+  // The names in `table_` that FoldLookAlikes changes, by a checksum of the result, which can be
+  // eleven times as long.
+  boost::unordered_flat_map<uint64_t, SiteId> ids_by_folded_name_;
 };
 
 }  // namespace spantree

@@ -1,4 +1,5 @@
 #include "format/csv_validation.h"
+#include "format/csv_writer.h"
 #include "format/fields.h"
 #include "format/json_requests.h"
 #include "format/json_responses.h"
@@ -8,8 +9,11 @@
 namespace spantree {
 namespace {
 
-CsvOptions ParseCsvOptions(const RequestTarget& target, SiteNameCollector* site_names) {
-  CsvOptions options{.site_names = site_names};
+// Without the parameter `names`, a site that may be a name is refused.
+CsvOptions ParseCsvOptions(const RequestTarget& target, SiteNameCollector& names) {
+  CsvOptions options;
+  options.detects_site_names = options.refuses_site_names = !target.FindParameter("names");
+  if (options.detects_site_names || target.GetFlag("names")) options.site_names = &names;
   if (const auto separator = target.FindParameter("decimal_separator")) {
     options.decimal_separator = ParseDecimalSeparator(*separator);
   }
@@ -24,14 +28,32 @@ CsvOptions ParseCsvOptions(const RequestTarget& target, SiteNameCollector* site_
   return options;
 }
 
+// For a body that is not CSV. The listed values describe every such body.
+void CheckCsvParametersAreUnused(const RequestTarget& target, std::string_view body_format) {
+  constexpr auto kNeutralValues = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"decimal_separator", "point"},
+       {"columns", ""},
+       {"delimiter", ""},
+       {"header", "true"},
+       {"encoding", "utf-8"},
+       {"cost", ""},
+       {"round_costs", "false"},
+       {"ignore_extra_columns", "false"}});
+  for (const auto& [name, neutral_value] : kNeutralValues) {
+    if (IsAnyWord(target.FindParameter(name).value_or(neutral_value), {neutral_value})) continue;
+    throw InputError(fmt::format("parameter {} applies only to a CSV body, but the body is {}",
+                                 name, body_format));
+  }
+}
+
 // `curl -d` labels every body as a form, so any body but text/csv may be JSON or CSV.
 UpdatesRequest ParseTextBody(const Request& request, std::string_view body,
                              SiteNameCollector& names) {
-  SiteNameCollector* const site_names = request.target.GetFlag("names") ? &names : nullptr;
   const size_t start = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
   if (start == body.npos) throw InputError("the body is empty; expected JSON or CSV");
   if (request.encoding != UpdateEncoding::kCsv && (body[start] == '{' || body[start] == '[')) {
-    return ParseUpdatesRequest(body, site_names);
+    CheckCsvParametersAreUnused(request.target, "JSON");
+    return ParseUpdatesRequest(body, request.target.GetFlag("names") ? &names : nullptr);
   }
   if (body.find_first_of("\r\n") == body.npos) {
     throw InputError(fmt::format(
@@ -39,8 +61,11 @@ UpdatesRequest ParseTextBody(const Request& request, std::string_view body,
         "breaks from a file, --data-binary keeps them",
         QuoteValue(body)));
   }
-  return {.updates = ReadValidatedCsv(body, ParseCsvOptions(request.target, site_names),
-                                      kMaxUpdatesPerRequest + 1)};
+  CsvOptions options = ParseCsvOptions(request.target, names);
+  options.is_api_encoding = request.encoding == UpdateEncoding::kCsv &&
+                            body.substr(0, body.find_first_of("\r\n")) ==
+                                kUpdatesCsvHeader.substr(0, kUpdatesCsvHeader.size() - 1);
+  return {.updates = ReadValidatedCsv(body, options, kMaxUpdatesPerRequest + 1)};
 }
 
 BulkRole ParseBulkParameter(const RequestTarget& target) {
@@ -63,10 +88,16 @@ std::string_view ParseAppendedNames(const Request& request, SiteNameTable& names
                     "of names, each followed by a line feed",
                     byte_count, body.size()));
   }
+  if (byte_count > kMaxSiteNameTableBytes) {
+    throw InputError(fmt::format("name_bytes is {}, but a cluster holds at most {} bytes of names",
+                                 byte_count, kMaxSiteNameTableBytes));
+  }
   const size_t offset = body.size() - byte_count;
-  for (const std::string_view name : SplitSiteNames(body.substr(offset))) {
+  for (std::string_view lines = body.substr(offset); !lines.empty();) {
+    const std::string_view name = lines.substr(0, lines.find('\n'));
     CheckSiteName("an appended name", name);
     names.AddName(name);
+    lines.remove_prefix(name.size() + 1);
   }
   return body.substr(0, offset);
 }
@@ -75,7 +106,10 @@ std::string_view ParseAppendedNames(const Request& request, SiteNameTable& names
 Result<WriteRequest> ParseWriteRequest(Request& request, SiteNameCollector names) {
   const std::string_view text = ParseAppendedNames(request, names.table());
   const bool is_binary = request.encoding == UpdateEncoding::kBinary;
-  if (is_binary) request.body.resize(text.size());
+  if (is_binary) {
+    CheckCsvParametersAreUnused(request.target, "binary");
+    request.body.resize(text.size());
+  }
   const UpdatesRequest body = is_binary ? UpdatesRequest() : ParseTextBody(request, text, names);
   const size_t update_count =
       is_binary ? ValidateEncodedUpdates(request.body) : body.updates.size();

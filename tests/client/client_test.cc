@@ -86,6 +86,11 @@ TEST_F(ClientTest, PipelinedWritesApplyExactlyOnceInOrderThroughFaults) {
   EXPECT_TRUE(api.GetState().updates == updates);
 }
 
+TEST_F(ClientTest, PointInACsvBodyIsDecimal) {
+  StartClient({.update_encoding = UpdateEncoding::kCsv});
+  EXPECT_TRUE(Write({Update::MakeReprice(LinkId(1), Cost::Parse("1.251"))}));
+}
+
 TEST_F(ClientTest, DestructionClosesTheSessionAtALiveEndpoint) {
   ASSERT_TRUE(Write(GenerateUpdates(1, 1)));
   servers[0].reset();

@@ -43,8 +43,8 @@ TEST(BoundedWorkTest, BoundsTheSearchForTheHeader) {
   ASSERT_THAT(ConvertCsv(RepeatText("x,", 20'000) + "\n" + header),
               IsErrorWith("more than 16384 fields"));
   const std::string wide_line = RepeatText("x,", 16'000) + "\n";
-  EXPECT_EQ(ConvertCsv(RepeatText(wide_line, 20) + header), "1,5,6,1\n");
-  EXPECT_THAT(ConvertCsv(RepeatText(wide_line, 40) + header), IsErrorWith("expected a header"));
+  EXPECT_EQ(ConvertCsv(RepeatText(wide_line, 8) + header), "1,5,6,1\n");
+  EXPECT_THAT(ConvertCsv(RepeatText(wide_line, 9) + header), IsErrorWith("expected a header"));
   EXPECT_THAT(
       ConvertCsv(RepeatText(wide_line, 20), {.layout = {"cost=" + std::string(15'000, 'y')}}),
       IsErrorWith("expected a header"));

@@ -73,6 +73,20 @@ TEST(CsvNumbersTest, PointIsAlsoAmbiguousBetweenCommas) {
   }
 }
 
+TEST(CsvNumbersTest, PointIsDecimalInTheEncodingOfTheApi) {
+  const CsvOptions options{.is_api_encoding = true};
+  EXPECT_EQ(ConvertCosts(',', {"640", "2.751"}, options), "640 2.751");
+  EXPECT_EQ(ConvertCosts(',', {"640.000", "2.750"}, options), "640 2.75");
+  EXPECT_THAT(ConvertCosts(',', {"640", "2.750"}, options), IsErrorWith("ambiguous"));
+}
+
+TEST(CsvNumbersTest, OrdinaryLineEndsAreNotTheMarkerOfAnExport) {
+  for (const char* text : {"link_id,site_a,site_b,cost\r\n1,5,6,1.251\r\n",
+                           "link_id,site_a,site_b,cost\n1,5,6,1.251\r\n2,6,7,950\r\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("ambiguous")) << text;
+  }
+}
+
 TEST(CsvNumbersTest, RefusesMalformedAndContradictoryCosts) {
   for (const char* cost : {"1,25.5", "1.2.3", "12 34", "1 234.567.8", "1234,567.5", "0,123.5",
                            "1,234,5", "5\u00b2", "$5", "5 km", "1.234 567", "1.25.000"}) {

@@ -88,7 +88,8 @@ TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 5000; ++round) {
     SiteNameCollector collector;
-    GraphCsvWriter writer;
+    GraphCsvWriter writer(round % 2 == 0 ? GraphCsvWriter::PointMarker::kCrLf
+                                         : GraphCsvWriter::PointMarker::kTrailingZero);
     std::string text(kGraphCsvHeader);
     std::vector<Link> links;
     const auto draw_site = [&] {
