@@ -22,9 +22,11 @@ BackupManifest CreateBackup(const ClientOptions& options, const std::filesystem:
 // have reached by `unix_time_ms`.
 Version ChooseBaseVersion(const BackupManifest& manifest, int64_t unix_time_ms);
 
-// Starts the restore at `base_version`, or resumes it at the base version that it has. Returns the
-// response of GET /v1/tree once the graph is complete.
+// Starts the restore at `requested_base_version`, which defaults to ChooseBaseVersion, or resumes
+// it at the base version that it has. That may not be below a requested one. Returns the response
+// of GET /v1/tree once the graph is complete.
 boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& backup,
-                                  Version base_version, const ProgressCallback& on_progress);
+                                  std::optional<Version> requested_base_version,
+                                  const ProgressCallback& on_progress);
 
 }  // namespace spantree

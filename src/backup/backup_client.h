@@ -18,17 +18,21 @@ class CallError : public std::runtime_error {
 
 class BackupClient {
  public:
-  explicit BackupClient(const ClientOptions& options) : client_(io_context_, options) {}
+  // All replies must be from the cluster `cluster_id`, or else from that of the first.
+  explicit BackupClient(const ClientOptions& options, std::optional<uint64_t> cluster_id = {})
+      : client_(io_context_, options), cluster_id_(cluster_id) {}
 
   wire::BackupReply Call(const wire::BackupRequest& request);
   boost::json::object FetchObject(const std::string& method, const std::string& target);
 
   boost::asio::io_context& io_context() { return io_context_; }
+  std::optional<uint64_t> cluster_id() const { return cluster_id_; }
   Client& client() { return client_; }
 
  private:
   boost::asio::io_context io_context_{1};
   Client client_;
+  std::optional<uint64_t> cluster_id_;
 };
 
 }  // namespace spantree

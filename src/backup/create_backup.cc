@@ -114,7 +114,7 @@ class BackupAttempt {
   }
 
   void DownloadSlots() {
-    BackupClient client(options_);
+    BackupClient client(options_, cluster_id_);
     for (Slot slot = next_slot_++; slot < checksums_.size(); slot = next_slot_++) {
       checksums_[slot] = DownloadSlot(client, slot);
     }
@@ -194,6 +194,7 @@ class BackupAttempt {
   const ProgressCallback& on_progress_;
   BackupClient client_{options_};
   const Layout layout_ = FetchLayout(client_);
+  const std::optional<uint64_t> cluster_id_ = client_.cluster_id();
   Version log_version_{layout_.truncated_version()};
   std::vector<uint64_t> checksums_ = std::vector<uint64_t>(layout_.slots_size());
   std::mutex progress_mutex_;

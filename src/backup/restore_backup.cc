@@ -65,13 +65,23 @@ Version ChooseBaseVersion(const BackupManifest& manifest, int64_t unix_time_ms) 
 }
 
 boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& backup,
-                                  Version base_version, const ProgressCallback& on_progress) {
+                                  std::optional<Version> requested_base_version,
+                                  const ProgressCallback& on_progress) {
+  const Version base_version = requested_base_version
+                                   ? *requested_base_version
+                                   : ChooseBaseVersion(backup.manifest(), GetUnixTimeMs());
   if (base_version <= backup.manifest().GetVersion()) {
     throw std::runtime_error(fmt::format("base_version={} is not above the backup's version {}",
                                          base_version, backup.manifest().GetVersion()));
   }
   BackupClient client(options);
   const wire::Restore restore = StartRestore(client, backup, base_version);
+  if (requested_base_version && Version(restore.base_version()) < base_version) {
+    throw std::runtime_error(
+        fmt::format("this cluster's restore began with base_version={}, which is below "
+                    "--base-version {}; resume it without that flag, or restore into a new cluster",
+                    restore.base_version(), base_version));
+  }
   wire::BackupRequest request;
   request.mutable_catalog()->set_add_site_names(backup.site_names());
   client.Call(request);

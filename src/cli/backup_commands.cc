@@ -30,9 +30,7 @@ void RunBackup(ClientCommand& command, const std::string& directory) {
 void RunRestore(ClientCommand& command, const RestoreFlags& flags) {
   BackupReader backup(flags.directory);
   if (flags.is_check_only) return PrintObject(command, serialize(backup.manifest().tree) + '\n');
-  const Version base_version = flags.base_version
-                                   ? Version(*flags.base_version)
-                                   : ChooseBaseVersion(backup.manifest(), GetUnixTimeMs());
+  const std::optional<Version> base_version(flags.base_version);
   ProgressReporter progress("restore");
   const auto report_progress = [&](uint64_t row_count) {
     progress.ReportRows(

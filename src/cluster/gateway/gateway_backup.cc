@@ -72,6 +72,10 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
 }  // namespace
 
 void Gateway::CallBackup(const wire::BackupRequest& request, Callback<wire::BackupReply> callback) {
+  callback = [callback, cluster_id = witness().cluster_id()](Result<wire::BackupReply> reply) {
+    if (reply) reply->set_cluster_id(cluster_id);
+    callback(std::move(reply));
+  };
   switch (request.body_case()) {
     case wire::BackupRequest::kLayout:
       return ReadLayout(*this, std::move(callback));

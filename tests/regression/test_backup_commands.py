@@ -1,4 +1,4 @@
-"""`spantree backup` against nodes that omit a field, as those of release 0.1.0 do."""
+"""`spantree backup` and `restore` with older nodes, mixed endpoints and changed flags."""
 
 import contextlib
 import http.client
@@ -12,19 +12,21 @@ from fault_cluster import make_put
 # BackupReply.Layout.lost_versions with the range 2 to 99, and the same under an unknown number.
 LOST_VERSIONS_FIELD = bytes.fromhex("52 06 0a04 0802 1063")
 UNKNOWN_FIELD = bytes.fromhex("7a 06 0a04 0802 1063")
+UPDATES_REQUEST_TAG = b"\x10"  # BackupRequest.updates_after_version.
 
 
 @contextlib.contextmanager
-def run_proxy_without_lost_versions(port):
+def run_proxy(choose_port, change_reply=lambda reply: reply):
     class Handler(BaseHTTPRequestHandler):
         def handle_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            port = choose_port(body)
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
                 connection.request(self.command, self.path, body or None, dict(self.headers))
                 response = connection.getresponse()
                 self.send_response(response.status)
                 self.end_headers()
-                self.wfile.write(response.read().replace(LOST_VERSIONS_FIELD, UNKNOWN_FIELD))
+                self.wfile.write(change_reply(response.read()))
 
         do_GET = do_POST = handle_request
 
@@ -48,8 +50,46 @@ def test_backup_of_nodes_that_report_no_lost_versions(make_cluster, tmp_path):
     restored.start_and_wait([0])
     restore = restored.run_command("restore", tmp_path / "first", "--base-version", 100)
     assert restore.returncode == 0, restore.stderr
-    with run_proxy_without_lost_versions(restored.get_http_port(0)) as endpoint:
+    with run_proxy(
+        lambda _: restored.get_http_port(0),
+        lambda reply: reply.replace(LOST_VERSIONS_FIELD, UNKNOWN_FIELD),
+    ) as endpoint:
         command = [restored.binary, "backup", tmp_path / "second", "--endpoints", endpoint]
         subprocess.run(command, check=True)
     manifest = json.loads((tmp_path / "second/manifest.json").read_text())
     assert manifest["lost_versions"] == [{"first": 1, "last": 99}]
+
+
+def start_with_link(make_cluster, cost):
+    cluster = make_cluster(1)
+    cluster.start_and_wait([0])
+    cluster.put_link(0, 1, cost)
+    return cluster
+
+
+def test_backup_refuses_endpoints_of_two_clusters(make_cluster, tmp_path):
+    first, second = start_with_link(make_cluster, 5), start_with_link(make_cluster, 7)
+
+    def choose_port(body):
+        return (second if body.startswith(UPDATES_REQUEST_TAG) else first).get_http_port(0)
+
+    with run_proxy(choose_port) as endpoint:
+        command = [first.binary, "backup", tmp_path / "backup", "--endpoints", endpoint]
+        result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1 and "different clusters" in result.stderr
+    assert not (tmp_path / "backup/manifest.json").exists()
+
+
+def test_repeated_restore_refuses_a_higher_base_version(make_cluster, tmp_path):
+    assert (
+        start_with_link(make_cluster, 5).run_command("backup", tmp_path / "backup").returncode == 0
+    )
+    target = make_cluster(1)
+    target.start_and_wait([0])
+    results = [
+        target.run_command("restore", tmp_path / "backup", "--base-version", base_version)
+        for base_version in (100, 200, 100)
+    ]
+    assert [result.returncode for result in results] == [0, 1, 0]
+    assert "began with base_version=100" in results[1].stderr
+    assert target.fetch_json(0)["total_cost"] == "5"
