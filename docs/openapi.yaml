@@ -555,6 +555,7 @@ paths:
       security: [{token: [admin]}, {}]
       parameters:
         - $ref: "#/components/parameters/Nodes"
+        - $ref: "#/components/parameters/Revision"
       responses:
         "200": {$ref: "#/components/responses/Nodes"}
         default: {$ref: "#/components/responses/Error"}
@@ -565,6 +566,7 @@ paths:
       security: [{token: [admin]}, {}]
       parameters:
         - $ref: "#/components/parameters/Nodes"
+        - $ref: "#/components/parameters/Revision"
         - name: role
           in: query
           required: true
@@ -581,6 +583,7 @@ paths:
       security: [{token: [admin]}, {}]
       parameters:
         - $ref: "#/components/parameters/Nodes"
+        - $ref: "#/components/parameters/Revision"
       responses:
         "200": {$ref: "#/components/responses/Nodes"}
         default: {$ref: "#/components/responses/Error"}
@@ -667,6 +670,11 @@ components:
       description: Node ids
       example: "3"
       schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}
+    Revision:
+      name: revision
+      in: query
+      description: Of a node list; a node that another request has changed since is not changed
+      schema: {$ref: "#/components/schemas/Count"}
     Names:
       name: names
       in: query

@@ -101,7 +101,9 @@ void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
   ids.reserve(arguments.node_names.size());
   for (const std::string& name : arguments.node_names) ids.push_back(ResolveNodeName(list, name));
   if (!ids.empty()) {
-    std::string suffix = fmt::format("/{}?nodes={}", arguments.action, fmt::join(ids, ","));
+    std::string suffix =
+        fmt::format("/{}?nodes={}&revision={}", arguments.action, fmt::join(ids, ","),
+                    list.at("revision").to_number<uint64_t>());
     if (!arguments.role.empty()) suffix += "&role=" + arguments.role;
     list = ChangeNodes(command, suffix);
   }

@@ -54,10 +54,29 @@ wire::AdminRequest ParseAdminRequest(const RequestTarget& target,
     request.add_nodes(node);
   }
   if (request.nodes().empty()) throw InputError("nodes is missing; expected ids such as 8,9");
+  if (const auto revision = target.FindUnsigned<uint64_t>("revision")) {
+    request.set_base_revision(*revision);
+  }
   return request;
 }
 
+auto FetchNodeList(Connection& connection) {
+  return connection.CallApi<wire::NodeList>(&Api::AdministerNodes, wire::AdminRequest());
+}
+
+// A paused process may read a request long after the command that sent it has ended.
+Response MakeClosedConnectionResponse() {
+  return MakeErrorResponse({wire::UNAVAILABLE, "the client has closed its connection"});
+}
+
 HandlerResult SendAdminRequest(Connection& connection, wire::AdminRequest request) {
+  if (!request.has_base_revision()) {
+    const auto base = co_await FetchNodeList(connection);
+    if (!base) co_return MakeErrorResponse(base.error());
+    request.set_base_revision(base->revision());
+  }
+  // If the client still waits, that revision precedes its next request.
+  if (!connection.IsPeerConnected()) co_return MakeClosedConnectionResponse();
   const auto list =
       co_await connection.CallApi<wire::NodeList>(&Api::AdministerNodes, std::move(request));
   if (!list) co_return MakeWriteErrorResponse(list.error());
@@ -71,18 +90,14 @@ HandlerResult HandleInit(Connection& connection, Request& request) {
   if (request_id > UINT32_MAX) {
     throw InputError(fmt::format("request_id={} is above {}", request_id, UINT32_MAX));
   }
-  // A paused process may read a request long after the command that sent it has ended.
-  if (!connection.IsPeerConnected()) {
-    co_return MakeErrorResponse({wire::UNAVAILABLE, "the client has closed its connection"});
-  }
+  if (!connection.IsPeerConnected()) co_return MakeClosedConnectionResponse();
   const auto cluster_id = co_await connection.CallApi<uint64_t>(&Api::FoundCluster, request_id);
   if (!cluster_id) co_return MakeErrorResponse(cluster_id.error());
   co_return Response{fmt::format("{{\"cluster_id\":\"{}\"}}\n", *cluster_id)};
 }
 
 HandlerResult HandleListNodes(Connection& connection, Request&) {
-  const auto list =
-      co_await connection.CallApi<wire::NodeList>(&Api::AdministerNodes, wire::AdminRequest());
+  const auto list = co_await FetchNodeList(connection);
   co_return list ? Response{FormatNodeList(*list)} : MakeErrorResponse(list.error());
 }
 

@@ -112,11 +112,34 @@ Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
     return Error{wire::NOT_FOUND, fmt::format("node {} {}", node,
                                               was_member ? "has been removed" : "does not exist")};
   }
-  wire::Placement next = placement;
-  for (wire::NodeInfo& node : *next.mutable_nodes()) {
-    if (std::ranges::count(request.nodes(), node.id()) > 0) ApplyAction(request, node);
+  if (request.base_revision() > placement.revision()) {
+    return Error{wire::INVALID_ARGUMENT,
+                 fmt::format("revision={} is above the current revision {} of the node list",
+                             request.base_revision(), placement.revision())};
   }
-  if (next.SerializeAsString() == placement.SerializeAsString()) return next;
+  wire::Placement next = placement;
+  bool changes_nodes = false;
+  for (wire::NodeInfo& node : *next.mutable_nodes()) {
+    if (std::ranges::count(request.nodes(), node.id()) == 0) continue;
+    const std::string previous = node.SerializeAsString();
+    ApplyAction(request, node);
+    const bool is_changed = node.SerializeAsString() != previous;
+    changes_nodes |= is_changed;
+    if (!request.has_base_revision()) continue;
+    if (node.admin_revision() > request.base_revision()) {
+      if (!is_changed) continue;
+      return Error{wire::CONFLICT,
+                   fmt::format("another request has changed node {} since revision {} of the node "
+                               "list; check the list, and repeat the command if it still applies",
+                               node.id(), request.base_revision())};
+    }
+    // SET_ROLES also cancels a drain that is still delayed. A repeated drain takes no revision,
+    // because each one pauses the moves.
+    if (is_changed || request.action() == wire::AdminRequest::SET_ROLES) {
+      node.set_admin_revision(placement.revision() + 1);
+    }
+  }
+  if (!changes_nodes) return next;
   AssignRoles(next, health.get_health);
   std::optional<std::string> cause = CheckReplicaCounts(placement, next, health.get_health);
   if (!cause) cause = CheckMemory(next, health.get_condition, max_memory_utilization);
