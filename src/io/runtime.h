@@ -76,6 +76,8 @@ class Runtime {
 
   virtual Address GetAddress() const = 0;
   virtual TimePoint GetTime() const = 0;
+  // The wall clock, which can be wrong and can jump.
+  virtual int64_t GetUnixTimeMs() const = 0;
   // Uniform, and different after every restart.
   virtual uint64_t GetRandom() = 0;
 

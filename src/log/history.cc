@@ -1,6 +1,7 @@
 #include "log/history.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace spantree {
 namespace {
@@ -36,32 +37,86 @@ uint64_t FindLastCommonTimeline(const wire::History& left, const wire::History& 
                   FindLastUncontradictedTimeline(right, left));
 }
 
-// Of two diverged histories, the one that left their common timeline first has lost committed
-// entries. If both left it at the same position, the one with the older list has former members.
+// True if `history` has an entry of the timeline `common` that `other` lacks, and whose commit was
+// known before an election ended that timeline. An election also commits the entries of its winner.
+bool HasOwnCommits(const wire::History& history, const wire::History& other, uint64_t common) {
+  const wire::Timeline* next = FindNextTimeline(history, common);
+  return !IsWithin(DecodePosition(next ? next->committed_position() : history.last_position()),
+                   GetTimelineEnd(other, common));
+}
+
+bool IsAbandoned(const wire::History& history, const wire::Timeline& forced) {
+  return forced.forced_count() > history.rejected_forced_count() &&
+         std::ranges::any_of(forced.abandoned_ends(), [&](const wire::TimelineEnd& end) {
+           return end.timeline_id() == GetLastTimeline(history).id() &&
+                  IsWithin(DecodePosition(history.last_position()), DecodePosition(end.position()));
+         });
+}
+
+// True if a forced recovery of `forced` has given up the diverged `other`. That needs proof that
+// `other` commits nothing more, or that the forcing node knew all of it.
+bool ReplacesHistory(const wire::History& forced, const wire::History& other) {
+  const wire::Timeline& other_last = GetLastTimeline(other);
+  if (GetLastTimeline(forced).forced_count() <= other_last.forced_count()) return false;
+  const uint64_t common = FindLastCommonTimeline(forced, other);
+  uint64_t previous_count = 0;
+  for (const wire::Timeline& timeline : forced.timelines()) {
+    const uint64_t base_count = std::exchange(previous_count, timeline.forced_count());
+    if (timeline.number() <= common || timeline.forced_count() == base_count) continue;
+    // A recovery of an earlier release has replaced every history with a lower count.
+    if (timeline.start_unix_time_ms() == 0 && timeline.forced_count() > other_last.forced_count()) {
+      return true;
+    }
+    // The election has taken a majority of the list under which `other` would commit.
+    const bool has_lost_majority =
+        timeline.number() == common + 1 && other_last.forced_count() == base_count &&
+        other.members_revision() <= timeline.base_members_revision() &&
+        (other_last.number() == common ||
+         (other_last.start_unix_time_ms() < timeline.start_unix_time_ms() &&
+          !HasOwnCommits(forced, other, common)));
+    if (has_lost_majority || IsAbandoned(other, timeline)) return true;
+  }
+  return false;
+}
+
+// Of two diverged histories, one that lacks a known commit of the other is the fork, and otherwise
+// the one that started later. The last two criteria are for the timelines of earlier releases.
 bool Outranks(const wire::History& left, const wire::History& right) {
-  const auto get_rank = [common = FindLastCommonTimeline(left, right)](const wire::History& each) {
-    return std::tuple(GetLastTimeline(each).forced_count(), GetTimelineEnd(each, common),
-                      each.members_revision());
+  const uint64_t common = FindLastCommonTimeline(left, right);
+  const auto get_rank = [common](const wire::History& history, const wire::History& other) {
+    const wire::Timeline* next = FindNextTimeline(history, common);
+    return std::tuple(ReplacesHistory(history, other), HasOwnCommits(history, other, common),
+                      next ? -next->start_unix_time_ms() : 0, GetTimelineEnd(history, common),
+                      history.members_revision());
   };
-  return get_rank(left) > get_rank(right);
+  return get_rank(left, right) > get_rank(right, left);
 }
 
 // Ignores other.superseded_by().
-void MergePrefix(wire::History& history, const wire::History& other) {
-  const bool is_replaced =
-      GetLastTimeline(other).forced_count() > GetLastTimeline(history).forced_count();
-  if (is_replaced || ContainsHistory(other, history)) {
+void MergePrefix(wire::History& history, const wire::History& other, bool has_leader) {
+  const bool is_extended = ContainsHistory(other, history);
+  if (has_leader && !is_extended && ReplacesHistory(other, history)) {
+    history.set_rejected_forced_count(GetLastTimeline(other).forced_count());
+  }
+  const bool is_replaced = !is_extended && ReplacesHistory(other, history);
+  if (is_replaced) history.clear_members_revision();
+  if (is_replaced || is_extended) {
     *history.mutable_timelines() = other.timelines();
     *history.mutable_last_position() = other.last_position();
   }
   const bool has_diverged = !ContainsHistory(history, other);
   if (!has_diverged) {
     history.set_members_revision(std::max(history.members_revision(), other.members_revision()));
+    history.set_rejected_forced_count(
+        std::max(history.rejected_forced_count(), other.rejected_forced_count()));
   }
-  if (history.has_superseded_by() && Outranks(history, history.superseded_by())) {
+  if (history.has_superseded_by() && (ContainsHistory(history, history.superseded_by()) ||
+                                      Outranks(history, history.superseded_by()))) {
     history.clear_superseded_by();
   }
-  if (has_diverged && !history.has_superseded_by() && !Outranks(history, other)) {
+  // The longest known form is kept, since a forced recovery can abandon only that.
+  if (has_diverged && ContainsHistory(other, history.superseded_by()) &&
+      !Outranks(history, other)) {
     (*history.mutable_superseded_by() = other).clear_superseded_by();
   }
 }
@@ -104,9 +159,6 @@ bool ContainsState(const wire::History& history, const wire::History& origin, Ep
 }
 
 LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& committed) {
-  if (GetLastTimeline(log).forced_count() > GetLastTimeline(committed).forced_count()) {
-    return log.last_position().index();
-  }
   const uint64_t common = FindLastCommonTimeline(log, committed);
   const LogIndex log_end = GetTimelineEnd(log, common).index;
   const LogIndex committed_end = GetTimelineEnd(committed, common).index;
@@ -114,10 +166,28 @@ LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& 
   return is_decided ? std::min(log_end, committed_end) : log.last_position().index();
 }
 
-void MergeHistory(wire::History& history, const wire::History& other) {
+void AbandonHistory(wire::Timeline& forced, const wire::History& log, const wire::History& known) {
+  if (ContainsHistory(log, known)) return;
+  const auto add_end = [&](const wire::Timeline& timeline) {
+    wire::TimelineEnd& end = *forced.add_abandoned_ends();
+    end.set_timeline_id(timeline.id());
+    *end.mutable_position() = EncodePosition(GetTimelineEnd(known, timeline.number()));
+  };
+  const uint64_t common = FindLastCommonTimeline(log, known);
+  if (common == 0) add_end({});
+  for (const wire::Timeline& timeline : known.timelines()) {
+    if (timeline.number() >= common) add_end(timeline);
+    // Nodes of `known` can still have files of the histories that it has replaced.
+    if (timeline.number() > common) {
+      forced.mutable_abandoned_ends()->MergeFrom(timeline.abandoned_ends());
+    }
+  }
+}
+
+void MergeHistory(wire::History& history, const wire::History& other, bool has_leader) {
   // In this order, a common prefix of both is extended to the one that is not superseded.
-  if (other.has_superseded_by()) MergePrefix(history, other.superseded_by());
-  MergePrefix(history, other);
+  if (other.has_superseded_by()) MergePrefix(history, other.superseded_by(), has_leader);
+  MergePrefix(history, other, has_leader);
 }
 
 }  // namespace spantree

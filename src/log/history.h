@@ -30,8 +30,12 @@ bool ContainsState(const wire::History& history, const wire::History& origin, Ep
 // else its last index.
 LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& committed);
 
-// Extends `history` to `other`, or replaces it if `other` has more forced recoveries. If they have
-// diverged otherwise, sets superseded_by unless `history` outranks `other`.
-void MergeHistory(wire::History& history, const wire::History& other);
+// Adds to the `forced` timeline, which is to follow `log`, what `log` lacks of `known`.
+void AbandonHistory(wire::Timeline& forced, const wire::History& log, const wire::History& known);
+
+// Extends `history` to `other`, or replaces it if a forced recovery of `other` has given it up. If
+// they have diverged otherwise, sets superseded_by unless `history` outranks `other`. `has_leader`
+// says that `history` can still commit.
+void MergeHistory(wire::History& history, const wire::History& other, bool has_leader = false);
 
 }  // namespace spantree

@@ -25,17 +25,30 @@ bool MayHaveCommittedAfter(const RaftLog& log, LogIndex index, const wire::Histo
          (timeline.base_position().index() >= index && log.GetLastHeader().version > version);
 }
 
+// A forced recovery takes effect with its first entry, not with that entry's commit. The entries
+// that follow reuse positions of the former history, which only the witness tells apart, and a
+// crash can lose both the commit index and the witness.
+LogIndex GetDecidedIndex(const Raft& raft) {
+  const RaftLog& log = raft.log();
+  const uint64_t forced_count = log.GetTimeline(log.GetLastIndex()).forced_count();
+  const auto is_forced = [&](LogIndex index) {
+    return log.GetTimeline(index).forced_count() == forced_count;
+  };
+  if (is_forced(raft.commit_index())) return raft.commit_index();
+  return log.FindFirstIndex([&](const EntryHeader& header) { return is_forced(header.index); });
+}
+
 }  // namespace
 
 LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement) {
   if (placement.revision() > 0 && placement.cluster_id() != witness_.cluster_id()) {
-    throw IoError(
-        fmt::format("the directory log is of cluster {:016x}, but this node is in cluster {:016x}; "
-                    "restore the right files, or empty the data directory",
-                    placement.cluster_id(), witness_.cluster_id()));
+    throw IoError(fmt::format(
+        "the directory log is of cluster {:016x}, but this node is in cluster {:016x}; "
+        "restore the right files, or rename the data directory and start with a new one",
+        placement.cluster_id(), witness_.cluster_id()));
   }
   const RaftLog& log = raft.log();
-  const LogPosition committed = log.GetHeader(raft.commit_index()).GetPosition();
+  const LogPosition committed = log.GetHeader(GetDecidedIndex(raft)).GetPosition();
   const uint64_t timeline_id = log.GetTimeline(committed.index).id();
   if (!witness_.RecordCommit(timeline_id, committed)) {
     wire::History history = log.GetHistory(committed.index);
@@ -48,14 +61,20 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   }
 
   const uint64_t generation = witness_.generation();
-  if (std::exchange(generation_, generation) != generation) {
-    const bool follows_witness =
-        log.GetTimeline(log.GetLastIndex()).id() == GetLastTimeline(witness_.GetHistory()).id();
-    if (!follows_witness || witness_.GetRefusal()) return LogValidity::kMustRejoin;
+  const bool is_new_generation = std::exchange(generation_, generation) != generation;
+  if (!is_new_generation && !raft.is_rejoining()) return LogValidity::kValid;
+  if (witness_.GetRefusal()) {
+    return is_new_generation ? LogValidity::kMustRejoin : LogValidity::kValid;
+  }
+  const wire::History witnessed = witness_.GetHistory();
+  const wire::Timeline& timeline = GetLastTimeline(witnessed);
+  // A voter hears of the forced timeline before it gets the first entry, and must keep its boot.
+  if (timeline.id() == raft.voted_timeline_id()) return LogValidity::kValid;
+  if (is_new_generation && timeline.id() != log.GetTimeline(log.GetLastIndex()).id()) {
+    return LogValidity::kMustRejoin;
   }
   // Two timelines can have different entries at one position, which Raft would take for equal.
-  if (raft.is_rejoining() && !witness_.GetRefusal()) {
-    const wire::History witnessed = witness_.GetHistory();
+  if (raft.is_rejoining()) {
     const LogIndex compatible_index =
         FindLastCompatibleIndex(log.GetHistory(log.GetLastIndex()), witnessed);
     if (MayHaveCommittedAfter(log, compatible_index, witnessed)) return LogValidity::kDiverged;
@@ -71,12 +90,30 @@ std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers
                      authority_.DescribeNodes(ListLogMembers(known)), kLostEntriesRemedy);
 }
 
-RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
+bool HistoryGuard::PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
   obstacle_ = FindNewerMembers(log.GetMembers(log.GetLastIndex()));
   if (!obstacle_) obstacle_ = authority_.FindObstacle(attempt);
   const wire::History evidence = witness_.GetHistory();
   if (!obstacle_) obstacle_ = FindMissingEntries(log, evidence);
-  return {!obstacle_ && !witness_.GetRefusal(), GetLastTimeline(evidence).forced_count()};
+  return !obstacle_ && !witness_.GetRefusal();
+}
+
+void HistoryGuard::CompleteTimeline(const RaftLog& log, bool is_forced,
+                                    wire::Timeline& timeline) const {
+  const wire::History base = log.GetHistory(log.GetLastIndex());
+  const wire::History witnessed = witness_.GetHistory();
+  const LogIndex committed_index =
+      std::min(FindLastCompatibleIndex(base, witnessed), witnessed.last_position().index());
+  *timeline.mutable_committed_position() = EncodePosition(
+      log.GetHeader(std::max(committed_index, log.GetSnapshotIndex())).GetPosition());
+  timeline.set_start_unix_time_ms(runtime_.GetUnixTimeMs());
+  if (!is_forced) return;
+  for (const wire::History* known : {&witnessed, &witnessed.superseded_by()}) {
+    AbandonHistory(timeline, base, *known);
+    timeline.set_forced_count(
+        std::max({timeline.forced_count(), GetLastTimeline(*known).forced_count() + 1,
+                  known->rejected_forced_count() + 1}));
+  }
 }
 
 std::string HistoryGuard::DescribeWait(const Raft& raft) const {

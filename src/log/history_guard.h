@@ -15,25 +15,27 @@ enum class LogValidity : uint8_t {
 
 class HistoryGuard {
  public:
-  HistoryGuard(Witness& witness, RecoveryAuthority& authority)
-      : witness_(witness), authority_(authority) {}
+  HistoryGuard(const Runtime& runtime, Witness& witness, RecoveryAuthority& authority)
+      : runtime_(runtime), witness_(witness), authority_(authority) {}
 
   // Call it before each input to `raft`, and before any use of a new commit. `placement` is the
   // log's own. Discards the uncommitted entries that the Witness contradicts. Throws IoError for
   // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
-  // As RaftConfig::review_recovery.
-  RecoveryReview ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
+  // As in RaftConfig.
+  bool PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
+  void CompleteTimeline(const RaftLog& log, bool is_forced, wire::Timeline& timeline) const;
   // Returns what the election waits for and the remedy. Empty if that is unknown.
   std::string DescribeWait(const Raft& raft) const;
 
  private:
   std::optional<std::string> FindNewerMembers(const wire::LogMembers& members) const;
 
+  const Runtime& runtime_;
   Witness& witness_;
   RecoveryAuthority& authority_;
   uint64_t generation_ = witness_.generation();
-  std::optional<std::string> obstacle_;  // Of the last ReviewRecovery.
+  std::optional<std::string> obstacle_;  // Of the last PermitsRecovery.
 };
 
 }  // namespace spantree

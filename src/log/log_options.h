@@ -30,8 +30,8 @@ struct LogOptions {
   uint64_t min_free_disk_bytes = 256 << 20;
   // Lets a majority of restarted members elect a leader without the others, and although their
   // logs are damaged. Off because it loses every acknowledged write that only the absent members or
-  // the damaged bytes held. Turn it on for one start, when those are gone for good. See
-  // journal/rejoining.md.
+  // the damaged bytes held. Turn it on when those are gone for good. It has no effect on an empty
+  // log, nor again before a start without it. See journal/rejoining.md.
   bool force_recovery = false;
 };
 

@@ -40,14 +40,9 @@ LogService::LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
   // prefix, and the member rejoins. The operator's override does not extend to that.
   context_->restart_replica = [this](LogValidity validity) {
     if (validity == LogValidity::kDiverged) StartRenamingDivergedLog(context_->rpc.runtime());
-    context_->options.force_recovery = false;
+    if (context_->force_flag == ForceFlag::kOn) context_->force_flag = ForceFlag::kExpired;
     StartReplica();
   };
-  if (options.force_recovery) {
-    LogWarning(rpc.runtime(),
-               "forced log recovery is on: acknowledged writes that only absent members hold will "
-               "be lost");
-  }
   StartFinishingRenames(rpc.runtime(), witness);
   StartReplica();
 }

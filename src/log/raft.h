@@ -25,11 +25,6 @@ namespace spantree {
 
 inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(50);
 
-struct RecoveryReview {
-  bool is_permitted = false;
-  uint64_t known_forced_count = 0;  // The highest Timeline::forced_count that the node has seen.
-};
-
 // Why the last pre-vote led to no election.
 struct FailedPreVote {
   std::vector<NodeId> silent_voters;  // Of a recovery election.
@@ -37,14 +32,19 @@ struct FailedPreVote {
   bool has_recovery_quorum = false;
 };
 
+// LogOptions::force_recovery. It applies to the first boot of a process only.
+enum class ForceFlag : uint8_t { kOff, kOn, kExpired };
+
 struct RaftConfig {
   NodeId self = 0;
   // A committed list, or the founders. Elections use it only while the log is empty.
   wire::LogMembers known_members;
   uint64_t boot_nonce = 0;  // Random and nonzero. It also seeds the election timeouts.
-  bool force_recovery = false;
+  ForceFlag force_flag = ForceFlag::kOff;
   // Called before a recovery election starts, and again before it is won.
-  std::function<RecoveryReview(const RaftLog&, const RecoveryAttempt&)> review_recovery;
+  std::function<bool(const RaftLog&, const RecoveryAttempt&)> permits_recovery;
+  // Adds what the node knows beyond its log to the timeline that is to follow it. May be empty.
+  std::function<void(const RaftLog&, bool is_forced, wire::Timeline&)> complete_timeline;
   // True while the disk is known to be a copy, which may be old. May be empty.
   std::function<bool()> is_restored_copy;
 };
@@ -103,6 +103,10 @@ class Raft {
   std::optional<NodeId> leader() const { return leader_; }
   LogIndex commit_index() const { return commit_index_; }
   bool is_rejoining() const { return is_rejoining_; }
+  // False without the flag, and if it has no effect on this disk.
+  bool can_force_recovery() const { return can_force_recovery_; }
+  // The timeline that the winner of the last recovery election with this boot's vote would start.
+  std::optional<uint64_t> voted_timeline_id() const { return voted_timeline_id_; }
   bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
   const FailedPreVote& failed_pre_vote() const { return failed_pre_vote_; }
   bool IsLeader() const { return role_ == RaftRole::kLeader; }
@@ -153,7 +157,11 @@ class Raft {
   wire::RaftMessage& AddMessage(NodeId destination);
   void EnterTerm(Term term);
   void BecomeFollower();
+  void SetLeader(NodeId leader);
   void FinishRejoining();
+  static uint64_t MakeTimelineId(uint64_t leader_nonce, Term term) {
+    return MixBits(leader_nonce + term);
+  }
 
   // raft_election.cc
   void ResetElectionTimer();
@@ -167,7 +175,7 @@ class Raft {
   void HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message);
   bool IsCandidateUpToDate(const wire::VoteRequest& request) const;
   bool CanCastOrdinaryVote(NodeId candidate) const;
-  void RecordRecoveryVote(const wire::VoteRequest& request);
+  void RecordRecoveryVote(const wire::RaftMessage& message);
   bool OutranksRival(NodeId rival, LogPosition rival_position) const;
   void YieldToRival(NodeId rival, LogPosition rival_position);
   void ResolveSplitVote(NodeId rival, LogPosition rival_position);
@@ -179,7 +187,6 @@ class Raft {
   void CountVotes();
   bool HasActiveMajority() const;
   bool HasRecoveryQuorum() const;
-  RecoveryReview ReviewRecovery() const;
   bool CanRecover() const;
   bool CanForceRecovery() const;
   void RecordFailedPreVote();
@@ -226,6 +233,7 @@ class Raft {
   std::optional<NodeId> leader_;
   LogIndex commit_index_;
   bool is_rejoining_ = true;
+  bool can_force_recovery_ = false;
   bool is_disk_nearly_full_ = false;
   uint64_t uptime_ticks_ = 0;
   RaftOutput output_;
@@ -245,6 +253,7 @@ class Raft {
   // those whose term is above that of the last entry.
   Term recovery_vote_term_ = 0;
   std::vector<NodeId> recovery_voters_;
+  std::optional<uint64_t> voted_timeline_id_;
 
   // What a follower has received from the leader of the current term.
   struct FollowerState {

@@ -156,7 +156,7 @@ void Raft::HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message)
     if (!voted_for_) ResetElectionTimer();
     voted_for_ = candidate;
     hard_state_.has_joined |= position.index == 0;
-    if (request.voter_nonce() != 0) RecordRecoveryVote(request);
+    if (request.voter_nonce() != 0) RecordRecoveryVote(message);
     unsent_vote_ = MakeVoteResponse(false, true, position, message.boot_nonce());
     SendDurableVote();
   } else {
@@ -183,8 +183,9 @@ bool Raft::CanCastOrdinaryVote(NodeId candidate) const {
                             std::ranges::binary_search(recovery_voters_, candidate));
 }
 
-void Raft::RecordRecoveryVote(const wire::VoteRequest& request) {
-  const auto& voters = request.recovery_voters();
+void Raft::RecordRecoveryVote(const wire::RaftMessage& message) {
+  voted_timeline_id_ = MakeTimelineId(message.boot_nonce(), term());
+  const auto& voters = message.vote_request().recovery_voters();
   if (log_.GetLastHeader().term >= recovery_vote_term_) {
     recovery_voters_.assign(voters.begin(), voters.end());
   }
@@ -234,7 +235,7 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
       (is_rejoining_ && config_.is_restored_copy && config_.is_restored_copy()));
   response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0 &&
                           !response.has_lost_entries());
-  response.set_forces_recovery(config_.force_recovery && is_rejoining_ &&
+  response.set_forces_recovery(can_force_recovery_ && is_rejoining_ &&
                                uptime_ticks_ >= kForcedRecoveryDelayTicks);
   return response;
 }
@@ -295,15 +296,14 @@ bool Raft::HasRecoveryQuorum() const {
          (intact_count >= min_intact_count || founder_count == voter_count);
 }
 
-RecoveryReview Raft::ReviewRecovery() const {
+bool Raft::CanRecover() const {
+  if (!HasRecoveryQuorum()) return false;
   RecoveryAttempt attempt{.last_version = log_.GetLastHeader().version.value, .term = term()};
   for (const auto& [voter, vote] : votes_) {
     attempt.boots_hash = MixBits(attempt.boots_hash + vote.boot_nonce);
   }
-  return config_.review_recovery(log_, attempt);
+  return config_.permits_recovery(log_, attempt);
 }
-
-bool Raft::CanRecover() const { return HasRecoveryQuorum() && ReviewRecovery().is_permitted; }
 
 bool Raft::CanForceRecovery() const {
   bool is_forced = false;

@@ -9,7 +9,7 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
   SPANTREE_CHECK(!IsLeader() && leader_.value_or(leader) == leader,
                  "term={} has two leaders: sender={} known_leader={}", term(), leader, *leader_);
   if (role_ != RaftRole::kFollower) BecomeFollower();
-  leader_ = leader;
+  SetLeader(leader);
   RecordLeaderContact();
 
   if (request.has_snapshot()) {
@@ -61,11 +61,9 @@ void Raft::AcceptEntries(wire::AppendRequest& request) {
 }
 
 void Raft::DiscardEntriesAfter(LogIndex index) {
-  // The leader of a forced recovery sends entries that contradict the former history.
   index = std::max({index, commit_index_, follower_.received_index});
   if (index >= log_.GetLastIndex()) return;
   log_.RemoveEntriesAfter(index);
-  follower_ = {};
   BecomeFollower();
 }
 

@@ -13,7 +13,7 @@ constexpr size_t kMaxRequestBytes = 1 << 20;
 
 void Raft::BecomeLeader(bool is_forced) {
   role_ = RaftRole::kLeader;
-  leader_ = config_.self;
+  SetLeader(config_.self);
   failed_election_count_ = 0;
   failed_pre_vote_ = {};
   FinishRejoining();
@@ -40,16 +40,16 @@ void Raft::BecomeLeader(bool is_forced) {
 
 wire::Timeline Raft::MakeTimeline(bool is_forced) const {
   const EntryHeader& base = log_.GetLastHeader();
-  wire::Timeline timeline = log_.GetTimeline(base.index);
-  timeline.set_number(timeline.number() + 1);
-  timeline.set_id(MixBits(config_.boot_nonce + term()));
-  if (is_forced) {
-    timeline.set_forced_count(
-        std::max(timeline.forced_count(), ReviewRecovery().known_forced_count) + 1);
-  }
+  const wire::Timeline& previous = log_.GetTimeline(base.index);
+  wire::Timeline timeline;
+  timeline.set_number(previous.number() + 1);
+  timeline.set_id(MakeTimelineId(config_.boot_nonce, term()));
+  timeline.set_forced_count(previous.forced_count() + is_forced);
+  if (is_forced) timeline.set_base_members_revision(GetMembers().revision());
   *timeline.mutable_base_position() = EncodePosition(base.GetPosition());
   timeline.set_base_epoch(base.epoch.value);
   timeline.set_base_epoch_version(base.epoch_version.value);
+  if (config_.complete_timeline) config_.complete_timeline(log_, is_forced, timeline);
   return timeline;
 }
 

@@ -21,6 +21,8 @@ struct HardState {
   // This disk has voted in the first election, or has held every committed entry at some time.
   // Otherwise it may have replaced one with entries that it still lacks.
   bool has_joined = false;
+  // The member has had a leader with ForceFlag set, and has not started without it since.
+  bool has_used_force_flag = false;
 
   friend bool operator==(const HardState&, const HardState&) = default;
 };

@@ -12,8 +12,8 @@ namespace spantree {
 
 inline constexpr std::string_view kLostEntriesRemedy =
     "start the log members with their current data directories. If those are lost, restore a "
-    "backup into a new cluster, or accept the loss of acknowledged writes with "
-    "--force-log-recovery";
+    "backup into a new cluster, or copy all data directories and accept the loss of acknowledged "
+    "writes with --force-log-recovery";
 
 // A recovery election for which all voters have granted their pre-vote.
 struct RecoveryAttempt {

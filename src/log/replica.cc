@@ -18,13 +18,15 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       runtime_(rpc_.runtime()),
       disk_(disk),
       corruption_(std::move(stored.corruption)),
-      history_guard_(context.witness, context.authority),
+      history_guard_(runtime_, context.witness, context.authority),
       raft_(MakeRaftConfig(), std::move(stored)),
       committed_(raft_.log().snapshot()),
       transport_(runtime_),
       read_server_(rpc_, raft_, committed_, std::bind_front(&Replica::LoadPayloads, this)) {
   ReportCorruption();
+  ReportForceFlag();
   ApplyCommittedEntries();
+  CheckHistory();  // Before the witness admits a message for this log.
   // Members that tick in phase would split votes more often.
   const Duration phase(runtime_.GetRandom() % kRaftTickInterval.count());
   runtime_.Schedule(phase, lifetime_.Guard([this] { HandleTick(); }));
@@ -32,9 +34,12 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
 }
 
 RaftConfig Replica::MakeRaftConfig() {
-  return {runtime_.GetAddress().node, context_.known_members, runtime_.GetRandom() | 1,
-          context_.options.force_recovery,
-          std::bind_front(&HistoryGuard::ReviewRecovery, &history_guard_)};
+  return {runtime_.GetAddress().node,
+          context_.known_members,
+          runtime_.GetRandom() | 1,
+          context_.force_flag,
+          std::bind_front(&HistoryGuard::PermitsRecovery, &history_guard_),
+          std::bind_front(&HistoryGuard::CompleteTimeline, &history_guard_)};
 }
 
 bool Replica::CheckHistory() {
@@ -112,6 +117,7 @@ void Replica::HandleTick() {
       !raft_.leader() && IsVoter(raft_.GetMembers(), runtime_.GetAddress().node)) {
     LogWarning(runtime_, "the log has no leader; {}", history_guard_.DescribeWait(raft_));
     ReportCorruption();
+    ReportForceFlag();
   }
   // A snapshot would start the repair and end the reports, which only a leader may cause.
   if (corruption_.empty() || raft_.leader()) CompactLog();
@@ -129,6 +135,19 @@ void Replica::ReportCorruption() const {
       raft_.GetMembers().voters_size() == 1 ? "No other log member is known, so"
                                             : "If no other log member is intact,");
   WriteLogLine(Severity::kError, runtime_.GetAddress(), text);
+}
+
+void Replica::ReportForceFlag() const {
+  if (raft_.can_force_recovery()) {
+    LogWarning(runtime_,
+               "forced log recovery is on: acknowledged writes that only absent members hold will "
+               "be lost");
+  } else if (context_.force_flag != ForceFlag::kOff) {
+    LogWarning(runtime_,
+               "--force-log-recovery has no effect, since it was already used or this node has no "
+               "log; remove it. To force again, start a member that has a log without the flag, "
+               "and then with it");
+  }
 }
 
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {

@@ -24,6 +24,7 @@ struct ReplicaContext {
   std::optional<Error> put_refusal;
   // Destroys the replica and starts another.
   std::function<void(LogValidity)> restart_replica;
+  ForceFlag force_flag = options.force_recovery ? ForceFlag::kOn : ForceFlag::kOff;
 };
 
 class Replica {
@@ -48,6 +49,7 @@ class Replica {
   RaftConfig MakeRaftConfig();
   void HandleTick();
   void ReportCorruption() const;
+  void ReportForceFlag() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);
   void HandleProposal(const Caller& caller, wire::Proposal proposal);
   void HandleRead(const Caller& caller, const wire::LogReadRequest& request);

@@ -17,6 +17,7 @@ void Witness::FillStamp(wire::HistoryStamp& stamp) const {
   stamp.set_term(history_.last_position().term());
   stamp.set_index(history_.last_position().index());
   stamp.set_is_superseded(history_.has_superseded_by());
+  stamp.set_superseding_index(history_.superseded_by().last_position().index());
 }
 
 bool Witness::ContainsState(const wire::History& origin, Epoch epoch, Version version) const {
@@ -34,11 +35,12 @@ std::optional<Error> Witness::GetRefusal() const {
   const wire::History& other = history_.superseded_by();
   return Error{
       wire::UNAVAILABLE,
-      fmt::format("this node's history (timeline {:016x}, log index {}) is superseded: it lacks "
-                  "entries of another (timeline {:016x}, log index {}). If the log members of the "
-                  "other are intact and not superseded too, save this node's data directory, empty "
-                  "it and restart the node. To continue this history without those entries, "
-                  "restart one of its log members with --force-log-recovery",
+      fmt::format("this node's history (timeline {:016x}, log index {}) is superseded by another "
+                  "(timeline {:016x}, log index {}). Each may have acknowledged writes that the "
+                  "other lacks, so keep all data directories. To join the other, stop this node, "
+                  "rename its data directory and start it with a new one. To continue this history "
+                  "instead, copy all directories, stop a majority of the other's log members, and "
+                  "restart a log member of this one with --force-log-recovery",
                   GetLastTimeline(history_).id(), history_.last_position().index(),
                   GetLastTimeline(other).id(), other.last_position().index())};
 }
@@ -73,7 +75,10 @@ StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
       stamp.is_superseded() != history_.has_superseded_by()) {
     return StampMatch::kUnknown;
   }
-  return timeline == &last ? StampMatch::kCurrent : StampMatch::kEarlier;
+  // The node that forces a recovery must know as much of the superseding history as any other.
+  const bool is_current = timeline == &last && stamp.superseding_index() >=
+                                                   history_.superseded_by().last_position().index();
+  return is_current ? StampMatch::kCurrent : StampMatch::kEarlier;
 }
 
 bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position) {
@@ -81,20 +86,21 @@ bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position) {
   return ExtendTimeline(timeline_id, position) != nullptr;
 }
 
-void Witness::RecordHistory(const wire::History& other) {
+void Witness::RecordHistory(const wire::History& other, bool has_leader) {
   if (other.cluster_id() != cluster_id_) return;
   const std::scoped_lock lock(mutex_);
   const auto get_state = [this] {
     return std::pair(GetLastTimeline(history_).forced_count(), history_.has_superseded_by());
   };
   const auto previous_state = get_state();
-  MergeHistory(history_, other);
+  MergeHistory(history_, other, has_leader);
   if (get_state() != previous_state) ++generation_;
 }
 
-void Witness::RecordMembersRevision(uint64_t revision) {
+void Witness::RecordLeaderContact(uint64_t members_revision, TimePoint expiry_time) {
   const std::scoped_lock lock(mutex_);
-  history_.set_members_revision(std::max(history_.members_revision(), revision));
+  history_.set_members_revision(std::max(history_.members_revision(), members_revision));
+  leader_expiry_time_ = expiry_time;
 }
 
 void Witness::RecordForeignClaim(ForeignClaim claim) {

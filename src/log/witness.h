@@ -16,7 +16,9 @@ namespace spantree {
 
 enum class StampMatch : uint8_t {
   kCurrent,  // It names the last timeline.
-  kEarlier,  // It names a prefix of an earlier timeline, and no forced recovery has followed.
+  // It names a prefix of an earlier timeline, and no forced recovery has followed. Or its sender
+  // knows less of the superseding history.
+  kEarlier,
   kUnknown,
 };
 
@@ -49,6 +51,7 @@ class Witness {
   // Returns why this node must not serve, or nullopt.
   std::optional<Error> GetRefusal() const;
   std::optional<ForeignClaim> GetForeignClaim() const;
+  bool HasLeader(TimePoint now) const { return now < leader_expiry_time_.load(); }
 
   // Extends the history if `stamp` is current.
   StampMatch RecordStamp(const wire::HistoryStamp& stamp);
@@ -56,8 +59,9 @@ class Witness {
   // false if it does not, or omits the timeline.
   bool RecordCommit(uint64_t timeline_id, LogPosition position);
   // As MergeHistory. Ignores a history of another cluster.
-  void RecordHistory(const wire::History& other);
-  void RecordMembersRevision(uint64_t revision);
+  void RecordHistory(const wire::History& other, bool has_leader = false);
+  // A leader of this history has answered. HasLeader is true until `expiry_time`.
+  void RecordLeaderContact(uint64_t members_revision, TimePoint expiry_time);
   void RecordForeignClaim(ForeignClaim claim);
 
  private:
@@ -70,6 +74,7 @@ class Witness {
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
   std::atomic<bool> is_confirmed_;
+  std::atomic<TimePoint> leader_expiry_time_ = TimePoint::min();
 };
 
 }  // namespace spantree

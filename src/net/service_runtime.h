@@ -32,6 +32,9 @@ class ServiceRuntime final : public Runtime {
 
   Address GetAddress() const override { return local_.address; }
   TimePoint GetTime() const override { return GetMonotonicTime(); }
+  int64_t GetUnixTimeMs() const override {
+    return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  }
   uint64_t GetRandom() override { return random_engine_(); }
   void Send(Address destination, wire::Message message) override;
   void SetPeerAddress(NodeId node, const wire::PeerAddress& address) override {

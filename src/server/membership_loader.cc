@@ -34,7 +34,8 @@ Membership LoadMembership(NodeRuntimeOptions options, const HttpServerOptions& h
   if (HasClusterData(options.data_directory)) {
     identity.set_cluster_evidence(fmt::format(
         "data directory {} of the node at {} belongs to a cluster but has no valid membership "
-        "file; --seeds must name another member, or the directory must be emptied",
+        "file; --seeds must name another member, or the file must be restored. For a new "
+        "cluster, use another directory",
         options.data_directory.native(), FormatAddress(identity.node().address())));
   }
 

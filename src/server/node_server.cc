@@ -87,7 +87,7 @@ NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options,
 NodeRoles GetMemberRoles(const wire::Placement& placement, NodeId node) {
   if (const wire::NodeInfo* entry = FindNode(placement, node)) return GetRoles(*entry);
   throw RemovedError(fmt::format(
-      "node {} has been removed from the cluster; to join as a new node, empty its data directory",
+      "node {} has been removed from the cluster; to join as a new node, use a new data directory",
       node));
 }
 
@@ -97,7 +97,7 @@ Membership CompleteMembership(Membership membership, const NodeServerOptions& op
   const wire::PeerAddress& address = FindNode(membership.placement, membership.node)->address();
   if (!IsSameAddress(address, options.identity.node().address())) {
     throw InputError(fmt::format(
-        "{}/gateway is that of node {} at {}; restore this node's own, or empty the data directory",
+        "{}/gateway is that of node {} at {}; restore this node's own, or use a new data directory",
         data_directory.native(), membership.node, FormatAddress(address)));
   }
   for (const ServiceKind kind :

@@ -29,12 +29,55 @@ ExplicitLog StartTimeline(const ExplicitLog& base, bool is_forced = false) {
   timeline.set_number(timeline.number() + 1);
   timeline.set_id(log.entry_ids.back());
   timeline.set_forced_count(timeline.forced_count() + is_forced);
+  timeline.set_start_unix_time_ms(log.entry_ids.back());
+  *timeline.mutable_committed_position() = base.history.last_position();
+  timeline.set_base_members_revision(base.history.members_revision());
+  timeline.clear_abandoned_ends();
   *timeline.mutable_base_position() = base.history.last_position();
   timeline.set_base_epoch(base.entry_ids.size());
   timeline.set_base_epoch_version(base.entry_ids.size());
   AppendTimeline(log.history, timeline);
   return log;
 }
+
+wire::Timeline& GetMutableLastTimeline(ExplicitLog& log) {
+  return *log.history.mutable_timelines()->rbegin();
+}
+
+ExplicitLog ChangeMembers(const ExplicitLog& base) {
+  ExplicitLog log = AppendEntry(base);
+  log.history.set_members_revision(base.history.members_revision() + 1);
+  return log;
+}
+
+// As the leader of a forced recovery whose node has heard of `known`.
+ExplicitLog ForceAgainst(const ExplicitLog& base, const wire::History& known) {
+  ExplicitLog log = StartTimeline(base, /*is_forced=*/true);
+  wire::Timeline& timeline = GetMutableLastTimeline(log);
+  AbandonHistory(timeline, base.history, known);
+  timeline.set_forced_count(
+      std::max(timeline.forced_count(), GetLastTimeline(known).forced_count() + 1));
+  return log;
+}
+
+enum class Outcome : uint8_t { kContinues, kSuperseded, kReplaced };
+
+// Returns what becomes of each history when two nodes exchange them.
+std::pair<Outcome, Outcome> ExchangeHistories(const ExplicitLog& left, const ExplicitLog& right,
+                                              bool left_has_leader = false) {
+  wire::History first = left.history;
+  wire::History second = right.history;
+  MergeHistory(first, second, left_has_leader);
+  MergeHistory(second, first);
+  const auto get_outcome = [](const wire::History& result, const ExplicitLog& log) {
+    if (!ContainsHistory(result, log.history)) return Outcome::kReplaced;
+    return result.has_superseded_by() ? Outcome::kSuperseded : Outcome::kContinues;
+  };
+  return {get_outcome(first, left), get_outcome(second, right)};
+}
+
+constexpr std::pair kSecondIsSuperseded(Outcome::kContinues, Outcome::kSuperseded);
+constexpr std::pair kFirstIsReplaced(Outcome::kReplaced, Outcome::kContinues);
 
 // Returns every prefix of a tree of logs. Timeline 0 has entries too, as after an upgrade.
 std::vector<ExplicitLog> GenerateLogs(uint64_t seed) {
@@ -83,9 +126,7 @@ TEST(HistoryTest, ContainmentEqualsThatOfTheEntries) {
 TEST(HistoryTest, OnlyContradictedEntriesAreIncompatible) {
   CheckAllPairs([](const ExplicitLog& log, const ExplicitLog& committed) {
     const size_t common_count = CountCommonEntries(log, committed);
-    const bool can_commit = common_count == committed.entry_ids.size() ||
-                            GetLastTimeline(log.history).forced_count() >
-                                GetLastTimeline(committed.history).forced_count();
+    const bool can_commit = common_count == committed.entry_ids.size();
     EXPECT_EQ(FindLastCompatibleIndex(log.history, committed.history),
               can_commit ? log.entry_ids.size() : common_count);
   });
@@ -114,6 +155,7 @@ TEST(WitnessTest, AfterAnExchangeAtMostOneHistoryServes) {
     const bool is_forced = GetLastTimeline(left.history).forced_count() !=
                            GetLastTimeline(right.history).forced_count();
     EXPECT_EQ(first.generation() + second.generation() > 0, has_diverged || is_forced);
+    EXPECT_FALSE(first.GetRefusal() && second.GetRefusal());
     if (first.GetRefusal() || second.GetRefusal()) return;
     EXPECT_EQ(first.GetHistory().SerializeAsString(), second.GetHistory().SerializeAsString());
   });
@@ -136,20 +178,86 @@ TEST(WitnessTest, ForkThatLostEntriesStaysSupersededUntilARecoveryIsForced) {
     EXPECT_EQ(ContainsHistory(peer.GetHistory(), complete.history), log != &fork);
   }
 
-  witness.RecordHistory(StartTimeline(fork, /*is_forced=*/true).history);
+  witness.RecordHistory(ForceAgainst(fork, complete.history).history);
   witness.RecordHistory(complete.history);
   EXPECT_FALSE(witness.GetRefusal());
 }
 
-TEST(WitnessTest, OfForksFromOnePositionOnlyANewerMemberListServes) {
+TEST(HistoryTest, OfForksFromOnePositionTheLaterOneIsSuperseded) {
   const ExplicitLog common = StartTimeline({});
-  const ExplicitLog other = StartTimeline(common);
-  for (const uint64_t revision : {0, 1}) {
-    Witness witness(StartTimeline(common).history, /*is_confirmed=*/true);
-    witness.RecordMembersRevision(revision);
-    witness.RecordHistory(other.history);
-    EXPECT_EQ(witness.GetRefusal().has_value(), revision == 0);
+  const ExplicitLog original = ChangeMembers(StartTimeline(common));
+  ExplicitLog fork = StartTimeline(common);
+  for (int change_count = 0; change_count < 3; ++change_count, fork = ChangeMembers(fork)) {
+    EXPECT_EQ(ExchangeHistories(original, fork), kSecondIsSuperseded);
   }
+}
+
+TEST(HistoryTest, OfForksOfAnEarlierReleaseOnlyANewerMemberListServes) {
+  const ExplicitLog common = StartTimeline({});
+  std::array forks = {StartTimeline(common), StartTimeline(common)};
+  for (ExplicitLog& fork : forks) {
+    GetMutableLastTimeline(fork).clear_start_unix_time_ms();
+    GetMutableLastTimeline(fork).clear_committed_position();
+  }
+  EXPECT_EQ(ExchangeHistories(forks[0], forks[1]).first, Outcome::kSuperseded);
+  EXPECT_EQ(ExchangeHistories(ChangeMembers(forks[0]), forks[1]), kSecondIsSuperseded);
+}
+
+TEST(HistoryTest, EntriesThatOnlyAForkHasCommittedDoNotSupersedeTheOriginal) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog original = StartTimeline(common);
+  ExplicitLog fork = StartTimeline(AppendEntry(common));
+  *GetMutableLastTimeline(fork).mutable_committed_position() = common.history.last_position();
+  EXPECT_EQ(ExchangeHistories(original, fork), kSecondIsSuperseded);
+}
+
+TEST(HistoryTest, ForkThatLacksAKnownCommitIsSupersededAlthoughItStartedFirst) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog fork = StartTimeline(common);
+  EXPECT_EQ(ExchangeHistories(StartTimeline(AppendEntry(common)), fork), kSecondIsSuperseded);
+}
+
+TEST(HistoryTest, ForcedRecoveryReplacesTheHistoryOfItsOwnListButNotOfALaterOne) {
+  const ExplicitLog common = ChangeMembers(StartTimeline({}));
+  const ExplicitLog same_list = StartTimeline(AppendEntry(common));
+  const ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
+  EXPECT_EQ(ExchangeHistories(same_list, forced, /*left_has_leader=*/true), kFirstIsReplaced);
+  EXPECT_EQ(ExchangeHistories(ChangeMembers(common), forced), kSecondIsSuperseded);
+}
+
+TEST(HistoryTest, ForcedRecoveryReplacesAKnownHistoryOnlyIfThatHasStopped) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog earlier = ChangeMembers(common);
+  const ExplicitLog known = StartTimeline(AppendEntry(earlier));
+  const ExplicitLog forced = ForceAgainst(common, known.history);
+  EXPECT_EQ(ExchangeHistories(known, forced), kFirstIsReplaced);
+  EXPECT_EQ(ExchangeHistories(earlier, forced), kFirstIsReplaced);
+  EXPECT_EQ(ExchangeHistories(AppendEntry(known), forced), kSecondIsSuperseded);
+  EXPECT_EQ(ExchangeHistories(known, forced, /*left_has_leader=*/true), kSecondIsSuperseded);
+}
+
+TEST(HistoryTest, IndependentForcedRecoveriesReplaceEachOtherOnlyOnceOneKnowsTheOther) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog first = StartTimeline(common, /*is_forced=*/true);
+  const ExplicitLog second = StartTimeline(common, /*is_forced=*/true);
+  EXPECT_EQ(ExchangeHistories(first, second), kSecondIsSuperseded);
+  EXPECT_EQ(ExchangeHistories(first, StartTimeline(second, /*is_forced=*/true)),
+            kSecondIsSuperseded);
+  EXPECT_EQ(ExchangeHistories(first, ForceAgainst(second, first.history)), kFirstIsReplaced);
+}
+
+TEST(HistoryTest, ForcedRecoveryAlsoReplacesWhatAKnownHistoryHasReplaced) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog lost = ChangeMembers(common);
+  const ExplicitLog forced = ForceAgainst(common, ForceAgainst(common, lost.history).history);
+  EXPECT_EQ(ExchangeHistories(lost, forced), kFirstIsReplaced);
+}
+
+TEST(HistoryTest, ForcedRecoveryOfAnEarlierReleaseStillReplacesALaterList) {
+  const ExplicitLog common = StartTimeline({});
+  ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
+  GetMutableLastTimeline(forced).clear_start_unix_time_ms();
+  EXPECT_EQ(ExchangeHistories(ChangeMembers(common), forced), kFirstIsReplaced);
 }
 
 TEST(HistoryTest, OmittedTimelinesKeepOldStatesValidAndLostOnesInvalid) {

@@ -45,8 +45,9 @@ std::vector<std::string> RaftGroup::GetCommittedPayloads() const {
 
 void RaftGroup::Restart(NodeId node, bool force_recovery) {
   Member& member = members_[node];
-  const RaftConfig config{node, known_members_, MixBits(++boot_count_), force_recovery,
-                          [](auto&...) { return RecoveryReview{.is_permitted = true}; }};
+  const RaftConfig config{node, known_members_, MixBits(++boot_count_),
+                          force_recovery ? ForceFlag::kOn : ForceFlag::kOff,
+                          [](auto&...) { return true; }};
   member = {std::make_unique<Raft>(config, member.disk), member.disk};
   member.raft->SetWitnessedIndex(UINT64_MAX);
   member.boot_term = leaders_.empty() ? 0 : leaders_.rbegin()->first;

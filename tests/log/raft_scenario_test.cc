@@ -272,5 +272,35 @@ TEST(RejoiningTest, ForcedRecoveryElectsTheHighestLogOfAMajority) {
   EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x", "y"));
 }
 
+// C has the flag, and A is down.
+bool TryForceRecovery(RaftGroup& group) {
+  group.Restart(kB);
+  group.Restart(kC, /*force_recovery=*/true);
+  group.RunTicks({kB, kC}, 100);
+  return HasLeader(group, {kB, kC});
+}
+
+TEST(RejoiningTest, ForceFlagWorksAgainOnlyAfterAStartWithoutIt) {
+  RaftGroup group = StartGroup(3);
+  ASSERT_TRUE(TryForceRecovery(group));
+  EXPECT_FALSE(TryForceRecovery(group));
+  group.Restart(kC);
+  group.Settle({kC});
+  EXPECT_TRUE(TryForceRecovery(group));
+}
+
+TEST(RejoiningTest, ForceFlagThatWasNotNeededIsUsedUpToo) {
+  RaftGroup group = StartGroup(3);
+  group.Restart(kC, /*force_recovery=*/true);
+  group.RunTicks({kA, kB, kC}, 5);
+  EXPECT_FALSE(TryForceRecovery(group));
+}
+
+TEST(RejoiningTest, ForceFlagHasNoEffectOnAnEmptyDisk) {
+  RaftGroup group = StartGroup(3);
+  group.GetDisk(kC) = {};
+  EXPECT_FALSE(TryForceRecovery(group));
+}
+
 }  // namespace
 }  // namespace spantree

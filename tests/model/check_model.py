@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Searches one configuration of log.pml with spin. Exits with 1 if an assertion is violated."""
+"""Searches one configuration of a model with spin. Exits with 1 if an assertion is violated."""
 
 import argparse
 import re
@@ -10,7 +10,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-MODEL_PATH = Path(__file__).resolve().with_name("log.pml")
+MODEL_DIRECTORY = Path(__file__).resolve().parent
+MODEL_NAMES = ("log", "histories")
 MAX_SEARCH_DEPTH = 1_000_000
 MAX_MINIMIZED_DEPTH = 400
 
@@ -36,20 +37,21 @@ def check_model(
     memory_limit_mib: int = 2048,
     optimization_level: int = 1,
     minimizes_counterexample: bool = False,
+    model_name: str = "log",
 ) -> SearchResult:
     """Each of `parameters` is NAME=VALUE. Raises RuntimeError if the search is incomplete."""
-    known_names = re.findall(r"#ifndef (\w+)", MODEL_PATH.with_name("parameters.pml").read_text())
+    known_names = re.findall(r"#ifndef (\w+)", (MODEL_DIRECTORY / "parameters.pml").read_text())
     for parameter in parameters:
         name, _, value = parameter.partition("=")
         if name not in known_names or not value.isdecimal():
             raise ValueError(f"{parameter!r} is not NAME=NUMBER with a name from parameters.pml")
 
     with tempfile.TemporaryDirectory() as directory:
-        for path in MODEL_PATH.parent.glob("*.pml"):
+        for path in MODEL_DIRECTORY.glob("*.pml"):
             # The verifier writes its counterexample next to the model.
             Path(directory, path.name).write_text(path.read_text())
         definitions = [f"-D{parameter}" for parameter in parameters]
-        run_command(["spin", *definitions, "-a", MODEL_PATH.name], directory)
+        run_command(["spin", *definitions, "-a", f"{model_name}.pml"], directory)
         compiler_flags = ["-DSAFETY", "-DNOREDUCE", "-DNOFAIR", f"-DMEMLIM={memory_limit_mib}"]
         search_flags = ["-n", "-E", f"-m{MAX_SEARCH_DEPTH}"]
         if minimizes_counterexample:
@@ -73,6 +75,7 @@ def check_model(
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("parameters", nargs="*", metavar="NAME=VALUE", help="see parameters.pml")
+    parser.add_argument("--model", choices=MODEL_NAMES, default="log")
     parser.add_argument("--memory-limit-mib", type=int, default=8192)
     parser.add_argument(
         "--minimize", action="store_true", help="search again for a shorter counterexample"
@@ -83,6 +86,7 @@ def main() -> int:
         arguments.memory_limit_mib,
         optimization_level=2,
         minimizes_counterexample=arguments.minimize,
+        model_name=arguments.model,
     )
     for step in result.counterexample_steps:
         print(step)

@@ -15,6 +15,10 @@ class Machine::ServiceRuntime final : public Runtime {
 
   Address GetAddress() const override { return {machine_.id_, kind_}; }
   TimePoint GetTime() const override { return machine_.GetTime() + GetBusyDuration(); }
+  int64_t GetUnixTimeMs() const override {
+    constexpr int64_t kStartUnixTimeMs = 1'800'000'000'000;
+    return kStartUnixTimeMs + machine_.events_.now() / std::chrono::milliseconds(1);
+  }
   uint64_t GetRandom() override { return machine_.random_.DrawBits(); }
 
   void Send(Address destination, wire::Message message) override {

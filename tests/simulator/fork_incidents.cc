@@ -92,6 +92,7 @@ void OldDiskSimulation::RunForcedRecovery() {
   std::erase_if(absent_nodes, survives);
 
   BeginIncident("forced_recovery");
+  const uint64_t members_revision = cluster_.GetPlacement().log_members().revision();
   world_.RunFor(700ms);
   IsolateUncheckedNodes(absent_nodes);
   ExtendUncheckedHistory(absent_nodes);
@@ -114,6 +115,21 @@ void OldDiskSimulation::RunForcedRecovery() {
 
   workload_.Start();
   world_.RunFor(random_.DrawDuration({}, 6000ms));
+  NodeSet former_nodes = absent_nodes;
+  former_nodes.insert(stopped_nodes.begin(), stopped_nodes.end());
+  const auto has_later_list = [&](NodeId node) {
+    Disk disk(/*seed=*/0);
+    disk.Restore(cluster_.GetMachine(node).disk().TakeSnapshot());
+    const auto directory = disk.OpenDirectory(ServiceKind::kGateway);
+    Membership membership = ReadMembership(*directory).value();
+    MergeStoredHistories(*directory, membership);
+    return membership.history.members_revision() > members_revision;
+  };
+  world_.RunFor(700ms);
+  if (std::ranges::any_of(former_nodes, has_later_list)) {
+    ForceAgainstLaterList(former_nodes);
+    absent_nodes = former_nodes;
+  }
   bed_.client().HealNetwork();
   // Some nodes lose power while they rename their files.
   for (const NodeId node : DrawSubset(absent_nodes, 0.3)) {
@@ -123,6 +139,36 @@ void OldDiskSimulation::RunForcedRecovery() {
   for (const NodeId node : absent_nodes) cluster_.GetMachine(node).disk().CancelScheduledFaults();
   cluster_.SetUncheckedNodes({});
   StartInRandomOrder(GetListedNodes());
+}
+
+// The `former_nodes` have changed the log members since the forcing node last heard of them, so
+// their log may be running. Their history stops the forced one, until that is forced again.
+void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes) {
+  BeginIncident("forced_recovery.later_list");
+  NodeSet forced_voters = GetVoters();
+  const NodeSet running_nodes = GetRunningNodes();
+  std::erase_if(forced_voters, [&](NodeId node) {
+    return former_nodes.contains(node) || !running_nodes.contains(node);
+  });
+  const NodeId forcing_node = random_.DrawElement(forced_voters);
+  bed_.client().HealNetwork();
+  cluster_.SetUncheckedNodes(former_nodes);
+  // Without a leader, their history does not grow beyond what the forcing node hears.
+  for (const NodeId sender : former_nodes) {
+    for (const NodeId destination : former_nodes) {
+      if (sender != destination) world_.network().Block(sender, destination);
+    }
+  }
+  StartInRandomOrder(former_nodes);
+  world_.RunFor(3 * kMaxDetectionDelay);
+  CheckRefusalAsSuperseded(forcing_node);
+
+  StopNodes({forcing_node});
+  StartInRandomOrder({forcing_node});
+  world_.RunFor(1000ms);
+  StopNodes({forcing_node});
+  cluster_.StartWithForcedRecovery(forcing_node);
+  CommitRandomRequests();
 }
 
 void OldDiskSimulation::IsolateUncheckedNodes(const NodeSet& nodes) {

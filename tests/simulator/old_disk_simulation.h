@@ -59,6 +59,7 @@ class OldDiskSimulation {
   void RunFork();
   void ForceSupersededHistory(const NodeSet& nodes);
   void RunForcedRecovery();
+  void ForceAgainstLaterList(const NodeSet& former_nodes);
   void IsolateUncheckedNodes(const NodeSet& nodes);
   // These bypass the model.
   Result<VersionRange> WriteUnchecked(NodeId node);

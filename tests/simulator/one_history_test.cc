@@ -8,6 +8,7 @@
 namespace spantree::sim {
 namespace {
 
+using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 using testing::AllOf;
 using testing::ElementsAre;
@@ -53,6 +54,42 @@ class ReturningDiskScenario : public Scenario {
       EXPECT_THAT(write.error().message, message);
       EXPECT_EQ(GetErrorCode(Export(node)), wire::UNAVAILABLE);
     }
+  }
+
+  // Bypasses the model, and retries until `node` acknowledges.
+  Version WriteUnchecked(NodeId node) {
+    const std::vector<Update> updates = generator().DrawImport();
+    const WriteRequest request{.update_count = static_cast<uint32_t>(updates.size()),
+                               .encoded_updates = EncodeUpdates(updates)};
+    for (const Duration deadline = world().GetTime() + kProgressTimeout;; world().RunFor(100ms)) {
+      const Result<VersionRange> result = Await<VersionRange>([&](const auto& callback) {
+        cluster().Call<VersionRange>(
+            node,
+            [request](Node& target, const auto& respond) {
+              target.GetApi().Write(request, respond);
+            },
+            callback);
+      });
+      if (result) return result->last;
+      SPANTREE_CHECK(world().GetTime() < deadline, "node={}: {}", node, result.error().message);
+    }
+  }
+
+  // Of three nodes. Nodes 1 and 2 commit a write without node 0, and stop. Node 0 then forces a
+  // recovery with an emptied node 1. Returns the lost version.
+  Version ForceRecoveryThatLosesAWrite() {
+    world().RunFor(1s);
+    StopNodes({0});
+    cluster().SetUncheckedNodes({1, 2});
+    const Version lost_version = WriteUnchecked(1);
+    world().RunFor(700ms);
+    StopNodes({2});
+    ReplaceDisk(1, {});
+    world().RunFor(100ms);
+    cluster().SetUncheckedNodes({});
+    StartNodes({1});
+    cluster().StartWithForcedRecovery(0);
+    return lost_version;
   }
 
   void CheckFinalState() {
@@ -194,6 +231,103 @@ TEST(OneHistoryTest, MemberChangeWaitsForAMajorityOfAllNodes) {
   EXPECT_EQ(scenario.GetVoters(), voters);
   scenario.StartNodes({gateways[0]});
   scenario.WaitUntilVotersAre({1, 2, 3, 7, 8});
+}
+
+// No checkpoint lets the former history truncate its log, or stores the forced one.
+ClusterConfig MakeConfigWithoutCheckpoints(size_t node_count) {
+  ClusterConfig config = MakeAutomaticConfig(node_count);
+  config.options.checkpoint_interval = 600s;
+  config.options.checkpoint_interval_updates = UINT64_MAX / 2;
+  return config;
+}
+
+TEST(ForcedRecoveryTest, SurvivesAPowerLossBeforeAnyNodeHasStoredItsHistory) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3), seed);
+    scenario.ForceRecoveryThatLosesAWrite();
+    const DirectoryImage gateway_files = scenario.CopyDisk(0).at(ServiceKind::kGateway);
+    scenario.CommitRandomRequests(1);
+    scenario.StopNodes({0, 1});
+    // As if the periodic stores had not completed.
+    for (const NodeId node : {0, 1}) {
+      DiskImage image = scenario.CopyDisk(node);
+      image[ServiceKind::kGateway] = node == 0 ? gateway_files : DirectoryImage();
+      scenario.ReplaceDisk(node, image);
+    }
+    scenario.StartNodes({2, 0, 1});
+    scenario.CheckFinalState();
+  }
+}
+
+TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAgain) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  scenario.ForceRecoveryThatLosesAWrite();
+  scenario.CommitRandomRequests(1);
+  scenario.StartNodes({2});
+  scenario.WaitUntilHealthy();
+  scenario.StopNodes({0});
+  scenario.CommitRandomRequests(3);
+
+  scenario.StopNodes({2});
+  scenario.ReplaceDisk(1, {});
+  scenario.StartNodes({1});
+  scenario.cluster().StartWithForcedRecovery(0);
+  scenario.ExpectRefusals({0}, HasSubstr("waits for its members node 2"));
+  scenario.StartNodes({2});
+  scenario.CheckFinalState();
+}
+
+TEST(ForcedRecoveryTest, FormerMembersDoNotReplaceTheRunningLog) {
+  ReturningDiskScenario scenario(MakeAutomaticConfig(5));
+  for (const NodeId node : {0, 1}) {
+    scenario.StopNodes({node});
+    scenario.WaitUntilVotersAre({node + 1, node + 2, node + 3});
+  }
+  scenario.CommitRandomRequests(3);
+  scenario.ReplaceDisk(1, {});
+  scenario.cluster().SetUncheckedNodes({0, 1});
+  scenario.world().Isolate({0, 1});
+  scenario.StartNodes({1});
+  scenario.cluster().StartWithForcedRecovery(0);
+  scenario.world().RunFor(8s);
+
+  scenario.client().HealNetwork();
+  scenario.ExpectRefusals({0, 1}, HasSubstr("is superseded"));
+  scenario.CommitRandomRequests(2);
+  for (const NodeId node : {0, 1}) scenario.ReplaceDisk(node, {});
+  scenario.cluster().SetUncheckedNodes({});
+  scenario.StartNodes({0, 1});
+  scenario.CheckFinalState();
+}
+
+TEST(OneHistoryTest, ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(1));
+  scenario.world().RunFor(1s);
+  const DiskImage earlier_disk = scenario.CopyDisk(0);
+  scenario.cluster().SetUncheckedNodes({0});
+  scenario.WriteUnchecked(0);
+  // Only the image's log has the write, and no evidence of its commit.
+  DiskImage image = scenario.CopyDisk(0);
+  image[ServiceKind::kGateway] = earlier_disk.at(ServiceKind::kGateway);
+  scenario.ReplaceDisk(0, earlier_disk);
+  scenario.cluster().SetUncheckedNodes({});
+  scenario.StartNodes({0});
+  scenario.CommitRandomRequests(1);
+  scenario.AddNode();
+  scenario.AddNode();
+  scenario.WaitUntilSettled();
+  scenario.world().RunFor(5s);
+  scenario.ReplaceDisk(0, image);
+  scenario.cluster().SetUncheckedNodes({0});
+  scenario.world().Isolate({0});
+  scenario.StartNodes({0});
+  scenario.WriteUnchecked(0);
+
+  scenario.client().HealNetwork();
+  scenario.ExpectRefusals({0}, HasSubstr("is superseded"));
+  scenario.CommitRandomRequests(2);
+  scenario.CheckAllLinks();
 }
 
 }  // namespace

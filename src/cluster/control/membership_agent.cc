@@ -37,15 +37,15 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
 
 void MembershipAgent::RecordReportReply() {
   map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
-  report_reply_time_ = member_.runtime().GetTime();
   // Without a leader of this history, the map could be from the files of another.
-  context_.witness.RecordMembersRevision(member_.placement().log_members().revision());
+  context_.witness.RecordLeaderContact(
+      member_.placement().log_members().revision(),
+      member_.runtime().GetTime() + 3 * GetReportInterval(member_.placement()));
   store_.ConfirmWitness();
 }
 
 bool MembershipAgent::HasLeader() const {
-  return report_reply_time_ && member_.runtime().GetTime() - *report_reply_time_ <
-                                   3 * GetReportInterval(member_.placement());
+  return context_.witness.HasLeader(member_.runtime().GetTime());
 }
 
 void MembershipAgent::RunPeriodicTasks() {
@@ -231,7 +231,8 @@ void MembershipAgent::ReportOtherCluster(const wire::PeerAddress& address) {
 std::string MembershipAgent::DescribeOtherCluster(const wire::PeerAddress& address) const {
   return fmt::format(
       "the node at {} belongs to another cluster than this node (id {:016x}); "
-      "stop the nodes of the wrong one and empty their data directories",
+      "stop the nodes of the wrong one, and keep their data directories if its data matters. To "
+      "join the other, start them with new directories",
       FormatAddress(address), context_.witness.cluster_id());
 }
 

@@ -37,7 +37,6 @@ class MembershipAgent {
   Member& member_;
   NodeContext& context_;
   MembershipStore store_;
-  std::optional<TimePoint> report_reply_time_;
   std::optional<wire::PeerAddress> newer_map_source_;  // The sender of a notice.
   bool is_updating_entry_ = false;
   TimePoint map_request_time_;  // Unless a report is answered before.

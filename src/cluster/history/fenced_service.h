@@ -45,6 +45,7 @@ class FencedService : public Service, private Runtime {
   }
   Address GetAddress() const override { return runtime_.GetAddress(); }
   TimePoint GetTime() const override { return runtime_.GetTime(); }
+  int64_t GetUnixTimeMs() const override { return runtime_.GetUnixTimeMs(); }
   uint64_t GetRandom() override { return runtime_.GetRandom(); }
   void SetPeerAddress(NodeId node, const wire::PeerAddress& address) override {
     runtime_.SetPeerAddress(node, address);

@@ -1,0 +1,39 @@
+"""Small configurations of the model of diverged histories."""
+
+import pytest
+from check_model import check_model
+
+FORKS = "NODE_COUNT=2 MAX_FORCED_RECOVERIES=0"
+FORCED_RECOVERIES = "NODE_COUNT=2 MAX_FORKS=0"
+
+
+def search_histories(configuration):
+    """The compilation of the verifier dominates the time."""
+    return check_model(configuration.split(), optimization_level=0, model_name="histories")
+
+
+@pytest.mark.parametrize(
+    "configuration", ["NODE_COUNT=2 MAX_HISTORY_ENTRIES=4", "NODE_COUNT=3 MAX_HISTORY_ENTRIES=3"]
+)
+def test_exhaustive_search_finds_no_violation(configuration):
+    result = search_histories(configuration)
+    assert result.violated_assertion is None, "\n".join(result.counterexample_steps)
+
+
+@pytest.mark.parametrize(
+    "configuration, rule, assertions",
+    [
+        (FORKS, "RANKS_BY_KNOWN_COMMITS", "one_history_continues original_history_continues"),
+        (FORKS, "RANKS_BY_START_TIME", "one_history_continues"),
+        (
+            FORCED_RECOVERIES,
+            "CHECKS_REPLACED_HISTORY",
+            "replaced_entries_precede_force replaced_history_has_no_leader",
+        ),
+        (FORCED_RECOVERIES, "ABANDONS_ONLY_KNOWN_ENTRIES", "replaced_entries_precede_force"),
+        (FORCED_RECOVERIES, "LEADER_REJECTS_REPLACEMENT", "replaced_history_has_no_leader"),
+    ],
+)
+def test_assertion_is_violated_without_rule(configuration, rule, assertions):
+    result = search_histories(f"{configuration} {rule}=0")
+    assert result.violated_assertion in assertions.split()
