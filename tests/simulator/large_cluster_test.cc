@@ -183,7 +183,8 @@ TEST_F(HubTest, ReadIndexRequestsOfOneCellAreShared) {
   size_t sent_count = 0;
   size_t received_count = 0;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-    if (envelope.message.log().has_bounds_request()) {
+    // The leader confirms each status with a request to itself.
+    if (envelope.message.log().has_bounds_request() && envelope.sender != envelope.destination) {
       ++(envelope.destination.service == ServiceKind::kLog ? received_count : sent_count);
     }
     return Verdict::kDeliver;

@@ -4,9 +4,15 @@
 
 #include "cluster/member/member.h"
 #include "io/logging.h"
+#include "log/members.h"
 
 namespace spantree {
 namespace {
+
+// The log is retained for a failed replica only while that delays no write. A bulk run needs three
+// times min_free_disk_bytes, and room for the checkpoints of its puts.
+constexpr uint64_t kFreeDiskFactor = 4;
+constexpr uint64_t kFreeBytesPerRetainedByte = 8;
 
 ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
   ApplyTotals totals;
@@ -25,11 +31,16 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconcil
       context_(context),
       reconciler_(reconciler),
       map_transfer_(context.map),
-      reports_(rpc.runtime()) {
+      reports_(rpc.runtime(), reconciler.outages()) {
   RunPeriodicTasks();
 }
 
 void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& message) {
+  if (message.has_outage_notice()) {
+    const wire::OutageNotice& notice = message.outage_notice();
+    if (notice.term() == log_.GetStatus().term) reconciler_.outages().HandleNotice(notice);
+    return;
+  }
   if (!RefreshLeadership()) return log_.RedirectToLeader(caller);
   if (message.has_report_batch()) {
     HandleReports(caller, *message.mutable_report_batch());
@@ -87,7 +98,35 @@ void Controller::RunPeriodicTasks() {
   if (!RefreshLeadership()) return;
   UpdatePutRefusal();
   TruncateLog();
-  reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this));
+  reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this),
+                        CanRetainLog());
+  PublishOutages();
+}
+
+void Controller::PublishOutages() {
+  OutageTable& table = reconciler_.outages();
+  OutageTable::Outages outages = reconciler_.ListLogOutages();
+  for (const auto& [address, state] : reports_.services()) {
+    if (reports_.AwaitsFirstReport(address) && table.GetDuration(address) == Duration(0)) continue;
+    if (!reports_.IsHealthy(state))
+      outages[address] = rpc_.runtime().GetTime() - state.healthy_time;
+  }
+  const std::optional<wire::Message> notice =
+      table.PublishOutages(reports_.stamp().term(), std::move(outages));
+  if (!notice) return;
+  for (const NodeId node : ListLogMembers(log_.GetMembers())) {
+    if (node != rpc_.runtime().GetAddress().node) rpc_.Send({node, ServiceKind::kLog}, *notice);
+  }
+}
+
+bool Controller::CanRetainLog() const {
+  const uint64_t required_bytes = context_.options.log.min_free_disk_bytes * kFreeDiskFactor +
+                                  log_.GetStatus().disk_bytes * kFreeBytesPerRetainedByte;
+  return rpc_.runtime().GetFileSystem().GetFreeBytes() > required_bytes &&
+         std::ranges::none_of(reports_.services(), [this](const auto& entry) {
+           return reports_.IsReachable(entry.second) && entry.second.report.has_storage_failure() &&
+                  IsLogMember(log_.GetMembers(), entry.first.node);
+         });
 }
 
 void Controller::UpdatePutRefusal() {
@@ -130,8 +169,9 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
   const wire::ReplicaReport* claim = reports_.FindClaim(address, slot);
   return {
       .is_failed =
+          !reports_.AwaitsFirstReport(address) &&
           rpc_.runtime().GetTime() - state.healthy_time > context_.options.replacement_timeout,
-      .is_healthy = reports_.IsReachable(state) && !state.report.has_storage_failure(),
+      .is_healthy = reports_.IsHealthy(state),
       .free_memory_bytes = state.report.free_memory_bytes(),
       .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
                      Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,

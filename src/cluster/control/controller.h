@@ -36,6 +36,8 @@ class Controller {
   ReplicaCondition GetCondition(Address address, Slot slot) const;
   void TruncateLog();
   void UpdatePutRefusal();
+  void PublishOutages();
+  bool CanRetainLog() const;
 
   void HandleReports(const Caller& caller, wire::ReportBatch& batch);
 

@@ -38,7 +38,8 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
 
 }  // namespace
 
-void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSource& get_condition) {
+void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSource& get_condition,
+                           bool can_retain_log) {
   const LogStatus status = log_.GetStatus();
   if (std::exchange(term_, status.term) != status.term) {
     log_contacts_.clear();
@@ -51,6 +52,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
   }
   unchanged_interval_count_ = std::min(unchanged_interval_count_ + 1, kIntervalsBetweenMoves);
   get_condition_ = get_condition;
+  can_retain_log_ = can_retain_log;
   ProbeLogNodes(placement, status);
 
   const wire::StoredEvidence witnessed = witnesses_.ComputeMajorityEvidence(placement);
@@ -108,7 +110,8 @@ void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus
     if (is_responding) entry->second.time = rpc_.runtime().GetTime();
   };
   for (const NodeId node : nodes) {
-    log_contacts_.try_emplace(node, LogContact{rpc_.runtime().GetTime()});
+    log_contacts_.try_emplace(node, LogContact{rpc_.runtime().GetTime() -
+                                               outages_.GetDuration({node, ServiceKind::kLog})});
     if (std::ranges::count(status.active_members, node) > 0) {
       record_contact(node, true);
       continue;
@@ -120,10 +123,19 @@ void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus
   }
 }
 
+OutageTable::Outages Reconciler::ListLogOutages() const {
+  OutageTable::Outages outages;
+  for (const auto& [node, contact] : log_contacts_) {
+    if (contact.is_responding == true) continue;
+    outages[{node, ServiceKind::kLog}] = rpc_.runtime().GetTime() - contact.time;
+  }
+  return outages;
+}
+
 std::vector<NodeId> Reconciler::ListRespondingLogNodes() const {
   std::vector<NodeId> nodes = log_.GetStatus().active_members;
   for (const auto& [node, contact] : log_contacts_) {
-    if (contact.is_responding) nodes.push_back(node);
+    if (contact.is_responding == true) nodes.push_back(node);
   }
   return nodes;
 }
@@ -133,14 +145,15 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
     if (node >= first_new_id) return NodeHealth::kHealthy;
     ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, 0);
     if (const auto entry = log_contacts_.find(node); entry != log_contacts_.end()) {
-      condition.is_healthy = entry->second.is_responding;
+      condition.is_healthy = entry->second.is_responding == true;
       condition.is_failed =
+          entry->second.is_responding.has_value() &&
           rpc_.runtime().GetTime() - entry->second.time > context_.options.replacement_timeout;
     }
     if (condition.is_healthy) return NodeHealth::kHealthy;
     return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
   };
-  return {get_health, get_condition_};
+  return {get_health, get_condition_, can_retain_log_};
 }
 
 void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/control/outage_table.h"
 #include "cluster/history/witness_table.h"
 #include "cluster/topology/cell_ranking.h"
 #include "cluster/topology/cluster_map.h"
@@ -22,7 +23,8 @@ class Reconciler {
 
   // Call it once per report interval on the serving leader. `placement` is the committed one, and
   // `get_condition` stays valid. All nodes that have asked to join enter in one revision.
-  void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition);
+  void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition,
+                 bool can_retain_log);
   bool HasRunInTerm() const { return log_.GetStatus().term == term_; }
   void HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request);
   // Returns the refusal of a change that the reports already rule out. Needs HasRunInTerm.
@@ -32,13 +34,15 @@ class Reconciler {
   void HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request,
                           const wire::HealthReply& probes);
   std::vector<NodeId> ListRespondingLogNodes() const;
+  OutageTable::Outages ListLogOutages() const;
+  OutageTable& outages() { return outages_; }
   WitnessTable& witnesses() { return witnesses_; }
   const CellRanking& cell_ranking() const { return cell_ranking_; }
 
  private:
   struct LogContact {
-    TimePoint time;  // Of the last reply, or of the first probe.
-    bool is_responding = false;
+    TimePoint time;                     // Of the last reply to any leader, or of the first probe.
+    std::optional<bool> is_responding;  // Absent until the first probe of this term is complete.
   };
 
   void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
@@ -55,11 +59,13 @@ class Reconciler {
   NodeContext& context_;
   uint64_t term_ = 0;  // Of the last Reconcile.
   ConditionSource get_condition_;
+  bool can_retain_log_ = false;
   std::map<NodeId, LogContact> log_contacts_;
   std::map<AddressKey, wire::JoinRequest> join_requests_;
   std::set<NodeId> silent_nodes_;  // In the probes for the last AdminRequest.
   CellRanking cell_ranking_;
   WitnessTable witnesses_;
+  OutageTable outages_;
   std::optional<uint64_t> last_witnessed_index_;  // At the last check for a blocked member change.
   TimePoint next_blocked_check_time_ = TimePoint::min();
   uint64_t last_revision_ = 0;

@@ -25,7 +25,11 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
   for (const wire::NodeInfo& node : placement->nodes()) {
     for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
       if (!IsServiceActive(*placement, {node.id(), kind})) continue;
-      services_.try_emplace({node.id(), kind}, ServiceState{.healthy_time = runtime_.GetTime()});
+      const TimePoint now = runtime_.GetTime();
+      services_.try_emplace(
+          {node.id(), kind},
+          ServiceState{.healthy_time = now - outages_.GetDuration({node.id(), kind}),
+                       .start_time = now});
     }
   }
 }
@@ -72,6 +76,10 @@ const wire::ReplicaReport* ReportTable::FindClaim(Address address, Slot slot) co
   return is_current ? FindReport(address, slot) : nullptr;
 }
 
+bool ReportTable::IsHealthy(const ServiceState& state) const {
+  return IsReachable(state) && !state.report.has_storage_failure();
+}
+
 bool ReportTable::IsServing(Address address, Slot slot) const {
   const wire::ReplicaReport* report = FindReport(address, slot);
   return report != nullptr && report->is_serving() && IsReachable(services_.at(address));
@@ -79,7 +87,7 @@ bool ReportTable::IsServing(Address address, Slot slot) const {
 
 bool ReportTable::AwaitsFirstReport(Address address) const {
   const ServiceState& state = services_.at(address);
-  return !state.report_time && runtime_.GetTime() - state.healthy_time < GetReportTimeout();
+  return !state.report_time && runtime_.GetTime() - state.start_time < GetReportTimeout();
 }
 
 }  // namespace spantree

@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "cluster/control/outage_table.h"
 #include "cluster/topology/cluster_map.h"
 #include "cluster/topology/placement.h"
 
@@ -18,12 +19,14 @@ class ReportTable {
   struct ServiceState {
     wire::ServiceReport report;
     std::optional<TimePoint> report_time;
-    std::optional<NodeId> hub;  // That relayed the report.
-    TimePoint healthy_time;  // Of the last report without a storage failure, or the entry's start.
+    std::optional<NodeId> hub;      // That relayed the report.
+    TimePoint healthy_time;         // Of the last report without a storage failure, to any leader.
+    TimePoint start_time;           // Of the entry.
     uint64_t min_batch_number = 0;  // Of the stamps that are not superseded.
   };
 
-  explicit ReportTable(const Runtime& runtime) : runtime_(runtime) {}
+  ReportTable(const Runtime& runtime, const OutageTable& outages)
+      : runtime_(runtime), outages_(outages) {}
 
   const std::map<Address, ServiceState>& services() const { return services_; }
   const wire::Placement& placement() const { return *placement_; }
@@ -43,6 +46,8 @@ class ReportTable {
   // The same, but also null if that report may predate this term or the placement: the service
   // may have restarted since, or the replica may have been dropped and assigned again.
   const wire::ReplicaReport* FindClaim(Address address, Slot slot) const;
+  // Reachable, and without a storage failure.
+  bool IsHealthy(const ServiceState& state) const;
   bool IsServing(Address address, Slot slot) const;
   // True if the service has not had time to report to this leader.
   bool AwaitsFirstReport(Address address) const;
@@ -51,6 +56,7 @@ class ReportTable {
   Duration GetReportTimeout() const;
 
   const Runtime& runtime_;
+  const OutageTable& outages_;
   wire::ReportStamp stamp_;
   std::shared_ptr<const wire::Placement> placement_;
   std::map<Address, ServiceState> services_;

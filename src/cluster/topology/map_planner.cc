@@ -52,6 +52,14 @@ bool IsReferenced(const wire::Placement& placement, NodeId node) {
          std::ranges::any_of(placement.slots(), contains_node);
 }
 
+// With only two running nodes, the loss of both disks destroys the log too.
+bool KeepsFailedSlotReplicas(const wire::Placement& placement, const ClusterHealth& health) {
+  const size_t running_count = std::ranges::count_if(placement.nodes(), [&](const auto& node) {
+    return GetRoles(node) != NodeRoles() && health.get_health(node.id()) != NodeHealth::kFailed;
+  });
+  return health.can_retain_log && running_count >= kReplicaCount;
+}
+
 }  // namespace
 
 void InitializePlacement(wire::Placement& placement) {
@@ -68,7 +76,7 @@ void InitializePlacement(wire::Placement& placement) {
   }
   const std::vector<NodeId> log_nodes = FindNodes(placement, &NodeRoles::log);
   *placement.mutable_log_members() = MakeFoundingMembers(log_nodes);
-  if (placement.settings().log_member_count() == 0 &&
+  if (placement.settings().log_member_count() == 0 && log_nodes.size() >= kReplicaCount &&
       std::ranges::all_of(placement.nodes(), &wire::NodeInfo::has_fixed_roles)) {
     placement.mutable_settings()->set_log_member_count(log_nodes.size());
   }
@@ -114,7 +122,7 @@ void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool s
     };
     nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removable), nodes.end());
   }
-  PlanReplicaSets(placement, health.get_condition);
+  PlanReplicaSets(placement, health.get_condition, KeepsFailedSlotReplicas(placement, health));
 }
 
 }  // namespace spantree

@@ -10,6 +10,7 @@ namespace spantree {
 struct ClusterHealth {
   HealthSource get_health;
   ConditionSource get_condition;
+  bool can_retain_log = false;  // The log's disks have ample free space.
 };
 
 // Completes the first map of a cluster, of which `nodes` and `settings` are set. Throws InputError

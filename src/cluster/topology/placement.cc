@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace spantree {
 namespace {
@@ -11,16 +12,31 @@ namespace {
 constexpr int kMinSlotReplicas = 2;
 constexpr int kMinForestReplicas = 1;
 
-// An import can multiply the forest within seconds, so free memory alone does not qualify a node.
-std::vector<NodeId> FindForestSubstitutes(const wire::Placement& placement) {
+// The nodes with `role` that are about as large as those with `home_role`. An import can multiply a
+// replica within seconds, so free memory alone does not qualify a node of another role.
+std::vector<NodeId> FindLargeNodes(const wire::Placement& placement, bool NodeRoles::* role,
+                                   bool NodeRoles::* home_role) {
   uint64_t home_bytes = UINT64_MAX;
   for (const wire::NodeInfo& node : placement.nodes()) {
-    if (GetRoles(node).forest) home_bytes = std::min(home_bytes, node.memory_bytes());
+    if (GetRoles(node).*home_role) home_bytes = std::min(home_bytes, node.memory_bytes());
   }
-  std::vector<NodeId> nodes = FindNodes(placement, &NodeRoles::shard);
+  std::vector<NodeId> nodes = FindNodes(placement, role);
   std::erase_if(nodes, [&](NodeId node) {
     return FindNode(placement, node)->memory_bytes() < home_bytes / 4 * 3;
   });
+  return nodes;
+}
+
+std::vector<NodeId> FindSlotSubstitutes(const wire::Placement& placement) {
+  std::vector<NodeId> nodes;
+  std::ranges::set_union(FindNodes(placement, &NodeRoles::shard),
+                         FindLargeNodes(placement, &NodeRoles::forest, &NodeRoles::shard),
+                         std::back_inserter(nodes));
+  return nodes;
+}
+
+std::vector<NodeId> FindForestSubstitutes(const wire::Placement& placement) {
+  std::vector<NodeId> nodes = FindLargeNodes(placement, &NodeRoles::shard, &NodeRoles::forest);
   // Neighbors share slots, which would slow all of their replicas, and the log takes the lowest
   // ids.
   std::ranges::sort(nodes, {}, [](NodeId node) { return std::pair(node % kReplicaCount, ~node); });
@@ -85,17 +101,23 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
     return FindReplica(current, node) ? !condition.is_failed : condition.can_add_replica;
   };
 
-  for (const auto* preferred : {&current.home_nodes(), &current.nodes()}) {
-    for (const NodeId node : *preferred) {
-      if (is_eligible(node)) next.add_nodes(node);
-    }
+  for (const NodeId node : current.home_nodes()) {
+    if (is_eligible(node)) next.add_nodes(node);
+  }
+  for (const NodeId node : current.nodes()) {
+    if (is_eligible(node) && !get_condition(node).is_last_resort) next.add_nodes(node);
   }
   while (next.nodes_size() < current.home_nodes_size()) {
     std::vector<NodeId> eligible;
     std::ranges::copy_if(candidates, std::back_inserter(eligible), is_eligible);
     if (eligible.empty()) break;
-    next.add_nodes(std::ranges::min(
-        eligible, {}, [&](NodeId node) { return get_condition(node).replica_count; }));
+    std::multiset<std::string_view> zones;
+    for (const NodeId node : next.nodes()) zones.insert(get_condition(node).zone);
+    next.add_nodes(std::ranges::min(eligible, {}, [&](NodeId node) {
+      const NodeCondition condition = get_condition(node);
+      return std::tuple(zones.count(condition.zone), condition.is_last_resort,
+                        !FindReplica(current, node), condition.replica_count);
+    }));
   }
 
   const bool is_complete =
@@ -128,31 +150,45 @@ bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
          });
 }
 
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition) {
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
+                     bool keeps_failed_slot_replicas) {
   std::vector<size_t> replica_counts(placement.next_node_id());
   for (const NodeId node : placement.forest().nodes()) ++replica_counts[node];
   for (const wire::ReplicaSet& replicas : placement.slots()) {
     for (const NodeId node : replicas.nodes()) ++replica_counts[node];
   }
-  const std::vector<NodeId> candidates = FindNodes(placement, &NodeRoles::shard);
+  const std::vector<NodeId> forest_substitutes = FindForestSubstitutes(placement);
+  const std::vector<NodeId> slot_substitutes = FindSlotSubstitutes(placement);
+  const int min_slot_replicas = keeps_failed_slot_replicas ? kReplicaCount : kMinSlotReplicas;
   // The memory of replicas that have been assigned, but are not in their node's report yet.
   std::vector<uint64_t> reserved_bytes(placement.next_node_id());
 
   const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
     const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
-    wire::ReplicaSet planned = PlanReplicaSet(
-        current, service == ServiceKind::kForest ? FindForestSubstitutes(placement) : candidates,
-        service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas, [&](NodeId node) {
-          const ReplicaCondition condition = get_condition({node, service}, slot);
-          const bool has_memory =
-              condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
-          // A substitute that has lost the shard role is replaced like a failed one.
-          const bool must_leave = std::ranges::count(current.home_nodes(), node) == 0 &&
-                                  !std::ranges::binary_search(candidates, node);
-          return NodeCondition{condition.is_failed || must_leave,
-                               condition.is_healthy && has_memory, condition.has_replica,
-                               replica_counts[node]};
-        });
+    const auto get_node_condition = [&](NodeId node) {
+      const wire::NodeInfo& info = *FindNode(placement, node);
+      const bool has_shard_role = GetRoles(info).shard;
+      // A forest node's shard service reports only once it has a slot.
+      const bool uses_forest_report =
+          !has_shard_role && service == ServiceKind::kShard && !FindReplica(current, node);
+      const ReplicaCondition condition =
+          get_condition({node, uses_forest_report ? ServiceKind::kForest : service}, slot);
+      const bool has_memory = condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
+      // A substitute that has lost its role is replaced like a failed one.
+      const bool must_leave = std::ranges::count(current.home_nodes(), node) == 0 &&
+                              !has_shard_role &&
+                              !(service == ServiceKind::kShard && GetRoles(info).forest);
+      return NodeCondition{condition.is_failed || must_leave,
+                           condition.is_healthy && has_memory,
+                           condition.has_replica,
+                           replica_counts[node],
+                           !has_shard_role,
+                           info.zone()};
+    };
+    wire::ReplicaSet planned =
+        service == ServiceKind::kForest
+            ? PlanReplicaSet(current, forest_substitutes, kMinForestReplicas, get_node_condition)
+            : PlanReplicaSet(current, slot_substitutes, min_slot_replicas, get_node_condition);
     for (const NodeId node : planned.nodes()) {
       if (FindReplica(current, node)) continue;
       ++replica_counts[node];

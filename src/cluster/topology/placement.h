@@ -42,11 +42,14 @@ struct NodeCondition {
   bool can_add_replica = false;  // Reachable now, with enough disk and memory.
   bool has_replica = false;      // Serves this replica, and has a usable checkpoint.
   size_t replica_count = 0;      // Over all replica sets.
+  bool is_last_resort = false;   // A substitute only while no other candidate is as suitable.
+  std::string_view zone;
 };
 
 // Returns the next members of a replica set: its home nodes where possible, otherwise the least
-// loaded of `candidates`. A member leaves only when at least `min_replica_count` others remain and
-// all of them have the replica, so no step loses a copy that is still needed.
+// loaded of `candidates` in the zone with the fewest members. A member leaves only when at least
+// `min_replica_count` others remain and all of them have the replica, so no step loses a copy that
+// is still needed.
 wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
                                 const std::function<NodeCondition(NodeId)>& get_condition);
@@ -70,7 +73,10 @@ uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, 
 bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition);
 
-// Applies PlanReplicaSet to the forest and to each slot.
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition);
+// Applies PlanReplicaSet to the forest and to each slot. Shard nodes substitute for any replica,
+// and forest nodes for those of slots. With `keeps_failed_slot_replicas`, one without a substitute
+// stays assigned, so that the log continues its checkpoint.
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
+                     bool keeps_failed_slot_replicas = false);
 
 }  // namespace spantree

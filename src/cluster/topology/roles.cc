@@ -1,8 +1,10 @@
 #include "cluster/topology/roles.h"
 
 #include <algorithm>
+#include <climits>
 #include <cmath>
 #include <map>
+#include <set>
 
 namespace spantree {
 namespace {
@@ -33,11 +35,26 @@ struct Candidate {
   bool IsFixed() const { return node->has_fixed_roles(); }
 };
 
+// True if five log members would have a majority in one zone, and three would not.
+bool NeedsOneLogMemberPerZone(const wire::Placement& placement) {
+  std::map<std::string_view, int> node_counts;
+  int spread_count = 0;
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (node.state() != wire::NodeInfo::ACTIVE || (node.has_fixed_roles() && !GetRoles(node).log)) {
+      continue;
+    }
+    spread_count += ++node_counts[node.zone()] <= 2 ? 1 : 0;
+  }
+  return node_counts.size() >= kReplicaCount && spread_count < 5;
+}
+
 size_t GetLogMemberCount(const wire::Placement& placement) {
   if (placement.settings().log_member_count() > 0) return placement.settings().log_member_count();
   const size_t node_count =
       std::ranges::count(placement.nodes(), wire::NodeInfo::ACTIVE, &wire::NodeInfo::state);
-  return node_count >= kMinNodesForFiveLogMembers ? 5 : kReplicaCount;
+  return node_count >= kMinNodesForFiveLogMembers && !NeedsOneLogMemberPerZone(placement)
+             ? 5
+             : kReplicaCount;
 }
 
 size_t GetForestCount(std::vector<Candidate> candidates, size_t cell_count) {
@@ -79,17 +96,30 @@ void SelectNodes(std::vector<Candidate>& candidates, bool NodeRoles::* role, siz
   }
 }
 
+// Among nodes with this much memory the zones decide. The forest may not fit into a smaller one.
+uint64_t GetMinForestNodeBytes(const std::vector<Candidate>& candidates) {
+  std::vector<uint64_t> sizes;
+  for (const Candidate& each : candidates) {
+    if (!each.IsFixed() || each.roles.forest) sizes.push_back(each.node->memory_bytes());
+  }
+  if (sizes.size() < kReplicaCount) return 0;
+  std::ranges::sort(sizes, std::greater());
+  return sizes[kReplicaCount - 1] / 4 * 3;
+}
+
 // A failed replica keeps the role, since a shard node substitutes for it until it returns.
 void SelectForests(std::vector<Candidate>& candidates, const wire::Placement& placement) {
   const size_t count = GetForestCount(candidates, placement.settings().cell_count());
+  const uint64_t min_bytes = GetMinForestNodeBytes(candidates);
   SelectNodes(candidates, &NodeRoles::forest, count, [&](const Candidate& each) {
     const bool is_usable =
         each.health == NodeHealth::kHealthy ||
         (each.previous_roles.forest &&
          (each.health == NodeHealth::kUnknown ||
           std::ranges::count(placement.forest().home_nodes(), each.node->id()) > 0));
-    return std::tuple(!is_usable, -each.size.first, -each.size.second, each.zone->selected_count,
-                      !each.previous_roles.forest, -each.zone->unused_count,
+    const int small_node_rank = each.node->memory_bytes() >= min_bytes ? INT_MIN : -each.size.first;
+    return std::tuple(!is_usable, small_node_rank, each.zone->selected_count, -each.size.first,
+                      -each.size.second, !each.previous_roles.forest, -each.zone->unused_count,
                       each.previous_roles.log, ~each.node->id());
   });
 }
@@ -98,12 +128,32 @@ void SelectLogNodes(std::vector<Candidate>& candidates, size_t count) {
   count += std::ranges::count_if(candidates, [](const Candidate& each) {
     return each.roles.log && each.health == NodeHealth::kFailed;
   });
-  SelectNodes(candidates, &NodeRoles::log, count, [](const Candidate& each) {
+  const bool is_shrinking = std::cmp_greater(
+      std::ranges::count_if(candidates,
+                            [](const Candidate& each) { return each.previous_roles.log; }),
+      count);
+  SelectNodes(candidates, &NodeRoles::log, count, [is_shrinking](const Candidate& each) {
     const bool is_member = each.previous_roles.log;
-    return std::tuple(!is_member && each.health != NodeHealth::kHealthy,
+    return std::tuple((!is_member || is_shrinking) && each.health != NodeHealth::kHealthy,
                       each.health == NodeHealth::kFailed, each.zone->selected_count,
                       each.roles.forest, !is_member, -each.zone->unused_count, each.node->id());
   });
+}
+
+// Otherwise a zone whose only nodes have other roles would hold no copy of the links.
+void SelectShardsOfFurtherZones(std::vector<Candidate>& candidates) {
+  std::set<const Zone*> zones;
+  std::vector<Candidate*> remaining;
+  for (Candidate& each : candidates) {
+    if (each.roles.shard) zones.insert(each.zone);
+    if (!each.IsFixed()) remaining.push_back(&each);
+  }
+  std::ranges::stable_sort(remaining, {}, [](const Candidate* each) {
+    return std::pair(each->roles.forest, !each->previous_roles.shard);
+  });
+  for (Candidate* each : remaining) {
+    if (zones.size() < kReplicaCount && zones.insert(each->zone).second) each->roles.shard = true;
+  }
 }
 
 void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
@@ -112,6 +162,7 @@ void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
     each.roles.shard = (!each.roles.forest || candidates.size() < kMinNodesForSeparateForest) &&
                        (!each.roles.log || candidates.size() < kMinNodesForSeparateLog);
   }
+  SelectShardsOfFurtherZones(candidates);
   // Log nodes keep their slots until there is another node per slot. Otherwise the sixteenth node
   // would move the links of twelve nodes to seven.
   const size_t available_count = std::ranges::count_if(candidates, [](const Candidate& each) {
@@ -149,7 +200,7 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health) {
 std::vector<NodeId> ChooseLogMembers(const wire::Placement& placement,
                                      const HealthSource& get_health) {
   std::vector<NodeId> members = FindNodes(placement, &NodeRoles::log);
-  while (members.size() > GetLogMemberCount(placement)) {
+  while (members.size() > std::max(kReplicaCount, GetLogMemberCount(placement))) {
     const auto failed = std::ranges::find(members, NodeHealth::kFailed, get_health);
     if (failed == members.end()) break;
     members.erase(failed);

@@ -1,0 +1,135 @@
+// Roles and substitutes must leave every replica set able to survive the loss of one zone.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "cluster/topology/map_planner.h"
+
+namespace spantree {
+namespace {
+
+using testing::ElementsAre;
+
+// One node per letter of `zones`.
+wire::Placement MakeFounders(std::string_view zones) {
+  wire::Placement placement;
+  for (const char zone : zones) {
+    wire::NodeInfo& node = *placement.add_nodes();
+    node.set_zone(std::string(1, zone));
+    node.set_memory_bytes(uint64_t{64} << 30);
+    node.mutable_address()->set_port(placement.nodes_size());
+  }
+  return placement;
+}
+
+// Every replica on a running node loads at once.
+void PlanUntilStable(wire::Placement& placement, const std::set<NodeId>& failed_nodes = {}) {
+  const ClusterHealth health{[&](NodeId node) {
+                               return failed_nodes.contains(node) ? NodeHealth::kFailed
+                                                                  : NodeHealth::kHealthy;
+                             },
+                             [&](Address address, Slot) -> ReplicaCondition {
+                               if (failed_nodes.contains(address.node)) return {.is_failed = true};
+                               return {.is_healthy = true, .has_replica = true};
+                             }};
+  for (int step = 0; step < 100; ++step) PlanNextMap(placement, health, /*starts_moves=*/true);
+}
+
+std::string ListZones(const wire::Placement& placement, const auto& nodes) {
+  std::string zones;
+  for (const NodeId node : nodes) zones += FindNode(placement, node)->zone();
+  std::ranges::sort(zones);
+  return zones;
+}
+
+void ExpectEachSetInAllZones(const wire::Placement& placement) {
+  EXPECT_THAT(ListZones(placement, placement.forest().nodes()), testing::MatchesRegex("a+b+c+"));
+  for (const wire::ReplicaSet& replicas : placement.slots()) {
+    EXPECT_EQ(ListZones(placement, replicas.nodes()), "abc");
+  }
+}
+
+TEST(ZonePlacementTest, GrowthInOneZoneLeavesACopyOfEverythingInTheOthers) {
+  wire::Placement placement = MakeFounders("abc");
+  InitializePlacement(placement);
+  for (wire::NodeInfo node = placement.nodes(0); placement.nodes_size() < 20;) {
+    node.mutable_address()->set_port(placement.nodes_size() + 1);
+    SetRoles(node, {});
+    AdmitNode(placement, node);
+    SCOPED_TRACE(placement.nodes_size());
+    PlanUntilStable(placement);
+    ExpectEachSetInAllZones(placement);
+    EXPECT_EQ(ListZones(placement, FindNodes(placement, &NodeRoles::log)), "abc");
+  }
+}
+
+TEST(ZonePlacementTest, LogHasFiveMembersIfNoZoneGetsAMajorityOrOneGetsItAnyway) {
+  for (const std::string_view zones : {"aaaabbc", "aaaabbb", "aaaaaaa", "aaaabcd"}) {
+    wire::Placement placement = MakeFounders(zones);
+    InitializePlacement(placement);
+    EXPECT_EQ(GetLogMembers(placement).size(), 5) << zones;
+  }
+}
+
+TEST(ZonePlacementTest, SlightlyLargerNodesOfOneZoneDoNotGetAllForestReplicas) {
+  wire::Placement placement = MakeFounders("abcabcabc");
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+    node.set_core_count(node.zone() == "c" ? 20 : 16);
+    node.set_memory_bytes(uint64_t{node.zone() == "c" ? 96U : 88U} << 30);
+  }
+  InitializePlacement(placement);
+  ExpectEachSetInAllZones(placement);
+}
+
+TEST(ZonePlacementTest, SubstitutesComeFromTheZoneOfTheFailedNode) {
+  wire::Placement initial = MakeFounders("aaaabbbbcccc");
+  InitializePlacement(initial);
+  for (NodeId in_b = 4; in_b < 8; ++in_b) {
+    for (NodeId in_c = 8; in_c < 12; ++in_c) {
+      SCOPED_TRACE(fmt::format("failed_nodes={},{}", in_b, in_c));
+      wire::Placement placement = initial;
+      PlanUntilStable(placement, {in_b, in_c});
+      ExpectEachSetInAllZones(placement);
+    }
+  }
+}
+
+TEST(LogMemberCountTest, ClusterOfOneFounderWithFixedRolesGrowsToThreeMembers) {
+  wire::Placement placement = MakeFounders("a");
+  const wire::NodeInfo automatic_node = placement.nodes(0);
+  SetRoles(*placement.mutable_nodes(0), {true, true, true});
+  placement.mutable_nodes(0)->set_has_fixed_roles(true);
+  InitializePlacement(placement);
+  for (wire::NodeInfo node = automatic_node; placement.nodes_size() < 5;) {
+    node.mutable_address()->set_port(placement.nodes_size() + 1);
+    AdmitNode(placement, node);
+  }
+  PlanUntilStable(placement);
+  EXPECT_EQ(FindNodes(placement, &NodeRoles::log).size(), 3);
+}
+
+TEST(LogMemberCountTest, FailedMemberOfThreeStaysWithoutASubstitute) {
+  wire::Placement placement = MakeFounders("aaa");
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+    SetRoles(node, {true, true, true});
+    node.set_has_fixed_roles(true);
+  }
+  placement.mutable_settings()->set_log_member_count(1);
+  InitializePlacement(placement);
+  const auto get_health = [](NodeId node) {
+    return node == 0 ? NodeHealth::kFailed : NodeHealth::kHealthy;
+  };
+  EXPECT_THAT(ChooseLogMembers(placement, get_health), ElementsAre(0, 1, 2));
+}
+
+TEST(LogMemberCountTest, ShrinkingLogKeepsItsRunningMembers) {
+  wire::Placement placement = MakeFounders("aaaaaaa");
+  InitializePlacement(placement);
+  placement.mutable_nodes(5)->set_state(wire::NodeInfo::DRAINING);
+  AssignRoles(placement,
+              [](NodeId node) { return node < 2 ? NodeHealth::kUnknown : NodeHealth::kHealthy; });
+  EXPECT_THAT(FindNodes(placement, &NodeRoles::log), ElementsAre(2, 3, 4));
+}
+
+}  // namespace
+}  // namespace spantree

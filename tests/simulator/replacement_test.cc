@@ -1,0 +1,108 @@
+// The replacement of failed replicas, and the copies that a truncation of the log leaves.
+#include <gtest/gtest.h>
+
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""s;
+
+// Nodes 0 to 2 are the log, node 3 is the forest, and nodes 4 to 6 are the only shard nodes.
+class ThirdCopyTest : public testing::Test {
+ protected:
+  static ClusterConfig MakeConfig() {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 3));
+    config.options.replacement_timeout = 3s;
+    return config;
+  }
+
+  // Returns the version of the updates that node 6 has missed.
+  Version FailThirdShard() {
+    scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+    scenario.GetMachine(6).Crash();
+    const Version version = scenario.CommitRandomRequests(10);
+    scenario.world().RunFor(15s);
+    return version;
+  }
+
+  void CheckLossOfTheOtherShards() {
+    for (const NodeId node : {4, 5}) scenario.RestartWithEmptyDisk(node);
+    scenario.GetMachine(6).Start();
+    scenario.WaitUntilSettled();
+    scenario.CheckAllLinks();
+  }
+
+  Scenario scenario{MakeConfig()};
+};
+
+TEST_F(ThirdCopyTest, ForestNodeSubstitutesForTheShardNodeUntilItReturns) {
+  scenario.WaitUntilTruncated(FailThirdShard());
+  EXPECT_TRUE(scenario.monitor().status().is_healthy);
+  CheckLossOfTheOtherShards();
+  EXPECT_EQ(scenario.WaitUntilSettled().entries(3).slot_count(), 0);
+}
+
+TEST_F(ThirdCopyTest, NewShardNodeRelievesTheForestNode) {
+  scenario.WaitUntilTruncated(FailThirdShard());
+  const NodeId node = scenario.AddNode(NodeRoles{.shard = true});
+  scenario.world().RunFor(10s);
+  for (const wire::ReplicaSet& replicas : scenario.cluster().GetPlacement().slots()) {
+    EXPECT_EQ(std::set(replicas.nodes().begin(), replicas.nodes().end()), (std::set{4U, 5U, node}));
+  }
+  scenario.CheckAllLinks();
+}
+
+TEST_F(ThirdCopyTest, LogIsRetainedWithoutASubstitute) {
+  scenario.GetMachine(3).SetMemoryUtilization(0.9);
+  const Version version = FailThirdShard();
+  EXPECT_LT(scenario.monitor().status().bounds.truncated_version, version);
+  CheckLossOfTheOtherShards();
+}
+
+TEST_F(ThirdCopyTest, RetainedLogIsTruncatedBeforeItFillsTheDisks) {
+  scenario.GetMachine(3).SetMemoryUtilization(0.9);
+  for (const NodeId node : {0, 1, 2}) {
+    scenario.GetMachine(node).disk().options().capacity_bytes = 1 << 20;
+  }
+  const Version version = FailThirdShard();
+  ASSERT_LT(scenario.monitor().status().bounds.truncated_version, version);
+  for (int count = 0; scenario.monitor().status().bounds.truncated_version < version; ++count) {
+    ASSERT_LT(count, 10'000);
+    ASSERT_TRUE(scenario.WriteOnce(0, scenario.generator().DrawUpdates()));
+  }
+  scenario.CheckAllLinks();
+}
+
+TEST(ReplacementTest, TimeoutContinuesAcrossLeaders) {
+  ClusterConfig config = MakeScenarioConfig(ChooseRoles(9));
+  config.has_fixed_roles = false;
+  config.options.replacement_timeout = 20s;
+  Scenario scenario(config);
+  const NodeId dead_node = (scenario.monitor().status().leader + 1) % 5;
+  scenario.GetMachine(dead_node).Crash();
+  const Version version = scenario.CommitRandomRequests(5);
+  const auto has_replica = [&] {
+    const wire::Placement& placement = scenario.cluster().GetPlacement();
+    return std::pair(std::ranges::count(GetLogMembers(placement), dead_node) > 0,
+                     std::ranges::any_of(placement.slots(), [&](const auto& replicas) {
+                       return std::ranges::count(replicas.nodes(), dead_node) > 0;
+                     }));
+  };
+  for (int term_count = 1; term_count <= 6; ++term_count) {
+    scenario.world().RunFor(4s);
+    if (term_count <= 3) {
+      EXPECT_EQ(has_replica(), std::pair(true, true)) << "term_count=" << term_count;
+    }
+    Machine& leader = scenario.GetMachine(scenario.monitor().status().leader);
+    leader.Pause();
+    scenario.world().RunFor(1s);
+    leader.Resume();
+  }
+  EXPECT_EQ(has_replica(), std::pair(false, false));
+  scenario.WaitUntilTruncated(version);
+  scenario.CheckAllLinks();
+}
+
+}  // namespace
+}  // namespace spantree::sim
