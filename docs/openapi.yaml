@@ -67,14 +67,14 @@ paths:
         - {name: bulk, in: query, schema: {enum: ["true", last, "false"]}}
         - {name: job_checksum, in: query, description: Stored in the session's job, schema: {$ref: "#/components/schemas/Id"}}
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
-        - {name: columns, in: query, schema: {type: string}}
-        - {name: decimal_separator, in: query, schema: {enum: [point, comma]}}
-        - {name: header, in: query, schema: {type: boolean, default: true}}
-        - {name: delimiter, in: query, schema: {type: string}}
-        - {name: encoding, in: query, schema: {type: string}}
-        - {name: cost, in: query, schema: {type: string}}
-        - {name: round_costs, in: query, schema: {type: boolean}}
-        - {name: ignore_extra_columns, in: query, schema: {type: boolean}}
+        - {name: columns, in: query, description: Only for a CSV body, schema: {type: string}}
+        - {name: decimal_separator, in: query, description: Only for a CSV body, schema: {enum: [point, comma]}}
+        - {name: header, in: query, description: Only for a CSV body, schema: {type: boolean, default: true}}
+        - {name: delimiter, in: query, description: Only for a CSV body, schema: {type: string}}
+        - {name: encoding, in: query, description: Only for a CSV body, schema: {type: string}}
+        - {name: cost, in: query, description: Only for a CSV body, schema: {type: string}}
+        - {name: round_costs, in: query, description: Only for a CSV body, schema: {type: boolean}}
+        - {name: ignore_extra_columns, in: query, description: Only for a CSV body, schema: {type: boolean}}
         - {name: literal_names, in: query, schema: {type: boolean}}
       requestBody:
         required: true
@@ -100,6 +100,7 @@ paths:
                 - {op: delete, link_id: 99}
           text/csv:
             schema: {type: string, description: graph.csv or updates.csv with its header}
+            example: "link_id,site_a,site_b,cost\n3,10,12,9\n"
           application/vnd.spantree.updates:
             schema: {type: string, format: binary, description: The binary encoding in api.md}
       responses:
@@ -678,8 +679,8 @@ components:
     Names:
       name: names
       in: query
-      description: Sites in the body of an update, and in a response, may be names
-      schema: {type: boolean, default: false}
+      description: Sites in the body of an update, and in a response, may be names. An explicit false drops a site's leading zeros in a CSV body
+      schema: {type: boolean}
     LinkId:
       name: link_id
       in: path
@@ -765,7 +766,7 @@ components:
       oneOf:
         - $ref: "#/components/schemas/Id"
         - $ref: "#/components/schemas/Count"
-    Site: {type: string, minLength: 1, maxLength: 255, description: An id or a name}
+    Site: {type: string, minLength: 1, maxLength: 255, description: "An id, or a name of up to 255 bytes of UTF-8"}
     SiteInput:
       anyOf:
         - $ref: "#/components/schemas/Site"
@@ -785,16 +786,16 @@ components:
         - type: "null"
     Update:
       type: object
-      description: put takes all fields, reprice link_id and cost, delete only link_id
+      description: put takes all fields, reprice link_id and cost, delete only link_id. The others are absent, null or empty
       required: [op, link_id]
       additionalProperties: false
       properties:
         op: {enum: [put, delete, reprice]}
         link_id: {$ref: "#/components/schemas/IdInput"}
-        site_a: {$ref: "#/components/schemas/SiteInput"}
-        site_b: {$ref: "#/components/schemas/SiteInput"}
+        site_a: {anyOf: [{$ref: "#/components/schemas/SiteInput"}, {enum: [null, ""]}]}
+        site_b: {anyOf: [{$ref: "#/components/schemas/SiteInput"}, {enum: [null, ""]}]}
         cost:
-          type: [string, number]
+          type: [string, number, "null"]
           description: Up to 17 significant digits; zero, or a magnitude of 1e-20 to 1e20
     Query:
       type: object

@@ -247,8 +247,9 @@ class FileImport {
   ClientCommand& command_;
   ImportOptions options_;
   SiteNameClient site_name_client_{command_.options()};
-  SiteNameCollector site_names_{options_.has_literal_names,
-                                [this](std::string_view name) { return IsStoredName(name); }};
+  SiteNameCollector site_names_{
+      options_.has_literal_names, [this](std::string_view name) { return IsStoredName(name); },
+      [this]() -> const SiteNameTable& { return site_name_client_.FetchAllNamesOnce(); }};
   std::optional<RowSummary> file_rows_;  // Absent for a pipe.
   std::optional<DistinctLinkIds> pipe_link_ids_;
   std::optional<ImportSession> session_;

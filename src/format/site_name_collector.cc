@@ -61,6 +61,7 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
   const std::string folded_name = FoldLookAlikes(name);
   std::string defect = FindSuspectSpelling(name, folded_name);
   if (defect.empty() || !IsNewName(name)) defect = FindConflict(name, folded_name);
+  if (defect.empty() && list_stored_names_) defect = FindStoredVariant(name, folded_name);
   if (!defect.empty()) {
     throw InputError(fmt::format(
         "{} {} {}, or pass --literal-names (HTTP: literal_names=true) to store this name",
@@ -83,6 +84,22 @@ std::string SiteNameCollector::FindConflict(std::string_view name,
                                 ? IsNewName(other_name) || is_new
                                 : IsStoredName(other_name) && is_new;
   return has_conflict ? DescribeConflict(name, other_name) : "";
+}
+
+std::string SiteNameCollector::FindStoredVariant(std::string_view name,
+                                                 std::string_view folded_name) {
+  if (!IsNewName(name)) return {};
+  const SiteNameTable& stored_names = list_stored_names_();
+  if (!stored_ids_by_folded_name_) {
+    stored_ids_by_folded_name_.emplace();
+    for (const std::string_view stored_name : SplitSiteNames(stored_names.lines())) {
+      if (const std::string folded = FoldLookAlikes(stored_name); folded != stored_name)
+        stored_ids_by_folded_name_->emplace(ComputeChecksum(folded), HashSiteName(stored_name));
+    }
+  }
+  const auto position = stored_ids_by_folded_name_->find(ComputeChecksum(folded_name));
+  if (position == stored_ids_by_folded_name_->end()) return {};
+  return DescribeConflict(name, stored_names.FindName(position->second));
 }
 
 }  // namespace spantree

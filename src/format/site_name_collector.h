@@ -20,11 +20,16 @@ class SiteNameCollector {
   // Returns whether the cluster has stored a name. nullopt skips the check that depends on it, so
   // the caller must repeat the pass with the answer, as with a SiteResolver.
   using StoredNameLookup = std::function<std::optional<bool>(std::string_view)>;
+  // Returns all stored names. Only with it is a stored typographic variant of a new name found.
+  using StoredNameListing = std::function<const SiteNameTable&()>;
 
   explicit SiteNameCollector(
       bool has_literal_names = false,
-      StoredNameLookup lookup = [](std::string_view) { return false; })
-      : has_literal_names_(has_literal_names), lookup_(std::move(lookup)) {}
+      StoredNameLookup lookup = [](std::string_view) { return false; },
+      StoredNameListing list_stored_names = {})
+      : has_literal_names_(has_literal_names),
+        lookup_(std::move(lookup)),
+        list_stored_names_(std::move(list_stored_names)) {}
 
   // Throws an InputError that names `field_name` for a name that is invalid or not accepted.
   SiteId AddName(std::string_view field_name, std::string_view name);
@@ -39,13 +44,17 @@ class SiteNameCollector {
   bool IsNewName(std::string_view name) const { return !lookup_(name).value_or(true); }
   // Returns the cause and the remedy, or an empty text.
   std::string FindConflict(std::string_view name, std::string_view folded_name) const;
+  std::string FindStoredVariant(std::string_view name, std::string_view folded_name);
 
   bool has_literal_names_;
   StoredNameLookup lookup_;
+  StoredNameListing list_stored_names_;
   SiteNameTable table_;
   // The names in `table_` that FoldLookAlikes changes, by a checksum of the result, which can be
   // eleven times as long.
   boost::unordered_flat_map<uint64_t, SiteId> ids_by_folded_name_;
+  // The same for the stored names, once they are needed.
+  std::optional<boost::unordered_flat_map<uint64_t, SiteId>> stored_ids_by_folded_name_;
 };
 
 }  // namespace spantree

@@ -82,3 +82,14 @@ def test_appended_names_are_limited_in_bytes(start_cluster):
         body = update + b"a\n" * (byte_count // 2)
         response = send_request(cluster.endpoints[0], f"/v1/updates?name_bytes={byte_count}", body)
         assert response.status == expected_status
+
+
+def test_import_refuses_the_plain_spelling_of_a_stored_variant(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph.csv"
+    path.write_text("id,from,to,cost\n1,Core,St John\u2019s,1\n")
+    for _ in range(2):
+        assert cluster.run_json_command("import", path)["site_count"] == 2
+    path.write_text("id,from,to,cost\n2,Core,St John's,1\n")
+    assert "has U+0027 where that has U+2019" in cluster.run_client_command("import", path).stderr
+    assert cluster.run_json_command("import", path, "--literal-names")["site_count"] == 3

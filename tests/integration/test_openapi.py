@@ -156,6 +156,10 @@ def test_examples_succeed_with_responses_that_match_the_schemas(cluster):
             name = parameter["name"]
             if name == "from_version":
                 arguments[name] = 0  # Otherwise a watch waits for the next update.
+            elif parameter.get("description") == "Only for a CSV body":
+                csv_body = operation["requestBody"]["content"]["text/csv"]["example"]
+                for value in list_values(parameter):
+                    assert call_route(cluster, route, {name: value}, csv_body)[0] == 200, name
             elif not parameter.get("required"):
                 variants += [{name: value} for value in list_values(parameter)]
             elif name == "request_id":
