@@ -6,7 +6,7 @@
 
 **Cause.** Only a write renewed a session, and an import with a job cannot replace its session.
 
-**Fix.** `POST /v1/sessions/renew`, which a thread of the import sends four times per timeout. Reopening the job after an expiry
+**Fix.** `POST /v1/sessions/renew`, which a thread of the import, or of a restore, sends four times per timeout. Reopening the job after an expiry
 was rejected: a link id guard ends with its session, so a long check would have to start again, and never finish.
 
 **Test.** `test_session_outlasts_a_pipe_that_is_slower_than_its_timeout`, `CatalogTest.RenewedSessionOutlastsItsTimeout`.

@@ -3,6 +3,7 @@
 #include "backup/backup.h"
 #include "backup/backup_client.h"
 #include "client/bulk_writer.h"
+#include "client/session_renewer.h"
 
 namespace spantree {
 namespace {
@@ -76,6 +77,7 @@ boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& ba
   }
   BackupClient client(options);
   const wire::Restore restore = StartRestore(client, backup, base_version);
+  const SessionRenewer renewer(options, SessionId(restore.session()));
   if (requested_base_version && Version(restore.base_version()) < base_version) {
     throw std::runtime_error(
         fmt::format("this cluster's restore began with base_version={}, which is below "

@@ -1,29 +1,30 @@
-// The one session of an import that has a job or a link id guard, both of which end with it.
-// A thread renews it, so that it outlasts a slow input and the checks before the first write.
+// The one session of an import that has a job or a link id guard, both of which end with it. It is
+// renewed, so that it outlasts a slow input and the checks before the first write.
 #pragma once
 
-#include <boost/asio/steady_timer.hpp>
-#include <thread>
-
 #include "cli/client_command.h"
+#include "client/session_renewer.h"
+#include "format/fields.h"
 
 namespace spantree {
 
 class ImportSession {
  public:
   // Creates the session, which the client of `command` then uses for all writes.
-  explicit ImportSession(ClientCommand& command);
-  ~ImportSession() { renewal_command_.io_context().stop(); }
+  explicit ImportSession(ClientCommand& command)
+      : renewer_(command.options(), CreateSession(command)) {
+    command.client().UseOnlySession(id());
+  }
 
-  SessionId id() const { return id_; }
+  SessionId id() const { return renewer_.session(); }
 
  private:
-  void RenewSession();
+  static SessionId CreateSession(ClientCommand& command) {
+    const boost::json::value response = command.SendRequest("POST", "/v1/sessions");
+    return SessionId(ParseUnsigned("session", response.at("session").as_string()));
+  }
 
-  SessionId id_;
-  ClientCommand renewal_command_;
-  boost::asio::steady_timer renewal_timer_{renewal_command_.io_context()};
-  std::jthread renewal_thread_;
+  SessionRenewer renewer_;
 };
 
 }  // namespace spantree
