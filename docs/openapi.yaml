@@ -64,7 +64,7 @@ paths:
         - $ref: "#/components/parameters/Names"
         - {name: session, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: sequence, in: query, schema: {type: integer, format: int64, minimum: 1}}
-        - {name: bulk, in: query, schema: {enum: ["true", last, "false"]}}
+        - {name: bulk, in: query, schema: {enum: ["false", "true", last, stage, stage_last]}}
         - {name: job_checksum, in: query, description: Stored in the session's job, schema: {$ref: "#/components/schemas/Id"}}
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
         - {name: columns, in: query, description: Only for a CSV body, schema: {type: string}}
@@ -105,7 +105,7 @@ paths:
             schema: {type: string, format: binary, description: The binary encoding in api.md}
       responses:
         "200":
-          description: The updates are durable on a majority and, outside a bulk run, their epoch is committed
+          description: The updates are durable on a majority, and their epoch is committed
           content:
             application/json:
               schema:
@@ -114,6 +114,16 @@ paths:
                 properties:
                   first_version: {$ref: "#/components/schemas/Count"}
                   version: {$ref: "#/components/schemas/Count"}
+        "202":
+          description: With bulk=stage or stage_last, the updates are durable but need not be visible
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [first_staged_version, staged_version]
+                properties:
+                  first_staged_version: {$ref: "#/components/schemas/Count"}
+                  staged_version: {$ref: "#/components/schemas/Count"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tree:
     get:

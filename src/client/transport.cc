@@ -194,7 +194,7 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
   }
   pool.monitor->RecordResponse(response->latency);
   pool.health = response->status >= 500 ? Health::kUnavailable : Health::kHealthy;
-  if (response->status != 200)
+  if (response->status != 200 && response->status != 202)
     co_return ConvertToError(*response, pool.endpoint, request.body.size());
   co_return response;
 }

@@ -15,7 +15,7 @@ constexpr size_t kNominalBytesPerUpdate = 50;
 std::string FormatParameters(const WriteOptions& options) {
   std::string text;
   if (options.bulk_role != BulkRole::kNone) {
-    text = options.bulk_role == BulkRole::kEnd ? "&bulk=last" : "&bulk=true";
+    text = options.bulk_role == BulkRole::kEnd ? "&bulk=stage_last" : "&bulk=stage";
   }
   if (!options.site_names.empty()) text += fmt::format("&name_bytes={}", options.site_names.size());
   if (options.job_checksum) text += fmt::format("&job_checksum={}", *options.job_checksum);

@@ -117,8 +117,17 @@ std::string FormatVersionRange(VersionRange range) {
   return fmt::format("{{\"first_version\":{},\"version\":{}}}\n", range.first, range.last);
 }
 
+std::string FormatStagedVersionRange(VersionRange range) {
+  return fmt::format("{{\"first_staged_version\":{},\"staged_version\":{}}}\n", range.first,
+                     range.last);
+}
+
 VersionRange ParseVersionRange(std::string_view json) {
   const json::value document = ParseDocument(json);
+  if (document.is_object() && document.get_object().contains("staged_version")) {
+    return {Version(GetNumber(document, "first_staged_version")),
+            Version(GetNumber(document, "staged_version"))};
+  }
   return {Version(GetNumber(document, "first_version")), Version(GetNumber(document, "version"))};
 }
 

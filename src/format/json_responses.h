@@ -19,6 +19,8 @@ std::string FormatSession(SessionId session);
 SessionId ParseSession(std::string_view json);
 
 std::string FormatVersionRange(VersionRange range);
+std::string FormatStagedVersionRange(VersionRange range);
+// Reads the result of either function.
 VersionRange ParseVersionRange(std::string_view json);
 
 // The response to a GET query; `results` has one element.

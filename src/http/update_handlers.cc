@@ -68,13 +68,14 @@ UpdatesRequest ParseTextBody(const Request& request, std::string_view body,
   return {.updates = ReadValidatedCsv(body, options, kMaxUpdatesPerRequest + 1)};
 }
 
+// Clients that send `true` or `last` accept only status 200, which promises visibility.
 BulkRole ParseBulkParameter(const RequestTarget& target) {
   const std::string_view value = target.FindParameter("bulk").value_or("false");
-  if (value == "false") return BulkRole::kNone;
-  if (value == "true") return BulkRole::kContinuation;
-  if (value == "last") return BulkRole::kEnd;
+  if (value == "false" || value == "true" || value == "last") return BulkRole::kNone;
+  if (value == "stage") return BulkRole::kContinuation;
+  if (value == "stage_last") return BulkRole::kEnd;
   throw InputError(
-      fmt::format("bulk {} is invalid; expected true, last or false", QuoteValue(value)));
+      fmt::format("bulk {} is invalid; expected stage, stage_last or false", QuoteValue(value)));
 }
 
 // The last name_bytes of the body have one name per line. They are literal, because the updates
@@ -169,10 +170,12 @@ HandlerResult HandleUpdates(Connection& connection, Request& request) {
   // An acknowledgement may take seconds.
   std::string().swap(request.body);
 
+  const bool is_staged = write->bulk_role != BulkRole::kNone;
   const auto range = co_await connection.CallApi<VersionRange>(&Api::Write, std::move(*write));
   if (!range) co_return MakeWriteErrorResponse(range.error());
   connection.context().counters.acknowledged_update_count += range->last - range->first + 1;
-  co_return Response{FormatVersionRange(*range)};
+  co_return is_staged ? Response{FormatStagedVersionRange(*range), 202}
+                      : Response{FormatVersionRange(*range)};
 }
 
 }  // namespace spantree

@@ -196,7 +196,7 @@ def test_only_a_bulk_write_may_stay_invisible_until_the_idle_timeout(
     is_bulk, read_time, version, expected_violations
 ):
     write = make_write(1, 1, FIRST_ROWS, 1)
-    write.request.update({"bulk": "true"} if is_bulk else {})
+    write.request.update({"bulk": "stage"} if is_bulk else {})
     request = {"queries": [["in_tree", 9]], "min_version": None, "timeout_s": 12}
     read = make_operation("read", read_time, request, {"version": version, "in_tree": False})
     report = check_operations({"write": write, "read": read})
@@ -205,7 +205,7 @@ def test_only_a_bulk_write_may_stay_invisible_until_the_idle_timeout(
 
 def test_bulk_request_with_a_delete_must_be_visible():
     write = make_write(1, 1, [FIRST_ROWS[0], "delete,2,,,"], 1)
-    write.request["bulk"] = "true"
+    write.request["bulk"] = "stage"
     request = {"queries": [["in_tree", 9]], "min_version": None, "timeout_s": 12}
     read = make_operation("read", 5, request, {"version": 0, "in_tree": False})
     report = check_operations({"write": write, "read": read})

@@ -76,7 +76,7 @@ def test_idle_session_expires_while_log_time_advances(retry_time, interval_s, co
     assert check_during_fault([*writes, retry]).violation_counts["session_expiry"] == count
 
 
-@pytest.mark.parametrize("mode, count", [("true", 0), ("last", 1)])
+@pytest.mark.parametrize("mode, count", [("stage", 0), ("stage_last", 1)])
 def test_last_bulk_request_has_no_idle_timeout(mode, count):
     (write,) = make_puts([1])
     write.request["bulk"] = mode

@@ -87,6 +87,14 @@ class ApiClient:
         self._sequence += 1
         return self.repeat_last_write(updates)
 
+    def stage_updates(self, updates: Sequence[dict[str, str]]) -> Any:
+        """Returns the last version, which need not be visible."""
+        response = self.send_with_retries(
+            "/v1/updates?bulk=stage", json.dumps({"updates": updates})
+        )
+        assert response.status == 202, response.text
+        return response.parse_json()["staged_version"]
+
     def repeat_last_write(self, updates: Sequence[dict[str, str]]) -> Any:
         request = {"session": self._session, "sequence": self._sequence, "updates": updates}
         return self.fetch_json("/v1/updates", request)

@@ -59,7 +59,7 @@ def write_log_entries(cluster: ArchivedCluster) -> None:
     cluster.stop()
     cluster.restart_node(0)
     updates = [{"op": "put", **link, "cost": "999"} for link in cluster.generator.generate_links(9)]
-    cluster.client.fetch_json("/v1/updates?bulk=true", {"updates": updates})
+    cluster.client.stage_updates(updates)
     cluster.model.apply_updates(updates)
     wait_until(lambda: "applied the bulk run" in cluster.read_logs(), "the bulk run is applied")
     cluster.write_random_updates(130)

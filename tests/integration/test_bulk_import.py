@@ -238,3 +238,17 @@ def test_ordinary_writes_are_visible_during_an_import(start_cluster):
     cluster.model.apply_updates(links[applied_count:])
     verify_tree_layers(cluster)
     assert has_applied_bulk_run(cluster)
+
+
+def test_status_200_acknowledges_a_bulk_request_and_202_does_not(start_cluster):
+    cluster = start_cluster(1, "--bulk-idle-timeout", "1000")
+    body = {"updates": [{"op": "put", "link_id": 1, "site_a": 1, "site_b": 2, "cost": 3}]}
+    response = cluster.client.send_with_retries("/v1/updates?bulk=stage", json.dumps(body))
+    assert response.status == 202
+    assert response.parse_json() == {"first_staged_version": 1, "staged_version": 1}
+    assert cluster.client.fetch_json("/v1/tree")["version"] == 0
+
+    cluster = start_cluster(1, "--bulk-idle-timeout", "1000")
+    for mode in ("true", "true", "last"):
+        version = cluster.client.fetch_json(f"/v1/updates?bulk={mode}", body)["version"]
+        assert cluster.client.fetch_json("/v1/tree")["version"] == version

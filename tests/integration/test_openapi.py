@@ -171,4 +171,5 @@ def test_examples_succeed_with_responses_that_match_the_schemas(cluster):
                 arguments[name] = list_values(parameter)[0]
         for variant in variants:
             status, answer = call_route(cluster, route, arguments | variant, body)
-            assert status == 200, (route, variant, answer)
+            is_staged = variant.get("bulk") in ("stage", "stage_last")
+            assert status == (202 if is_staged else 200), (route, variant, answer)

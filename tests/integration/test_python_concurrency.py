@@ -126,7 +126,7 @@ writer.submit_update(spantree.Delete(1))
 def test_linearizable_read_stays_at_a_floor_inside_a_bulk_run(start_cluster):
     cluster = start_cluster(1)
     updates = [{"op": "put", "link_id": 1, "site_a": 1, "site_b": 2, "cost": 3}]
-    version = cluster.client.fetch_json("/v1/updates?bulk=true", {"updates": updates})["version"]
+    version = cluster.client.stage_updates(updates)
     client = spantree.Client(cluster.endpoints, linearizable=True, min_version=version)
     with ThreadPoolExecutor() as executor:
         answers = executor.map(lambda read: read(), [client.get_total, client.export_tree])

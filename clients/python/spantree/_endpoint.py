@@ -91,7 +91,7 @@ class Endpoint:
     def open_response(
         self, method: str, target: str, body: bytes | None, handle_wait: WaitHandler
     ) -> Iterator[http.client.HTTPResponse]:
-        """Makes one attempt. Raises SpantreeError for any status but 200."""
+        """Makes one attempt. Raises SpantreeError for any status but 200 and 202."""
         authorization = self._credentials.headers if self._receives_token else {}
         connection = self._take_connection(handle_wait)
         socket, is_reusable = connection.sock, False
@@ -102,7 +102,7 @@ class Endpoint:
                 # http.client accepts the end of file as the end of the header.
                 if socket.is_at_end_of_file:
                     raise http.client.RemoteDisconnected("the response ends inside its header")
-                if response.status != 200:
+                if response.status not in (200, 202):
                     error = _read_error(response)
                     if response.status == 401 and self._receives_token:
                         if self._credentials.reload_token(authorization):

@@ -87,6 +87,8 @@ def _report_as_not_applied() -> Iterator[None]:
 
 def _parse_versions(headers: Any, body: bytes) -> range:
     response = json.loads(body)
+    if "staged_version" in response:
+        return range(response["first_staged_version"], response["staged_version"] + 1)
     return range(response["first_version"], response["version"] + 1)
 
 

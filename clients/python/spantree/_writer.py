@@ -112,7 +112,7 @@ class Writer:
                 self._validate_site_names(site_texts)
             while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
                 is_last = stored_count + len(rows) == len(all_rows)
-                bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
+                bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
                 body, parameters = self._encode_body(rows)
                 versions = send_write(f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s))
                 result.version_ranges.append(versions)

@@ -1,4 +1,4 @@
-"""A client that imports small graphs with `bulk=true` while the other writers pause."""
+"""A client that imports small graphs with `bulk=stage` while the other writers pause."""
 
 import time
 
@@ -40,7 +40,7 @@ class BulkWriter(Writer):
 
     def _import_links(self, has_last_request: bool) -> None:
         replacement_probability = self.generator.choice((0, 0, 0.005, 0.1))
-        self._bulk_parameter = "true"
+        self._bulk_parameter = "stage"
         for _ in range(self.generator.randint(1, 8)):
             request_count = self.generator.randint(1, MAX_IN_FLIGHT)
             self.write_requests(
@@ -49,7 +49,7 @@ class BulkWriter(Writer):
             # Some pauses are close to the --bulk-idle-timeout of a local cluster.
             time.sleep(self.generator.choice((0, 0, 0, 0, 0.05, 0.05, 0.3)))
         if has_last_request:
-            self._bulk_parameter = "last"
+            self._bulk_parameter = "stage_last"
             self.write_requests([self._generate_rows(replacement_probability)])
         self._bulk_parameter = None
 
