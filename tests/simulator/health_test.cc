@@ -251,6 +251,22 @@ TEST(HealthTest, ForestReplicaBehindASlowLinkGivesNoStaleAnswer) {
   EXPECT_EQ(scenario.Export(kSlowNode, Version(0))->version, scenario.client().floor());
 }
 
+TEST(HealthTest, RolesOfARestartedNodeAreRecoveringWithoutALeader) {
+  Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
+  for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).Crash();
+  scenario.GetMachine(0).Start();
+  scenario.world().RunFor(3s);
+  const Result<NodeStatus> status = scenario.Await<NodeStatus>([&](auto callback) {
+    scenario.cluster().Call<NodeStatus>(
+        0, [](Node& node, const auto& respond) { node.GetApi().GetNodeStatus(respond); },
+        std::move(callback));
+  });
+  std::map<std::string, std::string> states;
+  for (const ServiceStatus& service : status->services) states[service.role] = service.state;
+  EXPECT_EQ(states["forest"], "recovering");
+  EXPECT_EQ(states["shard"], "recovering");
+}
+
 TEST(RemovalGuardTest, CountsOnlyRunningNodes) {
   for (const Duration downtime : {0s, 10s}) {
     for (const bool is_leader_dead : {false, true}) {

@@ -136,9 +136,17 @@ void Member::RefreshPlacement() {
 }
 
 void Member::PublishStatus(const wire::ServiceReport& report) {
-  const bool is_serving = std::ranges::all_of(report.replicas(), &wire::ReplicaReport::is_serving);
-  const char* state = report.metrics().empty() ? "" : is_serving ? "serving" : "recovering";
-  context_.status.SetServiceStatus(runtime().GetAddress(), state, report.metrics());
+  const Address self = runtime().GetAddress();
+  // The replicas are created only after the first reply of a leader.
+  bool lacks_replica = false;
+  VisitReplicaSets(*placement_, [&](const wire::ReplicaSet& replicas, ServiceKind kind, Slot slot) {
+    lacks_replica |= kind == self.service && FindReplica(replicas, self.node) &&
+                     FindReplicaReport(report.replicas(), slot) == nullptr;
+  });
+  const bool is_serving =
+      !lacks_replica && std::ranges::all_of(report.replicas(), &wire::ReplicaReport::is_serving);
+  const char* state = !is_serving ? "recovering" : report.metrics().empty() ? "" : "serving";
+  context_.status.SetServiceStatus(self, state, report.metrics());
 }
 
 void Member::FillResourceState(wire::ServiceReport& report) const {
