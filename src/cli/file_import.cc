@@ -1,10 +1,10 @@
 #include "cli/file_import.h"
 
 #include <boost/json.hpp>
-#include <csignal>
 
 #include "cli/import_job.h"
 #include "cli/import_session.h"
+#include "cli/import_signals.h"
 #include "cli/numbered_rows.h"
 #include "cli/site_name_client.h"
 #include "client/bulk_writer.h"
@@ -15,14 +15,6 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kRowsPerSkip = 4096;
-
-volatile std::sig_atomic_t is_interrupted = 0;
-
-// The first signal lets the pending requests finish, so that the report is exact.
-void HandleInterrupt(int signal_number) {
-  is_interrupted = 1;
-  std::signal(signal_number, SIG_DFL);
-}
 
 class FileImport {
  public:
@@ -43,12 +35,14 @@ class FileImport {
                                            options_.path == "-" ? "stdin" : options_.path,
                                            *report_.error, DescribeStoredRows()));
     }
+    const std::string stored_rows =
+        fmt::format("all {} rows were stored, but then", GetLastStoredRow());
     try {
+      const ImportSignals signals(fmt::format("error: {}: interrupted\n", stored_rows));
       PrintVisibleResult();
       if (job_) job_->FinishJob();
     } catch (const std::runtime_error& error) {
-      throw std::runtime_error(
-          fmt::format("all {} rows were stored, but then: {}", GetLastStoredRow(), error.what()));
+      throw std::runtime_error(fmt::format("{}: {}", stored_rows, error.what()));
     }
   }
 
@@ -79,7 +73,7 @@ class FileImport {
       numbered_rows_.emplace(command_.options(), options_, skipped_row_count_);
       if (!options_.replaces_links) numbered_rows_->GuardIds(OpenSessionOnce());
     }
-    WriteRows(reader);
+    WriteRows(input, reader);
     if (numbered_rows_ && !report_.error) numbered_rows_->WarnOfRemainingLink(GetLastStoredRow());
   }
 
@@ -172,7 +166,7 @@ class FileImport {
                             : kMinBulkRowCount;
   }
 
-  void WriteRows(CsvReader& reader) {
+  void WriteRows(const InputFile& input, CsvReader& reader) {
     const std::vector<Update> prefetched_rows = ReadRows(reader, GetPrefetchedRowCount());
     const auto is_put = [](const Update& update) { return update.operation == Operation::kPut; };
     const RowSummary rows =
@@ -198,12 +192,11 @@ class FileImport {
           static_cast<double>(row_count) / std::max<uint64_t>(1, rows.row_count);
       progress.ReportRows(row_count, file_rows_ ? std::optional(fraction) : std::nullopt);
     };
-    options.is_interrupted = [] { return is_interrupted != 0; };
-    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleInterrupt);
+    options.is_interrupted = ImportSignals::IsInterrupted;
+    const ImportSignals signals(input);
     const RowSource source{[&](size_t max_count) { return ReadRows(reader, max_count); },
-                           [&] { return reader.IsAtEnd(); }};
+                           [&] { return reader.IsAtEnd(); }, [&] { input.InterruptPipe(); }};
     report_ = WriteAllRows(command_.io_context(), command_.client(), source, options);
-    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
   }
 
   uint64_t GetLastStoredRow() const { return skipped_row_count_ + report_.stored_row_count; }

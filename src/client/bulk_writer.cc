@@ -119,6 +119,7 @@ class BulkWriter {
 
   void RecordError(uint64_t last_row, const Error& error) {
     if (!report_.error) report_.error = error.message;
+    if (source_.interrupt) source_.interrupt();
     if (error.code == wire::OUTCOME_UNKNOWN) last_unknown_row_ = last_row;
   }
 

@@ -18,6 +18,8 @@ inline constexpr size_t kRowsPerBulkRequest = 30'000;
 struct RowSource {
   std::function<std::vector<Update>(size_t max_count)> read_updates;
   std::function<bool()> is_at_end;
+  // If set, it makes a call of the others fail that waits for input on the parser's thread.
+  std::function<void()> interrupt;
 };
 
 // Rows are stored in order, so the stored ones are always a prefix of the input.

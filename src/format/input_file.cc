@@ -1,9 +1,12 @@
 #include "format/input_file.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <array>
 #include <cstring>
 
 #include "format/unnamed_file.h"
@@ -30,6 +33,7 @@ struct InputFile::Hasher {
 InputFile::InputFile(const std::string& path)
     : descriptor_(
           CheckSystemCall(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), "open")),
+      interrupt_event_(CheckSystemCall(eventfd(0, EFD_CLOEXEC), "open")),
       buffer_(kBufferBytes, '\0'),
       hasher_(std::make_unique<Hasher>()) {
   struct stat status{};
@@ -81,9 +85,19 @@ std::streamsize InputFile::xsgetn(char* output, std::streamsize max_bytes) {
   return static_cast<std::streamsize>(read_bytes);
 }
 
+void InputFile::InterruptPipe() const { eventfd_write(interrupt_event_.get(), 1); }
+
+void InputFile::WaitForPipe() const {
+  std::array<pollfd, 2> descriptors = {
+      {{interrupt_event_.get(), POLLIN}, {descriptor_.get(), POLLIN}}};
+  CheckSystemCall(TEMP_FAILURE_RETRY(poll(descriptors.data(), descriptors.size(), -1)), "read");
+  if (descriptors[0].revents != 0) throw InputError("interrupted");
+}
+
 size_t InputFile::ReadDescriptor(char* output, size_t max_bytes) {
   size_t byte_count = 0;
   while (byte_count < max_bytes && !is_descriptor_at_end_) {
+    if (!is_seekable()) WaitForPipe();
     const ssize_t result = read(descriptor_.get(), output + byte_count, max_bytes - byte_count);
     if (result < 0 && errno == EINTR) continue;
     byte_count += CheckSystemCall(result, "read");

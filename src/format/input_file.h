@@ -32,6 +32,10 @@ class InputFile : private std::streambuf {
   // Returns a hash of the decompressed bytes that were read before the first call.
   uint64_t FinishHash();
 
+  // Makes the current and all later reads of a pipe fail. Any thread or a signal handler may call
+  // it.
+  void InterruptPipe() const;
+
   // These need a seekable input.
   double GetReadFraction() const;
   void Rewind();
@@ -44,11 +48,13 @@ class InputFile : private std::streambuf {
   size_t ReadDescriptor(char* output, size_t max_bytes);
   size_t ReadUncompressed(char* output, size_t max_bytes);
   size_t ReadCompressed(char* output, size_t max_bytes);
+  void WaitForPipe() const;
   void RefillBuffer();
   void VerifyBlock(uint64_t offset, std::string_view block);
   void ReplacePipeWithCopy();
 
   FileDescriptor descriptor_;
+  FileDescriptor interrupt_event_;
   std::optional<uint64_t> byte_count_;
   uint64_t read_byte_count_ = 0;
   bool is_descriptor_at_end_ = false;

@@ -1,8 +1,12 @@
 """An import stores its own rows, once, and replaces no link of a concurrent writer."""
 
 import json
+import re
+import signal
+from pathlib import Path
 
 import pytest
+from api_client import ApiClient
 from cluster_processes import TIMEOUT_S, wait_until
 from test_client_commands import format_path_graph, start_command
 from test_planner_files import get_stored_version, run_with_pipe
@@ -117,3 +121,35 @@ def test_named_job_skips_only_the_rows_that_it_has_stored(start_cluster, tmp_pat
     path.write_text(format_path_graph(40))
     result = cluster.run_json_command("import", path, *flags)
     assert (result["version"], result["total_cost"]) == (40, "40")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_ends_an_import_whose_pipe_is_stalled(start_cluster, signal_number):
+    process = start_pipe(start_cluster(1))
+    process.send_signal(signal_number)
+    assert process.wait(TIMEOUT_S) == 1
+    assert "interrupted\nrows 1 to 2600 were stored, and no later" in process.communicate()[1]
+
+
+def has_handler(process, signal_number):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(re.search(r"SigCgt:\s+(\w+)", status)[1], 16) >> (signal_number - 1) & 1
+
+
+def test_second_signal_of_the_other_kind_ends_an_import(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--roles", "log:1,forest:1,shard:1")
+    path = tmp_path / "graph.csv"
+    path.write_text(format_path_graph(10))
+    # Without the forest, the request is stored and stays pending.
+    with cluster.pause_node(1):
+        process = start_command(cluster, "import", path)
+        wait_until(lambda: get_log_version(cluster) == 10, "the request is stored")
+        process.send_signal(signal.SIGINT)
+        wait_until(lambda: not has_handler(process, signal.SIGINT), "the signal is handled")
+        process.send_signal(signal.SIGTERM)
+        process.communicate(timeout=TIMEOUT_S)
+    assert process.returncode == -signal.SIGTERM
+
+
+def get_log_version(cluster):
+    return ApiClient(cluster.endpoints[:1]).fetch_json("/v1/status")["version"]

@@ -1,0 +1,48 @@
+#include "cli/import_signals.h"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <tuple>
+
+namespace spantree {
+namespace {
+
+std::atomic<const ImportSignals*> current_signals = nullptr;
+std::atomic<bool> is_interrupted = false;
+
+void SetHandler(void (*handler)(int)) {
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, handler);
+}
+
+}  // namespace
+
+ImportSignals::ImportSignals(const InputFile& input) : input_(&input) {
+  current_signals = this;
+  SetHandler(HandleSignal);
+}
+
+ImportSignals::ImportSignals(std::string report) : report_(std::move(report)) {
+  current_signals = this;
+  SetHandler(HandleSignal);
+}
+
+ImportSignals::~ImportSignals() {
+  SetHandler(SIG_DFL);
+  current_signals = nullptr;
+}
+
+bool ImportSignals::IsInterrupted() { return is_interrupted; }
+
+void ImportSignals::HandleSignal(int /*signal_number*/) {
+  SetHandler(SIG_DFL);
+  is_interrupted = true;
+  const ImportSignals* const signals = current_signals;
+  if (signals == nullptr) return;
+  if (signals->input_ != nullptr) return signals->input_->InterruptPipe();
+  std::ignore = write(STDERR_FILENO, signals->report_.data(), signals->report_.size());
+  _exit(1);
+}
+
+}  // namespace spantree
