@@ -190,10 +190,14 @@ void AnalysisServer::AnswerNoOpsQueries(const SlotQueryOutcome& outcome) {
   for (const PendingQuery& pending : round_queries_) {
     last_version = std::max(last_version, std::get<NoOpsQuery>(pending.query).versions.last);
   }
-  const auto [first_version, versions] =
+  const auto [first_version, versions, is_history_behind] =
       FindNoOpVersions(outcome.result, replica_.history(), last_version);
   for (const PendingQuery& pending : round_queries_) {
     const auto& query = std::get<NoOpsQuery>(pending.query);
+    if (is_history_behind) {
+      member_.rpc().ReplyWithError(pending.caller, {wire::UNAVAILABLE, fmt::format("the forest replica on node {} has not reached version={}", member_.node(), first_version.value - 1)});
+      continue;
+    }
     if (query.versions.first < first_version) {
       member_.rpc().ReplyWithError(pending.caller, MakeTruncationError(query, first_version));
       continue;

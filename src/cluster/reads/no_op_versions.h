@@ -8,6 +8,8 @@ namespace spantree {
 struct NoOpVersions {
   Version first_version;          // `versions` is complete from here on.
   std::vector<Version> versions;  // Ascending.
+  // The history has neither end of a batch yet, so no index can be converted.
+  bool is_history_behind = false;
 };
 
 // Converts the indexes of the no-ops up to `last_version`, which `history` must have reached, into

@@ -20,7 +20,7 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
                  run.splices.size(), version, run.version);
   for (const auto& splice : std::span(run.splices).last(splice_count)) links_.ApplySplice(splice);
   if (!label_epoch_) no_ops_ = NoOpLog(version);  // The version of the checkpoint.
-  no_ops_.AddBatch(version_, version,
+  no_ops_.AddBatch(version_, version, updates.size(),
                    links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
   version_ = version;
   label_epoch_ = run.epoch;

@@ -4,10 +4,10 @@
 
 namespace spantree {
 
-void NoOpLog::AddBatch(Version from_version, Version version, std::vector<uint32_t> indexes) {
+void NoOpLog::AddBatch(Version from_version, Version version, uint64_t update_count, std::vector<uint32_t> indexes) {
   if (indexes.empty()) return;
   indexes.shrink_to_fit();
-  batches_.push_back({from_version, version, std::move(indexes)});
+  batches_.push_back({from_version, version, update_count, std::move(indexes)});
   for (byte_count_ += batches_.back().GetByteCount(); byte_count_ > max_bytes_;
        batches_.pop_front()) {
     byte_count_ -= batches_.front().GetByteCount();
@@ -22,6 +22,7 @@ void NoOpLog::FillResult(VersionRange versions, wire::SlotQueryResult::Slot& res
     wire::NoOpBatch& encoded = *result.add_no_ops();
     encoded.set_from_version(batch->from_version.value);
     encoded.set_version(batch->version.value);
+    encoded.set_update_count(batch->update_count);
     encoded.mutable_indexes()->Add(batch->indexes.begin(), batch->indexes.end());
   }
 }

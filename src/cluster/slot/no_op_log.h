@@ -16,8 +16,8 @@ class NoOpLog {
   explicit NoOpLog(Version version = {}, size_t max_bytes = 4 << 20)
       : first_version_(version + 1), max_bytes_(max_bytes) {}
 
-  // `indexes` refer to this slot's updates in (from_version, version].
-  void AddBatch(Version from_version, Version version, std::vector<uint32_t> indexes);
+  // `indexes` refer to this slot's `update_count` updates in (from_version, version].
+  void AddBatch(Version from_version, Version version, uint64_t update_count, std::vector<uint32_t> indexes);
   // Sets first_version, and adds the batches that overlap `versions`.
   void FillResult(VersionRange versions, wire::SlotQueryResult::Slot& result) const;
 
@@ -25,6 +25,7 @@ class NoOpLog {
   struct Batch {
     Version from_version;
     Version version;
+    uint64_t update_count = 0;
     std::vector<uint32_t> indexes;
 
     size_t GetByteCount() const { return sizeof(Batch) + indexes.size() * sizeof(uint32_t); }
