@@ -7,6 +7,7 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kCleanupIntervalTicks = 20;
+constexpr int kMaxLogTimeRecordsPerSessionTimeout = 60;
 constexpr int kSessionIndexBits = 44;
 
 wire::Message MakeProposalReply(SessionId session = {}) {
@@ -88,6 +89,17 @@ void Sequencer::HandleTick() {
   const auto is_expired = [this](const auto& session) { return IsExpired(session.second); };
   if (std::ranges::any_of(tail.sessions(), is_expired)) ExpireSessions();
   EvictSessions();
+  RecordLogTime();
+}
+
+// The next leader continues from the log time of the last entry. Entries are more frequent early in
+// a term, so that short terms also advance the idle time of the sessions.
+void Sequencer::RecordLogTime() {
+  if (tail_.sessions().empty() || raft_.IsTransferringLeadership()) return;
+  const Duration term_duration = static_cast<int64_t>(tick_count_) * kRaftTickInterval;
+  const Duration interval = std::min<Duration>(
+      term_duration / 4, options_.session_timeout / kMaxLogTimeRecordsPerSessionTimeout);
+  if (GetLogTime() - tail_.last_header().log_time >= interval) AppendCommand({});
 }
 
 void Sequencer::RedirectAll(const wire::LeaderHint& hint) {

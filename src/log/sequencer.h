@@ -55,6 +55,7 @@ class Sequencer {
   std::optional<Error> CheckSession(SessionId id);
   void ExpireSessions();
   void EvictSessions();
+  void RecordLogTime();
   void CommitDelta(const Caller& caller, wire::DeltaRecord delta);
 
   // sequencer_catalog.cc

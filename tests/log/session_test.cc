@@ -102,6 +102,22 @@ TEST_F(SessionTest, RetryThatOutlivesItsSessionIsRefused) {
   EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
 }
 
+TEST_F(SessionTest, IdleSessionExpiresAlthoughTheLeaderKeepsChanging) {
+  ASSERT_TRUE(Write(1));
+  constexpr Duration kTermDuration = 30s;
+  for (Duration time{}; time < 2 * LogOptions().session_timeout; time += kTermDuration) {
+    cluster.world().RunFor(kTermDuration);
+    const NodeId leader = cluster.WaitForLeader();
+    if (time + 2 * kTermDuration < LogOptions().session_timeout) {
+      ASSERT_EQ(cluster.GetService(leader).GetStatus().session_count, 1);
+    }
+    cluster.GetMachine(leader).Crash();
+    cluster.GetMachine(leader).Start();
+    cluster.WaitUntilSettled();
+  }
+  EXPECT_EQ(GetErrorCode(Write(2)), wire::SESSION_EXPIRED);
+}
+
 TEST_F(SessionTest, ClockOfANewLeaderDoesNotExpireSessions) {
   const NodeId leader = cluster.WaitForLeader();
   for (const size_t distance : {1, 2}) {
