@@ -3,6 +3,11 @@
 #include <fmt/format.h>
 
 namespace spantree {
+namespace {
+
+constexpr Duration kTimeoutExtension = std::chrono::milliseconds(100);
+
+}  // namespace
 
 wire::Message MakeErrorMessage(const Error& error) {
   wire::Message message;
@@ -22,17 +27,42 @@ void Rpc::Send(Address destination, wire::Message request) {
 }
 
 void Rpc::Call(Address destination, wire::Message request, Duration timeout,
-               Callback<wire::Message> callback) {
+               Callback<wire::Message> callback, Duration max_timeout) {
   const uint64_t request_id = ++next_request_id_;
   request.set_request_id(request_id);
   callbacks_.emplace(request_id, std::move(callback));
   Send(destination, std::move(request));
-  runtime_.Schedule(timeout, [this, request_id, destination, timeout] {
-    if (!callbacks_.contains(request_id)) return;
-    Complete(request_id,
-             Error{wire::TIMEOUT, fmt::format("node {} did not reply within {} ms",
-                                              destination.node, timeout.count() / 1000)});
-  });
+  runtime_.Schedule(timeout, std::bind_front(&Rpc::ExpireCall, this, request_id, destination,
+                                             timeout, max_timeout));
+}
+
+void Rpc::ExpireCall(uint64_t request_id, Address destination, Duration timeout,
+                     Duration max_timeout) {
+  if (!callbacks_.contains(request_id)) return;
+  if (timeout < max_timeout && IsTransferring(destination)) {
+    const Duration extension = std::min(kTimeoutExtension, max_timeout - timeout);
+    return runtime_.Schedule(extension, std::bind_front(&Rpc::ExpireCall, this, request_id,
+                                                        destination, timeout + extension, max_timeout));
+  }
+  Complete(request_id, Error{wire::TIMEOUT, fmt::format("node {} did not reply within {} ms",
+                                                        destination.node, timeout.count() / 1000)});
+}
+
+bool Rpc::IsTransferring(Address peer, Duration max_age) const {
+  const auto entry = progress_times_.find(peer);
+  return entry != progress_times_.end() && runtime_.GetTime() - entry->second <= max_age;
+}
+
+void Rpc::RecordProgress(const wire::TransferProgress& progress) {
+  const Address peer{progress.node(), static_cast<ServiceKind>(progress.service())};
+  progress_times_[peer] = runtime_.GetTime();
+  if (progress.is_acknowledgement()) return;
+  wire::Message message;
+  wire::TransferProgress& acknowledgement = *message.mutable_transfer_progress();
+  acknowledgement.set_node(runtime_.GetAddress().node);
+  acknowledgement.set_service(static_cast<uint32_t>(runtime_.GetAddress().service));
+  acknowledgement.set_is_acknowledgement(true);
+  runtime_.Send(peer, std::move(message));
 }
 
 void Rpc::Reply(const Caller& caller, wire::Message reply) {
@@ -45,6 +75,10 @@ void Rpc::ReplyWithError(const Caller& caller, const Error& error) {
 }
 
 bool Rpc::HandleReply(wire::Message& message) {
+  if (message.has_transfer_progress()) {
+    RecordProgress(message.transfer_progress());
+    return true;
+  }
   const uint64_t request_id = message.reply_to();
   if (request_id == 0) return false;
   if (message.has_error()) {

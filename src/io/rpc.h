@@ -2,12 +2,16 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
 
 #include "io/result.h"
 #include "io/runtime.h"
 
 namespace spantree {
+
+// Ends a call whose request or reply was lost on a connection that stays saturated.
+inline constexpr Duration kMaxTransferTimeout = std::chrono::minutes(2);
 
 // Identifies a received request, so that it can be answered later.
 struct Caller {
@@ -30,21 +34,29 @@ class Rpc {
   // Runtime::Send, through a forwarder if one is chosen.
   void Send(Address destination, wire::Message request);
   // Sends `request` once. `callback` gets the reply, the error that it carries, or TIMEOUT.
+  // While IsTransferring(destination), `timeout` is extended up to `max_timeout`, since the request
+  // or the reply may be the message in transfer or be queued behind it.
   void Call(Address destination, wire::Message request, Duration timeout,
-            Callback<wire::Message> callback);
+            Callback<wire::Message> callback, Duration max_timeout = kMaxTransferTimeout);
   void Reply(const Caller& caller, wire::Message reply);
   void ReplyWithError(const Caller& caller, const Error& error);
 
-  // Returns true if `message` is a reply, which is then consumed.
+  // Returns true if `message` is a reply or a progress report, which is then consumed.
   bool HandleReply(wire::Message& message);
 
+  // Whether a slow transfer to or from `peer` has made progress within `max_age`.
+  bool IsTransferring(Address peer, Duration max_age = std::chrono::milliseconds(500)) const;
+
  private:
+  void RecordProgress(const wire::TransferProgress& progress);
+  void ExpireCall(uint64_t request_id, Address destination, Duration timeout, Duration max_timeout);
   void Complete(uint64_t request_id, Result<wire::Message> result);
 
   Runtime& runtime_;
   ForwarderChooser choose_forwarder_;
   uint64_t next_request_id_;  // Starts at random, so that replies to a previous boot match nothing.
   boost::unordered_flat_map<uint64_t, Callback<wire::Message>> callbacks_;
+  std::map<Address, TimePoint> progress_times_;
 };
 
 }  // namespace spantree

@@ -151,13 +151,18 @@ void LeaderCaller::ScheduleTick() {
   rpc_.runtime().Schedule(kTickInterval, lifetime_.Guard([this] { HandleTick(); }));
 }
 
+// Requests, replies and leader queries may all be queued behind that transfer.
+bool LeaderCaller::IsLeaderTransferring() const {
+  return leader_ && rpc_.IsTransferring({*leader_, ServiceKind::kLog});
+}
+
 void LeaderCaller::HandleTick() {
   is_tick_scheduled_ = false;
   std::vector<std::pair<uint64_t, Error>> failures;
   for (auto& [call_id, call] : calls_) {
     if (std::optional<Error> error = CheckDeadlines(call)) {
       failures.emplace_back(call_id, std::move(*error));
-    } else {
+    } else if (call.unrefused_sends == 0 || call.sent_term != term_ || !IsLeaderTransferring()) {
       SendIfDue(call_id, call);
     }
   }
@@ -184,7 +189,7 @@ std::string LeaderCaller::DescribeMissingLeader(TimePoint start_time) const {
 
 std::optional<Error> LeaderCaller::CheckDeadlines(const OpenCall& call) const {
   const TimePoint now = GetTime();
-  if (now - std::max(call.start_time, last_contact_time_) >= kNoLeaderTimeout) {
+  if (now - std::max(call.start_time, last_contact_time_) >= kNoLeaderTimeout && !IsLeaderTransferring()) {
     return Error{wire::UNAVAILABLE, DescribeMissingLeader(call.start_time)};
   }
   if (now - call.start_time >= kLeaderCallTimeout) {

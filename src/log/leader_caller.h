@@ -56,6 +56,7 @@ class LeaderCaller {
   void HandleReply(uint64_t call_id, NodeId member, uint64_t term, Result<wire::Message> reply);
   void CompleteCall(uint64_t call_id, Result<wire::Message> result);
   void ScheduleTick();
+  bool IsLeaderTransferring() const;
   void HandleTick();
   std::string DescribeMissingLeader(TimePoint start_time) const;
   std::optional<Error> CheckDeadlines(const OpenCall& call) const;

@@ -11,6 +11,13 @@ constexpr size_t kFragmentBytes = 1 << 19;
 
 }  // namespace
 
+wire::RaftMessage MakeHeartbeat(uint64_t term) {
+  wire::RaftMessage message;
+  message.set_term(term);
+  message.mutable_append_request()->set_needs_response(true);
+  return message;
+}
+
 void PeerTransport::Send(NodeId destination, wire::RaftMessage message) {
   const Address address{destination, ServiceKind::kLog};
   if (message.ByteSizeLong() <= kMaxUnfragmentedBytes) {
@@ -51,9 +58,7 @@ wire::RaftMessage PeerTransport::ReceiveFragment(wire::RaftFragment fragment) {
       return message;
     }
   }
-  message.set_term(fragment.term());
-  message.mutable_append_request()->set_needs_response(true);
-  return message;
+  return MakeHeartbeat(fragment.term());
 }
 
 }  // namespace spantree

@@ -9,6 +9,9 @@
 
 namespace spantree {
 
+// Stands for the heartbeats of the leader of `term` that are queued behind a large request.
+wire::RaftMessage MakeHeartbeat(uint64_t term);
+
 class PeerTransport {
  public:
   explicit PeerTransport(Runtime& runtime) : runtime_(runtime) {}

@@ -1,6 +1,7 @@
 #include "net/peer_connection.h"
 
 #include "io/logging.h"
+#include "net/reactor.h"
 
 namespace spantree {
 namespace {
@@ -10,6 +11,8 @@ using boost::system::error_code;
 constexpr size_t kMinReadBytes = 32 << 10;
 // The buffer of a much larger message is freed after use.
 constexpr size_t kMaxRetainedBytes = 1 << 20;
+// Half of the log's heartbeat interval.
+constexpr Duration kProgressInterval = std::chrono::milliseconds(25);
 
 }  // namespace
 
@@ -37,6 +40,7 @@ void PeerConnection::HandleRead(error_code error, size_t byte_count, size_t buff
   if (error) return on_failure_(*this);
   try {
     HandleBytes(byte_count, buffer_bytes);
+    ReportProgress();
     if (socket().is_open()) StartRead();
   } catch (const ProtocolError& protocol_error) {
     WriteLogLine(
@@ -98,6 +102,17 @@ void PeerConnection::DispatchMessages(size_t new_byte_count) {
     local_.service->HandleMessage(peer_, DecodeFrame(bytes.substr(0, frame_bytes)));
     buffer_.consume(frame_bytes);
   }
+}
+
+void PeerConnection::ReportProgress() {
+  if (buffer_.size() == 0) return next_progress_time_.reset();
+  const TimePoint now = GetMonotonicTime();
+  if (next_progress_time_ && now < *next_progress_time_) return;
+  if (!std::exchange(next_progress_time_, now + kProgressInterval)) return;
+  wire::Message message;
+  message.mutable_transfer_progress()->set_node(peer_.node);
+  message.mutable_transfer_progress()->set_service(static_cast<uint32_t>(peer_.service));
+  local_.service->HandleMessage(peer_, std::move(message));
 }
 
 }  // namespace spantree

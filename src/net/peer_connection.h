@@ -1,8 +1,12 @@
 // One TCP connection between two services, after its handshake. It reads frames on the thread of
 // the local service. Its pending read keeps it alive until it is closed or the reactor is
 // destroyed.
+//
+// A large message on a slow link delays all later ones, including heartbeats. While its bytes
+// arrive, the service receives a wire::TransferProgress at regular intervals.
 #pragma once
 
+#include <optional>
 #include <utility>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -45,6 +49,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   void HandleRead(boost::system::error_code error, size_t byte_count, size_t buffer_bytes);
   void HandleBytes(size_t byte_count, size_t buffer_bytes);
   void DispatchMessages(size_t new_byte_count);
+  void ReportProgress();
 
   SocketStream stream_;
   LocalEndpoint& local_;
@@ -52,6 +57,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   const std::function<void(PeerConnection&)> on_failure_;
   boost::beast::flat_buffer buffer_;  // Between handlers, less than one frame.
   bool has_received_data_ = false;
+  std::optional<TimePoint> next_progress_time_;  // Set while every read ends inside a frame.
 };
 
 }  // namespace spantree

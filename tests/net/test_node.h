@@ -73,6 +73,7 @@ class TestNode {
 
     void HandleMessage(Address sender, wire::Message message) override {
       EXPECT_EQ(sender.service, ServiceKind::kLog);
+      if (message.has_transfer_progress()) return;
       EXPECT_EQ(
           message.checkpoint().chunk().find_first_not_of(static_cast<char>(message.request_id())),
           std::string::npos);

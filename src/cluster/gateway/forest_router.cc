@@ -107,9 +107,11 @@ void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
   const AttemptKey attempt(*node, ++attempt_count_);
   open_attempts_.emplace(attempt, read);
   MonitorAttempt(attempt);
-  ReadAt(*node, read->request,
-         GetAttemptTimeout(read->request, read->reply_deadline - member_.runtime().GetTime()),
-         std::bind_front(&ForestRouter::HandleReply, this, read, attempt));
+  const Duration remaining_time = read->reply_deadline - member_.runtime().GetTime();
+  // A watch has no reply deadline, and the change of one epoch has no size limit.
+  ReadAt(*node, read->request, GetAttemptTimeout(read->request, remaining_time),
+         std::bind_front(&ForestRouter::HandleReply, this, read, attempt),
+         read->request.has_changes_from_version() ? kMaxTransferTimeout : remaining_time);
 }
 
 // A tolerance can take seconds, so its replica's node is checked repeatedly.
@@ -154,7 +156,7 @@ void ForestRouter::RerouteReads(NodeId node) {
 }
 
 void ForestRouter::ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,
-                          Callback<ForestReply> callback) {
+                          Callback<ForestReply> callback, Duration max_timeout) {
   wire::Message message;
   *message.mutable_cluster()->mutable_forest_request() = std::move(request);
   member_.rpc().Call({node, ServiceKind::kForest}, std::move(message), timeout,
@@ -164,7 +166,7 @@ void ForestRouter::ReadAt(NodeId node, wire::ForestRequest request, Duration tim
                        Error error = reply.error();
                        if (error.code == wire::TIMEOUT) error.code = wire::UNAVAILABLE;
                        callback(std::move(error));
-                     });
+                     }, max_timeout);
 }
 
 }  // namespace spantree

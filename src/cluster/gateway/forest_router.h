@@ -25,9 +25,9 @@ class ForestRouter {
   // Tries the replicas in turn until one answers or the read times out. The gateway received the
   // read at `arrival_time`.
   void Read(wire::ForestRequest request, TimePoint arrival_time, Callback<ForestReply> callback);
-  // Tries only `node`, once.
+  // Tries only `node`, once. The timeouts are those of Rpc::Call.
   void ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,
-              Callback<ForestReply> callback);
+              Callback<ForestReply> callback, Duration max_timeout = kMaxTransferTimeout);
   // Checks that the node which would get the next read is alive.
   void MonitorPreferredForest();
   // Sends the reads that wait for `node` to the next replica too. The first answer wins.

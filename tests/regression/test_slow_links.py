@@ -1,0 +1,70 @@
+"""Messages whose transfer between two nodes takes longer than the protocol's timeouts."""
+
+import http.client
+import json
+import random
+import struct
+
+from fault_cluster import wait_for_result
+
+BINARY_UPDATES = {"Content-Type": "application/vnd.spantree.updates"}
+COST_KEY_OF_ONE = 1 + 20 * 9 * 10**16
+
+
+def encode_path(link_count, cost_seed):
+    """Returns incompressible puts of a path. Only the costs depend on `cost_seed`."""
+    ids, costs = random.Random(1), random.Random(cost_seed)
+    sites = [ids.getrandbits(63) for _ in range(link_count + 1)]
+    return b"".join(
+        struct.pack("<BQqQQ", 0, ids.getrandbits(63), COST_KEY_OF_ONE + costs.getrandbits(50), a, b)
+        for a, b in zip(sites, sites[1:])
+    )
+
+
+def put_path(cluster, node, link_count, cost_seed):
+    """Returns the last version of the path's puts. A repetition takes other versions."""
+    body = encode_path(link_count, cost_seed)
+
+    def try_write():
+        status, reply = cluster.send_request(node, "/v1/updates", body, headers=BINARY_UPDATES)
+        return status == 200 and reply["version"]
+
+    return wait_for_result(try_write, f"node {node} acknowledges {link_count} puts")
+
+
+def start_cluster_with_remote_forest(make_cluster):
+    """Node 0 has the log and the slots, and node 1 the only forest replica."""
+    cluster = make_cluster(2)
+    cluster.node_flags = {0: ["--role", "log+shard"], 1: ["--role", "forest"]}
+    cluster.start_and_wait([0, 1])
+    return cluster
+
+
+def test_watch_passes_an_epoch_whose_transfer_exceeds_the_read_timeout(make_cluster):
+    cluster = start_cluster_with_remote_forest(make_cluster)
+    version = put_path(cluster, 0, 100_000, cost_seed=2)
+    cluster.fetch_json(0, f"/v1/tree?min_version={version}")
+    cluster.set_modes({(1, 0): [1e6, "downlink"]})
+
+    def read_first_change():
+        connection = http.client.HTTPConnection("127.0.0.1", cluster.get_http_port(0), timeout=30)
+        try:
+            connection.request("GET", "/v1/watch?from_version=0")
+            line = json.loads(connection.getresponse().readline())
+            return "error" not in line and line
+        finally:
+            connection.close()
+
+    change = wait_for_result(read_first_change, "the watch returns a change")
+    assert (change["version"], len(change["added"])) == (100_000, 100_000)
+
+
+def test_export_starts_although_its_first_page_exceeds_the_read_timeout(make_cluster):
+    cluster = start_cluster_with_remote_forest(make_cluster)
+    version = put_path(cluster, 0, 20_000, cost_seed=2)
+    cluster.fetch_json(0, f"/v1/tree?min_version={version}")
+    cluster.set_modes({(1, 0): [4e5, "downlink"]})
+
+    export = cluster.fetch_json(0, "/v1/tree/links")
+
+    assert len(export["csv"].splitlines()) == 1 + 20_000
