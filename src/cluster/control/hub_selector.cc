@@ -45,6 +45,7 @@ std::optional<Address> HubSelector::UseHub() {
 
 // A reply cancels the callback, in RecordMessage.
 void HubSelector::ProbeHub(Address hub) {
+  if (index_ > 0 && !has_answered_) ProbeLaterHubs();
   member_.rpc().Call(hub, MakeBootProbe(), has_answered_ ? kProbeTimeout : kFirstProbeTimeout,
                      probe_lifetime_.Guard([this, hub](const Result<wire::Message>& /*timeout*/) {
                        if (hub != GetHub()) return SelectHub(index_);
@@ -52,12 +53,25 @@ void HubSelector::ProbeHub(Address hub) {
                      }));
 }
 
+// These probes time out before that of the current hub, so that all silent hubs are left at once.
+void HubSelector::ProbeLaterHubs() {
+  const std::vector<NodeId>& hubs = member_.layout().preferred_forests();
+  for (size_t index = index_ + 1; index < std::min(hubs.size(), kMaxHubCount); ++index) {
+    member_.rpc().Call({hubs[index], ServiceKind::kGateway}, MakeBootProbe(), kFirstProbeTimeout,
+                       probe_lifetime_.Guard([this, index](const Result<wire::Message>& reply) {
+                         if (!reply) silent_indexes_.insert(index);
+                       }));
+  }
+}
+
 void HubSelector::RecordSilence(NodeId node) {
   if (has_answered_ && GetHub() == Address{node, ServiceKind::kGateway}) LeaveSilentHub();
 }
 
 void HubSelector::LeaveSilentHub() {
-  SelectHub(index_ + 1);
+  size_t index = index_ + 1;
+  while (silent_indexes_.contains(index)) ++index;
+  SelectHub(index);
   on_silence_();
 }
 
@@ -83,6 +97,7 @@ void HubSelector::RecordOutcome(std::optional<Address> hub, bool has_reached_lea
 
 void HubSelector::SelectHub(size_t index) {
   index_ = index;
+  silent_indexes_.clear();
   has_answered_ = is_awaited_ = false;
   if (index == 0) has_skipped_live_hub_ = false;
   probe_lifetime_.Renew();

@@ -1,9 +1,12 @@
 // Chooses the hub through whose gateway this node reaches the log: its home cell's node while that
 // works. It runs in the gateway, through which the node's other services send.
 //
-// A silent hub is left for the next one. A hub that answers but reaches no leader is left only for
-// one other at a time, so that an outage of the log does not connect every node to every hub.
+// A silent hub is left for the next one. If that is silent too, the others are probed together. A
+// hub that answers but reaches no leader is left only for one other at a time, so that an outage of
+// the log does not connect every node to every hub.
 #pragma once
+
+#include <set>
 
 #include "cluster/member/member.h"
 
@@ -31,12 +34,14 @@ class HubSelector {
   void SelectHub(size_t index);
   void LeaveSilentHub();
   void ProbeHub(Address hub);
+  void ProbeLaterHubs();
   void ProbeHomeHub();
   void SendKeepAlives();
 
   Member& member_;
   const Task on_silence_;
-  size_t index_ = 0;  // Into the preferred forests.
+  size_t index_ = 0;                 // Into the preferred forests.
+  std::set<size_t> silent_indexes_;  // Of the later hubs that were probed with the current one.
   bool has_answered_ = false;
   bool is_awaited_ = false;
   bool has_skipped_live_hub_ = false;
