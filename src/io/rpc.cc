@@ -41,8 +41,9 @@ void Rpc::ExpireCall(uint64_t request_id, Address destination, Duration timeout,
   if (!callbacks_.contains(request_id)) return;
   if (timeout < max_timeout && IsTransferring(destination)) {
     const Duration extension = std::min(kTimeoutExtension, max_timeout - timeout);
-    return runtime_.Schedule(extension, std::bind_front(&Rpc::ExpireCall, this, request_id,
-                                                        destination, timeout + extension, max_timeout));
+    return runtime_.Schedule(extension,
+                             std::bind_front(&Rpc::ExpireCall, this, request_id, destination,
+                                             timeout + extension, max_timeout));
   }
   Complete(request_id, Error{wire::TIMEOUT, fmt::format("node {} did not reply within {} ms",
                                                         destination.node, timeout.count() / 1000)});

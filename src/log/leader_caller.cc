@@ -189,7 +189,8 @@ std::string LeaderCaller::DescribeMissingLeader(TimePoint start_time) const {
 
 std::optional<Error> LeaderCaller::CheckDeadlines(const OpenCall& call) const {
   const TimePoint now = GetTime();
-  if (now - std::max(call.start_time, last_contact_time_) >= kNoLeaderTimeout && !IsLeaderTransferring()) {
+  if (now - std::max(call.start_time, last_contact_time_) >= kNoLeaderTimeout &&
+      !IsLeaderTransferring()) {
     return Error{wire::UNAVAILABLE, DescribeMissingLeader(call.start_time)};
   }
   if (now - call.start_time >= kLeaderCallTimeout) {

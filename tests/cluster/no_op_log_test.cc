@@ -8,7 +8,8 @@ namespace {
 TEST(NoOpLogTest, DropsOldestBatchesAndReportsWhereItStarts) {
   NoOpLog log(Version(0), /*max_bytes=*/10'000);
   for (uint64_t version = 0; version < 5000; version += 1000) {
-    log.AddBatch(Version(version), Version(version + 1000), /*update_count=*/1000, std::vector<uint32_t>(1000));
+    log.AddBatch(Version(version), Version(version + 1000), /*update_count=*/1000,
+                 std::vector<uint32_t>(1000));
   }
   wire::SlotQueryResult::Slot result;
   log.FillResult({Version(1), Version(4000)}, result);

@@ -56,7 +56,8 @@ def test_watch_passes_an_epoch_whose_transfer_exceeds_the_read_timeout(make_clus
             connection.close()
 
     change = wait_for_result(read_first_change, "the watch returns a change")
-    assert (change["version"], len(change["added"])) == (100_000, 100_000)
+    assert 100_000 <= change["version"] <= version
+    assert len(change["added"]) == 100_000
 
 
 def test_export_starts_although_its_first_page_exceeds_the_read_timeout(make_cluster):

@@ -159,14 +159,15 @@ void ForestRouter::ReadAt(NodeId node, wire::ForestRequest request, Duration tim
                           Callback<ForestReply> callback, Duration max_timeout) {
   wire::Message message;
   *message.mutable_cluster()->mutable_forest_request() = std::move(request);
-  member_.rpc().Call({node, ServiceKind::kForest}, std::move(message), timeout,
-                     [node, callback = std::move(callback)](Result<wire::Message> reply) {
-                       if (reply)
-                         return callback(ForestReply{node, std::move(*reply->mutable_cluster())});
-                       Error error = reply.error();
-                       if (error.code == wire::TIMEOUT) error.code = wire::UNAVAILABLE;
-                       callback(std::move(error));
-                     }, max_timeout);
+  member_.rpc().Call(
+      {node, ServiceKind::kForest}, std::move(message), timeout,
+      [node, callback = std::move(callback)](Result<wire::Message> reply) {
+        if (reply) return callback(ForestReply{node, std::move(*reply->mutable_cluster())});
+        Error error = reply.error();
+        if (error.code == wire::TIMEOUT) error.code = wire::UNAVAILABLE;
+        callback(std::move(error));
+      },
+      max_timeout);
 }
 
 }  // namespace spantree

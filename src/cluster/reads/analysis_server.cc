@@ -195,7 +195,10 @@ void AnalysisServer::AnswerNoOpsQueries(const SlotQueryOutcome& outcome) {
   for (const PendingQuery& pending : round_queries_) {
     const auto& query = std::get<NoOpsQuery>(pending.query);
     if (is_history_behind) {
-      member_.rpc().ReplyWithError(pending.caller, {wire::UNAVAILABLE, fmt::format("the forest replica on node {} has not reached version={}", member_.node(), first_version.value - 1)});
+      member_.rpc().ReplyWithError(
+          pending.caller, {wire::UNAVAILABLE,
+                           fmt::format("the forest replica on node {} has not reached version={}",
+                                       member_.node(), first_version.value - 1)});
       continue;
     }
     if (query.versions.first < first_version) {

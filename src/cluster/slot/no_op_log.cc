@@ -4,7 +4,8 @@
 
 namespace spantree {
 
-void NoOpLog::AddBatch(Version from_version, Version version, uint64_t update_count, std::vector<uint32_t> indexes) {
+void NoOpLog::AddBatch(Version from_version, Version version, uint64_t update_count,
+                       std::vector<uint32_t> indexes) {
   if (indexes.empty()) return;
   indexes.shrink_to_fit();
   batches_.push_back({from_version, version, update_count, std::move(indexes)});

@@ -17,7 +17,8 @@ class NoOpLog {
       : first_version_(version + 1), max_bytes_(max_bytes) {}
 
   // `indexes` refer to this slot's `update_count` updates in (from_version, version].
-  void AddBatch(Version from_version, Version version, uint64_t update_count, std::vector<uint32_t> indexes);
+  void AddBatch(Version from_version, Version version, uint64_t update_count,
+                std::vector<uint32_t> indexes);
   // Sets first_version, and adds the batches that overlap `versions`.
   void FillResult(VersionRange versions, wire::SlotQueryResult::Slot& result) const;
 
