@@ -22,6 +22,9 @@ constexpr int kMaxRetransmissions = 2;
 // TCP_USER_TIMEOUT also expires while the peer's window is zero, so it must exceed the time for
 // which a healthy service can be busy. It frees the queue of a paused peer.
 constexpr int kUserTimeoutMs = 10'000;
+// A retired connection is closed after this long without data.
+constexpr auto kDrainTimeout = std::chrono::seconds(2);
+constexpr size_t kMaxRetiredConnections = 4;
 constexpr size_t kMaxBatchBytes = 64 << 10;
 constexpr size_t kMaxFramesPerWrite = 64;  // Asio's limit.
 
@@ -39,6 +42,11 @@ tcp_info GetTcpInfo(tcp::socket& socket) {
   socklen_t info_bytes = sizeof(info);
   getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &info_bytes);
   return info;
+}
+
+Duration GetSocketIdleDuration(tcp::socket& socket) {
+  const tcp_info info = GetTcpInfo(socket);
+  return std::chrono::milliseconds(std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv));
 }
 
 }  // namespace
@@ -80,13 +88,17 @@ void PeerChannel::Send(const wire::Message& message) {
 }
 
 void PeerChannel::AdoptConnection(SocketStream stream, uint64_t boot_id) {
-  CloseConnection(accepted_.get());
   // The peer has lost our connection without closing it, as after a power loss or a partition, if
   // it restarted or no longer writes to it. A reply on that connection would be lost.
   const bool has_restarted = std::exchange(peer_boot_id_, boot_id).value_or(boot_id) != boot_id;
+  const auto replace_connection = [&](const std::shared_ptr<PeerConnection>& connection) {
+    // With TLS, the peer may have retired it instead.
+    local_.tls && !has_restarted ? RetireConnection(connection) : CloseConnection(connection.get());
+  };
+  replace_connection(accepted_);
   if (has_restarted ||
       (!PrefersAcceptedConnection() && initiated_ && initiated_->has_received_data())) {
-    CloseConnection(initiated_.get());
+    replace_connection(initiated_);
   }
   accepted_ = StartConnection(std::move(stream));
   if (PrefersAcceptedConnection()) connector_.CancelAttempts();
@@ -96,16 +108,13 @@ void PeerChannel::AdoptConnection(SocketStream stream, uint64_t boot_id) {
 Duration PeerChannel::GetIdleDuration() const {
   Duration duration = Duration::max();
   for (const auto& connection : {initiated_, accepted_}) {
-    if (!connection) continue;
-    const tcp_info info = GetTcpInfo(connection->socket());
-    const std::chrono::milliseconds idle(
-        std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv));
-    duration = std::min<Duration>(duration, idle);
+    if (connection) duration = std::min(duration, GetSocketIdleDuration(connection->socket()));
   }
   return duration;
 }
 
 void PeerChannel::CloseConnections() {
+  while (!retired_connections_.empty()) CloseConnection(retired_connections_.back().get());
   CloseConnection(accepted_.get());
   CloseConnection(initiated_.get());
 }
@@ -143,10 +152,50 @@ void PeerChannel::CloseConnection(PeerConnection* connection) {
   }
   if (connection == initiated_.get()) initiated_.reset();
   if (connection == accepted_.get()) accepted_.reset();
+  std::erase_if(retired_connections_,
+                [&](const auto& retired) { return retired.get() == connection; });
+}
+
+void PeerChannel::RetireConnection(std::shared_ptr<PeerConnection> connection) {
+  if (!connection) return;
+  // It may be broken, and a partly written frame would delay all others.
+  if (GetTcpInfo(connection->socket()).tcpi_retransmits > 0)
+    return CloseConnection(connection.get());
+  if (retired_connections_.size() == kMaxRetiredConnections)
+    CloseConnection(retired_connections_.front().get());
+  (connection == initiated_ ? initiated_ : accepted_).reset();
+  CloseWhenDrained(connection);
+  retired_connections_.push_back(std::move(connection));
+}
+
+void PeerChannel::CloseWhenDrained(const std::weak_ptr<PeerConnection>& weak_connection) {
+  reactor_.Schedule(kDrainTimeout, [this, weak_connection] {
+    const std::shared_ptr<PeerConnection> connection = weak_connection.lock();
+    if (!connection || !connection->socket().is_open()) return;
+    if (GetSocketIdleDuration(connection->socket()) < kDrainTimeout)
+      return CloseWhenDrained(connection);
+    CloseConnection(connection.get());
+  });
+}
+
+void PeerChannel::CheckCertificates(const std::shared_ptr<PeerConnection>& connection) {
+  TlsSession* const tls = connection ? connection->stream().tls() : nullptr;
+  if (tls == nullptr) return;
+  tls->VerifyPeerAfterReload();
+  if (tls->GetWriteError()) {
+    WriteLogLine(Severity::kWarning, handshake_.source,
+                 fmt::format("closed the connection with node {}: {}", handshake_.destination.node,
+                             tls->failure_reason()));
+    CloseConnection(connection.get());
+  } else if (tls->has_replaced_certificate()) {
+    RetireConnection(connection);
+  }
 }
 
 PeerConnection* PeerChannel::SelectWriter() {
   if (written_bytes_ == 0 && !is_socket_full_ && !HasUnsentBytes()) {
+    CheckCertificates(accepted_);
+    CheckCertificates(initiated_);
     writer_ = (PrefersAcceptedConnection() && accepted_ ? accepted_ : initiated_).get();
   }
   return writer_;

@@ -5,6 +5,9 @@
 // Both directions share the connection that the higher address opened, so that TCP acknowledgements
 // travel with messages. The lower address uses a connection of its own only while it has no such
 // connection.
+//
+// No frame starts on a connection that has a certificate which this node has replaced, so the peer
+// may stop trusting that certificate without losing a message.
 #pragma once
 
 #include <deque>
@@ -48,6 +51,11 @@ class PeerChannel {
   void HandleConnected(SocketStream stream);
   // Also drops the message that is partly written to it. Queued messages use another connection.
   void CloseConnection(PeerConnection* connection);
+  // No further frame starts on it, but those in transit in both directions arrive.
+  void RetireConnection(std::shared_ptr<PeerConnection> connection);
+  void CloseWhenDrained(const std::weak_ptr<PeerConnection>& weak_connection);
+  // Retires or closes it if a reload has replaced one of its certificates. Null is ignored.
+  void CheckCertificates(const std::shared_ptr<PeerConnection>& connection);
   // Whether the writer holds encrypted frames that its socket has not taken.
   bool HasUnsentBytes() const { return writer_ != nullptr && writer_->stream().HasUnsentBytes(); }
   // Null if there is no connection.
@@ -64,8 +72,9 @@ class PeerChannel {
   Connector connector_;
   std::shared_ptr<PeerConnection> initiated_;
   std::shared_ptr<PeerConnection> accepted_;
+  std::vector<std::shared_ptr<PeerConnection>> retired_connections_;
   std::optional<uint64_t> peer_boot_id_;
-  PeerConnection* writer_ = nullptr;  // One of the two. It changes only between frames.
+  PeerConnection* writer_ = nullptr;  // One of these. It changes only between frames.
   Lifetime writer_lifetime_;
 
   std::deque<QueuedFrame> queue_;

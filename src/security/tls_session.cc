@@ -85,6 +85,10 @@ bool TlsSession::AdvanceHandshake() {
 void TlsSession::VerifyPeerAfterReload() {
   const uint64_t generation = context_.GetGeneration();
   if (std::exchange(verified_generation_, generation) == generation) return;
+  if (const X509* const own_certificate = SSL_get_certificate(session_.get())) {
+    has_replaced_certificate_ =
+        X509_cmp(own_certificate, SSL_CTX_get0_certificate(context_.GetValue().get())) != 0;
+  }
   X509* const certificate = SSL_get0_peer_certificate(session_.get());
   if (certificate == nullptr || IsIssuerTrusted(context_, certificate)) return;
   error_ = make_error_code(boost::system::errc::protocol_error);
@@ -108,6 +112,7 @@ size_t TlsSession::Decrypt(asio::mutable_buffer plaintext) {
 }
 
 void TlsSession::Encrypt(asio::const_buffer plaintext) {
+  VerifyPeerAfterReload();
   if (GetWriteError() || plaintext.size() == 0) return;
   // One allocation for all records, each of which adds 22 bytes to 16 KiB.
   output_.prepare(plaintext.size() + plaintext.size() / 512 + 32);

@@ -39,18 +39,22 @@ class TlsSession {
   // Appends close_notify to the output.
   void EndOutput();
 
+  // Fails the session if a reloaded context no longer trusts the issuer of the peer's certificate,
+  // and updates has_replaced_certificate(). Decrypt and Encrypt call it.
+  void VerifyPeerAfterReload();
+
   // Permanent: eof after the peer's close_notify, and protocol_error after a failure.
   boost::system::error_code error() const { return error_; }
   // The same without eof, because close_notify ends only one direction.
   boost::system::error_code GetWriteError() const;
   const std::string& failure_reason() const { return failure_reason_; }
   bool has_received_plain_http() const { return has_received_plain_http_; }
+  // The reloaded context has another certificate than this side has presented.
+  bool has_replaced_certificate() const { return has_replaced_certificate_; }
 
  private:
   static const BIO_METHOD* GetBioMethod();
   void RecordFailure(int result);
-  // Fails the session if a reloaded context no longer trusts the issuer of the peer's certificate.
-  void VerifyPeerAfterReload();
 
   TlsContext context_;
   uint64_t verified_generation_ = context_.GetGeneration();
@@ -60,6 +64,7 @@ class TlsSession {
   boost::system::error_code error_;
   std::string failure_reason_;
   bool has_received_plain_http_ = false;
+  bool has_replaced_certificate_ = false;
 };
 
 }  // namespace spantree

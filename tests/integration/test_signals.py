@@ -119,8 +119,6 @@ def test_authority_is_replaced_without_an_outage(start_cluster, authority, tmp_p
             shutil.copy(new_authority / "hosts/localhost" / name, host_directory)
         reload_cluster(cluster)
         assert put_link(cluster, authority) == version
-    # The peer connections were authenticated with certificates of the old CA.
-    assert "issuer is no longer in ca.crt" in cluster.read_logs()
 
     cluster.kill_node(2)
     cluster.restart_node(2)
