@@ -71,9 +71,11 @@ class HttpServer::Listener {
         event_loop.io_context(), client_endpoint_,
         [&](boost::system::error_code error, tcp::socket socket) {
           if (!error) {
-            std::make_shared<Connection>(context_, event_loop, std::move(socket),
-                                         GetClientGauges(client_endpoint_.address()))
-                ->Start();
+            if (std::cmp_less(socket.native_handle(), descriptor_limit_)) {
+              std::make_shared<Connection>(context_, event_loop, std::move(socket),
+                                           GetClientGauges(client_endpoint_.address()))
+                  ->Start();
+            }
             AcceptConnection();
             return;
           }
@@ -90,6 +92,7 @@ class HttpServer::Listener {
   tcp::acceptor acceptor_;
   uint16_t port_;
   boost::asio::steady_timer retry_timer_;
+  const size_t descriptor_limit_ = GetClientDescriptorLimit();
   size_t accepted_count_ = 0;
   tcp::endpoint client_endpoint_;  // Of the pending accept.
   std::map<boost::asio::ip::address, std::weak_ptr<ResourceGauges>> client_gauges_;

@@ -34,7 +34,7 @@ PeerListener::PeerListener(NodeId node, const HostPort& address, TlsContext tls,
     : node_(node),
       tls_(std::move(tls)),
       max_pending_count_(std::min(kMaxPendingHandshakes, GetDescriptorLimit() / 8)),
-      max_descriptor_count_(GetDescriptorLimit() / 8 * 7),
+      max_descriptor_count_(GetPeerDescriptorLimit()),
       handler_(std::move(handler)),
       acceptor_(OpenAcceptor(reactor_.io_context(), "peers", address.host, address.port)) {}
 
@@ -62,8 +62,9 @@ void PeerListener::StartHandshake(const std::shared_ptr<PendingConnection>& conn
   if (pending_connections_.size() >= max_pending_count_) {
     CloseOldestConnection(fmt::format("{} newer handshakes are pending", max_pending_count_));
   }
-  // The kernel assigns the lowest free descriptor, so all lower ones are in use.
   if (std::cmp_greater_equal(connection->stream.socket().native_handle(), max_descriptor_count_)) {
+    // The next attempt of a peer gets its descriptor.
+    if (!pending_connections_.empty()) CloseOldestConnection("its file descriptor is needed");
     return ReportRefusal(*connection, fmt::format("{} file descriptors are in use; raise the limit",
                                                   max_descriptor_count_));
   }
