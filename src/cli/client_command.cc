@@ -61,7 +61,8 @@ CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::st
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
   command->callback([command, flags, run_command = std::move(run_command)] {
-    const ClientCredentials credentials{flags->ca_file, ReadToken(flags->token_file)};
+    const ClientCredentials credentials{flags->ca_file, ReadToken(flags->token_file),
+                                        flags->token_file};
     ClientOptions options{.endpoints = ParseEndpoints(flags->endpoints, credentials),
                           .distribute_writes = true};
     options.retry_timeout = Duration(static_cast<int64_t>(flags->timeout_seconds * 1e6));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -40,8 +42,10 @@ struct ClientOptions {
   Duration max_attempt_timeout = std::chrono::seconds(30);
   // A call fails when its attempts have failed for this long.
   Duration retry_timeout = std::chrono::seconds(60);
-  // Replaces `retry_timeout` until any endpoint has accepted a connection.
+  // Replaces `retry_timeout` if every endpoint has been tried, and none has accepted a connection.
   Duration connect_timeout = std::chrono::seconds(3);
+  // Shared by all clients that have a copy of these options.
+  std::shared_ptr<std::atomic<bool>> has_connected = std::make_shared<std::atomic<bool>>(false);
 
   // If set, it is called for each failed attempt of a write or a query, retried or not.
   std::function<void(const Error&)> on_attempt_error;

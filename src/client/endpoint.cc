@@ -4,8 +4,10 @@
 #include <boost/url/parse.hpp>
 
 #include "format/fields.h"
+#include "format/file_streams.h"
 #include "graph/check.h"
 #include "security/hosts.h"
+#include "security/tokens.h"
 
 namespace spantree {
 namespace {
@@ -32,7 +34,7 @@ Endpoint ParseEndpoint(const std::string& text, const ClientCredentials& credent
   }
   if (is_https && !tls) tls = LoadClientTlsContext(credentials.ca_file);
   return {url->host_address(), static_cast<uint16_t>(port), is_https ? tls : TlsContext(),
-          credentials.token};
+          credentials.token,   credentials.ca_file,         credentials.token_file};
 }
 
 }  // namespace
@@ -46,6 +48,21 @@ void Endpoint::CheckTokenIsProtected() const {
   if (token.empty() || tls || IsLoopbackHost(host)) return;
   throw InputError(fmt::format(
       "endpoint {0} would receive the token in clear text; use https://{0}", ToString()));
+}
+
+void Endpoint::ReloadCaFile() try {
+  // A second read of a pipe could block.
+  if (is_regular_file(ca_file)) tls.SetValue(LoadClientTlsContext(ca_file).GetValue());
+} catch (const std::runtime_error&) {
+  return;
+}
+
+bool Endpoint::ReloadTokenFile() try {
+  if (!is_regular_file(token_file)) return false;
+  const std::string current_token = ParseToken(ReadTextFile(token_file), token_file.native());
+  return std::exchange(token, current_token) != current_token;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 std::vector<Endpoint> ParseEndpoints(std::string_view list, const ClientCredentials& credentials) {

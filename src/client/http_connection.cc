@@ -9,6 +9,8 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include "client/host_lookup.h"
+#include "client/upload_progress.h"
 #include "format/fields.h"
 #include "security/socket_stream.h"
 
@@ -23,6 +25,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto kAwaitTuple = asio::as_tuple(asio::use_awaitable);
 constexpr size_t kReadBufferBytes = 64 << 10;
+// The kernel of a paused process acknowledges a smaller request at once.
+constexpr size_t kMinUploadBytes = 16 << 10;
 constexpr uint64_t kMaxBufferedBodyBytes = 1 << 30;
 // Half the server's idle timeout: a write sent while the server closes has an unknown outcome.
 constexpr auto kMaxIdleTime = std::chrono::seconds(30);
@@ -34,7 +38,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   Stream(asio::io_context& io_context, Endpoint endpoint)
       : endpoint_(std::move(endpoint)),
         authority_(endpoint_.ToString()),
-        resolver_(io_context),
+        host_lookup_(io_context),
         stream_(tcp::socket(io_context)),
         timer_(io_context) {
     endpoint_.CheckTokenIsProtected();
@@ -43,6 +47,10 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
 
   bool IsReusable() {
     return stream_.socket().is_open() && Clock::now() <= deadline_ + kMaxIdleTime;
+  }
+
+  std::optional<ConnectionPhase> GetTimedOutPhase() const {
+    return has_timed_out_ ? std::optional(phase_) : std::nullopt;
   }
 
   asio::awaitable<std::optional<Error>> Open(Duration timeout) {
@@ -62,6 +70,8 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     const bool is_sent = !error;
     const Clock::time_point send_time = Clock::now();
     if (is_sent) {
+      StartPhase(ConnectionPhase::kExchange);
+      is_uploading_ = request.body.size() >= kMinUploadBytes;
       FormatHeader(request);
       const std::array<asio::const_buffer, 2> buffers = {asio::buffer(std::string_view(header_)),
                                                          asio::buffer(request.body)};
@@ -75,19 +85,24 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     if (is_reset) Close();
     StopTimer();
     response.latency = std::chrono::ceil<Duration>(Clock::now() - send_time);
-    if (!error) co_return response;
-    Close();
-    co_return DescribeFailure(error, is_sent);
+    if (error) {
+      Close();
+      co_return DescribeFailure(error, is_sent);
+    }
+    if (response.status != 401 || !endpoint_.ReloadTokenFile()) co_return response;
+    co_return co_await Send(request, timeout);
   }
 
   void Close() {
     error_code ignored;
-    resolver_.cancel();
+    host_lookup_.CancelWait();
     std::ignore = stream_.socket().close(ignored);
     ++close_count_;
   }
 
   void Expire(Duration silence) {
+    RecordUploadProgress();
+    if (progress_time_ && Clock::now() < *progress_time_ + silence) return;
     has_timed_out_ = true;
     timeout_ = silence;
     Close();
@@ -96,6 +111,8 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
  private:
   void StartTimer(Duration timeout) {
     has_timed_out_ = false;
+    is_uploading_ = false;
+    progress_time_.reset();
     SetTimeout(timeout);
     WatchDeadline();
   }
@@ -110,33 +127,55 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     deadline_ = Clock::now() + timeout;
   }
 
+  void StartPhase(ConnectionPhase phase) {
+    phase_ = phase;
+    SetTimeout(timeout_);
+  }
+
+  void RecordUploadProgress() {
+    if (!is_uploading_) return;
+    const UploadProgress progress = GetUploadProgress(stream_.socket().native_handle());
+    if (std::exchange(uploaded_bytes_, progress.byte_count) >= progress.byte_count) return;
+    progress_time_ = Clock::now() - progress.acknowledgement_age;
+    deadline_ = std::max(deadline_, *progress_time_ + timeout_);
+  }
+
   void WatchDeadline() {
     timer_.expires_at(deadline_);
     timer_.async_wait([weak_self = weak_from_this(), generation = timer_generation_](error_code) {
       const auto self = weak_self.lock();
       if (!self || self->timer_generation_ != generation) return;
-      self->has_timed_out_ = Clock::now() >= self->deadline_;
-      self->has_timed_out_ ? self->Close() : self->WatchDeadline();
+      self->RecordUploadProgress();
+      if (Clock::now() < self->deadline_) return self->WatchDeadline();
+      self->has_timed_out_ = true;
+      self->Close();
     });
   }
 
   asio::awaitable<error_code> Connect() {
     stream_.ReleaseTls();
     const uint64_t initial_close_count = close_count_;
-    const std::string service = std::to_string(endpoint_.port);
-    auto [error, addresses] =
-        co_await resolver_.async_resolve(endpoint_.host, service, kAwaitTuple);
-    // A lookup that has started cannot be cancelled.
+    uploaded_bytes_ = 0;
+    StartPhase(ConnectionPhase::kLookup);
+    const HostAddresses host = co_await host_lookup_.ResolveHost(endpoint_.host);
+    // A wait that has already completed ignores its cancellation.
     if (close_count_ != initial_close_count) co_return asio::error::operation_aborted;
-    if (!error)
-      error = std::get<0>(co_await asio::async_connect(stream_.socket(), addresses, kAwaitTuple));
+    if (host.error) co_return host.error;
+    std::vector<tcp::endpoint> addresses;
+    addresses.reserve(host.addresses.size());
+    for (const auto& address : host.addresses) addresses.emplace_back(address, endpoint_.port);
+    StartPhase(ConnectionPhase::kConnect);
+    error_code error =
+        std::get<0>(co_await asio::async_connect(stream_.socket(), addresses, kAwaitTuple));
     if (!error) std::ignore = stream_.socket().set_option(tcp::no_delay(true), error);
     if (!error && endpoint_.tls) {
-      SetTimeout(timeout_);
-      auto tls =
-          std::make_unique<TlsSession>(endpoint_.tls, TlsSession::Side::kClient, endpoint_.host);
+      StartPhase(ConnectionPhase::kHandshake);
+      // With a handle of its own, the session is not verified again after ReloadCaFile.
+      auto tls = std::make_unique<TlsSession>(TlsContext(endpoint_.tls.GetValue()),
+                                              TlsSession::Side::kClient, endpoint_.host);
       auto handshake = stream_.StartTls(std::move(tls), kAwaitTuple);
       error = std::get<0>(co_await std::move(handshake));
+      if (error == boost::system::errc::protocol_error) endpoint_.ReloadCaFile();
     }
     buffer_.clear();
     co_return error;
@@ -171,11 +210,15 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
       if (const std::string_view version = message["Spantree-Version"]; !version.empty()) {
         response.version = Version(ParseUnsigned("Spantree-Version", version));
       }
+      if (const std::string_view count = message["Spantree-Link-Count"]; !count.empty()) {
+        response.link_count = ParseUnsigned("Spantree-Link-Count", count);
+      }
       if (request.consume_body && response.status == 200) {
         response.body += message.body();
         message.body().clear();
         if (!request.consume_body(response)) break;
       }
+      progress_time_ = Clock::now();
       SetTimeout(request.body_timeout.value_or(timeout));
     }
     if (response.body.empty()) response.body = std::move(parser.get().body());
@@ -184,9 +227,10 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   Error DescribeFailure(error_code error, bool is_sent) const {
-    const std::string reason = has_timed_out_
-                                   ? fmt::format("no response for {} ms", timeout_.count() / 1000)
-                                   : stream_.DescribeError(error);
+    const char* const source = phase_ == ConnectionPhase::kLookup ? " from the name server" : "";
+    const std::string reason =
+        has_timed_out_ ? fmt::format("no response{} for {} ms", source, timeout_.count() / 1000)
+                       : stream_.DescribeError(error);
     if (!is_sent) {
       return {wire::UNAVAILABLE, fmt::format("cannot connect to {}: {}", authority_, reason)};
     }
@@ -196,7 +240,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
 
   Endpoint endpoint_;
   std::string authority_;
-  tcp::resolver resolver_;
+  HostLookup host_lookup_;
   SocketStream stream_;
   boost::beast::flat_buffer buffer_;
   std::string header_;
@@ -207,6 +251,10 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
   Duration timeout_{};
   Clock::time_point deadline_;
   bool has_timed_out_ = false;
+  ConnectionPhase phase_ = ConnectionPhase::kLookup;
+  bool is_uploading_ = false;
+  uint64_t uploaded_bytes_ = 0;                     // Of this socket, at the last check.
+  std::optional<Clock::time_point> progress_time_;  // Of the current upload or response.
 };
 
 HttpConnection::HttpConnection(asio::io_context& io_context, Endpoint endpoint)
@@ -224,6 +272,10 @@ asio::awaitable<std::optional<Error>> HttpConnection::Open(Duration timeout) {
 }
 
 bool HttpConnection::IsReusable() const { return stream_->IsReusable(); }
+
+std::optional<ConnectionPhase> HttpConnection::GetTimedOutPhase() const {
+  return stream_->GetTimedOutPhase();
+}
 
 void HttpConnection::Close() { stream_->Close(); }
 

@@ -17,7 +17,8 @@ namespace spantree {
 
 struct HttpResponse {
   unsigned status = 0;
-  std::optional<Version> version;  // The Spantree-Version header.
+  std::optional<Version> version;      // The Spantree-Version header.
+  std::optional<uint64_t> link_count;  // The Spantree-Link-Count header.
   std::string body;
   Duration latency{};  // Without the time to connect.
 };
@@ -34,6 +35,8 @@ struct HttpRequest {
   std::optional<Duration> body_timeout;
 };
 
+enum class ConnectionPhase : uint8_t { kLookup, kConnect, kHandshake, kExchange };
+
 class HttpConnection {
  public:
   HttpConnection(boost::asio::io_context& io_context, Endpoint endpoint);
@@ -47,10 +50,13 @@ class HttpConnection {
   boost::asio::awaitable<std::optional<Error>> Open(Duration timeout);
   // Whether Send would not have to connect.
   bool IsReusable() const;
+  // If the last Open or Send has failed by a timeout, the phase that it had reached.
+  std::optional<ConnectionPhase> GetTimedOutPhase() const;
 
   // A pending Open or Send fails. The next call reconnects.
   void Close();
-  // Like Close, but the error is that of a timeout after `silence`.
+  // Like Close, but the error is that of a timeout after `silence`. It has no effect on a large
+  // request or a response that has made progress within that time.
   void Expire(Duration silence);
 
  private:

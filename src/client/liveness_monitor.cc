@@ -59,10 +59,9 @@ void LivenessMonitor::HandleTick() {
         timer_.get_executor(), [self = shared_from_this()] { return self->SendProbe(); },
         asio::detached);
   }
-  if (silence_ > kMinSilenceLimit + kAllowedRoundTrips * *latency_ +
-                     probe_backlog_bytes_ * kAllowancePerBodyByte) {
-    on_silence_(silence_);
-  }
+  const auto limit = std::chrono::ceil<Duration>(kMinSilenceLimit + kAllowedRoundTrips * *latency_ +
+                                                 probe_backlog_bytes_ * kAllowancePerBodyByte);
+  if (silence_ > limit) on_silence_(limit);
 }
 
 // Any status is a sign of life.

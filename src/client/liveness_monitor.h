@@ -14,7 +14,7 @@ namespace spantree {
 
 class LivenessMonitor : public std::enable_shared_from_this<LivenessMonitor> {
  public:
-  // `on_silence` gets the duration of the silence, at every tick while that exceeds the limit.
+  // `on_silence` gets the limit for a silence, at every tick while the silence exceeds it.
   LivenessMonitor(boost::asio::io_context& io_context, const Endpoint& endpoint,
                   std::function<void(Duration)> on_silence)
       : timer_(io_context), connection_(io_context, endpoint), on_silence_(std::move(on_silence)) {}

@@ -1,5 +1,7 @@
 #include "client/streams.h"
 
+#include <boost/asio/use_awaitable.hpp>
+
 #include "format/csv_reader.h"
 #include "format/csv_writer.h"
 #include "format/json_responses.h"
@@ -48,13 +50,21 @@ class ChangeFeed {
       PrepareRequest();
       return true;
     };
-    for (;;) {
+    boost::asio::steady_timer timer(transport_.io_context());
+    for (RetryState state;;) {
       PrepareRequest();
       const auto response =
           co_await transport_.SendWithRetries(request_, kStreamTimeout, can_retry);
       if (!response) co_return response.error();
       if (is_stopped_) co_return *version_;
-      if (!IsRetryable(stream_error_.code)) co_return stream_error_;
+      if (has_received_line_) state = {};
+      // The next request has the token that has replaced a removed one, or is refused.
+      const bool is_retryable =
+          IsRetryable(stream_error_.code) || stream_error_.code == wire::UNAUTHENTICATED;
+      const auto delay = is_retryable ? transport_.ScheduleRetry(state) : std::nullopt;
+      if (!delay) co_return stream_error_;
+      timer.expires_after(*delay);
+      co_await timer.async_wait(boost::asio::use_awaitable);
     }
   }
 
@@ -65,7 +75,8 @@ class ChangeFeed {
                                                : FormatFloorParameter(transport_, "&"));
     searched_bytes_ = 0;
     has_received_line_ = false;
-    stream_error_ = {wire::INTERNAL, "the watch ended without an error line"};
+    // A proxy may turn a reset into an orderly end.
+    stream_error_ = {wire::UNAVAILABLE, "the watch ended without an error line"};
   }
 
   bool ConsumeBody(HttpResponse& response) {
@@ -119,7 +130,7 @@ boost::asio::awaitable<Result<Version>> StreamExport(
     Transport& transport, std::function<void(std::span<const Link>)> on_links) {
   size_t searched_bytes = 0;
   bool has_header = false;
-  bool has_links = false;
+  uint64_t link_count = 0;
   HttpRequest request{.target = "/v1/tree/links" + FormatFloorParameter(transport, "?"),
                       .body_timeout = kExportPageTimeout};
   request.consume_body = [&](HttpResponse& response) {
@@ -130,18 +141,26 @@ boost::asio::awaitable<Result<Version>> StreamExport(
     std::vector<Link> links;
     CsvReader reader(lines, {DecimalSeparator::kPoint});
     for (const Update& put : reader.ReadUpdates(SIZE_MAX)) links.push_back(put.link);
-    has_links |= !links.empty();
+    link_count += links.size();
     if (!links.empty()) on_links(links);
     return true;
   };
   const std::function<bool(RetryState&)> can_retry = [&](RetryState&) {
     searched_bytes = 0;
     has_header = false;
-    return !has_links;
+    return link_count == 0;
   };
   const auto response = co_await transport.SendWithRetries(request, kStreamTimeout, can_retry);
+  if (response && response->link_count != link_count) {
+    // A proxy has turned a reset into an orderly end.
+    co_return Error{
+        wire::UNAVAILABLE,
+        fmt::format(
+            "the export is incomplete: it has {} links, and its Spantree-Link-Count header is {}",
+            link_count, response->link_count ? std::to_string(*response->link_count) : "missing")};
+  }
   if (response) co_return GetStreamVersion(*response);
-  if (!has_links) co_return response.error();
+  if (link_count == 0) co_return response.error();
   co_return Error{response.error().code, "the export is incomplete: " + response.error().message};
 }
 

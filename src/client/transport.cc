@@ -19,6 +19,7 @@ constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kTimeoutPerBodyByte = 1us;
 constexpr Duration kProbeInterval = 200ms;
 constexpr Duration kProbeTimeout = 2s;
+constexpr size_t kMaxProbesPerAttempt = 64;
 constexpr Duration kHandshakeDelayPerConnection = 500us;
 
 // For a status that a proxy returns instead of a node.
@@ -33,20 +34,35 @@ wire::ErrorCode ClassifyStatus(unsigned status) {
   return status >= 400 ? wire::INVALID_ARGUMENT : wire::INTERNAL;
 }
 
+// Nullopt unless a node could have sent it. A proxy's own errors may have the same JSON shape.
+std::optional<Error> ParseNodeError(const HttpResponse& response) try {
+  Error error = ParseError(response.body);
+  const wire::ErrorCode code = error.code;
+  // An unknown code is parsed as INTERNAL too.
+  if (response.status == 500 && code == wire::INTERNAL && response.body == FormatError(error))
+    return error;
+  const bool is_refusal =
+      code == wire::UNAVAILABLE || code == wire::DISK_FULL || code == wire::MEMORY_FULL;
+  const wire::ErrorCode status_code = ClassifyStatus(response.status);
+  const bool matches_status = IsRetryable(status_code)
+                                  ? code == status_code || (is_refusal && response.status == 503)
+                                  : code != wire::INTERNAL && !IsRetryable(code);
+  return matches_status ? std::optional(error) : std::nullopt;
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
 Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint, size_t request_bytes) {
-  try {
-    return ParseError(response.body);
-  } catch (const std::exception&) {
-    const wire::ErrorCode code = ClassifyStatus(response.status);
-    const std::string details = code == wire::TOO_LARGE
-                                    ? fmt::format(
-                                          "for a body of {} bytes; raise the proxy's limit, or "
-                                          "send smaller requests (--batch-rows)",
-                                          request_bytes)
-                                    : "with the body " + QuoteValue(response.body);
-    return {code, fmt::format("{} returned HTTP status {} {}", endpoint.ToString(), response.status,
-                              details)};
-  }
+  if (const std::optional<Error> error = ParseNodeError(response)) return *error;
+  const wire::ErrorCode code = ClassifyStatus(response.status);
+  const std::string details = code == wire::TOO_LARGE
+                                  ? fmt::format(
+                                        "for a body of {} bytes; raise the proxy's limit, or "
+                                        "send smaller requests (--batch-rows)",
+                                        request_bytes)
+                                  : "with the body " + QuoteValue(response.body);
+  return {code, fmt::format("{} returned HTTP status {} {}", endpoint.ToString(), response.status,
+                            details)};
 }
 
 }  // namespace
@@ -85,15 +101,17 @@ Transport::Pool& Transport::SelectPool(Routing routing) {
     const size_t index = (rotation + offset) % pools_.size();
     if (get_rank(index) < get_rank(best_index)) best_index = index;
   }
+  size_t probe_count = 0;
   for (Pool& pool : pools_) {
-    if (&pool != &pools_[best_index]) ProbeIfDue(pool);
+    if (pool.health == Health::kUnknown && probe_count >= kMaxProbesPerAttempt) continue;
+    if (&pool != &pools_[best_index] && ProbeIfDue(pool)) ++probe_count;
   }
   return pools_[best_index];
 }
 
 // A failed endpoint gets requests again only after a probe, so that no call waits for it twice.
-void Transport::ProbeIfDue(Pool& pool) {
-  if (pool.health == Health::kHealthy || Clock::now() < pool.next_probe_time) return;
+bool Transport::ProbeIfDue(Pool& pool) {
+  if (pool.health == Health::kHealthy || Clock::now() < pool.next_probe_time) return false;
   pool.next_probe_time = Clock::time_point::max();
   Spawn<HttpResponse>(
       [this, &pool] {
@@ -103,6 +121,7 @@ void Transport::ProbeIfDue(Pool& pool) {
       [&pool](const Result<HttpResponse>&) {
         pool.next_probe_time = Clock::now() + kProbeInterval;
       });
+  return true;
 }
 
 // Fails the pending attempts, unless their retries would find no other endpoint.
@@ -116,7 +135,18 @@ void Transport::HandleSilence(Pool& pool, Duration silence) {
   }
 }
 
-void Transport::ReportFailure(Pool& pool, const Error& error) {
+void Transport::ReportFailure(Pool& pool, const HttpConnection& connection, const Error& error) {
+  pool.timed_out_phase = connection.GetTimedOutPhase();
+  pool.is_tried |= pool.timed_out_phase != ConnectionPhase::kLookup;
+  if (error.code != wire::UNAVAILABLE || pool.timed_out_phase == ConnectionPhase::kHandshake) {
+    *options_.has_connected = true;
+  }
+  // The others may be silent too. Probes find that out concurrently, and attempts only in turn.
+  for (Pool& other : pools_) {
+    if (pool.timed_out_phase && !other.is_tried && other.health == Health::kHealthy) {
+      other.health = Health::kUnknown;
+    }
+  }
   pool.health = Health::kUnresponsive;
   // They are probably broken too, and each would cost an attempt.
   pool.idle_connections.clear();
@@ -137,7 +167,9 @@ asio::awaitable<Result<bool>> Transport::OpenTlsConnections(Pool& pool, Duration
     const auto connection = busy.emplace(busy.begin(), io_context_, pool.endpoint);
     const std::optional<Error> error = co_await connection->Open(timeout);
     ReleaseConnection(pool, connection);
-    if (error) ReportFailure(pool, *error);
+    if (!error) continue;
+    ReportFailure(pool, *connection, *error);
+    break;  // The retries may have a longer timeout.
   }
   pool.is_opening_connections = false;
   co_return true;
@@ -183,11 +215,12 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
   pool.streaming_connections.erase(&*connection);
   ReleaseConnection(pool, connection);
 
-  has_connected_ = has_connected_ || response || response.error().code != wire::UNAVAILABLE;
   if (!response) {
-    ReportFailure(pool, response.error());
+    ReportFailure(pool, *connection, response.error());
     co_return response;
   }
+  *options_.has_connected = pool.is_tried = true;
+  pool.timed_out_phase.reset();
   // An endpoint that has never responded is assumed to be as distant as the first that has.
   if (!std::exchange(has_response_, true)) {
     for (const Pool& other : pools_) other.monitor->RecordResponse(response->latency);
@@ -209,7 +242,7 @@ asio::awaitable<Result<HttpResponse>> Transport::SendAttempt(const HttpRequest& 
   if (!response && !is_closed_ && options_.on_attempt_error) {
     options_.on_attempt_error(response.error());
   }
-  if (!response && response.error().code == wire::TIMEOUT) {
+  if (!response && pool.timed_out_phase) {
     timeout = std::max(timeout, std::min(timeout * 3 / 2, options_.max_attempt_timeout));
   }
   co_return response;
@@ -230,7 +263,7 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
 std::optional<Duration> Transport::ScheduleRetry(RetryState& state) {
   const auto now = Clock::now();
   if (!state.first_failure_time) state.first_failure_time = now;
-  const Duration limit = has_connected_
+  const Duration limit = *options_.has_connected || !std::ranges::all_of(pools_, &Pool::is_tried)
                              ? options_.retry_timeout
                              : std::min(options_.retry_timeout, options_.connect_timeout);
   if (is_closed_ || now - *state.first_failure_time >= limit) return std::nullopt;

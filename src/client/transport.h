@@ -69,8 +69,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
   bool is_closed() const { return is_closed_; }
 
  private:
-  // In order of preference.
-  enum class Health : uint8_t { kHealthy, kUnavailable, kUnresponsive };
+  // In order of preference. An untried endpoint counts as healthy until another one times out.
+  enum class Health : uint8_t { kHealthy, kUnknown, kUnavailable, kUnresponsive };
 
   struct Pool {
     Endpoint endpoint;
@@ -79,6 +79,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
     size_t waiting_request_count = 0;
     uint64_t failure_count = 0;  // A failure also ends the wait of those requests.
     std::string last_failure;
+    std::optional<ConnectionPhase> timed_out_phase;  // Of the last failure, until a response.
+    bool is_tried = false;  // It has responded or failed, other than by a pending name lookup.
     bool is_opening_connections = false;
     std::list<HttpConnection> idle_connections;
     std::list<HttpConnection> busy_connections;
@@ -90,11 +92,12 @@ class Transport : public std::enable_shared_from_this<Transport> {
   };
 
   Pool& SelectPool(Routing routing);
-  void ProbeIfDue(Pool& pool);
+  // Returns whether it has started a probe.
+  bool ProbeIfDue(Pool& pool);
   void HandleSilence(Pool& pool, Duration silence);
   boost::asio::awaitable<Result<bool>> OpenTlsConnections(Pool& pool, Duration timeout);
   static void ReleaseConnection(Pool& pool, std::list<HttpConnection>::iterator connection);
-  static void ReportFailure(Pool& pool, const Error& error);
+  void ReportFailure(Pool& pool, const HttpConnection& connection, const Error& error);
   // Unless it fails or the transport closes, the first idle connection is then open.
   boost::asio::awaitable<std::optional<Error>> AwaitTlsConnection(Pool& pool, Duration timeout);
   boost::asio::awaitable<Result<HttpResponse>> SendToPool(Pool& pool, const HttpRequest& request,
@@ -108,7 +111,6 @@ class Transport : public std::enable_shared_from_this<Transport> {
   size_t running_read_count_ = 0;
   std::optional<Version> floor_;
   uint64_t retry_count_ = 0;
-  bool has_connected_ = false;
   bool has_response_ = false;
   bool is_closed_ = false;
 };

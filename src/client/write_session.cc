@@ -11,6 +11,9 @@ namespace {
 constexpr auto kRetryDelayPerBodyByte = std::chrono::nanoseconds(20);
 // The time that a write takes follows its update count, whatever its encoding.
 constexpr size_t kNominalBytesPerUpdate = 50;
+// One binary request of 100,000 updates.
+constexpr size_t kInitialWindowBytes = 4 << 20;
+constexpr size_t kMaxWindowBytes = size_t{1} << 30;
 
 std::string FormatParameters(const WriteOptions& options) {
   std::string text;
@@ -33,7 +36,9 @@ HttpRequest MakeCloseRequest(SessionId session) {
 }  // namespace
 
 WriteSession::WriteSession(std::shared_ptr<Transport> transport)
-    : transport_(std::move(transport)), retry_timer_(transport_->io_context()) {
+    : transport_(std::move(transport)),
+      window_bytes_(kInitialWindowBytes),
+      retry_timer_(transport_->io_context()) {
   const size_t window = transport_->options().max_pipelined_writes;
   SPANTREE_CHECK(window >= 1 && window <= kMaxPipelinedWrites, "max_pipelined_writes={}", window);
 }
@@ -79,7 +84,9 @@ void WriteSession::Advance() {
     return;
   }
   const size_t window = std::min(writes_.size(), transport_->options().max_pipelined_writes);
-  for (size_t index = 0; index < window; ++index) {
+  for (size_t index = 0, byte_count = 0; index < window; ++index) {
+    byte_count += writes_[index].body.size();
+    if (index > 0 && byte_count > window_bytes_) break;
     const uint64_t sequence = first_sequence_ + index;
     if (failure_ && sequence >= failure_->sequence) break;
     if (writes_[index].state == State::kWaiting) StartAttempt(writes_[index], sequence);
@@ -143,8 +150,17 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
                       .body = write.body};
   const Routing routing =
       transport_->options().distribute_writes ? Routing::kFewestPending : Routing::kFirstEndpoint;
+  const auto deadline = std::chrono::steady_clock::now() + write.timeout;
   const auto response = co_await transport_->SendAttempt(request, routing, write.timeout);
+  if (response) AdjustWindow(write.body.size(), std::chrono::steady_clock::now() < deadline);
   co_return ParseResponse(response, ParseVersionRange);
+}
+
+// Only a slow upload lets a successful attempt outlast its timeout. Concurrent uploads then gain
+// nothing, and one that overtakes its predecessor is refused and has to be repeated.
+void WriteSession::AdjustWindow(size_t body_bytes, bool is_within_timeout) {
+  window_bytes_ =
+      is_within_timeout ? std::min(window_bytes_ + body_bytes, kMaxWindowBytes) : window_bytes_ / 2;
 }
 
 void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error) {

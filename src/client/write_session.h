@@ -49,6 +49,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   void OpenSession();
   void StartAttempt(PendingWrite& write, uint64_t sequence);
   boost::asio::awaitable<Result<VersionRange>> SendWrite(PendingWrite& write, uint64_t sequence);
+  void AdjustWindow(size_t body_bytes, bool is_within_timeout);
   void HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error);
   void ResolveFailure();
 
@@ -60,6 +61,8 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   uint64_t first_sequence_ = 1;  // Of writes_.front().
   size_t running_call_count_ = 0;
   std::optional<Failure> failure_;
+  // Limits the bodies of the pipelined writes, but never excludes the first.
+  size_t window_bytes_;
 
   // One timer for all writes, so that they are repeated in sequence order.
   boost::asio::steady_timer retry_timer_;

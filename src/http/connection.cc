@@ -25,6 +25,7 @@ constexpr size_t kMinRefusableResponseBytes = 64 << 10;
 // Connections above the limit that get an error response. Further ones are closed at once.
 constexpr size_t kMaxExcessConnections = 64;
 constexpr auto kLingerTimeout = std::chrono::seconds(2);
+constexpr auto kApiCallTimeout = std::chrono::minutes(1);
 
 bool IsMalformedRequest(error_code error) {
   return error.category() == make_error_code(http::error::bad_method).category() &&
@@ -100,6 +101,15 @@ Error Connection::DescribeReaderLimit() const {
   return DescribeLimit(max_reader_connections_, "connections of readers");
 }
 
+// The Api limits the time of each call, but not their sum.
+Connection::Clock::time_point Connection::StartApiCall() {
+  if (first_call_time_ && request_class_ != RequestClass::kStream) {
+    return *first_call_time_ + context_.options.call_sequence_timeout;
+  }
+  first_call_time_ = Clock::now();
+  return *first_call_time_ + kApiCallTimeout;
+}
+
 void Connection::PostBulkWork(Task task) {
   asio::post(context_.bulk_pools[static_cast<size_t>(request_class_)],
              [task = std::move(task), is_stream = request_class_ == RequestClass::kStream] {
@@ -158,6 +168,7 @@ Awaitable<> Connection::ServeRequests() {
     result_reservation_.reset();
     stream_reservation_.TryResize(0);
     active_request_.reset();
+    first_call_time_.reset();
     deadline_ = Clock::now() + context_.options.idle_timeout;
   }
   stream_.ShutDownWrites();
@@ -275,10 +286,18 @@ Awaitable<error_code> Connection::ReadBody(Parser& parser) {
     const std::array<std::string_view, 3> buffers = {"HTTP/1.1 100 Continue\r\n\r\n"};
     co_await WriteBuffers(buffers);
   }
-  deadline_ = Clock::now() + context_.options.transfer_timeout;
   // Beast reads no more than the buffer's spare capacity, or 512 bytes, at a time.
   read_buffer_.reserve(std::min(kBodyReadBytes, parser.content_length().value_or(kBodyReadBytes)));
-  co_return std::get<0>(co_await http::async_read(stream_, read_buffer_, parser, kAwaitTuple));
+  parser.eager(true);
+  error_code error;
+  for (size_t next_part_offset = 0; !error && !parser.is_done();) {
+    if (const size_t offset = parser.get().body().size(); offset >= next_part_offset) {
+      next_part_offset = offset + kTransferPartBytes;
+      deadline_ = Clock::now() + context_.options.transfer_timeout;
+    }
+    error = std::get<0>(co_await http::async_read_some(stream_, read_buffer_, parser, kAwaitTuple));
+  }
+  co_return error;
 }
 
 Error Connection::DescribeReadError(error_code error) const {

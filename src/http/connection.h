@@ -14,6 +14,9 @@
 
 namespace spantree {
 
+// Formatting fewer links takes less time than passing them to another thread.
+inline constexpr size_t kMinBulkLinkCount = 128;
+
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // All connections from one IP address share `client_gauges`.
@@ -35,7 +38,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // A streamed response. A write returns false once the peer is gone or has exceeded chunk_timeout.
   // Unless the handler calls FinishStream, the peer sees a truncated response.
-  Awaitable<bool> StartStream(std::string_view content_type, Version version);
+  // Each of `extra_headers` ends with CRLF. A `content_length` is only for a peer without chunks.
+  Awaitable<bool> StartStream(std::string_view content_type, Version version,
+                              std::string extra_headers = "",
+                              std::optional<size_t> content_length = std::nullopt);
   Awaitable<bool> WriteChunk(std::string_view data);
   Awaitable<> FinishStream();
   bool IsPeerConnected();
@@ -50,7 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
           context_.post_to_api([call = std::move(call), callback = std::move(callback)]() mutable {
             std::move(call)(std::move(callback));
           });
-        });
+        },
+        StartApiCall());
   }
 
   // Returns work(), or its InputError as INVALID_ARGUMENT. If `is_bulk`, it runs on a bulk pool.
@@ -68,15 +75,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
     auto start = [&](Callback<Value> callback) {
       PostBulkWork([&run, callback = std::move(callback)] { callback(run()); });
     };
-    co_return co_await event_loop_.AwaitCallback<Value>(start, /*has_timeout=*/false);
+    co_return co_await event_loop_.AwaitCallback<Value>(start, Clock::time_point::max());
   }
 
   ServerContext& context() { return context_; }
+  bool supports_chunks() const { return supports_chunks_; }
 
  private:
   using Clock = std::chrono::steady_clock;
   using Parser = boost::beast::http::request_parser<boost::beast::http::string_body>;
 
+  // HttpServerOptions::transfer_timeout applies to each part of this size.
+  static constexpr size_t kTransferPartBytes = 256 << 10;
+
+  // Returns the deadline of the call.
+  Clock::time_point StartApiCall();
   void PostBulkWork(Task task);
   void StartReservations(RequestClass request_class);
   Error DescribeReaderLimit() const;
@@ -96,6 +109,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Error DescribeReadError(boost::system::error_code error) const;
   HandlerResult RunHandler(Parser::value_type& message, RequestTarget target);
   Awaitable<bool> WriteResponse(const Response& response);
+  Awaitable<bool> WriteLargeBody(std::string_view body);
   Awaitable<bool> WriteBuffers(std::array<std::string_view, 3> buffers);
   void FormatHeader(const Response& response, std::optional<size_t> content_length);
   void WatchDeadline();
@@ -129,6 +143,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;
+  std::optional<Clock::time_point> first_call_time_;
   std::string authorization_;
   bool keep_alive_ = false;
   bool is_head_request_ = false;

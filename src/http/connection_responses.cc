@@ -34,7 +34,19 @@ void Connection::FormatHeader(const Response& response, std::optional<size_t> co
 
 Awaitable<bool> Connection::WriteResponse(const Response& response) {
   FormatHeader(response, response.body.size());
-  return WriteBuffers({header_text_, is_head_request_ ? std::string_view() : response.body});
+  const std::string_view body = is_head_request_ ? std::string_view() : response.body;
+  return body.size() > kTransferPartBytes ? WriteLargeBody(body)
+                                          : WriteBuffers({header_text_, body});
+}
+
+Awaitable<bool> Connection::WriteLargeBody(std::string_view body) {
+  bool is_written = true;
+  for (size_t offset = 0; is_written && offset < body.size(); offset += kTransferPartBytes) {
+    const std::array<std::string_view, 3> buffers = {
+        offset == 0 ? header_text_ : std::string_view(), body.substr(offset, kTransferPartBytes)};
+    is_written = co_await WriteBuffers(buffers);
+  }
+  co_return is_written;
 }
 
 Awaitable<bool> Connection::WriteBuffers(std::array<std::string_view, 3> buffers) {
@@ -47,18 +59,18 @@ Awaitable<bool> Connection::WriteBuffers(std::array<std::string_view, 3> buffers
   co_return is_written;
 }
 
-Awaitable<bool> Connection::StartStream(std::string_view content_type, Version version) {
+Awaitable<bool> Connection::StartStream(std::string_view content_type, Version version,
+                                        std::string extra_headers,
+                                        std::optional<size_t> content_length) {
   is_streaming_ = !is_head_request_;
   if (!supports_chunks_) {
     keep_alive_ = false;
-    // Only a reset marks the body as truncated. The kernel also sends it if the process dies.
+    // A reset marks the body as truncated. The kernel also sends it if the process dies.
     SetResetOnClose(is_streaming_);
   }
   // Without X-Accel-Buffering, nginx holds a line back until its buffer is full.
-  FormatHeader(
-      {.content_type = content_type,
-       .extra_headers = fmt::format("Spantree-Version: {}\r\nX-Accel-Buffering: no\r\n", version)},
-      std::nullopt);
+  extra_headers += fmt::format("Spantree-Version: {}\r\nX-Accel-Buffering: no\r\n", version);
+  FormatHeader({.content_type = content_type, .extra_headers = extra_headers}, content_length);
   const std::array<std::string_view, 3> buffers = {header_text_};
   const bool is_written = co_await WriteBuffers(buffers);
   co_return (is_written && is_streaming_);

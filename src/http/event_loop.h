@@ -45,17 +45,17 @@ class EventLoop {
   }
 
   // Calls `start` with a callback that any thread may invoke, and returns the callback's argument,
-  // or, if `has_timeout`, TIMEOUT after a minute.
+  // or TIMEOUT at `deadline`.
   template <class Value, class Start>
-  Awaitable<Result<Value>> AwaitCallback(Start start, bool has_timeout = true) {
+  Awaitable<Result<Value>> AwaitCallback(Start start,
+                                         std::chrono::steady_clock::time_point deadline) {
     struct PendingCall {
       boost::asio::steady_timer timer;
       std::optional<Result<Value>> result;
     };
     // Only this coroutine owns the timer, which must not outlive `io_context_`.
     const auto call = std::make_shared<PendingCall>(
-        boost::asio::steady_timer(io_context_, std::chrono::minutes(1)), std::nullopt);
-    if (!has_timeout) call->timer.expires_at(std::chrono::steady_clock::time_point::max());
+        boost::asio::steady_timer(io_context_, deadline), std::nullopt);
     start(Callback<Value>([inbox = inbox_, weak_call = std::weak_ptr(call)](Result<Value> result) {
       const std::lock_guard lock(inbox->mutex);
       if (inbox->io_context == nullptr) return;
@@ -67,7 +67,8 @@ class EventLoop {
       });
     }));
     co_await call->timer.async_wait(kAwaitTuple);
-    if (!call->result) co_return Error{wire::TIMEOUT, "the node did not respond within 60 s"};
+    if (!call->result)
+      co_return Error{wire::TIMEOUT, "the node did not complete the request within its timeout"};
     co_return std::move(*call->result);
   }
 

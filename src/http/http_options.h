@@ -34,8 +34,10 @@ struct HttpServerOptions {
   Duration idle_timeout = std::chrono::seconds(60);
   // For a header that has begun; for the first one and the TLS handshake, since the connection.
   Duration header_timeout = std::chrono::seconds(10);
-  // For a request body or a response, other than a stream, to be transferred.
+  // For each 256 KiB of a request body or of a response, other than a stream, to be transferred.
   Duration transfer_timeout = std::chrono::seconds(30);
+  // For all Api calls of a request that makes several, such as a name lookup and a write.
+  Duration call_sequence_timeout = std::chrono::milliseconds(5500);
   // For one chunk of a stream to be transferred.
   Duration chunk_timeout = std::chrono::seconds(60);
   // A watch in progress ends with an error after the cluster is unavailable for this long.

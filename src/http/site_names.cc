@@ -31,17 +31,14 @@ SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolve
   });
 }
 
-Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::string json) {
-  const auto names = co_await FetchSiteNames(connection, FindNamedSites(json));
-  if (!names) co_return names.error();
-  co_return co_await connection.RunWork<std::string>(json.size() >= kMinBulkBodyBytes,
-                                                     [&] { return InsertSiteNames(json, *names); });
-}
-
 HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler) {
   std::optional<Response> response = co_await std::move(handler);
   if (!response) co_return response;
-  auto body = co_await InsertStoredNames(connection, std::move(response->body));
+  const std::string& json = response->body;
+  const auto names = co_await FetchSiteNames(connection, FindNamedSites(json));
+  if (!names) co_return MakeErrorResponse(names.error());
+  auto body = co_await connection.RunWork<std::string>(
+      json.size() >= kMinBulkBodyBytes, [&] { return InsertSiteNames(json, *names); });
   if (!body) co_return MakeErrorResponse(body.error());
   response->body = std::move(*body);
   co_return response;

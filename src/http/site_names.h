@@ -11,8 +11,6 @@ Awaitable<Result<SiteNameTable>> FetchSiteNames(Connection& connection, std::vec
 // The parameters site_a and site_b.
 Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& connection,
                                                                const RequestTarget& target);
-// InsertSiteNames with the stored names.
-Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::string json);
 // Replaces the site ids in the JSON response of `handler` by their names.
 HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler);
 

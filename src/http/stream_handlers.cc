@@ -1,4 +1,4 @@
-#include "format/csv_writer.h"
+// GET /v1/watch.
 #include "format/json_responses.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
@@ -6,10 +6,6 @@
 namespace spantree {
 namespace {
 
-// Formatting fewer links takes less time than passing them to another thread.
-constexpr size_t kMinBulkLinkCount = 128;
-// A Link and its text.
-constexpr size_t kBytesPerLink = 160;
 // The text that a watch holds while it waits for its client.
 constexpr size_t kWatchChunkBytes = 128 << 10;
 constexpr auto kWatchRetryInterval = std::chrono::milliseconds(100);
@@ -27,21 +23,22 @@ Awaitable<Result<SharedChanges>> ReadChanges(Connection& connection, Version fro
       std::bind_front(&ChangeCache::ReadChanges, connection.context().change_cache), from_version);
 }
 
-Awaitable<Result<SharedChanges>> ReadChangesWithRetries(Connection& connection,
-                                                        Version from_version) {
+// Repeats `call`, which returns an Awaitable<Result<Value>>, while the cluster is unavailable.
+template <class Value, class Call>
+Awaitable<Result<Value>> CallWithRetries(Connection& connection, Call call) {
   boost::asio::steady_timer timer(co_await boost::asio::this_coro::executor);
   const auto deadline =
       std::chrono::steady_clock::now() + connection.context().options.watch_retry_timeout;
   for (;;) {
     if (const auto error = connection.CheckRunning()) co_return *error;
     if (const auto error = connection.RecheckToken()) co_return *error;
-    Result<SharedChanges> changes = co_await ReadChanges(connection, from_version);
-    if (changes) co_return changes;
-    const wire::ErrorCode code = ConvertToPublicError(changes.error()).code;
+    Result<Value> result = co_await call();
+    if (result) co_return result;
+    const wire::ErrorCode code = ConvertToPublicError(result.error()).code;
     timer.expires_after(kWatchRetryInterval);
     if ((code != wire::UNAVAILABLE && code != wire::OVERLOADED) || timer.expiry() > deadline ||
         !connection.IsPeerConnected()) {
-      co_return changes;
+      co_return result;
     }
     co_await timer.async_wait(kAwaitTuple);
   }
@@ -57,6 +54,29 @@ Awaitable<Result<Version>> FindStartVersion(Connection& connection, const Reques
   co_return results->version;
 }
 
+// The names in `text`, and in the rest of its last line if that is a part of `unfinished_change`.
+Awaitable<Result<SiteNameTable>> FetchChunkNames(Connection& connection, const std::string& text,
+                                                 const TreeChange* unfinished_change) {
+  const auto find_sites = [&] {
+    std::vector<SiteId> ids = FindNamedSites(text);
+    if (unfinished_change != nullptr) {
+      std::ranges::copy(FindNamedSites(unfinished_change->removed), std::back_inserter(ids));
+      std::ranges::copy(FindNamedSites(unfinished_change->added), std::back_inserter(ids));
+    }
+    std::ranges::sort(ids);
+    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+    return ids;
+  };
+  const auto ids =
+      co_await connection.RunWork<std::vector<SiteId>>(unfinished_change != nullptr, find_sites);
+  const auto fetch_names = [&] { return FetchSiteNames(connection, *ids); };
+  auto names = co_await CallWithRetries<SiteNameTable>(connection, fetch_names);
+  if (!names) co_return names;
+  // The lines and their index.
+  if (const auto error = connection.ReserveBytes(2 * names->lines().size())) co_return *error;
+  co_return names;
+}
+
 // Returns whether the stream is still open, or an error that occurred between two lines.
 Awaitable<Result<bool>> WriteChanges(Connection& connection, const SharedChanges& changes,
                                      std::optional<size_t> max_link_count, bool inserts_names) {
@@ -67,6 +87,7 @@ Awaitable<Result<bool>> WriteChanges(Connection& connection, const SharedChanges
   size_t index = 0;
   std::optional<TreeChangeFormatter> formatter;
   const auto format_chunk = [&] {
+    const bool continues_line = formatter.has_value();
     std::string text;
     if (is_bulk) text.reserve(kWatchChunkBytes + kWatchChunkBytes / 64);
     while (index < changes.size() && text.size() < kWatchChunkBytes) {
@@ -74,58 +95,33 @@ Awaitable<Result<bool>> WriteChanges(Connection& connection, const SharedChanges
       if (!formatter->AppendPart(kWatchChunkBytes, text)) break;
       formatter.reset();
       ++index;
+      if (continues_line) break;
     }
     return text;
   };
-  while (index < changes.size()) {
+  for (Result<SiteNameTable> names = SiteNameTable(); index < changes.size();) {
     if (std::chrono::steady_clock::now() > deadline) {
       connection.SetResetOnClose(true);
       co_return false;
     }
     const bool is_inside_line = formatter.has_value();
     Result<std::string> text = co_await connection.RunWork<std::string>(is_bulk, format_chunk);
-    if (inserts_names) text = co_await InsertStoredNames(connection, std::move(*text));
-    if (!text) co_return is_inside_line ? Result<bool>(false) : text.error();
+    // No error line could follow a lookup that fails inside a line.
+    if (inserts_names && !is_inside_line) {
+      names =
+          co_await FetchChunkNames(connection, *text, formatter ? changes[index].get() : nullptr);
+      if (!names) co_return names.error();
+    }
+    const auto insert_names = [&] { return InsertSiteNames(*text, *names); };
+    if (inserts_names) text = co_await connection.RunWork<std::string>(is_bulk, insert_names);
     const bool is_written = co_await connection.WriteChunk(*text);
     if (!is_written) co_return false;
   }
+  connection.ReserveBytes(0);
   co_return true;
 }
 
 }  // namespace
-
-HandlerResult HandleExport(Connection& connection, Request& request) {
-  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
-  const auto min_version = request.target.FindUnsigned<Version>("min_version");
-  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
-  if (!page) co_return MakeErrorResponse(page.error());
-  // No later page is larger.
-  if (const auto error = connection.ReserveBytes(page->links.size() * kBytesPerLink)) {
-    co_return MakeErrorResponse(*error);
-  }
-
-  bool is_open = co_await connection.StartStream("text/csv; charset=utf-8", page->version);
-  std::string text(kGraphCsvHeader);
-  GraphCsvWriter writer;
-  while (is_open && page) {
-    std::vector<SiteId> named_sites;
-    if (request.target.GetFlag("names")) named_sites = FindNamedSites(page->links);
-    const auto names = co_await FetchSiteNames(connection, std::move(named_sites));
-    if (!names) break;
-    co_await connection.RunWork<bool>(page->links.size() >= kMinBulkLinkCount, [&] {
-      writer.AppendRows(page->links, *names, text);
-      return true;
-    });
-    is_open = co_await connection.WriteChunk(text);
-    text.clear();
-    if (!page->next) {
-      co_await connection.FinishStream();
-      break;
-    }
-    page = co_await connection.CallApi<ExportPage>(&Api::ContinueExport, *page->next);
-  }
-  co_return std::nullopt;
-}
 
 HandlerResult HandleWatch(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
@@ -153,7 +149,8 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
       is_open = co_await connection.WriteChunk("\n");
     }
     is_open = is_open && connection.IsPeerConnected();
-    if (is_open) changes = co_await ReadChangesWithRetries(connection, version);
+    const auto read_changes = [&] { return ReadChanges(connection, version); };
+    if (is_open) changes = co_await CallWithRetries<SharedChanges>(connection, read_changes);
   }
   if (is_open) {
     const std::string line = FormatError(ConvertToPublicError(changes.error()));

@@ -103,8 +103,8 @@ class FakeApi : public Api {
   }
 
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override {
-    if (InjectError("Export", callback)) return;
-    ExportPage page{GetVersion()};
+    if (InjectError(cursor.cancels ? "CancelExport" : "Export", callback)) return;
+    ExportPage page{.version = GetVersion(), .tree_link_count = state_.links.size()};
     auto entry = state_.links.lower_bound(LinkId(cursor.offset));
     for (; entry != state_.links.end() && page.links.size() < state_.links_per_page; ++entry) {
       page.links.push_back(entry->second);

@@ -222,7 +222,8 @@ TEST_F(HttpServerTest, FailedExportIsVisiblyIncomplete) {
   EXPECT_THAT(Call("GET /v1/tree/links"), StartsWith("503"));
   api.FailCalls("Export", wire::UNAVAILABLE, 1);
   EXPECT_EQ(Call("GET /v1/tree/links"), "partial message");
-  api.FailCalls("Export", wire::UNAVAILABLE, 1);
+  // The first two calls measure the length.
+  api.FailCalls("Export", wire::UNAVAILABLE, 2);
   RawConnection unchunked(*server);
   unchunked.Send("GET /v1/tree/links HTTP/1.0\r\n\r\n");
   EXPECT_THAT(unchunked.Receive(), HasSubstr("reset"));

@@ -58,12 +58,17 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
       descriptor, buffer, size, offset);
 }
 
-/* LOOKUP_DELAY_S: a lookup of slow.test fails after that time. No query is sent. */
+/* LOOKUP_DELAY_S: a lookup of slow.test fails after that time, and one of slowlocal returns
+   127.0.0.1. No query is sent. */
 int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints,
                 struct addrinfo** result) {
   if (name && strcmp(name, "slow.test") == 0) {
     sleep(atoi(getenv("LOOKUP_DELAY_S")));
     return EAI_AGAIN;
+  }
+  if (name && strcmp(name, "slowlocal") == 0) {
+    sleep(atoi(getenv("LOOKUP_DELAY_S")));
+    name = "127.0.0.1";
   }
   return ((int (*)(const char*, const char*, const struct addrinfo*, struct addrinfo**))dlsym(
       RTLD_NEXT, "getaddrinfo"))(name, service, hints, result);

@@ -1,6 +1,7 @@
 """Reads whose versions never decrease. Thread-safe."""
 
 import csv
+import http.client
 import io
 import json
 import threading
@@ -53,6 +54,9 @@ def _parse_json_response(headers: Any, body: bytes) -> tuple[Any, int, Any]:
 
 
 def _parse_export_response(headers: Any, body: bytes) -> tuple[Any, int, bytes]:
+    # A proxy may turn a reset into an orderly end. No name contains a line feed.
+    if body.count(b"\n") != 1 + int(headers["Spantree-Link-Count"]):
+        raise http.client.IncompleteRead(body)
     return headers, int(headers["Spantree-Version"]), body
 
 

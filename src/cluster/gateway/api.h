@@ -20,12 +20,15 @@ struct ExportCursor {
   NodeId node = 0;
   uint64_t export_id = 0;
   uint64_t offset = 0;
+  bool keeps_view = false;  // The last page does not end the export, so it can be read again.
+  bool cancels = false;     // Ends the export, and returns an empty page.
 };
 
 struct ExportPage {
   Version version;
   std::vector<Link> links;
   std::optional<ExportCursor> next;  // Absent on the last page.
+  uint64_t tree_link_count = 0;
 };
 
 // The log leader's view of the cluster.

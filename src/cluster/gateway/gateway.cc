@@ -27,6 +27,7 @@ Callback<Input> MapResult(Callback<Output> callback, Convert convert) {
 ExportPage DecodeExportPage(const ForestReply& reply) {
   const wire::ExportReply& encoded = reply.message.export_reply();
   ExportPage page{Version(encoded.version()), DecodeArray<Link>(encoded.links())};
+  page.tree_link_count = encoded.tree_link_count();
   if (encoded.has_next())
     page.next = {reply.node, encoded.next().export_id(), encoded.next().offset()};
   return page;
@@ -252,6 +253,8 @@ void Gateway::ContinueExport(ExportCursor cursor, Callback<ExportPage> callback)
   wire::ForestRequest request;
   request.mutable_export_cursor()->set_export_id(cursor.export_id);
   request.mutable_export_cursor()->set_offset(cursor.offset);
+  request.mutable_export_cursor()->set_keeps_view(cursor.keeps_view);
+  request.mutable_export_cursor()->set_cancels(cursor.cancels);
   router_.ReadAt(cursor.node, std::move(request), kExportPageTimeout,
                  MapResult<ForestReply>(std::move(callback), DecodeExportPage));
 }

@@ -49,7 +49,7 @@ void ForestReadServer::HandleProgress() {
     waiting_bytes_ -= GetByteCount(entry->second.request);
     AnswerRequest(entry->second.caller, entry->second.request);
   }
-  ExpireExports(kExportTimeout);
+  ExpireExports();
   analysis_server_.HandleProgress();
 }
 
@@ -137,9 +137,13 @@ std::optional<Error> ForestReadServer::CheckReplica(const wire::ForestRequest& r
 Result<wire::ClusterMessage> ForestReadServer::GetExportPage(
     const wire::ForestRequest::ExportCursor& cursor) {
   uint64_t export_id = cursor.export_id();
+  if (cursor.cancels()) {
+    exports_.erase(export_id);
+    return wire::ClusterMessage();
+  }
   std::shared_ptr<const ForestView> view = replica_.view();
   if (export_id == 0) {
-    if (exports_.size() >= kMaxExportCount) ExpireExports(kContendedExportTimeout);
+    if (exports_.size() >= kMaxExportCount) EvictLongestIdleExport();
     if (exports_.size() >= kMaxExportCount) {
       return Error{wire::OVERLOADED, fmt::format("node {} is already serving {} exports",
                                                  member_.node(), kMaxExportCount)};
@@ -159,9 +163,12 @@ Result<wire::ClusterMessage> ForestReadServer::GetExportPage(
   wire::ExportReply& page = *answer.mutable_export_reply();
   page.set_version(view->GetVersion().value);
   page.set_links(EncodeArray(links));
+  page.set_tree_link_count(view->GetSummary().link_count);
   if (next) {
     page.mutable_next()->set_export_id(export_id);
     page.mutable_next()->set_offset(*next);
+  }
+  if (next || cursor.keeps_view()) {
     exports_[export_id] = {std::move(view), member_.runtime().GetTime()};
   } else {
     exports_.erase(export_id);
@@ -175,10 +182,17 @@ void ForestReadServer::ExpireSupersededExports() {
   });
 }
 
-void ForestReadServer::ExpireExports(Duration idle_timeout) {
+void ForestReadServer::ExpireExports() {
   std::erase_if(exports_, [&](const auto& entry) {
-    return member_.runtime().GetTime() - entry.second.use_time > idle_timeout;
+    return member_.runtime().GetTime() - entry.second.use_time > kExportTimeout;
   });
+}
+
+void ForestReadServer::EvictLongestIdleExport() {
+  const auto entry = std::ranges::min_element(
+      exports_, {}, [](const auto& candidate) { return candidate.second.use_time; });
+  if (member_.runtime().GetTime() - entry->second.use_time > kContendedExportTimeout)
+    exports_.erase(entry);
 }
 
 Result<wire::ClusterMessage> ForestReadServer::GetChanges(Version from_version) const {

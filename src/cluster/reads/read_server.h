@@ -45,7 +45,8 @@ class ForestReadServer {
   Result<wire::ClusterMessage> GetExportPage(const wire::ForestRequest::ExportCursor& cursor);
   Result<wire::ClusterMessage> GetChanges(Version from_version) const;
   void ScheduleExpiry();
-  void ExpireExports(Duration idle_timeout);
+  void ExpireExports();
+  void EvictLongestIdleExport();
 
   Member& member_;
   const ForestReplica& replica_;

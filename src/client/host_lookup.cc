@@ -1,0 +1,90 @@
+#include "client/host_lookup.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "io/file_descriptor.h"
+
+namespace spantree {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+using Clock = std::chrono::steady_clock;
+
+// A result is reused for this long, and a lookup that takes longer is overdue.
+constexpr auto kLookupInterval = std::chrono::seconds(1);
+
+struct HostState {
+  std::mutex mutex;
+  HostAddresses result;  // A failed lookup keeps the previous addresses.
+  // An eventfd that becomes readable when the pending lookup ends.
+  std::optional<FileDescriptor> completion_event;
+  std::optional<Clock::time_point> change_time;  // The last start or end of a lookup.
+};
+
+std::shared_ptr<HostState> GetHostState(const std::string& host) {
+  static std::mutex mutex;
+  static std::map<std::string, std::shared_ptr<HostState>> states;
+  const std::scoped_lock lock(mutex);
+  return states.try_emplace(host, std::make_shared<HostState>()).first->second;
+}
+
+void RunLookup(const std::string& host, const std::shared_ptr<HostState>& state) {
+  asio::io_context io_context(1);
+  HostAddresses result;
+  for (const auto& entry : asio::ip::tcp::resolver(io_context).resolve(host, "", result.error)) {
+    result.addresses.push_back(entry.endpoint().address());
+  }
+  const std::scoped_lock lock(state->mutex);
+  if (!result.error || state->result.addresses.empty()) state->result = std::move(result);
+  state->change_time = Clock::now();
+  ::eventfd_write(state->completion_event->get(), 1);
+  state->completion_event.reset();
+}
+
+}  // namespace
+
+asio::awaitable<HostAddresses> HostLookup::ResolveHost(std::string host) {
+  error_code error;
+  const asio::ip::address address = asio::ip::make_address(host, error);
+  if (!error) co_return HostAddresses{{}, std::vector(1, address)};
+
+  const std::shared_ptr<HostState> state = GetHostState(host);
+  std::unique_lock lock(state->mutex);
+  const bool is_recent = state->change_time && Clock::now() < *state->change_time + kLookupInterval;
+  if (state->completion_event ? !is_recent && !state->result.addresses.empty() : is_recent) {
+    co_return state->result;
+  }
+  if (!state->completion_event) {
+    const int event = ::eventfd(0, EFD_CLOEXEC);
+    if (event < 0) co_return HostAddresses{error_code(errno, boost::system::system_category())};
+    state->completion_event.emplace(event);
+    state->change_time = Clock::now();
+    std::thread(RunLookup, host, state).detach();
+  }
+  const int event = ::fcntl(state->completion_event->get(), F_DUPFD_CLOEXEC, 0);
+  if (event < 0) co_return HostAddresses{error_code(errno, boost::system::system_category())};
+  lock.unlock();
+
+  completion_event_.assign(event);
+  error = std::get<0>(co_await completion_event_.async_wait(
+      asio::posix::stream_descriptor::wait_read, asio::as_tuple(asio::use_awaitable)));
+  CancelWait();
+  lock.lock();
+  co_return error ? HostAddresses{error} : state->result;
+}
+
+// close() would leave the duplicate in the epoll set while the original is open.
+void HostLookup::CancelWait() {
+  if (completion_event_.is_open()) ::close(completion_event_.release());
+}
+
+}  // namespace spantree

@@ -1,0 +1,111 @@
+// GET /v1/tree/links.
+#include "format/csv_writer.h"
+#include "http/handlers.h"
+#include "http/site_names.h"
+
+namespace spantree {
+namespace {
+
+// A Link and its text.
+constexpr size_t kBytesPerLink = 160;
+
+// One pass over the pages of an export, as CSV.
+class ExportReader {
+ public:
+  ExportReader(Connection& connection, ExportPage first_page, bool has_names)
+      : connection_(connection), page_(std::move(first_page)), has_names_(has_names) {}
+
+  bool IsAtEnd() const { return has_read_page_ && !page_.next; }
+
+  // With `keeps_view`, the replica continues the export after the last page.
+  Awaitable<Result<std::string>> ReadNextPage(bool keeps_view) {
+    std::string text;
+    if (std::exchange(has_read_page_, true)) {
+      page_.next->keeps_view = keeps_view;
+      auto page = co_await connection_.CallApi<ExportPage>(&Api::ContinueExport, *page_.next);
+      if (!page) co_return page.error();
+      page_ = std::move(*page);
+    } else {
+      text = kGraphCsvHeader;
+    }
+    std::vector<SiteId> named_sites;
+    if (has_names_) named_sites = FindNamedSites(page_.links);
+    const auto names = co_await FetchSiteNames(connection_, std::move(named_sites));
+    if (!names) co_return names.error();
+    co_await connection_.RunWork<bool>(page_.links.size() >= kMinBulkLinkCount, [&] {
+      writer_.AppendRows(page_.links, *names, text);
+      return true;
+    });
+    co_return text;
+  }
+
+ private:
+  Connection& connection_;
+  ExportPage page_;
+  bool has_names_;
+  bool has_read_page_ = false;
+  GraphCsvWriter writer_;
+};
+
+Awaitable<Result<size_t>> MeasureExport(ExportReader reader) {
+  size_t byte_count = 0;
+  while (!reader.IsAtEnd()) {
+    const Result<std::string> text = co_await reader.ReadNextPage(/*keeps_view=*/true);
+    if (!text) co_return text.error();
+    byte_count += text->size();
+  }
+  co_return byte_count;
+}
+
+// Returns whether the export is complete, or an error that precedes the response header.
+Awaitable<Result<bool>> SendExport(Connection& connection, ExportPage page, bool has_names) {
+  // No later page is larger.
+  if (const auto error = connection.ReserveBytes(page.links.size() * kBytesPerLink))
+    co_return *error;
+  // A proxy or a tunnel may turn a reset into an orderly end, so without chunks only a length
+  // reveals a truncated body.
+  std::optional<size_t> content_length;
+  if (!connection.supports_chunks()) {
+    ExportReader first_pass(connection, page, has_names);
+    const Result<size_t> byte_count = co_await MeasureExport(std::move(first_pass));
+    if (!byte_count) co_return byte_count.error();
+    content_length = *byte_count;
+  }
+
+  std::string count_header = fmt::format("Spantree-Link-Count: {}\r\n", page.tree_link_count);
+  bool is_open = co_await connection.StartStream("text/csv; charset=utf-8", page.version,
+                                                 std::move(count_header), content_length);
+  ExportReader reader(connection, std::move(page), has_names);
+  for (size_t byte_count = 0; is_open && !reader.IsAtEnd();) {
+    const Result<std::string> text = co_await reader.ReadNextPage(/*keeps_view=*/false);
+    if (!text) co_return false;
+    byte_count += text->size();
+    // A site has got its name since the first pass.
+    if (byte_count > content_length.value_or(SIZE_MAX)) co_return false;
+    is_open = co_await connection.WriteChunk(*text);
+  }
+  if (is_open) co_await connection.FinishStream();
+  co_return is_open;
+}
+
+}  // namespace
+
+HandlerResult HandleExport(Connection& connection, Request& request) {
+  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
+  const auto min_version = request.target.FindUnsigned<Version>("min_version");
+  const bool has_names = request.target.GetFlag("names");
+  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
+  if (!page) co_return MakeErrorResponse(page.error());
+  std::optional<ExportCursor> cursor = page->next;
+  const Result<bool> is_complete = co_await SendExport(connection, std::move(*page), has_names);
+  if (cursor && !(is_complete && *is_complete)) {
+    cursor->cancels = true;
+    connection.context().post_to_api([&api = connection.context().api, cancellation = *cursor] {
+      api.ContinueExport(cancellation, [](const Result<ExportPage>&) {});
+    });
+  }
+  if (!is_complete) co_return MakeErrorResponse(is_complete.error());
+  co_return std::nullopt;
+}
+
+}  // namespace spantree

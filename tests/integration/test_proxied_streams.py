@@ -1,0 +1,117 @@
+"""Exports, watches and errors behind a proxy that, like nginx by default, speaks HTTP/1.0."""
+
+import contextlib
+import http.client
+import json
+import re
+import socket
+import socketserver
+import threading
+
+import pytest
+import spantree
+from api_client import ApiClient, send_request
+from cluster_processes import run_command
+
+MAX_REQUEST_LINE_BYTES = 8192
+
+
+@contextlib.contextmanager
+def run_http10_proxy(cluster, edit_response=lambda request_line, response: response):
+    """Yields the address of a proxy for GET. It ends each body in order, a watch after 1 line."""
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            request_line = self.rfile.readline()
+            http.client.parse_headers(self.rfile)
+            if len(request_line) > MAX_REQUEST_LINE_BYTES:
+                return self.wfile.write(b"HTTP/1.0 414 URI Too Long\r\n\r\n")
+            with socket.create_connection(("127.0.0.1", cluster.base_port)) as upstream:
+                upstream.sendall(request_line.replace(b"HTTP/1.1", b"HTTP/1.0") + b"\r\n")
+                stream = upstream.makefile("rb")
+                header = b"".join(iter(stream.readline, b"\r\n")) + b"\r\n"
+                body = stream.readline() if b"/v1/watch" in request_line else stream.read()
+            self.wfile.write(edit_response(request_line, header + body))
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+def put_path(cluster, link_count, name_format=""):
+    links = [(index, index, index + 1, 125) for index in range(link_count)]
+    if name_format:
+        links = [(id, name_format % a, name_format % b, cost) for id, a, b, cost in links]
+    with spantree.Client(cluster.endpoints) as client:
+        client.put_links(links)
+
+
+@pytest.mark.parametrize("omits_whole_row", [False, True])
+def test_truncated_export_fails_in_every_client(start_cluster, omits_whole_row):
+    cluster = start_cluster(1)
+    put_path(cluster, 40_000)
+    is_truncating, keeps_length = False, False
+
+    def truncate_export(request_line, response):
+        if not is_truncating or b"/v1/tree/links" not in request_line:
+            return response
+        if not keeps_length:
+            response = re.sub(rb"Content-Length: \d+\r\n", b"", response)
+        end = response.rindex(b"\n", 0, -1) + 1 if omits_whole_row else -2
+        return response[:end]
+
+    with run_http10_proxy(cluster, truncate_export) as address:
+        expected = send_request(cluster.endpoints[0], "/v1/tree/links").text
+        assert send_request(f"http://{address}", "/v1/tree/links").text == expected
+        assert run_command("export", "--endpoints", address).stdout == expected
+        with spantree.Client(address, discover_nodes=False) as client:
+            assert len(client.export_tree().links) == 40_000
+
+        is_truncating = True
+        result = run_command("export", "--endpoints", address)
+        assert result.returncode == 1 and "the export is incomplete" in result.stderr
+        with spantree.Client(address, timeout_s=0, discover_nodes=False) as client:
+            with pytest.raises(spantree.SpantreeError, match="IncompleteRead"):
+                client.export_tree()
+        keeps_length = True
+        with pytest.raises(http.client.IncompleteRead):
+            send_request(f"http://{address}", "/v1/tree/links")
+
+
+def test_watch_resumes_after_an_end_without_an_error_line(start_cluster):
+    cluster = start_cluster(1)
+    client = ApiClient(cluster.endpoints)
+    for link_id in "123":
+        client.write_updates([{"op": "delete", "link_id": link_id}])
+    with run_http10_proxy(cluster) as address:
+        flags = ["--from-version", 0, "--until-version", 3, "--endpoints", address]
+        result = run_command("watch", *flags)
+    assert result.returncode == 0, result.stderr
+    assert re.findall(r"version (\d) to (\d)", result.stdout) == [
+        ("0", "1"),
+        ("1", "2"),
+        ("2", "3"),
+    ]
+
+
+def test_name_lookup_fits_into_the_request_line(start_cluster):
+    cluster = start_cluster(1)
+    put_path(cluster, 480, "Town %d")
+    with run_http10_proxy(cluster) as address:
+        for last_site in ("Town 230", "Town 480"):
+            result = run_command("path", "Town 0", last_site, "--endpoints", address)
+            assert result.returncode == 0, result.stderr
+            assert result.stdout == cluster.run_client_command("path", "Town 0", last_site).stdout
+
+
+@pytest.mark.parametrize("status, code", [(504, "GatewayTimeout"), (502, "not_found"), (429, "x")])
+def test_json_error_of_a_proxy_is_classified_by_its_status(start_cluster, status, code):
+    cluster = start_cluster(1)
+    body = json.dumps({"error": {"code": code, "message": "from the proxy"}})
+    errors = iter([f"HTTP/1.0 {status} Error\r\n\r\n{body}".encode()])
+    with run_http10_proxy(cluster, lambda _, response: next(errors, response)) as address:
+        result = run_command("total", "--endpoints", address)
+    assert "version: 0" in result.stdout, result.stderr
