@@ -18,4 +18,4 @@ its bytes, so every stored row is a validated one. The short last block covers a
 
 **Test.** `InputFileTest.SecondPassReturnsOnlyBytesOfTheFirst`.
 
-**Cost.** 8 bytes of memory per 128 KiB, and one more copy and checksum of the file in each pass. The time is not measured.
+**Cost.** 8 bytes of memory per 128 KiB, and one more copy and checksum of the file in each pass. [bug-misread-rows](bug-misread-rows.md) has the time, together with other fixes.

@@ -19,6 +19,7 @@ The first three had one cause: no code asked whether a line is also a valid row 
 | Ids such as `1.000`, resumed under another `--decimal-separator` | The misread rows were kept | The separator is part of the job's key then too |
 
 Treating `# Bonn` as a suspect name was rejected: it misses `#Bonn` and ignored columns, and would refuse such names in JSON.
+The first check of `active` returned early, and so skipped the check for an unquoted `2,5` before it.
 `#12` at the start of a row of names is still a name.
 
 Three ordinary inputs were refused, and are now read: a byte order mark before a repeated, quoted header (the tokenizer skips it in any record),
@@ -27,4 +28,13 @@ a space-delimited header, and U+2212 in a coordinate. The space is tried last, s
 **Tests.** `AmbiguousRowsTest`, `SiteRuleTest.QueryRefusesAFieldThatItDoesNotUse` and `test_csv_parameter_is_refused_for_another_body`.
 
 **Cost.** Some valid files are refused with a remedy: rows that end with a delimiter which the header lacks, if a number follows the cost and
-the first column is unique; and a flag in an unknown language. The time is not measured.
+the first column is unique; and a flag in an unknown language.
+
+CPU seconds of `import` into one node, in three alternating runs on an overloaded machine, with equal totals. They include all fixes of the client
+up to this one, such as the checksums of blocks and of rows.
+
+| Input | d7e3101 | Now |
+|---|---|---|
+| 3M plain rows | 0.38, 0.37, 0.36 | 0.42, 0.41, 0.45 |
+| 1M rows with semicolons, decimal commas, a flag and a note | 0.46, 0.64, 0.44 | 0.64, 0.71, 0.66 |
+| 1M rows with 200,000 names | 1.35, 1.19, 2.18 | 1.73, 1.92, 1.60 |

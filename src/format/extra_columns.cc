@@ -167,7 +167,9 @@ void ExtraColumns::CheckRow(CsvRecord record, Cost cost) {
 std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord record, Cost cost) {
   const std::string_view value = record[column.index];
   if (column.kind == Kind::kReverseCost) return FindDirectedCost(value, cost);
-  if (column.kind == Kind::kActiveFlag) return FindInactiveLink(column, value);
+  if (column.kind == Kind::kActiveFlag) {
+    if (std::optional<std::string> defect = FindInactiveLink(column, value)) return defect;
+  }
   if (value.empty()) return std::nullopt;
   if (!header_.HasField(kOpField) &&
       (NamesOtherOperationThanPut(value) ||

@@ -75,6 +75,8 @@ TEST(AmbiguousRowsTest, StoresALinkOnlyIfItsFlagIsKnownToMeanPresent) {
     EXPECT_EQ(convert_flags(title, present, present), "1,5,6,1\n2,6,7,2\n") << present;
   }
   EXPECT_EQ(convert_flags("active", "", ""), "1,5,6,1\n2,6,7,2\n");
+  EXPECT_THAT(ConvertCsv("from,to,cost,active\n5,6,1,yes\n6,7,2,5\n"),
+              IsErrorWith("unquoted decimal comma"));
 }
 
 TEST(AmbiguousRowsTest, ChecksUnitsAndReverseCostsUnderAnyTitleOfTheCost) {
