@@ -26,6 +26,7 @@ void PeerTransport::Send(NodeId destination, wire::RaftMessage message) {
     runtime_.Send(address, std::move(envelope));
     return;
   }
+  if (message.append_request().has_snapshot()) RepeatSnapshotRequest(destination, message);
   const std::string bytes = message.SerializeAsString();
   for (size_t offset = 0; offset < bytes.size(); offset += kFragmentBytes) {
     wire::Message envelope;
@@ -39,9 +40,25 @@ void PeerTransport::Send(NodeId destination, wire::RaftMessage message) {
   }
 }
 
+// The receiver then combines the fragments of all attempts. Raft tolerates duplicates, and the next
+// heartbeat carries the current sequence and commit index.
+void PeerTransport::RepeatSnapshotRequest(NodeId destination, wire::RaftMessage& message) {
+  std::string snapshot = std::move(*message.mutable_append_request()->mutable_snapshot());
+  wire::RaftMessage& previous = snapshot_requests_[destination];
+  if (previous.term() == message.term() &&
+      previous.append_request().previous().index() == message.append_request().previous().index()) {
+    message = previous;
+  } else {
+    previous = message;
+  }
+  message.mutable_append_request()->set_snapshot(std::move(snapshot));
+}
+
 wire::RaftMessage PeerTransport::ReceiveFragment(wire::RaftFragment fragment) {
   const std::pair term_and_sequence(fragment.term(), fragment.sequence());
-  if (term_and_sequence > term_and_sequence_) {
+  // A repeated snapshot keeps its sequence, which may be below that of a later request.
+  if (term_and_sequence > term_and_sequence_ ||
+      (term_and_sequence < term_and_sequence_ && fragment.offset() == 0)) {
     term_and_sequence_ = term_and_sequence;
     fragments_.clear();
     received_bytes_ = 0;

@@ -21,7 +21,12 @@ class PeerTransport {
   wire::RaftMessage ReceiveFragment(wire::RaftFragment fragment);
 
  private:
+  // Makes `message` a duplicate of the last one to `destination`, if that has the same snapshot.
+  void RepeatSnapshotRequest(NodeId destination, wire::RaftMessage& message);
+
   Runtime& runtime_;
+  std::map<NodeId, wire::RaftMessage>
+      snapshot_requests_;  // The last of each, without its snapshot.
   // The latest incomplete message, by offset. Only one member leads, so one is enough.
   std::pair<uint64_t, uint64_t> term_and_sequence_;
   std::map<uint64_t, std::string> fragments_;

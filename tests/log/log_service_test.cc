@@ -59,6 +59,27 @@ TEST_F(LogServiceTest, LargeDeltaReachesFollowersInFragments) {
   EXPECT_TRUE(cluster.Read({.after_epoch = Epoch(0)}).value().deltas.at(0).payload == payload);
 }
 
+TEST_F(LogServiceTest, SnapshotInstallsAlthoughEveryAttemptLosesAFragment) {
+  const NodeId follower = cluster.GetOtherMember(cluster.WaitUntilSettled());
+  cluster.GetMachine(follower).Crash();
+  wire::Placement placement;
+  placement.set_revision(1);
+  placement.add_nodes()->mutable_zone()->assign(10 << 20, 'z');
+  GetLeader().ProposePlacement(placement, /*base_revision=*/0);
+  ASSERT_TRUE(cluster.Write(MakeWrite(1, 5)));
+  cluster.TruncateAll();
+
+  // The snapshot has 21 fragments.
+  cluster.network().SetFilter([fragment_count = 0](const sim::Envelope& envelope) mutable {
+    const bool is_lost = envelope.message.log().has_raft_fragment() && ++fragment_count % 10 == 0;
+    return is_lost ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
+  });
+  cluster.GetMachine(follower).Start();
+  cluster.world().RunFor(3s);
+  EXPECT_EQ(cluster.GetService(follower).GetBounds().truncated_version, Version(5));
+  EXPECT_EQ(cluster.GetService(follower).GetPlacement().revision(), 1);
+}
+
 TEST_F(LogServiceTest, ReadHonorsItsRangeAndFilter) {
   for (const uint64_t link_id : {0, 100, 200}) ASSERT_TRUE(cluster.Write(MakeWrite(link_id, 100)));
   cluster.WaitUntilSettled();
