@@ -69,12 +69,12 @@ bool CheckSegment(std::string_view input) {
   return log.hard_state.lost_position == LogPosition();
 }
 
-std::string EncodeCheckpoint(const CheckpointHeader& header,
-                             const std::vector<std::string>& blocks) {
+std::string EncodeCheckpoint(const CheckpointHeader& header, const std::vector<std::string>& blocks,
+                             const std::string& name = "file") {
   MemoryDirectory directory;
-  WriteCheckpoint(directory.file_system(), "file", header,
+  WriteCheckpoint(directory.file_system(), name, header,
                   [&](const BlockSink& sink) { std::ranges::for_each(blocks, sink); });
-  return directory.ReadFile("file");
+  return directory.ReadFile(name);
 }
 
 std::string GenerateCheckpoint(Random& random) {
@@ -115,6 +115,8 @@ std::string GenerateManifest(Random& random) {
 }
 
 bool CheckManifest(std::string_view input) {
+  // Without lost versions, a manifest of a high version refers to this file's header.
+  WriteBackupFile(kBackupUpdatesName, EncodeCheckpoint({}, {}, kBackupUpdatesName));
   WriteBackupFile("manifest.json", input);
   const auto manifest = TryParse<IoError>([] { return ReadManifest(GetBackupDirectory()); });
   if (!manifest) return false;
@@ -137,8 +139,8 @@ bool CheckBackupUpdates(std::string_view input) {
   std::vector<uint64_t> checksums;
   for (const std::string& name :
        std::vector<std::string>{GetBackupSlotName(0), kBackupUpdatesName, kBackupSiteNamesName}) {
-    WriteBackupFile(name,
-                    EncodeCheckpoint({}, {std::string(name == kBackupUpdatesName ? input : "")}));
+    WriteBackupFile(
+        name, EncodeCheckpoint({}, {std::string(name == kBackupUpdatesName ? input : "")}, name));
     checksums.push_back(ScanBlocks(OpenBackupFile(GetBackupDirectory() / name)));
   }
   WriteBackupFile("manifest.json",
