@@ -110,6 +110,12 @@ void Replica::HandleTick() {
   runtime_.Schedule(kRaftTickInterval, lifetime_.Guard([this] { HandleTick(); }));
   raft_.SetDiskNearlyFull(is_disk_full_ || runtime_.GetFileSystem().GetFreeBytes() <
                                                context_.options.min_free_disk_bytes);
+  // On a slow link, even one fragment can take longer than an election timeout.
+  if (const std::optional<NodeId> leader = raft_.leader();
+      leader && !raft_.IsLeader() &&
+      rpc_.IsTransferring({*leader, ServiceKind::kLog}, kRaftTickInterval)) {
+    raft_.HandleMessage(*leader, MakeHeartbeat(raft_.term()));
+  }
   raft_.HandleTick();
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();

@@ -40,6 +40,20 @@ def start_cluster_with_remote_forest(make_cluster):
     return cluster
 
 
+def test_entry_commits_although_its_transfer_exceeds_the_election_timeout(make_cluster):
+    nodes = range(3)
+    cluster = make_cluster(len(nodes))
+    cluster.start_and_wait(nodes)
+    cluster.wait_until_settled()
+    leader = cluster.find_leader(0)
+    cluster.set_modes({(a, b): [1e6, f"{a},{b}"] for a in nodes for b in nodes})
+
+    version = put_path(cluster, leader, 30_000, cost_seed=2)
+
+    for node in nodes:
+        assert cluster.fetch_json(node, f"/v1/tree?min_version={version}")["link_count"] == 30_000
+
+
 def test_watch_passes_an_epoch_whose_transfer_exceeds_the_read_timeout(make_cluster):
     cluster = start_cluster_with_remote_forest(make_cluster)
     version = put_path(cluster, 0, 100_000, cost_seed=2)
