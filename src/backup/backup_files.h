@@ -13,6 +13,8 @@ namespace spantree {
 
 inline constexpr const char* kBackupUpdatesName = "updates";
 inline constexpr const char* kBackupSiteNamesName = "site-names";
+// A block of the updates file with this size holds no update, but the version after a version gap.
+inline constexpr size_t kBackupGapBlockBytes = sizeof(Version);
 std::string GetBackupSlotName(Slot slot);
 
 struct BackupManifest {
@@ -22,7 +24,7 @@ struct BackupManifest {
   int64_t unix_time_ms = 0;
   uint32_t slot_count = 0;
   uint64_t files_checksum = 0;       // A result of CombineChecksums.
-  wire::LostVersions lost_versions;  // Of the restores before the backup.
+  wire::LostVersions lost_versions;  // Of the restores and forced recoveries before the backup.
 };
 
 // `checksums` are those of the slot files in slot order, then of the updates and the site names.

@@ -2,6 +2,7 @@
 
 #include "graph/array_codec.h"
 #include "io/slot_checkpoint.h"
+#include "io/struct_codec.h"
 
 namespace spantree {
 
@@ -38,6 +39,10 @@ CheckpointReader BackupReader::OpenFile(uint32_t index) const {
 }
 
 std::vector<Update> BackupReader::SelectUpdates(std::string_view block, Version& version) const {
+  if (block.size() == kBackupGapBlockBytes) {
+    version = DecodeStruct<Version>(block);
+    return {};
+  }
   std::vector<Update> selected;
   const Version last_version = manifest_.GetVersion();
   for (const Update& update : DecodeUpdates(block)) {

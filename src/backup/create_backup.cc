@@ -9,6 +9,7 @@
 #include "io/checkpoint_transfer.h"
 #include "io/posix_file_system.h"
 #include "io/slot_checkpoint.h"
+#include "io/struct_codec.h"
 #include "io/temporary_file.h"
 
 namespace spantree {
@@ -106,9 +107,14 @@ class BackupAttempt {
       wire::BackupRequest request;
       request.set_updates_after_version(log_version_.value);
       const wire::BackupReply reply = client_.Call(request);
-      sink(reply.updates().encoded_updates());
-      ReportProgress(Version(reply.updates().version()) - log_version_);
-      log_version_ = Version(reply.updates().version());
+      const Version version(reply.updates().version());
+      if (reply.updates().encoded_updates().empty() && version > log_version_) {
+        sink(std::string(GetStructBytes(version)));
+      } else {
+        sink(reply.updates().encoded_updates());
+        ReportProgress(version - log_version_);
+      }
+      log_version_ = version;
     }
     return tree;
   }

@@ -4,14 +4,10 @@
 #include "backup/backup_client.h"
 #include "client/bulk_writer.h"
 #include "client/session_renewer.h"
+#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
-
-// No cluster sustains 4 million updates per second. At that rate from 2026 on, base versions stay
-// below kMaxBaseVersion until 2088.
-constexpr int64_t kVersionsPerMillisecond = 4000;
-constexpr int64_t kOriginUnixTimeMs = 1'767'225'600'000;
 
 wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Version base_version) {
   const SessionId session(

@@ -102,7 +102,7 @@ void ForestService::RebuildFromShards() {
 
 void ForestService::HandleProgress() {
   const ForestReplica& replica = components_->replica;
-  published_view_.SetBaseVersion(replica.start_bounds().base_version);
+  published_view_.SetBaseVersion(replica.restored_version());
   published_view_.SetView(replica.CanAnswerReads() ? replica.view() : nullptr);
   components_->cell.HandleProgress();
   components_->coordinator.HandleProgress();

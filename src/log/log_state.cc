@@ -3,8 +3,34 @@
 #include "graph/array_codec.h"
 #include "log/history.h"
 #include "log/lost_versions.h"
+#include "log/version_gap.h"
 
 namespace spantree {
+namespace {
+
+wire::LostVersions GetLostVersions(const wire::Restore& restore) {
+  wire::LostVersions lost_versions = restore.lost_versions();
+  // Release 0.1.0 did not record the backup's version, so any earlier version may be lost.
+  if (!restore.has_lost_versions()) {
+    AddLostVersions(lost_versions, Version(0), Version(restore.base_version()));
+  }
+  return lost_versions;
+}
+
+// Updates after the last epoch may have been uncommitted, and replaced in the lost history.
+void RecordVersionGap(const EntryHeader& header, wire::Restore& restore) {
+  wire::LostVersions lost_versions = GetLostVersions(restore);
+  AddLostVersions(lost_versions, header.epoch_version, header.version);
+  *restore.mutable_lost_versions() = std::move(lost_versions);
+  // An unfinished restore counts its updates by their versions, so it can never finish.
+  if (GetPreviousVersion(header).value < restore.base_version() + restore.update_count()) {
+    restore.set_update_count(restore.update_count() + CountSkippedVersions(header));
+    restore.clear_backup_checksum();
+    restore.clear_session();
+  }
+}
+
+}  // namespace
 
 LogState::LogState(const Snapshot& snapshot)
     : last_header_(snapshot.last_header),
@@ -61,23 +87,20 @@ wire::LogBounds LogState::GetBounds() const {
   bounds.set_last_epoch_version(last_header_.epoch_version.value);
   bounds.set_forced_recovery_count(forced_recovery_count_);
   bounds.set_base_version(restore_.base_version());
-  bounds.set_restored_version(GetRestoredVersion().value);
-  if (restore_.has_lost_versions()) {
-    *bounds.mutable_lost_versions() = restore_.lost_versions();
-  } else if (restore_.base_version() > 0) {
-    // Release 0.1.0 did not record the backup's version, so any earlier version may be lost.
-    AddLostVersions(*bounds.mutable_lost_versions(), Version(0), Version(restore_.base_version()));
-  }
+  const wire::LostVersions lost_versions = GetLostVersions(restore_);
+  if (!lost_versions.ranges().empty()) *bounds.mutable_lost_versions() = lost_versions;
+  bounds.set_restored_version(std::max(GetRestoredVersion(), GetGapEnd(lost_versions)).value);
   return bounds;
 }
 
 void LogState::Apply(const Entry& entry) {
   const EntryHeader& header = entry.header;
   if (header.kind == EntryKind::kCommand) ApplyCommand(entry);
-  SPANTREE_CHECK(header.index == last_header_.index + 1 &&
-                     header.version == last_header_.version + header.update_count,
-                 "index={} version={} follows index={} version={}", header.index, header.version,
-                 last_header_.index, last_header_.version);
+  SPANTREE_CHECK(
+      header.index == last_header_.index + 1 && GetPreviousVersion(header) == last_header_.version,
+      "index={} version={} follows index={} version={}", header.index, header.version,
+      last_header_.index, last_header_.version);
+  if (CountSkippedVersions(header) > 0) RecordVersionGap(header, restore_);
   if (header.bulk_role == BulkRole::kStart) first_bulk_version_ = last_header_.version + 1;
   if (header.kind == EntryKind::kDelta) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;

@@ -26,9 +26,10 @@ inline Error MakeRejoiningError(const Runtime& runtime) {
 
 inline Error MakeRestoreError(Version version, Version restored_version) {
   return {wire::UNAVAILABLE,
-          fmt::format(
-              "a restore is incomplete by {} updates; if `spantree restore` has stopped, repeat it",
-              restored_version - version)};
+          fmt::format("the cluster is at version {} and serves from version {} on: a forced log "
+                      "recovery awaits its first epoch, or a restore is incomplete; if `spantree "
+                      "restore` has stopped, repeat it",
+                      version, restored_version)};
 }
 
 // Tells a client to try the leader in `hint`.

@@ -3,6 +3,7 @@
 
 #include "graph/check.h"
 #include "log/raft.h"
+#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
@@ -26,7 +27,9 @@ void Raft::BecomeLeader(bool is_forced) {
         1 + std::max({GetMembers().revision(), config_.known_members.revision(),
                       command.timeline().forced_count() << kRevisionBitsPerRecovery}));
   }
-  ProposeCommand(command);
+  Entry entry = MakeEntry(log_.GetLastHeader(), EntryKind::kCommand, command.SerializeAsString());
+  if (is_forced) SkipVersions(entry.header, command.timeline().start_unix_time_ms());
+  Propose(std::move(entry));
   for (const NodeId voter : GetMembers().voters()) TrackFollower(voter);
   for (auto& [follower, progress] : followers_) {
     if (!recovery_nonces_.contains(follower)) continue;

@@ -1,6 +1,7 @@
 #include "log/read_server.h"
 
 #include "io/checksum.h"
+#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
@@ -8,10 +9,6 @@ namespace {
 constexpr size_t kMaxReplyBytes = 2 << 20;  // Before filtering; one record may exceed it.
 constexpr size_t kMaxWaitingReads = 16'384;
 constexpr size_t kMaxConcurrentLoads = 32;
-
-Version GetFromVersion(const EntryHeader& header) {
-  return Version(header.version.value - header.update_count);
-}
 
 void AddDelta(const Entry& entry, const wire::LogReadRequest& request, wire::LogReadReply& reply) {
   wire::DeltaRecord& delta = *reply.add_deltas();
@@ -25,20 +22,21 @@ void AddDelta(const Entry& entry, const wire::LogReadRequest& request, wire::Log
 
 void AddUpdates(const Entry& entry, wire::LogReadReply& reply) {
   wire::UpdateRecord& record = *reply.add_updates();
-  record.set_from_version(GetFromVersion(entry.header).value);
+  record.set_from_version(GetPreviousVersion(entry.header).value);
   record.set_version(entry.header.version.value);
   record.set_bulk_role(static_cast<uint32_t>(entry.header.bulk_role));
-  record.set_encoded_updates(*entry.payload);
+  if (entry.header.kind == EntryKind::kUpdates) record.set_encoded_updates(*entry.payload);
 }
 
 // A filtered reply has one record.
 void AddSlotUpdates(const Entry& entry, const wire::LogReadRequest& request,
                     SlotPartitionCache& partitions, wire::LogReadReply& reply) {
   if (reply.updates().empty()) {
-    reply.add_updates()->set_from_version(GetFromVersion(entry.header).value);
+    reply.add_updates()->set_from_version(GetPreviousVersion(entry.header).value);
   }
   wire::UpdateRecord& record = *reply.mutable_updates(0);
   record.set_version(entry.header.version.value);
+  if (entry.header.kind != EntryKind::kUpdates) return;
   partitions.AppendUpdates(entry, request.slot(), request.slot_count(),
                            *record.mutable_encoded_updates());
 }
@@ -106,7 +104,7 @@ std::optional<Error> ReadServer::CheckRange(const wire::LogReadRequest& request)
   }
   if (reads_updates && version < committed_.last_header().version) {
     const RaftLog& log = raft_.log();
-    if (GetFromVersion(log.GetHeader(log.FindFirstIndexAfter(version))) != version) {
+    if (GetPreviousVersion(log.GetHeader(log.FindFirstIndexAfter(version))) != version) {
       return Error{wire::INVALID_ARGUMENT,
                    fmt::format("after_version={} is inside a request", version)};
     }

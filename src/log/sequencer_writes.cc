@@ -2,6 +2,7 @@
 #include "log/messages.h"
 #include "log/packed_updates.h"
 #include "log/sequencer.h"
+#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
@@ -76,7 +77,8 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write)
       write.session() != tail_.restore().session()) {
     return MakeRestoreError(last.version, tail_.GetRestoredVersion());
   }
-  const uint64_t backlog_updates = last.version - last.epoch_version;
+  const uint64_t backlog_updates =
+      last.version - std::max(last.epoch_version, GetGapEnd(tail_.restore().lost_versions()));
   const uint64_t max_update_count = backlog_limit_.GetMaxUpdateCount();
   if (backlog_updates > max_update_count && !bulk_admission_.IsRunOpen()) {
     return Error{wire::OVERLOADED,

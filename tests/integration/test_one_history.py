@@ -88,12 +88,14 @@ def test_node_that_missed_a_forced_recovery_follows_the_new_history(start_cluste
     cluster.empty_data_directory(1)
     cluster.restart_node(1)
     cluster.restart_node(2, "--force-log-recovery")
-    assert put_link(cluster.endpoints[3], "7") == 1
+    version = put_link(cluster.endpoints[3], "7")
+    assert version > 1
 
     cluster.restart_node(returning_node)
     client = ApiClient([cluster.endpoints[returning_node]])
     client.fetch_json("/healthz")
-    assert client.fetch_json("/v1/tree?min_version=1")["total_cost"] == "7"
+    assert client.fetch_json(f"/v1/tree?min_version={version}")["total_cost"] == "7"
+    assert client.send_with_retries("/v1/tree?min_version=1").status == 410
     assert client.fetch_json("/v1/links/1")["link"]["cost"] == "7"
     assert len(list(directory.glob("*/*.diverged"))) == (3 if returning_node == 4 else 0)
     diverged_segments = list(cluster.directory.glob("node-*/log/segment-*.diverged"))

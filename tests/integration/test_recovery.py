@@ -212,5 +212,7 @@ def test_running_replicas_discard_the_updates_that_a_forced_recovery_loses(start
     cluster.empty_data_directory(1)
     cluster.restart_node(1)
     cluster.restart_node(2, "--force-log-recovery")
+    cluster.model.version = cluster.client.fetch_json("/v1/tree")["version"]
+    assert cluster.model.version > 1
     cluster.write_random_updates()
     cluster.verify_state()

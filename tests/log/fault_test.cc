@@ -148,7 +148,10 @@ TEST(SingleMemberFaultTest, CorruptLogServesOnlyAfterForcedRecovery) {
   cluster.options().force_recovery = true;
   cluster.RestartAll();
   cluster.WaitUntilSettled();
-  EXPECT_EQ(cluster.Write(MakeWrite(2)).value(), MakeRange(1, 1));
+  const LogBounds bounds = cluster.ReadBounds().value();
+  EXPECT_TRUE(bounds.lost_versions.CheckVersion(Version(1)));
+  const uint64_t version = bounds.last_version.value + 1;
+  EXPECT_EQ(cluster.Write(MakeWrite(2)).value(), MakeRange(version, version));
 }
 
 // Truncates the first segment of a stopped member inside the record that stores `link_id`.

@@ -268,7 +268,7 @@ TEST(RejoiningTest, ForcedRecoveryElectsTheHighestLogOfAMajority) {
   group.RunTicks({kB, kC}, 40);
   ASSERT_TRUE(group.GetRaft(kB).IsLeader());
   group.Propose(kB, "y");
-  group.Settle({kB, kC});
+  group.RunTicks({kB, kC}, 1);  // The version gap awaits its epoch, so rounds are paced.
   EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x", "y"));
 }
 

@@ -38,6 +38,7 @@ inline run_any_step() {
   :: NODE_STEP(CAN_PROPOSE_LIST, CAN_ADD, add_voter(choice))
   :: NODE_STEP(CAN_PROPOSE_LIST, CAN_REMOVE, remove_voter(choice))
   :: NODE_STEP(CAN_PROPOSE_LIST, CAN_NAME_LEARNER, name_learner(choice))
+  :: STEP(CAN_DROP_LEARNER, drop_learner())
 #if MAX_REMOVALS > 0
   :: NODE_STEP(IS_LEADER && removal_count < MAX_REMOVALS, CAN_REMOVE_NODE,
                propose_node_removal(choice))

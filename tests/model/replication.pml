@@ -123,6 +123,12 @@ inline name_learner(learner) {
   entries[newest_id].learners = BIT(learner)
 }
 
+/* Raft::ChangeMembers cancels a change without the gate. */
+#define CAN_DROP_LEARNER \
+  (list_count < MAX_LISTS && HAS(serving_leaders, self) && LAST_ENTRY(self).learners != 0 && \
+   IS_PREFIX(LAST_ENTRY(self).list_id, committed_id))
+inline drop_learner() { propose_list(0) }
+
 #define CAN_ADD(node) \
   (IS_ADDABLE(node) && (!HAS_EVEN_VOTER_COUNT || HAS(LAST_ENTRY(self).learners, node)) && \
    ACCEPTS_LEADER(node) && CAN_COMPLETE_ROUND)

@@ -78,7 +78,11 @@ void Model::AppendRequest(std::span<const Update> updates) {
       graph_[link.id].cost = link.cost;
     }
   }
-  std::vector<Link>& links = boundaries_[GetLastVersion() + updates.size()].graph_links;
+  SkipVersions(version);
+}
+
+void Model::SkipVersions(Version version) {
+  std::vector<Link>& links = boundaries_[version].graph_links;
   links.reserve(graph_.size());
   for (const auto& [id, link] : graph_) links.push_back(link);
 }

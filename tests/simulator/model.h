@@ -44,7 +44,12 @@ class Model {
   Model() { boundaries_[Version(0)]; }
 
   Version GetLastVersion() const { return boundaries_.rbegin()->first; }
+  Version FindPreviousBoundary(Version version) const {
+    return std::prev(boundaries_.upper_bound(version))->first;
+  }
   void AppendRequest(std::span<const Update> updates);
+  // The graph stays the same up to `version`, as after a forced recovery.
+  void SkipVersions(Version version);
   // Throws InvariantViolation unless `version` is 0 or the last version of a request.
   const ModelForest& GetForest(Version version);
   const std::vector<Version>& no_op_versions() const { return no_op_versions_; }

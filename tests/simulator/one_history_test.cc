@@ -260,6 +260,26 @@ TEST(ForcedRecoveryTest, SurvivesAPowerLossBeforeAnyNodeHasStoredItsHistory) {
   }
 }
 
+TEST(ForcedRecoveryTest, LostVersionIsRefusedAndNeverAssignedAgain) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  const Version kept_version = scenario.CommitRandomRequests(2);
+  const Version lost_version = scenario.ForceRecoveryThatLosesAWrite();
+  const Version version = scenario.CommitRandomRequests(1);
+  EXPECT_GT(version, lost_version + 1'000'000'000);
+  scenario.CommitRandomRequests(3);
+
+  for (const NodeId node : {0, 1}) {
+    EXPECT_TRUE(scenario.Export(node, kept_version));
+    EXPECT_EQ(GetErrorCode(scenario.Export(node, lost_version)), wire::HISTORY_TRUNCATED);
+    const auto answers = scenario.Await<QueryResults>([&](auto callback) {
+      scenario.client().AnswerQueries(node, {TotalQuery()}, lost_version, std::move(callback));
+    });
+    EXPECT_EQ(GetErrorCode(answers), wire::HISTORY_TRUNCATED);
+  }
+  scenario.StartNodes({2});
+  scenario.CheckFinalState();
+}
+
 TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAgain) {
   ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
   scenario.ForceRecoveryThatLosesAWrite();

@@ -43,6 +43,13 @@ void WriteHistory::RecordResponse(RequestId id, const Result<VersionRange>& resp
 }
 
 void WriteHistory::RecordCommit(const UpdateRecord& record) {
+  if (record.encoded_updates.empty()) {
+    if (record.version <= model_.GetLastVersion()) return;
+    SPANTREE_CHECK(record.from_version == model_.GetLastVersion(),
+                   "a gap after version={} follows version={}", record.from_version,
+                   model_.GetLastVersion());
+    return model_.SkipVersions(record.version);
+  }
   const auto match = ids_by_encoding_.find(record.encoded_updates);
   SPANTREE_CHECK(match != ids_by_encoding_.end(), "no client sent the updates up to version={}",
                  record.version);

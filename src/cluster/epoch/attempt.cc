@@ -16,8 +16,8 @@ void AppendElements(const std::vector<Element>& elements, std::vector<Element>& 
 
 }  // namespace
 
-Attempt::Attempt(std::shared_ptr<const ForestView> base, std::span<const Update> updates,
-                 uint32_t slot_count)
+Attempt::Attempt(std::shared_ptr<const ForestView> base, Version version,
+                 std::span<const Update> updates, uint32_t slot_count)
     : base_(std::move(base)),
       cuts_(FindCuts(*base_, updates)),
       encoded_fragments_(EncodeFragments(cuts_.fragments)),
@@ -25,7 +25,7 @@ Attempt::Attempt(std::shared_ptr<const ForestView> base, std::span<const Update>
       is_hedged_(slot_count),
       has_primary_result_(slot_count) {
   id_.set_base_epoch(base_->GetEpoch().value);
-  id_.set_version((base_->GetVersion() + updates.size()).value);
+  id_.set_version(version.value);
   id_.set_tour_hash(base_->GetTourHash());
 }
 

@@ -16,7 +16,7 @@ namespace spantree {
 class Attempt {
  public:
   // `updates` are those from the version of `base` on.
-  Attempt(std::shared_ptr<const ForestView> base, std::span<const Update> updates,
+  Attempt(std::shared_ptr<const ForestView> base, Version version, std::span<const Update> updates,
           uint32_t slot_count);
 
   const wire::AttemptId& id() const { return id_; }

@@ -110,9 +110,10 @@ void Cell::StartAttempt() {
   std::vector<Update> updates;
   state_.attempt = MeasureStage(member_.runtime(), cut_duration_, [&] {
     updates = replica_.history().GetUpdates(view->GetVersion(), requested_attempt_.second);
-    return std::make_unique<Attempt>(view, updates, member_.slot_count());
+    return std::make_unique<Attempt>(view, requested_attempt_.second, updates,
+                                     member_.slot_count());
   });
-  feed_.AddPartition(view->GetVersion(), updates);
+  feed_.AddPartition(view->GetVersion(), requested_attempt_.second, updates);
   cut_path_ = CriticalPath(request_time_);
   cut_path_.EndStage(PathStage::kCellWait, attempt_start_time_);
   cut_path_.EndStage(PathStage::kCut, member_.runtime().GetTime());

@@ -39,6 +39,7 @@ void EpochHistory::AddUpdates(UpdateRecord record) {
   SPANTREE_CHECK(record.from_version == last_version_, "from_version={} last_version={}",
                  record.from_version, last_version_);
   last_version_ = record.version;
+  if (record.encoded_updates.empty()) gap_end_version_ = record.version;
   byte_count_ += GetByteCount(record);
   backlog_bytes_ += GetByteCount(record);
   updates_.push_back(std::move(record));
@@ -96,12 +97,13 @@ std::deque<UpdateRecord>::const_iterator EpochHistory::FindRecordAfter(Version v
 
 std::vector<Update> EpochHistory::GetUpdates(Version from_version, Version version) const {
   std::vector<Update> updates;
-  updates.reserve(version - from_version);
+  const bool may_have_gap = from_version < gap_end_version_;
+  if (!may_have_gap) updates.reserve(version - from_version);
   const auto end = FindRecordAfter(version);
   for (auto record = FindRecordAfter(from_version); record != end; ++record) {
     AppendDecodedUpdates(record->encoded_updates, updates);
   }
-  SPANTREE_CHECK(updates.size() == version - from_version,
+  SPANTREE_CHECK(may_have_gap || updates.size() == version - from_version,
                  "update_count={} from_version={} version={}", updates.size(), from_version,
                  version);
   return updates;

@@ -21,7 +21,9 @@ class EpochHistory {
   EpochHistory(const ForestView& view, uint64_t max_bytes);
 
   // The retained updates are (first_version(), last_version()].
-  Version first_version() const { return first_version_; }
+  Version first_retained_version() const { return first_version_; }
+  // Clients see nothing from before a version gap (log/version_gap.h).
+  Version first_version() const { return std::max(first_version_, gap_end_version_); }
   Version last_version() const { return last_version_; }
 
   void AddUpdates(UpdateRecord record);
@@ -65,6 +67,7 @@ class EpochHistory {
   std::deque<UpdateRecord> updates_;
   Version first_version_;
   Version last_version_;
+  Version gap_end_version_;
   // One per epoch, and the last of each is that of `epoch_`. There can be more splices.
   std::deque<Change> changes_;
   std::deque<SpliceEntry> splices_;

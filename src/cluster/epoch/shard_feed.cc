@@ -26,7 +26,7 @@ bool ShardFeed::ExceedsUpdateLimit(const wire::WorkRequest& request) const {
   uint64_t lag_sum = 0;
   for (const wire::WorkRequest::Slot& state : request.slots()) {
     const Version version(state.version());
-    if (!IsAhead(state) && version >= replica_.history().first_version()) {
+    if (!IsAhead(state) && version >= replica_.history().first_retained_version()) {
       lag_sum += replica_.view()->GetVersion() - version;
     }
   }
@@ -43,7 +43,7 @@ bool ShardFeed::NeedsSearch(const wire::WorkRequest& request, const Attempt* att
 bool ShardFeed::NeedsAdvance(const wire::WorkRequest& request, bool is_eager) const {
   return std::ranges::any_of(request.slots(), [&](const auto& state) {
     return Epoch(state.label_epoch()) < replica_.view()->GetEpoch() &&
-           (is_eager || Version(state.version()) <= replica_.history().first_version());
+           (is_eager || Version(state.version()) <= replica_.history().first_retained_version());
   });
 }
 
@@ -63,7 +63,7 @@ void ShardFeed::FillWork(const wire::WorkRequest& request, const Attempt* attemp
     const Version from_version(state.version());
     const Epoch label_epoch(state.label_epoch());
     const bool is_lagging = view.GetEpoch() - label_epoch > kNormalEpochLag;
-    if (from_version < history.first_version() ||
+    if (from_version < history.first_retained_version() ||
         !history.CanTranslate(label_epoch, state.tour_hash()) ||
         (is_lagging && history.ExceedsSpliceLimit(label_epoch))) {
       work.set_must_reload(true);
@@ -107,11 +107,12 @@ const ShardFeed::SlotUpdates& ShardFeed::GetSlotUpdates(Slot slot, Version from_
       return partition.slots[slot];
     }
   }
-  AddPartition(from_version, replica_.history().GetUpdates(from_version, version));
+  AddPartition(from_version, version, replica_.history().GetUpdates(from_version, version));
   return recent_partitions_.back().slots[slot];
 }
 
-void ShardFeed::AddPartition(Version from_version, std::span<const Update> updates) {
+void ShardFeed::AddPartition(Version from_version, Version version,
+                             std::span<const Update> updates) {
   const StageTimer timer(runtime_, route_duration_);
   // The oldest partition's buffers are reused, which saves their growth and their page faults.
   std::vector<SlotUpdates> slots(slot_count_);
@@ -128,7 +129,7 @@ void ShardFeed::AddPartition(Version from_version, std::span<const Update> updat
     AppendEncodedUpdate(update, target.encoded_updates);
     AppendPutSites(update, target.put_sites);
   }
-  recent_partitions_.push_back({from_version, from_version + updates.size(), std::move(slots)});
+  recent_partitions_.push_back({from_version, version, std::move(slots)});
 }
 
 Result<wire::LabelReply> ShardFeed::GetLabels(const wire::LabelRequest& request) const {
@@ -145,7 +146,7 @@ Result<wire::LabelReply> ShardFeed::GetLabels(const wire::LabelRequest& request)
   wire::LabelReply reply;
   history.FillSpliceRun(label_epoch, *reply.mutable_committed());
   reply.set_labels(EncodeArray(view.GetPositions(DecodeArray<SiteId>(request.sites()))));
-  reply.set_history_version(history.first_version().value);
+  reply.set_history_version(history.first_retained_version().value);
   return reply;
 }
 

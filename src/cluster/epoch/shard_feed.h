@@ -20,8 +20,8 @@ class ShardFeed {
         slot_count_(slot_count),
         max_epoch_updates_(max_epoch_updates) {}
 
-  // Divides `updates`, which follow `from_version`, by slot. FillWork would decode them again.
-  void AddPartition(Version from_version, std::span<const Update> updates);
+  // Divides `updates`, those of (from_version, version], by slot. FillWork would decode them again.
+  void AddPartition(Version from_version, Version version, std::span<const Update> updates);
   // `attempt` may be null. Replicas that are ahead of this forest are omitted.
   void FillWork(const wire::WorkRequest& request, const Attempt* attempt, wire::WorkReply& reply);
   // True if FillWork would ask for a search.

@@ -36,8 +36,12 @@ void ReadUpdates(Member& member, Version after_version, Callback<wire::BackupRep
     wire::UpdateRecord& updates = *reply.mutable_updates();
     updates.set_version(after_version.value);
     for (const UpdateRecord& record : records.updates) {
+      // A version gap goes alone, so that the caller can tell where it is.
+      const bool is_gap = record.encoded_updates.empty();
+      if (is_gap && !updates.encoded_updates().empty()) return;
       updates.set_version(record.version.value);
       updates.mutable_encoded_updates()->append(record.encoded_updates);
+      if (is_gap) return;
     }
   };
   member.log().Read({after_version}, FillReply<ReadResult>(std::move(callback), fill));

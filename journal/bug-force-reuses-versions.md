@@ -1,0 +1,22 @@
+# One version named two graphs after a forced recovery
+
+**Found by** an independent tester (a model), on real processes. The docs had admitted it.
+
+**Symptom.** Version 2 had a total cost of 501 before the recovery and 8 after it, and `min_version=2` was answered without the write that had been acknowledged as 2.
+
+**Cause.** The forced log continued at its last version. Only a restore skipped versions, and only from version 0, where replicas start empty.
+
+**Fix.** The first entry of a forced timeline raises the version to the base that a restore would use (`log/version_gap.h`), and adds a range of lost versions.
+
+- Readers get that entry as a request without updates, so an ordinary epoch crosses the gap. Four places had taken a count of updates for a difference of versions:
+  the attempt, the shard feed, the numbering of no-ops and the backup's `updates` file. The backlog limit excludes the gap.
+- The lost range starts after the log's last *epoch*, not its last update. Later updates may never have been committed, and the lost history may have others at their versions.
+  No read is answered below the end of the gap.
+- A restore counts its progress in versions, so the gap would have completed an unfinished one. It now stays incomplete.
+
+Delaying a backup until the log is truncated beyond the gap would have needed no new block. But a forced recovery leaves a dead node that holds the truncation, and that is when a backup is most needed.
+
+**Tests.** `ForcedRecoveryTest.LostVersionIsRefusedAndNeverAssignedAgain` and `tests/regression/test_forced_recovery.py`. The simulator's model follows gaps.
+
+**Cost.** Log format 3. A backup that spans a gap cannot be read by earlier releases. Each forced recovery takes one of the eight lost ranges, and a client whose floor is in it gets `410` even if its
+write survived. Speed was not measured.

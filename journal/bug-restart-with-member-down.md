@@ -1,0 +1,26 @@
+# With one of three members down, the restart of a second stops writes
+
+**Found by** an independent tester of clients' records (a model), on real processes. The docs state it. It stays open.
+
+**Symptom.** Log member C is down, and B restarts with its intact disk. Writes get `503` until C runs again, or an empty node at its address.
+
+**Cause.** B is rejoining. Admission needs an active majority, and a recovery election needs all members.
+
+**Why B may not vote.** Compare two executions in which A hears nothing from B and C for a while, and then only from a new boot of B:
+
+1. Both have crashed, and B restarts.
+2. A is cut off. B and C elect a leader and acknowledge a write. C crashes, and B restarts from a snapshot of its volume from before that election.
+
+A and B have the same files and receive the same messages. The second execution loses one disk of three, which the fault model covers, so any rule that serves in the
+first loses an acknowledged write in the second.
+
+| Attempt | Counterexample |
+|---|---|
+| A boot counter that the peers store, as the tester suggested | The snapshot is from the same boot, and has the same counter. |
+| Detecting a copy of the directory | A snapshot of the volume keeps inodes and times. |
+| The census of the other nodes | Three nodes have no others, and evidence is stored up to 500 ms after the acknowledgement. |
+| A knows that B was gone too briefly for an election | Safety would depend on clocks, and restarts take longer. |
+
+A member that stops cleanly could tell the leader that its boot will never vote again. That would cover planned restarts but no crash, and was not built.
+
+**Cost.** Availability, until the operator starts C or an empty node at its address; the error says so. Five members tolerate one that is down and one that restarts.

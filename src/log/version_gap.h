@@ -1,0 +1,33 @@
+// The first entry of a forced timeline skips the versions that the lost history may have assigned.
+// Readers get it as a request without updates that takes those versions.
+#pragma once
+
+#include "log/entry.h"
+#include "wire/log.pb.h"
+
+namespace spantree {
+
+// No cluster sustains 4 million updates per second. At that rate from 2026 on, base versions stay
+// below kMaxBaseVersion until 2088.
+inline constexpr int64_t kVersionsPerMillisecond = 4000;
+inline constexpr int64_t kOriginUnixTimeMs = 1'767'225'600'000;
+
+// Raises the version of a command to the base version of a restore at `unix_time_ms`.
+void SkipVersions(EntryHeader& header, int64_t unix_time_ms);
+
+// A command has no session, so the count takes the place of its sequence.
+inline uint64_t CountSkippedVersions(const EntryHeader& header) {
+  return header.kind == EntryKind::kCommand ? header.sequence : 0;
+}
+
+inline Version GetPreviousVersion(const EntryHeader& header) {
+  return Version(header.version.value - header.update_count - CountSkippedVersions(header));
+}
+
+// Returns the version after the last gap or restore, or 0.
+inline Version GetGapEnd(const wire::LostVersions& lost_versions) {
+  const auto& ranges = lost_versions.ranges();
+  return Version(ranges.empty() ? 0 : ranges.rbegin()->last() + 1);
+}
+
+}  // namespace spantree
