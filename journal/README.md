@@ -66,6 +66,8 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
+- [competing-histories](competing-histories.md): Competing histories
+- [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 
 ## Runtime and network
 
@@ -123,3 +125,80 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [test-changes](test-changes.md): Whether each changed fault test is as strict
 - [checking-member-changes](checking-member-changes.md): The history checker across member changes and old disks
 - [library-assumptions-network](library-assumptions-network.md): Asio, Beast and OpenSSL against their sources, and ThreadSanitizer
+
+## Bugs
+
+One entry per bug: who found it, how it showed, its cause, its fix, its test and its cost.
+
+- [bug-aborted-exports-hold-capacity](bug-aborted-exports-hold-capacity.md): Closed exports made a running one fail
+- [bug-backup-and-restore-accept-mismatches](bug-backup-and-restore-accept-mismatches.md): `backup` and `restore` accepted two mismatches
+- [bug-backup-before-upgrade-drops-lost-versions](bug-backup-before-upgrade-drops-lost-versions.md): A backup of 0.1.0 nodes dropped the lost versions
+- [bug-bulk-write-invisible](bug-bulk-write-invisible.md): Reads missed bulk writes that had got status 200
+- [bug-ca-replacement-fails-writes](bug-ca-replacement-fails-writes.md): The replacement of the CA lost messages, and an untrusted peer kept receiving
+- [bug-checkpoint-read-error](bug-checkpoint-read-error.md): One read error disabled an intact checkpoint
+- [bug-command-gives-up-before-live-endpoint](bug-command-gives-up-before-live-endpoint.md): A command failed although an endpoint could answer
+- [bug-concurrent-numbered-imports](bug-concurrent-numbered-imports.md): Concurrent imports without link ids overwrote each other
+- [bug-connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle connections ended a node that had few descriptors
+- [bug-console-stale-answers](bug-console-stale-answers.md): The console showed another cluster's, another site's or outdated values as current
+- [bug-cpp-client-write-order](bug-cpp-client-write-order.md): The C++ client's failed write could apply after its next write
+- [bug-crash-after-forced-recovery](bug-crash-after-forced-recovery.md): A crash after a forced recovery brought the former history back
+- [bug-damaged-gzip-pipe](bug-damaged-gzip-pipe.md): A damaged gzip pipe stored altered rows
+- [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
+- [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
+- [bug-export-truncated-behind-tls-proxy](bug-export-truncated-behind-tls-proxy.md): Behind a proxy, a truncated export looked complete
+- [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows
+- [bug-fixed-role-founder-keeps-one-log-member](bug-fixed-role-founder-keeps-one-log-member.md): A founder with fixed roles kept one log member for life
+- [bug-force-flag-stays-armed](bug-force-flag-stays-armed.md): A forgotten flag forced a second recovery
+- [bug-force-overrides-live-majority](bug-force-overrides-live-majority.md): A forced recovery erased the writes of a running majority
+- [bug-force-reuses-versions](bug-force-reuses-versions.md): One version named two graphs after a forced recovery
+- [bug-foreign-slot-checkpoint](bug-foreign-slot-checkpoint.md): The checkpoint of another slot made the committed tree wrong
+- [bug-full-disk-reply-queue-memory](bug-full-disk-reply-queue-memory.md): Name lookups exhausted the leader's memory while its disk was full
+- [bug-healthy-after-failure](bug-healthy-after-failure.md): `healthy` and `settled` were true with a dead replica
+- [bug-healthz-false-alarms](bug-healthz-false-alarms.md): `/healthz` failed at all nodes of a cluster that served
+- [bug-hung-name-lookup-blocks-command](bug-hung-name-lookup-blocks-command.md): A name server that did not answer blocked every command
+- [bug-idle-session-outlives-timeout](bug-idle-session-outlives-timeout.md): An idle session outlived its timeout under leader changes
+- [bug-ids-rounded-by-printf](bug-ids-rounded-by-printf.md): Ids that `%g` had rounded were merged
+- [bug-import-session-expires](bug-import-session-expires.md): An import's session expired before its first write
+- [bug-lagging-shard](bug-lagging-shard.md): A shard that lagged never caught up, and was reported as serving
+- [bug-large-cluster-partial-partition](bug-large-cluster-partial-partition.md): Above 64 nodes, a partition of the cells stopped all writes
+- [bug-large-delta-election-livelock](bug-large-delta-election-livelock.md): One large request caused endless elections on slow links
+- [bug-leader-changes-block-replacement](bug-leader-changes-block-replacement.md): Each new leader restarted the replacement timeout
+- [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
+- [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
+- [bug-name-lookup-ends-watch-or-delays-reply](bug-name-lookup-ends-watch-or-delays-reply.md): A name lookup ended a watch early, or delayed a reply beyond 6 s
+- [bug-named-job-skips-next-file](bug-named-job-skips-next-file.md): A job skipped rows that it had not stored
+- [bug-no-ops-refused-after-restart](bug-no-ops-refused-after-restart.md): `/v1/no-ops` refused retained versions after a restart
+- [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
+- [bug-partial-snapshot-discarded](bug-partial-snapshot-discarded.md): A large log snapshot never installed over a lossy link
+- [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
+- [bug-proxy-json-error-not-retried](bug-proxy-json-error-not-retried.md): The commands took a proxy's JSON error for a node's
+- [bug-python-callback-hang](bug-python-callback-hang.md): A callback could stop a batch writer for good
+- [bug-python-converted-values](bug-python-converted-values.md): Edge keys were stored as costs, and float32 costs with more digits
+- [bug-python-ignored-fields](bug-python-ignored-fields.md): The Python client ignored a field, or took another in its place
+- [bug-python-node-selection](bug-python-node-selection.md): The Python client failed although one of its endpoints could answer
+- [bug-python-read-after-restore](bug-python-read-after-restore.md): The default Python client did not notice that a restore lost its write
+- [bug-python-write-errors](bug-python-write-errors.md): Errors of Python writes misstated what was stored
+- [bug-python-write-order](bug-python-write-order.md): An earlier write of the Python client overwrote a later one
+- [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
+- [bug-refused-request-applied](bug-refused-request-applied.md): A request got 503 and took effect
+- [bug-removal-beside-dead-node](bug-removal-beside-dead-node.md): A removal left two running nodes
+- [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
+- [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
+- [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
+- [bug-resumed-restore-hangs](bug-resumed-restore-hangs.md): A resumed restore took quadratic time
+- [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
+- [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
+- [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member
+- [bug-site-names-and-ids](bug-site-names-and-ids.md): Each interface had its own rule for a site's name or id
+- [bug-slot-with-two-replicas](bug-slot-with-two-replicas.md): The log was truncated behind two copies of a slot
+- [bug-slow-link-never-completes](bug-slow-link-never-completes.md): Over a slow link, a command failed at every attempt
+- [bug-slow-link-timeouts](bug-slow-link-timeouts.md): A large message on a slow link was taken for a failed peer
+- [bug-stale-history-supersedes-real](bug-stale-history-supersedes-real.md): A stale history stopped the real one, or both stopped
+- [bug-stale-read-on-slow-link](bug-stale-read-on-slow-link.md): A read behind a slow link was stale in a healthy cluster
+- [bug-stalled-log-reader](bug-stalled-log-reader.md): A stalled reader of standard error stopped the node
+- [bug-stalled-pipe-signal](bug-stalled-pipe-signal.md): An import ignored signals
+- [bug-stalled-source-blocks-download](bug-stalled-source-blocks-download.md): A download waited forever for a stalled disk
+- [bug-status-version-decrease](bug-status-version-decrease.md): A replaced leader reported an older version
+- [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site
+- [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
+- [bug-unbounded-parser-work](bug-unbounded-parser-work.md): Small requests took minutes or gigabytes to parse
