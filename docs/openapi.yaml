@@ -318,6 +318,7 @@ paths:
         "200":
           description: graph.csv; a failed export ends without the final chunk
           headers:
+            Spantree-Link-Count: {schema: {$ref: "#/components/schemas/Count"}}
             Spantree-Version: {schema: {$ref: "#/components/schemas/Count"}}
           content:
             text/csv:

@@ -10,6 +10,8 @@
 namespace spantree {
 
 inline constexpr size_t kMaxPathLinkCount = 250'000;
+// Short paths have their own queue, so that long ones cannot starve them.
+inline constexpr size_t kMaxShortPathLinkCount = 4096;
 inline constexpr size_t kMaxLinksPerQuery = 10'000;
 // The search for 10,000 replacements would delay epochs (journal/slot-queries.md).
 inline constexpr size_t kMaxTolerancesPerQuery = 1000;
@@ -17,6 +19,7 @@ inline constexpr size_t kMaxTolerancesPerQuery = 1000;
 struct PathQuery {
   SiteId site_a;
   SiteId site_b;
+  uint64_t max_link_count = kMaxPathLinkCount;  // A longer path is TOO_LARGE.
 };
 struct LinksQuery {
   std::vector<LinkId> link_ids;  // Within the limits above; duplicates are allowed.

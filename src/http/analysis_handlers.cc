@@ -9,12 +9,45 @@ namespace {
 constexpr size_t kMinBulkElementCount = 1024;
 // A link and its JSON text.
 constexpr size_t kBytesPerElement = 200;
+constexpr auto kLongPathQueueTimeout = std::chrono::seconds(1);
+
+// A long path costs up to 60 times as much as a short one, so it is computed only for a client that
+// is still connected when its turn comes.
+Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery query,
+                                           std::optional<Version> min_version) {
+  const auto call_api = [&](uint64_t max_link_count) {
+    query.max_link_count = max_link_count;
+    return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, AnalysisQuery(query),
+                                              min_version);
+  };
+  Result<AnalysisResult> result = co_await call_api(kMaxShortPathLinkCount);
+  if (result || result.error().code != wire::TOO_LARGE) co_return result;
+
+  PermitQueue& queue = *connection.context().long_path_queue;
+  // A client that has shut down only its writes looks disconnected, and is served by an idle node.
+  const bool has_to_wait = !queue.HasFreePermit();
+  const auto acquire_permit = std::bind_front(&PermitQueue::AcquirePermit, &queue);
+  const auto permit = co_await connection.event_loop().AwaitCallback<PermitQueue::Permit>(
+      acquire_permit, std::chrono::steady_clock::now() + kLongPathQueueTimeout);
+  if (!permit || (has_to_wait && !connection.IsPeerConnected())) {
+    co_return Error{wire::OVERLOADED,
+                    fmt::format("the node has too many pending paths of over {} links",
+                                kMaxShortPathLinkCount)};
+  }
+  co_return co_await call_api(kMaxPathLinkCount);
+}
+
+Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQuery query,
+                                              std::optional<Version> min_version) {
+  if (const auto* path = std::get_if<PathQuery>(&query))
+    return FindPath(connection, *path, min_version);
+  return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, std::move(query), min_version);
+}
 
 HandlerResult AnswerAnalysis(Connection& connection, const Request& request, AnalysisQuery query,
                              std::function<std::string(const AnalysisResult&)> format_body) {
   const auto min_version = request.target.FindUnsigned<Version>("min_version");
-  const auto result = co_await connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis,
-                                                                  std::move(query), min_version);
+  const auto result = co_await RunAnalysis(connection, std::move(query), min_version);
   if (!result) co_return MakeErrorResponse(result.error());
   const size_t element_count =
       result->path.links.size() + result->links.size() + result->no_op_versions.size();

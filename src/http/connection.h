@@ -79,6 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   ServerContext& context() { return context_; }
+  EventLoop& event_loop() { return event_loop_; }
   bool supports_chunks() const { return supports_chunks_; }
 
  private:

@@ -8,6 +8,7 @@
 #include "http/change_cache.h"
 #include "http/http_counters.h"
 #include "http/http_options.h"
+#include "http/permit_queue.h"
 
 namespace spantree {
 
@@ -21,6 +22,9 @@ struct ServerContext {
   // Used on the Api's thread, whose callbacks may outlive the server.
   std::shared_ptr<ChangeCache> change_cache =
       std::make_shared<ChangeCache>(options.max_change_bytes);
+  // Long paths wait here and not at the forest replica, which cannot tell that a client has left.
+  std::shared_ptr<PermitQueue> long_path_queue =
+      std::make_shared<PermitQueue>(/*permit_count=*/2, /*max_waiting_count=*/512);
   // They parse and encode large messages, so that small requests do not wait behind them. Indexed
   // by RequestClass. The streams' threads also bound the load that streams put on the event loops.
   std::array<boost::asio::thread_pool, kRequestClassCount> bulk_pools = {

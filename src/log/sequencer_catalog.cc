@@ -1,6 +1,7 @@
 // Requests for site names, jobs and link id guards, and to renew or close sessions. Each is
 // idempotent, and a delayed copy undoes no later request.
 #include "graph/check.h"
+#include "io/checksum.h"
 #include "log/packed_updates.h"
 #include "log/sequencer.h"
 
@@ -43,12 +44,24 @@ std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest&
   return std::nullopt;
 }
 
+void FillSiteNamePage(std::string_view lines, const wire::SiteIds& request,
+                      wire::CatalogReply& reply) {
+  // A larger reply would delay the replies to writes, and the heartbeats.
+  constexpr size_t kPageBytes = 256 << 10;
+  const std::string_view prefix = lines.substr(0, request.known_byte_count());
+  const size_t offset = ComputeChecksum(prefix) == request.known_checksum() ? prefix.size() : 0;
+  const size_t end = std::min(lines.find('\n', offset + kPageBytes), lines.size()) + 1;
+  reply.set_site_names(std::string(lines.substr(offset, end - offset)));
+  reply.set_site_name_offset(offset);
+  reply.set_has_more_site_names(end < lines.size());
+}
+
 wire::Message FindSiteNames(const wire::SiteIds& sites, const LogState& committed) {
   const SiteNameTable& names = committed.catalog().GetSiteNames();
   wire::Message message;
-  std::string& lines = *message.mutable_log()->mutable_catalog_reply()->mutable_site_names();
-  if (sites.ids().empty()) lines = names.lines();
-  AppendSiteNames(names, sites, lines);
+  wire::CatalogReply& reply = *message.mutable_log()->mutable_catalog_reply();
+  if (sites.ids().empty()) FillSiteNamePage(names.lines(), sites, reply);
+  AppendSiteNames(names, sites, *reply.mutable_site_names());
   return message;
 }
 

@@ -6,28 +6,34 @@ import socket
 from fault_cluster import wait_for_result
 
 DESCRIPTOR_LIMIT = 256
+ROWS_PER_WRITE = 4000  # More than one segment.
+
+
+def write_links(cluster, node, first_id):
+    ids = range(first_id, first_id + ROWS_PER_WRITE)
+    body = "link_id,site_a,site_b,cost\n" + "".join(
+        f"{id},{id},{id**3 % 99991},{id}\n" for id in ids
+    )
+    headers = {"Content-Type": "text/csv"}
+    wait_for_result(
+        lambda: cluster.send_request(node, "/v1/updates", body, headers=headers)[0] == 200,
+        "a write succeeds",
+    )
 
 
 def test_idle_connections_leave_descriptors_for_files(make_cluster):
-    cluster = make_cluster(3, ["--segment-size", "64KiB"])
+    flags = ["--segment-size", "64KiB", "--checkpoint-interval", "1"]
+    cluster = make_cluster(3, flags)
+    cluster.thread_flags = ["--http-threads", "8"]  # Each thread takes descriptors.
     cluster.command_prefixes[0] = ["prlimit", f"--nofile={DESCRIPTOR_LIMIT}"]
     cluster.start_and_wait(range(3))
     with contextlib.ExitStack() as stack:
-        for port in (cluster.get_http_port(0), cluster.get_peer_port(0)):
-            for _ in range(DESCRIPTOR_LIMIT):
-                stack.enter_context(socket.create_connection(("127.0.0.1", port), 60))
-        # Enough for several new segments.
-        for index in range(20):
-            rows = [
-                f"{id},{id},{id * 7919 % 100003},{id}\n"
-                for id in range(index * 2000, index * 2000 + 2000)
-            ]
-            body = "link_id,site_a,site_b,cost\n" + "".join(rows)
-            options = {"headers": {"Content-Type": "text/csv"}}
-            wait_for_result(
-                lambda: cluster.send_request(1, "/v1/updates", body, **options)[0] == 200,
-                "a write succeeds",
-            )
-    assert not cluster.list_exited_nodes()
-    assert cluster.fetch_json(0)["version"] >= 40_000
+        for index in range(8):
+            for port in [cluster.get_peer_port(0), cluster.get_http_port(0)] * 50:
+                with contextlib.suppress(OSError):
+                    stack.enter_context(socket.create_connection(("127.0.0.1", port), 5))
+            for offset in range(3):
+                write_links(cluster, 1, (3 * index + offset) * ROWS_PER_WRITE)
+            assert not cluster.list_exited_nodes()
+    assert cluster.fetch_json(0)["version"] >= 24 * ROWS_PER_WRITE
     assert "Too many open files" not in cluster.read_log(0)

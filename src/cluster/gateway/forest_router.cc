@@ -97,10 +97,11 @@ void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
   const std::optional<NodeId> node = ChooseForest(read->tried_nodes);
   if (read->error && (member_.runtime().GetTime() >= read->deadline ||
                       (!node && EndsAfterOneRound(read->request, *read->error)))) {
-    return std::exchange(read->callback, nullptr)(*read->error);
+    return FailRead(*read);
   }
   if (!node) {
     read->tried_nodes.clear();
+    read->failed_serving_node.reset();
     return member_.runtime().Schedule(kRoundDelay, [this, read] { TryNextForest(read); });
   }
   read->tried_nodes.push_back(*node);
@@ -112,6 +113,21 @@ void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
   ReadAt(*node, read->request, GetAttemptTimeout(read->request, remaining_time),
          std::bind_front(&ForestRouter::HandleReply, this, read, attempt),
          read->request.has_changes_from_version() ? kMaxTransferTimeout : remaining_time);
+}
+
+// Each replica has its own history of changes and no-ops. One that has stopped serving will not
+// return with its history, but one that this node cannot reach may have it.
+void ForestRouter::FailRead(PendingRead& read) {
+  const bool reads_history =
+      read.request.has_changes_from_version() || read.request.analysis().has_no_ops();
+  if (read.error->code == wire::HISTORY_TRUNCATED && reads_history && read.failed_serving_node) {
+    read.error = Error{
+        wire::UNAVAILABLE,
+        fmt::format(
+            "the forest replica on node {} did not answer, and may retain what another lacks: {}",
+            *read.failed_serving_node, read.error->message)};
+  }
+  std::exchange(read.callback, nullptr)(*read.error);
 }
 
 // A tolerance can take seconds, so its replica's node is checked repeatedly.
@@ -133,6 +149,9 @@ void ForestRouter::HandleReply(const std::shared_ptr<PendingRead>& read, Attempt
   }
   if (!is_latest_attempt) return;
   if (reply.error().code == wire::UNAVAILABLE) RecordFailure(attempt.first);
+  if (reply.error().code != wire::HISTORY_TRUNCATED && member_.IsForestServing(attempt.first)) {
+    read->failed_serving_node = attempt.first;
+  }
   if (!read->error || !EndsAfterOneRound(read->request, *read->error)) read->error = reply.error();
   TryNextForest(read);
 }
@@ -150,6 +169,7 @@ void ForestRouter::RerouteReads(NodeId node) {
     if (member_.runtime().GetTime() < read->deadline && !ChooseForest(read->tried_nodes)) continue;
     if (!read->error)
       read->error = Error{wire::UNAVAILABLE, fmt::format("node {} does not respond", node)};
+    if (member_.IsForestServing(node)) read->failed_serving_node = node;
     open_attempts_.erase(attempt);
     TryNextForest(read);
   }

@@ -38,9 +38,10 @@ class ForestRouter {
     wire::ForestRequest request;
     Callback<ForestReply> callback;  // Null once the read is complete.
     TimePoint reply_deadline;
-    TimePoint deadline;               // For the start of an attempt.
-    std::vector<NodeId> tried_nodes;  // In the current round.
-    std::optional<Error> error;       // The most informative so far.
+    TimePoint deadline;                         // For the start of an attempt.
+    std::vector<NodeId> tried_nodes;            // In the current round.
+    std::optional<Error> error;                 // The most informative so far.
+    std::optional<NodeId> failed_serving_node;  // In this round, other than by a truncation.
   };
 
   using AttemptKey = std::pair<NodeId, uint64_t>;
@@ -50,6 +51,7 @@ class ForestRouter {
   std::optional<NodeId> ChooseForest(const std::vector<NodeId>& excluded_nodes) const;
   void TryNextForest(const std::shared_ptr<PendingRead>& read);
   void RecordFailure(NodeId node);
+  void FailRead(PendingRead& read);
   void MonitorAttempt(AttemptKey attempt);
   void HandleReply(const std::shared_ptr<PendingRead>& read, AttemptKey attempt,
                    Result<ForestReply> reply);

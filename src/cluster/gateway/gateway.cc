@@ -6,7 +6,6 @@
 #include "cluster/control/health_prober.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
-#include "log/catalog.h"
 #include "log/members.h"
 
 namespace spantree {
@@ -168,20 +167,9 @@ void Gateway::CreateSession(Callback<SessionId> callback) {
 }
 
 void Gateway::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
-  wire::CatalogReply cached;
-  if (AppendSiteNames(cached_site_names_, request.find_site_names(),
-                      *cached.mutable_site_names())) {
-    return callback(std::move(cached));
-  }
-  log().CallCatalog(
-      std::move(request), [this, callback = std::move(callback)](Result<wire::CatalogReply> reply) {
-        try {
-          if (reply) cached_site_names_.AddLines(reply->site_names());
-        } catch (const InputError&) {
-          cached_site_names_ = {};  // It had names that a forced recovery has dropped.
-        }
-        callback(std::move(reply));
-      });
+  if (request.has_find_site_names())
+    return site_names_.FindNames(request.find_site_names(), std::move(callback));
+  log().CallCatalog(std::move(request), std::move(callback));
 }
 
 void Gateway::Write(WriteRequest request, Callback<VersionRange> callback) {

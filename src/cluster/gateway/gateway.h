@@ -9,8 +9,8 @@
 #include "cluster/gateway/log_forwarder.h"
 #include "cluster/gateway/read_lease_renewer.h"
 #include "cluster/gateway/silence_detector.h"
+#include "cluster/gateway/site_name_cache.h"
 #include "cluster/member/published_view.h"
-#include "graph/site_names.h"
 #include "rpc/broadcast.h"
 
 namespace spantree {
@@ -71,7 +71,7 @@ class Gateway : public Member, public Api {
   // `status`.
   bool HasLogCaughtUp(const ClusterStatus& status, bool is_log_started) const;
 
-  SiteNameTable cached_site_names_;
+  SiteNameCache site_names_{runtime(), log()};
   const PublishedView& published_view_;
   const NodeStatusStore& status_;
   SilenceDetector silence_detector_;

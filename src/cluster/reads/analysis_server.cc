@@ -10,7 +10,7 @@ namespace {
 
 // A longer path would delay epochs, so it is computed on a lane.
 constexpr size_t kMaxForegroundPathLinkCount = 256;
-constexpr size_t kMaxPendingPathCount = 8;
+constexpr size_t kMaxLongPathCount = 8;
 constexpr size_t kMaxWaitingQueryCount = 512;
 // The pause after a round, as a multiple of its time on the service threads, which leaves most of
 // their time to epochs.
@@ -70,21 +70,25 @@ void AnalysisServer::AnswerPath(const Caller& caller, const PathQuery& query) {
   const std::shared_ptr<const ForestView> view = replica_.view();
   const auto path = std::make_shared<std::optional<TreePath>>(
       FindTreePath(*view, query, kMaxForegroundPathLinkCount));
-  const auto send_path = [this, caller, path, version = view->GetVersion()] {
+  const auto send_path = [this, caller, path, query, version = view->GetVersion()] {
     if (*path) return SendResult(caller, {version, std::move(**path)});
     member_.rpc().ReplyWithError(
         caller, {wire::TOO_LARGE,
                  fmt::format("the tree path has more than {} links at version {}; export the tree, "
                              "or divide the path at the link that path-max returns",
-                             kMaxPathLinkCount, version)});
+                             query.max_link_count, version)});
   };
   if (*path) return send_path();
-  if (pending_path_count_ >= kMaxPendingPathCount) return RefuseAsOverloaded(caller);
-  ++pending_path_count_;
+  const bool is_short = query.max_link_count <= kMaxShortPathLinkCount;
+  size_t& path_count = is_short ? short_path_count_ : long_path_count_;
+  if (path_count >= (is_short ? kMaxWaitingQueryCount : kMaxLongPathCount))
+    return RefuseAsOverloaded(caller);
+  ++path_count;
   member_.runtime().RunInBackground(
-      Lane::kQuery, [path, view, query] { *path = FindTreePath(*view, query, kMaxPathLinkCount); },
-      lifetime_.Guard([this, send_path] {
-        --pending_path_count_;
+      Lane::kQuery,
+      [path, view, query] { *path = FindTreePath(*view, query, query.max_link_count); },
+      lifetime_.Guard([&path_count, send_path] {
+        --path_count;
         send_path();
       }));
 }
@@ -220,9 +224,10 @@ void AnalysisServer::SendResult(const Caller& caller, const AnalysisResult& resu
 
 void AnalysisServer::RefuseAsOverloaded(const Caller& caller) {
   member_.rpc().ReplyWithError(
-      caller, {wire::OVERLOADED,
-               fmt::format("node {} has {} pending paths and {} queries that wait for the slots",
-                           member_.node(), pending_path_count_, waiting_queries_.size())});
+      caller,
+      {wire::OVERLOADED,
+       fmt::format("node {} has {} pending paths and {} queries that wait for the slots",
+                   member_.node(), short_path_count_ + long_path_count_, waiting_queries_.size())});
 }
 
 }  // namespace spantree

@@ -38,7 +38,8 @@ class AnalysisServer {
 
   Member& member_;
   const ForestReplica& replica_;
-  size_t pending_path_count_ = 0;
+  size_t short_path_count_ = 0;  // On the query lane, like the next.
+  size_t long_path_count_ = 0;
   std::list<PendingQuery> waiting_queries_;
   std::list<PendingQuery> round_queries_;
   std::unique_ptr<SlotQueryRound> round_;

@@ -1,0 +1,14 @@
+# A partitioned node told a watch that retained changes were gone
+
+**Found by** an independent tester of the clients (a model).
+
+**Symptom.** A node had restarted from a checkpoint and was later cut off. A resumed watch got the final 410 `history_truncated` there, although both other endpoints had its changes.
+
+**Cause.** `ForestRouter` preferred one replica's truncation to the timeouts of the others, but each replica has its own history.
+
+**Fix.** For changes and no-ops, a truncation becomes 503 if a replica that is listed as serving has failed otherwise in the same round. Requiring the answer of every replica would have
+withheld a true 410 for as long as one node is down, and a replica that has stopped does not return with its history.
+
+**Test.** `ChangesAreTruncatedOnlyIfNoServingReplicaMayRetainThem`.
+
+**Cost.** A true 410 is a 503 in a partition, and until a failed replica is known as failed.

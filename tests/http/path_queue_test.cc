@@ -1,0 +1,72 @@
+// Long paths whose clients have disconnected.
+#include <gmock/gmock.h>
+
+#include <list>
+#include <semaphore>
+
+#include "http/fake_api.h"
+#include "http/raw_connection.h"
+
+namespace spantree {
+namespace {
+
+using testing::StartsWith;
+
+// The path from site 0 to site N has N links. Long ones wait for FinishLongPaths.
+class PathApi : public FakeApi {
+ public:
+  void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version>,
+                      Callback<AnalysisResult> callback) override {
+    const auto& path = std::get<PathQuery>(query);
+    if (path.site_b.value > path.max_link_count) {
+      callback(Error{wire::TOO_LARGE});
+      return refusal_signal.release();
+    }
+    if (path.site_b.value <= kMaxShortPathLinkCount) return callback(AnalysisResult());
+    computed_lengths.push_back(path.site_b.value);
+    is_finishing_ ? callback(AnalysisResult()) : callbacks_.push_back(std::move(callback));
+    computation_signal.release();
+  }
+
+  void FinishLongPaths() {
+    Modify([this](State&) {
+      is_finishing_ = true;
+      for (const auto& callback : std::exchange(callbacks_, {})) callback(AnalysisResult());
+    });
+  }
+
+  std::counting_semaphore<> refusal_signal{0};
+  std::counting_semaphore<> computation_signal{0};
+  std::vector<uint64_t> computed_lengths;
+
+ private:
+  std::vector<Callback<AnalysisResult>> callbacks_;
+  bool is_finishing_ = false;
+};
+
+std::string MakeRequestLine(uint64_t link_count) {
+  return fmt::format("GET /v1/tree/path?site_a=0&site_b={}", link_count);
+}
+
+TEST(PathQueueTest, AbandonedPathsAreDroppedAndDoNotDelayShortOnes) {
+  PathApi api;
+  const auto server = api.StartServer();
+  std::list<RawConnection> running;
+  for (int index = 0; index < 2; ++index) {
+    running.emplace_back(*server).SendRequest(MakeRequestLine(10'000));
+    api.computation_signal.acquire();
+  }
+  for (int index = 0; index < 20; ++index)
+    RawConnection(*server).SendRequest(MakeRequestLine(20'000));
+  for (int index = 0; index < 22; ++index) api.refusal_signal.acquire();
+  EXPECT_THAT(RawConnection(*server).Call(MakeRequestLine(300)), StartsWith("200"));
+
+  api.FinishLongPaths();
+  for (RawConnection& connection : running) EXPECT_THAT(connection.Receive(), StartsWith("200"));
+  EXPECT_THAT(RawConnection(*server).Call(MakeRequestLine(30'000)), StartsWith("200"));
+  EXPECT_THAT(api.Modify([&](FakeApi::State&) { return api.computed_lengths; }),
+              testing::ElementsAre(10'000, 10'000, 30'000));
+}
+
+}  // namespace
+}  // namespace spantree
