@@ -8,10 +8,11 @@
 - **Fix:** `PeerConnection` reports to its service every 25 ms while all reads end inside a frame, and `Rpc` passes the report
   back to the sender. `Rpc::Call` extends its timeout while such reports arrive, which covers every call between services. The
   limit is 2 minutes, and for a client's read its reply deadline. `LeaderCaller` neither resends nor declares the leader
-  unreachable during a transfer. For `SilenceDetector` and `HubSelector` a report is a message from that node, so a probe
+  unreachable during a transfer, and `CellSelector` sends no copy of a shard's request.
+  For `SilenceDetector` and `HubSelector` a report is a message from that node, so a probe
   behind large writes no longer counts as silence.
 - **Rejected:** pages for the change of an epoch. They would move the threshold for one kind of message only.
-- **Tests:** the watch and export tests of `tests/regression/test_slow_links.py`. `LeaderCaller` and the probes have no test of
+- **Tests:** the watch, export and shard tests of `tests/regression/test_slow_links.py`. `LeaderCaller` and the probes have no test of
   their own, and the simulator generates no progress reports.
 - **Cost:** a new peer message, sent only for a transfer of more than 25 ms. A peer that fails during such a transfer is noticed
   up to 600 ms later by the calls that wait for it.

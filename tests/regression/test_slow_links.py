@@ -3,12 +3,14 @@
 import http.client
 import json
 import random
+import re
 import struct
 
 from fault_cluster import wait_for_result
 
 BINARY_UPDATES = {"Content-Type": "application/vnd.spantree.updates"}
 COST_KEY_OF_ONE = 1 + 20 * 9 * 10**16
+SHARD_BYTES_PER_PUT = 41  # The update and two labels.
 
 
 def encode_path(link_count, cost_seed):
@@ -83,3 +85,26 @@ def test_export_starts_although_its_first_page_exceeds_the_read_timeout(make_clu
     export = cluster.fetch_json(0, "/v1/tree/links")
 
     assert len(export["csv"].splitlines()) == 1 + 20_000
+
+
+def test_shard_does_not_request_copies_of_an_epoch_in_transfer(make_cluster):
+    cluster = make_cluster(3)
+    cluster.node_flags = {0: ["--role", "log"], 1: ["--role", "forest"], 2: ["--role", "shard"]}
+    cluster.start_and_wait([0, 1, 2])
+    cluster.wait_until_settled()
+    cluster.set_modes({(1, 2): [5e5, "downlink"]})
+    link_count = 60_000
+
+    version = put_path(cluster, 0, link_count, cost_seed=2)
+    cluster.fetch_json(0, f"/v1/tree?min_version={version}")
+    cluster.set_modes({})
+    cluster.put_link(0, 1)  # Its epoch is queued behind all copies.
+
+    def get_received_bytes():
+        metrics = cluster.fetch_json(2, "/metrics")["csv"]
+        if re.search(rf"^spantree_shard_links {link_count + 1}$", metrics, re.MULTILINE):
+            return int(re.findall(r'received_bytes_total{role="shard"} (\d+)', metrics)[0])
+        return None
+
+    byte_count = wait_for_result(get_received_bytes, "the shard reports the last link")
+    assert byte_count < 3 * version * SHARD_BYTES_PER_PUT

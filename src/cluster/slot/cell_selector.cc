@@ -99,6 +99,9 @@ void CellSelector::ScheduleSilenceCheck(const std::shared_ptr<PendingCall>& call
   auto check = [this, weak_call = std::weak_ptr(call), cell, check_count, step = call->step] {
     const std::shared_ptr<PendingCall> silent_call = weak_call.lock();
     if (!silent_call || silent_call->step != step) return;
+    // A copy would only queue behind the message in transfer.
+    if (member_.rpc().IsTransferring(cell))
+      return ScheduleSilenceCheck(silent_call, cell, check_count);
     if (homes_ == Homes::kAllForests && check_count < GetLimits(member_).max_load_silence_count &&
         member_.IsForestServing(cell.node)) {
       return ScheduleSilenceCheck(silent_call, cell, check_count + 1);
