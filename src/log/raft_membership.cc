@@ -47,9 +47,21 @@ bool Raft::CanChangeMembers() const {
 
 void Raft::ChangeMembers(const std::set<NodeId>& target) {
   SPANTREE_CHECK(!target.empty(), "the target of revision={} is empty", GetMembers().revision());
-  if (!CanChangeMembers() || std::ranges::equal(target, GetFinalVoters(GetMembers()))) return;
+  if (std::ranges::equal(target, GetFinalVoters(GetMembers()))) return;
   wire::LogMembers members = GetMembers();
-  members.mutable_target()->Assign(target.begin(), target.end());
+  const auto is_dropped_learner = [&](NodeId node) {
+    return !IsVoter(members, node) && !target.contains(node);
+  };
+  if (CanChangeMembers()) {
+    members.mutable_target()->Assign(target.begin(), target.end());
+  } else if (std::ranges::any_of(members.target(), is_dropped_learner) && HasCommittedInTerm() &&
+             log_.GetMembers(commit_index_).revision() == members.revision()) {
+    // The missing witness may be that learner, which cannot leave the map while it is one. Ending
+    // the change keeps the voters, so it needs no witnesses.
+    members.clear_target();
+  } else {
+    return;
+  }
   ProposeMembers(std::move(members));
 }
 

@@ -233,6 +233,52 @@ TEST(OneHistoryTest, MemberChangeWaitsForAMajorityOfAllNodes) {
   scenario.WaitUntilVotersAre({1, 2, 3, 7, 8});
 }
 
+wire::AdminRequest MakeRemoveRequest(const NodeList& nodes) {
+  wire::AdminRequest request;
+  request.set_action(wire::AdminRequest::REMOVE);
+  request.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  return request;
+}
+
+TEST(OneHistoryTest, DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved) {
+  ReturningDiskScenario scenario(MakeAutomaticConfig(1));
+  // Node 1 becomes established, but never a voter.
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const bool is_dropped = envelope.destination.node == 1 && envelope.message.log().has_raft();
+    return is_dropped ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.AddNode();
+  scenario.world().RunFor(2s);
+  scenario.StopNodes({1});
+  ASSERT_THAT(scenario.cluster().GetPlacement().log_members().target(), ElementsAre(0, 1));
+  scenario.AddNode();
+  scenario.AddNode();
+  scenario.world().RunFor(5s);
+  ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({1}), /*gateway=*/0));
+  scenario.WaitUntilVotersAre({0, 2, 3});
+  scenario.CheckFinalState();
+}
+
+TEST(OneHistoryTest, RestartDoesNotWaitForNodesThatTheListHasOmitted) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    ReturningDiskScenario scenario(MakeAutomaticConfig(3), seed);
+    NodeList gateways(3);
+    for (NodeId& node : gateways) node = scenario.AddNode(NodeRoles());
+    scenario.world().RunFor(3s);
+    scenario.StopNodes(gateways);
+    ASSERT_TRUE(scenario.Administer(MakeRemoveRequest(gateways), /*gateway=*/0));
+    scenario.WaitUntil("the map lacks the gateways",
+                       [&] { return scenario.cluster().GetPlacement().nodes_size() == 3; });
+    const Result<wire::NodeList> list = scenario.Administer({}, /*gateway=*/0);
+    ASSERT_TRUE(list);
+    EXPECT_EQ(list->entries_size(), 3);
+    scenario.StopNodes({0, 1, 2});
+    scenario.StartNodes({0, 1, 2});
+    scenario.CheckFinalState();
+  }
+}
+
 // No checkpoint lets the former history truncate its log, or stores the forced one.
 ClusterConfig MakeConfigWithoutCheckpoints(size_t node_count) {
   ClusterConfig config = MakeAutomaticConfig(node_count);

@@ -55,6 +55,7 @@ void MembershipStore::FillReport(wire::ServiceReport& report) const {
   if (!stored_placement_ || stored_generation_ != context_.witness.generation()) return;
   wire::StoredEvidence& evidence = *report.mutable_stored_evidence();
   evidence.set_commit_index(stored_history_.last_position().index());
+  evidence.set_placement_revision(stored_placement_->revision());
   evidence.set_next_node_id(stored_placement_->next_node_id());
 }
 

@@ -199,6 +199,7 @@ void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminReque
       ApplyAdminRequest(*placement, request, health, context_.options.max_memory_utilization);
   if (!next) return log_.RedirectToLeader(caller);
   if (ProposeChange(*placement, std::move(*next))) return;  // The caller's next copy is answered.
+  if (witnesses_.IsRemovalUnstored(*placement)) return;
   wire::Message reply;
   wire::NodeList& list = *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
   if (!probes.silent_nodes().empty() || !probes.unready_nodes().empty()) list.set_is_settled(false);

@@ -22,6 +22,15 @@ wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement
   return result;
 }
 
+bool WitnessTable::IsRemovalUnstored(const wire::Placement& placement) const {
+  uint64_t revision = 0;
+  for (const NodeId voter : placement.log_members().voters()) {
+    const auto entry = evidence_.find(voter);
+    if (entry != evidence_.end()) revision = std::max(revision, entry->second.placement_revision());
+  }
+  return revision != 0 && revision < placement.last_removal_revision();
+}
+
 std::vector<NodeId> WitnessTable::ListLaggingNodes(const wire::Placement& placement,
                                                    uint64_t commit_index) const {
   std::vector<NodeId> nodes;

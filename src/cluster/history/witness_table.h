@@ -18,6 +18,9 @@ class WitnessTable {
   }
   // Returns what a majority of the established nodes has stored. Forgets the removed nodes.
   wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement);
+  // True if the voters that have reported would all restart with a map that lists a removed node,
+  // so that their census could wait for it.
+  bool IsRemovalUnstored(const wire::Placement& placement) const;
   // Returns the established nodes that have stored nothing beyond `commit_index`.
   std::vector<NodeId> ListLaggingNodes(const wire::Placement& placement,
                                        uint64_t commit_index) const;
