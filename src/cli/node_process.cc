@@ -113,7 +113,10 @@ void ServeUntilStopped(NodeServer& server, NodeSignals& signals) try {
   std::_Exit(EXIT_SUCCESS);
 } catch (const RemovedError& error) {
   server.PrepareForExit();
-  if (!server.HasProvisionalId()) ExitAfterRemoval(error);
+  if (!server.HasProvisionalId()) {
+    server.StoreEvidence();  // The next start must find the map that lacks this node.
+    ExitAfterRemoval(error);
+  }
   WriteLogLine(Severity::kWarning, {server.GetNodeId(), ServiceKind::kGateway},
                "a seed with an old map has given this node the id of a removed one; joining again");
 }

@@ -16,8 +16,11 @@ NodeContext CreateContext(const ClusterOptions& options, wire::JoinRequest ident
           std::move(identity),
           membership.is_founder,
           membership.checkpoint_version,
+          membership.is_restored_copy,
+          membership.first_release_revision,
           ClusterMap(std::move(membership.placement)),
-          Witness(std::move(membership.history), membership.is_confirmed)};
+          Witness(std::move(membership.history),
+                  membership.is_confirmed && !membership.is_restored_copy)};
 }
 
 }  // namespace
@@ -58,7 +61,7 @@ std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t 
 
 bool Node::StoreEvidence(uint64_t commit_index) const {
   membership_store_->StoreChanges();
-  return membership_store_->GetStoredIndex() < commit_index;
+  return membership_store_->GetStoredIndex() < commit_index || membership_store_->HasUnstoredMap();
 }
 
 bool Node::TransferLeadership() const { return log_->TransferLeadership(); }

@@ -125,8 +125,13 @@ std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   const FailedPreVote& pre_vote = raft.failed_pre_vote();
   if (pre_vote.has_recovery_quorum && obstacle_) return describe_obstacle(*obstacle_);
   if (pre_vote.is_unanimous && !pre_vote.has_recovery_quorum) {
-    return describe_obstacle(
-        fmt::format("too many of its disks are empty or damaged: {}", kLostEntriesRemedy));
+    if (authority_.IsRestoredCopy()) {
+      return describe_obstacle(fmt::format(
+          "the data directory of {} is a copy: {}",
+          authority_.DescribeNodes(std::array{runtime_.GetAddress().node}), kRestoredCopyRemedy));
+    }
+    return describe_obstacle(fmt::format(
+        "too many of its disks are empty or damaged, or are copies: {}", kLostEntriesRemedy));
   }
   if (pre_vote.silent_voters.empty()) return "";
   // Former members do not answer.

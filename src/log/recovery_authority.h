@@ -15,6 +15,11 @@ inline constexpr std::string_view kLostEntriesRemedy =
     "backup into a new cluster, or copy all data directories and accept the loss of acknowledged "
     "writes with --force-log-recovery";
 
+inline constexpr std::string_view kRestoredCopyRemedy =
+    "a copy may be older than the cluster, so reconnect the other nodes, or start the original "
+    "directories. If the copies are current, as after a move to another disk, start one log member "
+    "once with --force-log-recovery";
+
 // A recovery election for which all voters have granted their pre-vote.
 struct RecoveryAttempt {
   uint64_t boots_hash = 0;    // Of the voters' boot nonces.
@@ -31,6 +36,8 @@ class RecoveryAuthority {
   virtual std::optional<std::string> FindObstacle(const RecoveryAttempt& attempt) = 0;
   // The list in the newest cluster map.
   virtual wire::LogMembers GetKnownMembers() const = 0;
+  // True while this node runs from a copy of its data directory that no leader has confirmed.
+  virtual bool IsRestoredCopy() const { return false; }
   // For messages to the operator.
   virtual std::string DescribeNodes(std::span<const NodeId> nodes) const = 0;
 };

@@ -39,7 +39,8 @@ RaftConfig Replica::MakeRaftConfig() {
           runtime_.GetRandom() | 1,
           context_.force_flag,
           std::bind_front(&HistoryGuard::PermitsRecovery, &history_guard_),
-          std::bind_front(&HistoryGuard::CompleteTimeline, &history_guard_)};
+          std::bind_front(&HistoryGuard::CompleteTimeline, &history_guard_),
+          std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority)};
 }
 
 bool Replica::CheckHistory() {

@@ -6,6 +6,8 @@
 #include <array>
 #include <thread>
 
+#include "cluster/control/membership_file.h"
+#include "cluster/topology/node_table.h"
 #include "graph/check.h"
 #include "io/checkpoint_file.h"
 #include "io/logging.h"
@@ -26,13 +28,25 @@ std::vector<std::string> ReadIdentityFields(FileSystem& file_system) {
     if (const auto reader = CheckpointReader::Open(file_system, kIdentityFileName)) {
       while (auto field = reader->ReadBlock()) fields.push_back(std::move(*field));
     }
-  } catch (const CorruptionError& error) {
+  } catch (const IoError& error) {
     // A node with a damaged disk must start, so that it can be repaired from its peers.
     WriteLogLine(Severity::kWarning, {kFirstTemporaryId, ServiceKind::kGateway},
                  fmt::format("rewriting the identity file: {}", error.what()));
     fields.clear();
   }
   return fields;
+}
+
+// A wrong address must not become the identity of a directory that has lost its own.
+void CheckStoredAddress(const std::filesystem::path& directory, const std::string& address) {
+  const std::filesystem::path path = directory / GetServiceName(ServiceKind::kGateway);
+  if (!std::filesystem::exists(path)) return;
+  const std::optional<Membership> membership = ReadMembership(*OpenPosixFileSystem(path));
+  const wire::NodeInfo* entry =
+      membership ? FindNode(membership->placement, membership->node) : nullptr;
+  if (entry == nullptr || FormatAddress(entry->address()) == address) return;
+  throw InputError(fmt::format("data directory {} has address {}, but this process has address {}",
+                               directory.native(), FormatAddress(entry->address()), address));
 }
 
 }  // namespace
@@ -63,6 +77,7 @@ void VerifyIdentity(const std::filesystem::path& directory, const NodeIdentity& 
   const std::unique_ptr<FileSystem> file_system = OpenPosixFileSystem(directory);
   std::vector<std::string> fields = ReadIdentityFields(*file_system);
   if (fields.empty()) {
+    CheckStoredAddress(directory, identity.address);
     WriteCheckpoint(*file_system, kIdentityFileName, {}, [&](const BlockSink& sink) {
       for (const std::string& field : expected_fields) sink(field);
     });

@@ -1,4 +1,6 @@
 #include "server/local_cluster.h"
+#include "io/logging.h"
+#include "io/posix_file_system.h"
 
 #include <sys/wait.h>
 
@@ -116,6 +118,20 @@ std::string FindLastLine(const std::filesystem::path& path, std::string_view tex
   return last_line;
 }
 
+// The directory of a local cluster holds all of its nodes, so it can be copied like any other.
+void AcceptRestoredCopy(const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = data_directory / GetServiceName(ServiceKind::kGateway);
+  if (!std::filesystem::exists(path)) return;
+  const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(path);
+  std::optional<Membership> membership = ReadMembership(*files);
+  if (!membership) return;
+  MergeStoredHistories(*files, *membership);
+  if (!membership->is_restored_copy) return;
+  const FileDescriptor lock = LockDirectory(data_directory, kLockTimeout);
+  WriteMembership(*files, *membership);
+  WriteHistoryFile(*files, membership->history, /*is_restored_copy=*/false);
+}
+
 class Supervisor {
  public:
   Supervisor(const LocalClusterOptions& options, const ClusterIdentity& identity)
@@ -139,6 +155,7 @@ class Supervisor {
     // The name must be durable before any node records it.
     if (!ReadClusterFile(directory_)) WriteClusterFile(directory_, identity_, {});
     for (LocalNode& node : nodes_) {
+      AcceptRestoredCopy(node.data_directory);
       node.pid = processes_.emplace_back(node.command, node.log_path).pid();
     }
     WriteClusterFile(directory_, identity_, nodes_);

@@ -54,6 +54,20 @@ def is_process_running(pid: int) -> bool:
     return Path(f"/proc/{pid}").exists()
 
 
+def copy_as_disk_image(source: Path, destination: Path) -> Path:
+    """Copies a data directory so that the node cannot detect it, as with a block-level image."""
+
+    def copy_file(source_file: str, destination_file: str) -> None:
+        # A hard link keeps the file's identity. The files of gateway/ never change in place.
+        if Path(source_file).parent.name == "gateway":
+            os.link(source_file, destination_file)
+        else:
+            shutil.copy2(source_file, destination_file)
+
+    shutil.copytree(source, destination, copy_function=copy_file)
+    return destination
+
+
 class Cluster:
     def __init__(self, directory: Path, node_count: int, flags: Sequence[str] = ()) -> None:
         self.directory = directory

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from api_client import ApiClient, send_request
-from cluster_processes import TIMEOUT_S, run_command, wait_until
+from cluster_processes import TIMEOUT_S, copy_as_disk_image, run_command, wait_until
 
 FOUNDING_FLAGS = ("--founding-delay", "0.001")
 
@@ -39,7 +39,7 @@ def test_isolated_old_disk_stops_at_the_first_contact_and_keeps_the_evidence(nod
     nodes.found_cluster(0)
     put_link(nodes.get_url(0), "1")
     nodes.kill_node(0)
-    old_disk = shutil.copytree(nodes.directory / "0", nodes.directory / "copy")
+    old_disk = copy_as_disk_image(nodes.directory / "0", nodes.directory / "copy")
     for index in range(3):
         nodes.start_node(index, [0])
     nodes.administer_nodes(0, "list", "--wait", "--expect-nodes", 3)

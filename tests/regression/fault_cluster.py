@@ -213,22 +213,22 @@ class FaultCluster:
         pairs += [] if is_one_way else [(b, a) for a, b in pairs]
         self.set_modes({**self.modes, **dict.fromkeys(pairs, mode)})
 
-    def copy_disk(self, node, name):
+    def copy_disk(self, node, name, copy_directory=shutil.copytree):
         """Returns a crash-consistent copy of the data directory, taken while the node is paused."""
         was_paused = node in self.paused_nodes
         self.pause_node(node)
         try:
-            return shutil.copytree(self.get_data_directory(node), self.directory / name)
+            return copy_directory(self.get_data_directory(node), self.directory / name)
         finally:
             if not was_paused:
                 self.resume_node(node)
 
-    def replace_disk(self, node, source_directory=None):
+    def replace_disk(self, node, source_directory=None, copy_directory=shutil.copytree):
         """Kills the node, then empties its data directory or restores `source_directory`."""
         self.kill_nodes([node])
         shutil.rmtree(self.get_data_directory(node), ignore_errors=True)
         if source_directory:
-            shutil.copytree(source_directory, self.get_data_directory(node))
+            copy_directory(source_directory, self.get_data_directory(node))
 
     def set_library_faults(self, node, **variables):
         """Selects faults of fault_library.c for the later starts of `node`."""

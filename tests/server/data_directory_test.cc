@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/control/membership_file.h"
 #include "graph/array_codec.h"
 #include "io/checkpoint_file.h"
 #include "io/checksum.h"
@@ -65,6 +66,30 @@ TEST_F(DataDirectoryTest, RewritesADamagedIdentity) {
   OpenPosixFileSystem(directory.path())->OpenFile("identity")->Write(100, "damage");
   VerifyIdentity(directory.path(), identity);
   ExpectRefusal({"east", "host2:7000"}, "has address host1:7000");
+}
+
+TEST_F(DataDirectoryTest, RewritesALostIdentityOnlyWithTheStoredAddress) {
+  Membership membership;
+  wire::PeerAddress& address = *membership.placement.add_nodes()->mutable_address();
+  address.set_host("host1");
+  address.set_port(7000);
+  WriteMembership(*OpenPosixFileSystem(directory.path() / "gateway"), membership);
+  ExpectRefusal({"east", "host2:7000"}, "has address host1:7000");
+  EXPECT_NO_THROW(VerifyIdentity(directory.path(), identity));
+}
+
+// A directory in place of a file makes its reads fail.
+TEST_F(DataDirectoryTest, UnreadableFilesCountAsDamaged) {
+  const auto files = OpenPosixFileSystem(directory.path());
+  WriteMembership(*files, {.node = 7});
+  files->RemoveFile("membership");
+  for (const char* name : {"membership", "history", "slot-0.checkpoint"}) {
+    std::filesystem::create_directory(directory.path() / name);
+  }
+  Membership membership = ReadMembership(*files).value_or(Membership());
+  EXPECT_EQ(membership.node, 7);
+  MergeStoredHistories(*files, membership);
+  EXPECT_FALSE(membership.is_confirmed);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "cluster/control/joiner.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/history/census.h"
 #include "io/logging.h"
@@ -66,6 +67,10 @@ void Joiner::SendRequest(Contact& contact, const std::optional<wire::FoundingReq
   wire::Message message;
   wire::JoinRequest& request = *AddMembership(message).mutable_join_request() = request_;
   if (founding) *request.mutable_founding() = *founding;
+  if (const std::set<uint64_t> clusters = ListClusters();
+      clusters.size() == 1 && HasHeardAllContacts()) {
+    request.set_admitting_cluster_id(*clusters.begin());
+  }
   rpc_.Call(RegisterAlias(rpc_.runtime(), contact.address), std::move(message), kJoinCallTimeout,
             [this, &contact, on_reply = std::move(on_reply)](const Result<wire::Message>& result) {
               HandleReply(contact, result);
@@ -96,36 +101,82 @@ void Joiner::RequestFounding(uint32_t request_id, const std::function<void(Error
 
 void Joiner::HandleReply(Contact& contact, const Result<wire::Message>& result) {
   contact.boot_nonce.reset();
+  contact.has_replied = true;
   if (!result) {
     const Error& error = result.error();
-    if (error.code == wire::INVALID_ARGUMENT) return Finish(error);
     contact.state = error.code == wire::TIMEOUT ? Contact().state : error.message;
-    return;
+    if (error.code != wire::INVALID_ARGUMENT) return;
+    contact.refusal = error;
+    contact.cluster_id.reset();
+    return FinishIfAllRefuse();
   }
   const wire::JoinReply& reply = result->cluster().membership().join_reply();
+  contact.refusal.reset();
+  contact.cluster_id.reset();
   if (reply.has_cluster_id()) {
+    contact.cluster_id = reply.cluster_id();
     RecordCluster(reply.cluster_id(), contact.address);
-    contact.state = "its cluster has not admitted this node yet";
+    contact.state =
+        fmt::format("its cluster has not admitted this node yet (id {:016x})", reply.cluster_id());
   } else if (!HasOwnPlan(reply.plan())) {
     contact.state = "it has other --seeds, --expect-nodes, --log-members, --slots or --cells";
   } else {
     contact.state = "it is waiting too";
     contact.boot_nonce = reply.boot_nonce();
   }
+  ChooseMembership(reply);
+}
 
+// The address of one seed may have been reused for another cluster.
+void Joiner::FinishIfAllRefuse() {
+  if (GetUptime() < kListeningDuration) return;
+  std::optional<Error> refusal;
+  for (const auto& [key, contact] : contacts_) {
+    if (IsSameAddress(contact.address, request_.node().address())) continue;
+    if (!contact.refusal) return;
+    refusal = contact.refusal;
+  }
+  if (refusal) Finish(*refusal);
+}
+
+bool Joiner::HasHeardAllContacts() const {
+  return std::ranges::all_of(contacts_ | std::views::values, &Contact::has_replied);
+}
+
+std::set<uint64_t> Joiner::ListClusters() const {
+  std::set<uint64_t> cluster_ids;
+  for (const auto& [key, contact] : contacts_) {
+    if (contact.cluster_id) cluster_ids.insert(*contact.cluster_id);
+  }
+  return cluster_ids;
+}
+
+void Joiner::ChooseMembership(const wire::JoinReply& reply) {
   const wire::NodeInfo* entry = FindNodeByAddress(reply.placement(), request_.node().address());
   if (entry == nullptr) return;
   // Emptying is the remedy for a superseded node, so it must not return to that history while it
   // can hear another. The revisions of their maps are not comparable.
   if (reply.history().has_superseded_by() && (membership_ || GetUptime() < kListeningDuration))
     return;
-  if (!membership_) rpc_.runtime().Schedule(kNewerMapTimeout, [this] { Finish(*membership_); });
+  if (membership_ && membership_->placement.cluster_id() != reply.cluster_id()) {
+    is_listed_twice_ = true;
+    return;
+  }
+  if (!membership_) rpc_.runtime().Schedule(kNewerMapTimeout, [this] { FinishJoining(); });
   if (!membership_ || reply.placement().revision() > membership_->placement.revision()) {
     // A map that is newer than this boot is current, and the node has had no disk to lose.
     const bool is_new = entry->join_nonce() == request_.boot_nonce();
     membership_ = {entry->id(), reply.placement(), reply.history(), is_new,
                    is_new && reply.placement().revision() == 0};
   }
+}
+
+void Joiner::FinishJoining() {
+  if (!is_listed_twice_) return Finish(*membership_);
+  Finish(Error{wire::INVALID_ARGUMENT,
+               fmt::format("two clusters named {} list the address {}; remove this node from one "
+                           "of them with `spantree nodes remove`",
+                           request_.cluster_name(), FormatAddress(request_.node().address()))});
 }
 
 void Joiner::HandleMessage(Address sender, wire::Message message) {
@@ -236,7 +287,10 @@ Error Joiner::TryFoundCluster(const wire::JoinRequest& request) {
 
 std::string Joiner::DescribeWait() const {
   std::string text = "waiting to join";
-  if (notice_sender_) {
+  if (ListClusters().size() > 1) {
+    text += fmt::format(" one of several clusters named {} (restart with the --seeds of only one)",
+                        request_.cluster_name());
+  } else if (notice_sender_) {
     text += fmt::format(
         " the cluster {}, which runs at {} (add that address to --seeds, or choose "
         "another --cluster-name for a new cluster)",

@@ -1,5 +1,5 @@
 // The only service of a node that has no id yet. It asks the seeds until one of them returns a map
-// that lists this node's address.
+// that lists this node's address. It asks for admission only if the seeds name a single cluster.
 //
 // The first seed creates that map, but only while it handles a request of `spantree cluster init`,
 // which any waiting node forwards. No node stores such a request. Every seed must answer and have
@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/control/founder_table.h"
 #include "cluster/control/membership_file.h"
@@ -32,6 +33,9 @@ class Joiner : public Service {
     wire::PeerAddress address;
     std::optional<uint64_t> boot_nonce;  // Present while it is ready to found with this node.
     std::string state = "it has not answered";
+    bool has_replied = false;            // Or a call to it has timed out.
+    std::optional<Error> refusal;        // Which only another command can end.
+    std::optional<uint64_t> cluster_id;  // Of a member.
 
     Error MakeWaitError() const;
   };
@@ -44,6 +48,10 @@ class Joiner : public Service {
   void SendRequest(Contact& contact, const std::optional<wire::FoundingRequest>& founding,
                    std::function<void(const wire::JoinReply&)> on_reply);
   void HandleReply(Contact& contact, const Result<wire::Message>& result);
+  void FinishIfAllRefuse();
+  bool HasHeardAllContacts() const;
+  std::set<uint64_t> ListClusters() const;
+  void ChooseMembership(const wire::JoinReply& reply);
   void HandleRequest(const Caller& caller, const wire::JoinRequest& request);
   void HandleNotice(const wire::ClusterNotice& notice);
   void RecordCluster(uint64_t cluster_id, const wire::PeerAddress& member_address);
@@ -53,6 +61,7 @@ class Joiner : public Service {
   std::optional<Error> CheckOwnEvidence(uint32_t request_id) const;
   Error TryFoundCluster(const wire::JoinRequest& request);
   void ReportProgress();
+  void FinishJoining();
   void Finish(Result<Membership> result);
 
   Rpc rpc_;
@@ -63,6 +72,7 @@ class Joiner : public Service {
   std::optional<uint64_t> known_cluster_id_;  // Of the last member that sent a message.
   std::optional<wire::PeerAddress> notice_sender_;
   std::optional<Membership> membership_;  // With the newest map received.
+  bool is_listed_twice_ = false;          // By different clusters.
   FounderTable founders_;
 };
 

@@ -14,6 +14,7 @@ constexpr Duration kFirstReportTimeout = seconds(3);
 constexpr Duration kReportTimeout = seconds(12);
 constexpr Duration kErrorInterval = seconds(10);
 constexpr int kNeighborCount = 4;
+constexpr int kNotifiedSuccessorCount = 3;
 // Limits the maps that a node sends to about 4 MB/s, or 50 per second at 1,000 nodes.
 constexpr Duration kMapIntervalPerNode = std::chrono::microseconds(20);
 constexpr Duration kMaxMapBurst = std::chrono::milliseconds(500);
@@ -22,6 +23,14 @@ wire::Message CreateReply(const ClusterMap& map) {
   wire::Message message;
   AddMembership(message).mutable_join_reply()->set_cluster_id(map.GetPlacement()->cluster_id());
   return message;
+}
+
+const wire::PeerAddress& GetSuccessorAddress(const wire::Placement& placement, NodeId node,
+                                             int rank) {
+  const auto& nodes = placement.nodes();
+  const auto index =
+      static_cast<int>(std::ranges::find(nodes, node, &wire::NodeInfo::id) - nodes.begin());
+  return nodes[(index + 1 + rank) % nodes.size()].address();
 }
 
 }  // namespace
@@ -86,13 +95,10 @@ void MembershipAgent::UpdateOwnEntry(const wire::Placement& placement,
 
 // Asks the nodes that follow this one in the table, then the seeds, one per call.
 void MembershipAgent::RequestNewerMap(const wire::Placement& placement) {
-  const auto& nodes = placement.nodes();
   const auto& seeds = context_.identity.plan().seeds();
   const auto rank = static_cast<int>(map_request_count_++ % (kNeighborCount + seeds.size()));
-  const auto own_index = static_cast<int>(
-      std::ranges::find(nodes, member_.node(), &wire::NodeInfo::id) - nodes.begin());
   const wire::PeerAddress& address = rank < kNeighborCount
-                                         ? nodes[(own_index + 1 + rank) % nodes.size()].address()
+                                         ? GetSuccessorAddress(placement, member_.node(), rank)
                                          : seeds[rank - kNeighborCount];
   RequestMapFrom(address, placement);
 }
@@ -111,13 +117,21 @@ void MembershipAgent::RequestMapFrom(const wire::PeerAddress& address,
                      });
 }
 
-// In a large cluster only a few nodes send them. Those include nodes without the log role, since
-// the receivers may be all of the log members.
+// Each node notifies its successors in the table, so that no emptied member founds a cluster. In a
+// large cluster only a few nodes notify the seeds and the log members. Those include nodes without
+// the log role, since the receivers may be all of the log members.
 void MembershipAgent::SendNotices(const wire::Placement& placement) {
   const NodeId self = member_.node();
-  if (member_.layout().is_large() && !IsVoter(placement.log_members(), self) &&
-      placement.forest().nodes(0) != self && !FindReplica(*placement.slots().rbegin(), self)) {
-    return;
+  std::vector<wire::PeerAddress> addresses;
+  addresses.reserve(kNotifiedSuccessorCount);
+  for (int rank = 0; rank < kNotifiedSuccessorCount; ++rank) {
+    addresses.push_back(GetSuccessorAddress(placement, self, rank));
+  }
+  if (!member_.layout().is_large() || IsVoter(placement.log_members(), self) ||
+      placement.forest().nodes(0) == self || FindReplica(*placement.slots().rbegin(), self)) {
+    for (const auto* list : {&placement.founding_seeds(), &placement.log_member_addresses()}) {
+      addresses.insert(addresses.end(), list->begin(), list->end());
+    }
   }
   wire::Message message;
   wire::ClusterNotice& notice = *AddMembership(message).mutable_cluster_notice();
@@ -127,12 +141,10 @@ void MembershipAgent::SendNotices(const wire::Placement& placement) {
   notice.set_has_leader(HasLeader());
   notice.set_placement_revision(placement.revision());
   std::set<AddressKey> notified_addresses = {GetAddressKey(notice.sender())};
-  for (const auto* addresses : {&placement.founding_seeds(), &placement.log_member_addresses()}) {
-    for (const wire::PeerAddress& address : *addresses) {
-      if (!notified_addresses.insert(GetAddressKey(address)).second) continue;
-      notice.set_lists_receiver(FindNodeByAddress(placement, address) != nullptr);
-      member_.runtime().Send(RegisterAlias(member_.runtime(), address), message);
-    }
+  for (const wire::PeerAddress& address : addresses) {
+    if (!notified_addresses.insert(GetAddressKey(address)).second) continue;
+    notice.set_lists_receiver(FindNodeByAddress(placement, address) != nullptr);
+    member_.runtime().Send(RegisterAlias(member_.runtime(), address), message);
   }
 }
 
@@ -157,6 +169,7 @@ void MembershipAgent::HandleCensusRequest(const Caller& caller,
   wire::Message message;
   wire::CensusReply& reply = *AddMembership(message).mutable_census_reply();
   reply.set_is_confirmed(context_.witness.is_confirmed());
+  reply.set_is_restored_copy(context_.IsUnconfirmedCopy());
   if (context_.witness.GetHistory().timelines().empty()) {
     reply.set_checkpoint_version(context_.checkpoint_version.value);
   }
@@ -212,7 +225,8 @@ void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRe
     return member_.rpc().ReplyWithError(
         caller, {wire::INVALID_ARGUMENT,
                  fmt::format("the cluster has {} nodes, which is the limit", kMaxNodeCount)});
-  } else {
+  } else if (request.has_admitting_cluster_id() &&
+             request.admitting_cluster_id() == placement->cluster_id()) {
     wire::Message forwarded;
     wire::JoinRequest& copy = *AddMembership(forwarded).mutable_join_request() = request;
     copy.set_placement_revision(placement->revision());

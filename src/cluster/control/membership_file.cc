@@ -18,12 +18,18 @@ std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char
     const auto reader = CheckpointReader::Open(file_system, name);
     if (!reader) return std::nullopt;
     const std::string node_bytes = reader->ReadBlock().value_or("");
-    Membership membership{.history = reader->history(), .is_confirmed = true};
+    Membership membership{
+        .history = reader->history(), .is_confirmed = true, .is_restored_copy = reader->is_copy()};
     if (node_bytes.size() != sizeof(NodeId) ||
         !membership.placement.ParseFromString(reader->ReadBlock().value_or(""))) {
       return std::nullopt;
     }
     membership.node = DecodeStruct<NodeId>(node_bytes);
+    if (const auto block = reader->ReadBlock(); block && block->size() == sizeof(uint64_t)) {
+      membership.first_release_revision = DecodeStruct<uint64_t>(*block);
+    } else if (reader->history().cluster_id() == 0) {
+      membership.first_release_revision = membership.placement.revision();
+    }
     return membership;
   } catch (const CorruptionError&) {
     return std::nullopt;
@@ -33,9 +39,15 @@ std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char
 }  // namespace
 
 std::optional<Membership> ReadMembership(FileSystem& file_system) {
+  std::exception_ptr read_error;
   for (const char* name : kMembershipFileNames) {
-    if (auto membership = ReadMembershipFile(file_system, name)) return membership;
+    try {
+      if (auto membership = ReadMembershipFile(file_system, name)) return membership;
+    } catch (const IoError&) {
+      read_error = std::current_exception();
+    }
   }
+  if (read_error) std::rethrow_exception(read_error);
   return std::nullopt;
 }
 
@@ -43,7 +55,10 @@ void MergeStoredHistories(FileSystem& file_system, Membership& membership) {
   for (const std::string& name : file_system.ListFiles()) {
     if (name != kHistoryFileName && !name.ends_with(".checkpoint")) continue;
     try {
-      const CheckpointReader reader(file_system.OpenFile(name), name);
+      CheckpointReader reader(file_system.OpenFile(name), name);
+      if (name == kHistoryFileName && (reader.is_copy() || reader.ReadBlock())) {
+        membership.is_restored_copy = true;
+      }
       if (reader.history().timelines().empty()) {
         membership.checkpoint_version =
             std::max(membership.checkpoint_version, reader.header().version);
@@ -55,7 +70,7 @@ void MergeStoredHistories(FileSystem& file_system, Membership& membership) {
       own_history.clear_superseded_by();
       MergeHistory(membership.history, own_history);
       MergeHistory(membership.history, reader.history());
-    } catch (const CorruptionError&) {
+    } catch (const IoError&) {
       // The node may have forgotten evidence that it has reported as stored.
       if (name == kHistoryFileName) membership.is_confirmed = false;
     }
@@ -67,14 +82,19 @@ void WriteMembership(FileSystem& file_system, const Membership& membership) {
   const auto write_blocks = [&](const BlockSink& sink) {
     sink(std::string(GetStructBytes(membership.node)));
     sink(membership.placement.SerializeAsString());
+    if (const auto& revision = membership.first_release_revision) sink(GetStructBytes(*revision));
   };
   for (const char* name : kMembershipFileNames) {
     WriteCheckpoint(file_system, name, {}, write_blocks, membership.history);
   }
 }
 
-void WriteHistoryFile(FileSystem& file_system, const wire::History& history) {
-  WriteCheckpoint(file_system, kHistoryFileName, {}, [](const BlockSink&) {}, history);
+void WriteHistoryFile(FileSystem& file_system, const wire::History& history,
+                      bool is_restored_copy) {
+  const auto write_blocks = [&](const BlockSink& sink) {
+    if (is_restored_copy) sink("restored copy");
+  };
+  WriteCheckpoint(file_system, kHistoryFileName, {}, write_blocks, history);
 }
 
 }  // namespace spantree

@@ -15,14 +15,19 @@ void MembershipStore::StoreChanges() {
   if (!has_new_map && history.SerializeAsString() == stored_history_.SerializeAsString()) return;
 
   is_storing_ = true;
+  const bool is_restored_copy = context_.is_restored_copy && !placement;
+  const bool confirms_copy = context_.is_restored_copy && placement && !stored_placement_;
   RunDiskTask<std::monostate>(
       member_.runtime(), wire::DISK_FULL,
-      [=, &files = member_.runtime().GetFileSystem(), node = member_.node()] {
+      [=, &files = member_.runtime().GetFileSystem(), node = member_.node(),
+       first_release_revision = context_.first_release_revision] {
         if (has_new_map) {
-          WriteMembership(files, {node, *placement, history});
-        } else {
-          WriteHistoryFile(files, history);
+          WriteMembership(files, {.node = node,
+                                  .placement = *placement,
+                                  .history = history,
+                                  .first_release_revision = first_release_revision});
         }
+        if (!has_new_map || confirms_copy) WriteHistoryFile(files, history, is_restored_copy);
         return std::monostate();
       },
       [=, this](const Result<std::monostate>& result) {

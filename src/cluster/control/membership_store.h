@@ -2,7 +2,7 @@
 //
 // A node that has started with an empty directory has its id and map from a seed, whose disk may be
 // old. It stores them only once a leader has confirmed them, so a membership file implies a
-// confirmed Witness.
+// confirmed Witness, unless the file is a copy. A copy is replaced only after a confirmation too.
 #pragma once
 
 #include "cluster/member/member.h"
@@ -19,6 +19,9 @@ class MembershipStore {
   void ConfirmWitness();
   uint64_t GetStoredIndex() const { return stored_history_.last_position().index(); }
   bool HasStoredMap() const { return stored_placement_ != nullptr; }
+  bool HasUnstoredMap() const {
+    return context_.witness.is_confirmed() && stored_placement_ != context_.map.GetPlacement();
+  }
   void FillReport(wire::ServiceReport& report) const;
 
  private:

@@ -56,6 +56,7 @@ void Census::SendRequests(const wire::Placement& placement) {
                 const wire::CensusReply& reply = message->cluster().membership().census_reply();
                 context_.map.Update(rpc_.runtime(), reply.placement());
                 round_->is_confirmed[id] |= reply.is_confirmed();
+                if (reply.is_restored_copy()) round_->restored_copies.insert(id);
                 round_->checkpoint_version =
                     std::max(round_->checkpoint_version, reply.checkpoint_version());
               }));
@@ -65,6 +66,7 @@ void Census::SendRequests(const wire::Placement& placement) {
 std::optional<std::string> Census::FindMissingNodes(const wire::Placement& placement,
                                                     NodeId id_limit) const {
   std::vector<NodeId> silent_nodes;
+  std::vector<NodeId> restored_copies;
   size_t node_count = 0;
   size_t confirmed_count = 0;
   for (const wire::NodeInfo& node : placement.nodes()) {
@@ -75,7 +77,15 @@ std::optional<std::string> Census::FindMissingNodes(const wire::Placement& place
       silent_nodes.push_back(node.id());
     } else if (answer->second) {
       ++confirmed_count;
+    } else if (round_->restored_copies.contains(node.id())) {
+      restored_copies.push_back(node.id());
     }
+  }
+  // The other nodes could then be a majority that has stored a later member list.
+  if (silent_nodes.empty() && !restored_copies.empty() && 2 * confirmed_count < node_count) {
+    return fmt::format(
+        "most nodes have an empty or copied data directory, and the one of {} is a copy: {}",
+        DescribeNodes(restored_copies), kRestoredCopyRemedy);
   }
   if (silent_nodes.empty()) return std::nullopt;
   const size_t quorum = GetCensusQuorum(node_count, placement.log_members().voters_size());

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/topology/cluster_map.h"
 #include "io/lifetime.h"
@@ -30,6 +31,7 @@ class Census : public RecoveryAuthority {
   wire::LogMembers GetKnownMembers() const override {
     return context_.map.GetPlacement()->log_members();
   }
+  bool IsRestoredCopy() const override { return context_.IsUnconfirmedCopy(); }
   std::string DescribeNodes(std::span<const NodeId> nodes) const override;
 
  private:
@@ -38,6 +40,7 @@ class Census : public RecoveryAuthority {
     uint64_t boots_hash = 0;
     bool is_first_election = false;
     std::map<NodeId, bool> is_confirmed;  // Of the nodes that have answered.
+    std::set<NodeId> restored_copies;     // Those of them that run from an unconfirmed copy.
     uint64_t checkpoint_version = 0;      // The highest in an answer.
     TimePoint next_request_time;
     Lifetime lifetime;

@@ -27,11 +27,17 @@ class ClusterMap {
 };
 
 struct NodeContext {
+  // A copy of the data directory may predate any change of the cluster, so it is no evidence.
+  bool IsUnconfirmedCopy() const { return is_restored_copy && !witness.is_confirmed(); }
+
   const ClusterOptions options;
   const wire::JoinRequest identity;  // What the command line says about this node and its cluster.
   const bool is_founder;             // This process was waiting when the cluster was founded.
   // The highest on disk at the start. It is the only evidence in the files of release 0.1.0.
   const Version checkpoint_version;
+  const bool is_restored_copy;  // The data directory, as of the start.
+  // Of the last map that release 0.1.0 stored in this directory.
+  const std::optional<uint64_t> first_release_revision;
   ClusterMap map;
   Witness witness;
   NodeStatusStore status;

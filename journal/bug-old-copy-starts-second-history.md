@@ -1,0 +1,40 @@
+# A copy from before the growth started a second history
+
+**Found by** the project's own documents, which admitted it. Independent testers (models) reproduced it in three ways: one node
+that grew to 3, one that grew to 5, and three that grew to 7.
+
+**Symptom.** The former nodes started from earlier copies of their directories while they were cut off. They acknowledged writes
+under versions that the cluster had assigned, and answered linearizable reads from the old graph.
+
+**Cause.** The census asks the nodes of the newest map that it knows, and the copies know only each other. No message can help:
+this start and the restart of a cluster that never grew have the same file contents and the same silence.
+
+**Fix.** The evidence has to lie outside the contents. `gateway/membership` and `gateway/history` record their own birth time and
+inode number, which no copying program can set. If they differ at start, the directory is a *restored copy* until a leader has answered the node:
+
+- Its vote is not intact, like that of an emptied disk. Its log still takes part in the comparison of logs.
+- It is not confirmed in the census. If any answer is from a copy, half of the nodes must be confirmed, even when all have answered.
+- It stores no map, and marks `gateway/history`, so a restart changes nothing.
+
+One copy among three voters therefore recovers without an operator. If the copies are current, as after a move to new disks,
+`--force-log-recovery` says so. `cluster up` accepts copies, because its directory holds the whole cluster.
+
+| Option | Why not |
+|---|---|
+| Compare only the inode number | ext4 reuses the numbers of removed files, so removing a directory and copying it back can give the same. |
+| Compare the change time | `chown` and `chmod` change it. |
+| Compare the identity of the directory | A copy into the existing directory keeps it. |
+| Wait for every configured seed that the map lacks | A seed that was removed or never joined would block an ordinary restart. It helps only if the flags changed with the growth. |
+| A file outside the data directory | The service may write nowhere else, and containers lose such a file at each start. |
+| Require confirmed answers of half of the nodes always | A power loss, together with disk losses that the fault model allows, would need an operator. |
+
+**What remains.** A block-level image of the disk or of the machine keeps the birth times, and so do hard links and a directory that was only
+renamed. The restored node then has the same inputs as in an ordinary restart: files, metadata, flags and silence. A clock does not
+tell them apart, since a cluster may be stopped for any time. So a program that restarts a one-node cluster without an operator must
+also start that image. Only giving up the unattended restart would close this. The same holds for copies of directories that an
+earlier release wrote, which record no identity. The second history still ends at its first contact with the real one.
+
+**Tests.** `RestoredCopyTest` in the simulator, `test_restored_copies.py`, and `test_copy_of_a_local_cluster_reopens`.
+
+**Cost.** A cluster whose log is mostly on copied directories needs one `--force-log-recovery`: every moved one-node cluster, for
+example. One optional block in `gateway/history`, and one field in the census reply. Speed was not measured; it adds one `statx` per checkpoint file.

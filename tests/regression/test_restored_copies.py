@@ -1,0 +1,80 @@
+"""Data directories that were copied file by file."""
+
+import shutil
+
+import pytest
+from api_client import ApiClient
+from cluster_processes import Cluster, copy_as_disk_image
+from fault_cluster import make_put, wait_for_result
+
+
+def wait_until_copy_is_refused(cluster, node):
+    def is_refused():
+        status, body = cluster.send_request(node, "/v1/tree")
+        assert status != 200
+        return status == 503 and "is a copy" in body["error"]["message"]
+
+    wait_for_result(is_refused, f"node {node} reports its copied directory")
+    assert cluster.send_updates(node, make_put(100, 100, 101, 1))[0] == 503
+
+
+def check_old_disk_waits_for_the_cluster(make_cluster, copy_directory):
+    cluster = make_cluster(3)
+    cluster.seeds, cluster.founding_flags = [0], ["--founding-delay", 0.01]
+    cluster.start_and_wait([0])
+    cluster.put_link(0, 1)
+    old_copy = cluster.copy_disk(0, "copy", copy_directory)
+    cluster.start_and_wait([1, 2])
+    cluster.wait_until_settled()
+    cluster.put_link(1, 2)
+
+    cluster.replace_disk(0, old_copy, copy_directory)
+    cluster.add_partition([0], [1, 2])
+    cluster.start_nodes([0])
+    wait_until_copy_is_refused(cluster, 0)
+    cluster.set_modes({})
+    assert cluster.fetch_json(0)["link_count"] == 2
+
+
+def test_copy_from_before_the_growth_waits_for_the_cluster(make_cluster):
+    check_old_disk_waits_for_the_cluster(make_cluster, shutil.copytree)
+
+
+def test_moved_one_node_cluster_needs_one_forced_recovery(make_cluster):
+    cluster = make_cluster(1)
+    cluster.start_and_wait([0])
+    version = cluster.put_link(0, 1)
+    cluster.replace_disk(0, cluster.copy_disk(0, "copy"))
+    cluster.start_nodes([0])
+    wait_until_copy_is_refused(cluster, 0)
+
+    cluster.kill_nodes([0])
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    assert cluster.fetch_json(0, f"/v1/tree?min_version={version}")["link_count"] == 1
+    cluster.put_link(0, 2)
+    wait_for_result(lambda: cluster.are_nodes_ready([0]), "the directory is confirmed")
+    cluster.kill_nodes([0])
+    cluster.start_nodes([0])
+    assert cluster.fetch_json(0)["link_count"] == 2
+
+
+def test_copy_of_a_local_cluster_reopens(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", node_count=1)
+    cluster.start()
+    try:
+        ApiClient(cluster.endpoints).write_updates([make_put(1, 1, 2, 5)])
+        cluster.stop()
+        shutil.copytree(cluster.directory.rename(tmp_path / "original"), cluster.directory)
+        cluster.start()
+        assert cluster.run_json_command("total")["total_cost"] == "5"
+    finally:
+        cluster.stop()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a block-level image of a former one-node cluster cannot be told from a restart",
+)
+def test_disk_image_from_before_the_growth_waits_for_the_cluster(make_cluster):
+    check_old_disk_waits_for_the_cluster(make_cluster, copy_as_disk_image)

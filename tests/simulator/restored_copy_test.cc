@@ -1,0 +1,134 @@
+// Data directories that were copied file by file return while the rest of the cluster is cut off.
+#include <gmock/gmock.h>
+
+#include "log/members.h"
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""s;
+using testing::HasSubstr;
+using NodeList = std::vector<NodeId>;
+
+ClusterConfig MakeAutomaticConfig(size_t node_count) {
+  ClusterConfig config = MakeScenarioConfig(ChooseRoles(node_count));
+  config.has_fixed_roles = false;
+  config.options.replacement_timeout = 3s;
+  return config;
+}
+
+class CopyScenario : public Scenario {
+ public:
+  explicit CopyScenario(size_t node_count) : Scenario(MakeAutomaticConfig(node_count)) {
+    world().RunFor(2s);
+  }
+
+  DiskImage CopyDisk(NodeId node) { return GetMachine(node).disk().TakeSnapshot(); }
+  void RestoreCopy(NodeId node, const DiskImage& image) {
+    GetMachine(node).CutPower();
+    GetMachine(node).disk().Restore(image, RestoreMode::kFileCopy);
+  }
+  void GrowTo(NodeId node_count) {
+    while (cluster().GetNodeCount() < node_count) AddNode();
+    WaitUntilSettled();
+    CommitRandomRequests(5);
+  }
+
+  // The second round shows that a power loss does not turn the copy into an original.
+  void ExpectRefusalsInIsolation(const NodeList& nodes) {
+    world().Isolate(nodes);
+    for (int round = 0; round < 2; ++round) {
+      for (const NodeId node : nodes) GetMachine(node).CutPower();
+      world().RunFor(1s);
+      for (const NodeId node : nodes) GetMachine(node).Start();
+      world().RunFor(10s);
+      for (const NodeId node : nodes) {
+        const Result<VersionRange> write = WriteOnce(node, generator().DrawUpdates());
+        ASSERT_EQ(GetErrorCode(write), wire::UNAVAILABLE);
+        EXPECT_THAT(write.error().message, HasSubstr("--force-log-recovery"));
+        EXPECT_EQ(GetErrorCode(Export(node)), wire::UNAVAILABLE);
+      }
+    }
+    client().HealNetwork();
+  }
+
+  void CheckFinalState() {
+    CommitRandomRequests(2);
+    WaitUntilHealthy();
+    world().RunFor(3s);
+    for (NodeId node = 0; node < cluster().GetNodeCount(); ++node) GetMachine(node).CutPower();
+    cluster().StartAllNodes();
+    CommitRandomRequests(2);
+    CheckAllLinks();
+    client().history().CheckNothingLost();
+  }
+};
+
+TEST(RestoredCopyTest, FormerOneNodeClusterWaitsForTheOthers) {
+  CopyScenario scenario(1);
+  const DiskImage copy = scenario.CopyDisk(0);
+  scenario.GrowTo(3);
+  scenario.RestoreCopy(0, copy);
+  scenario.ExpectRefusalsInIsolation({0});
+  scenario.CheckFinalState();
+}
+
+TEST(RestoredCopyTest, FormerThreeNodeClusterWaitsForTheOthers) {
+  for (const size_t copy_count : {1, 2, 3}) {
+    SCOPED_TRACE(copy_count);
+    CopyScenario scenario(3);
+    std::vector<DiskImage> copies(3);
+    for (NodeId node = 0; node < copy_count; ++node) copies[node] = scenario.CopyDisk(node);
+    scenario.GrowTo(7);
+    wire::AdminRequest request;
+    request.set_action(wire::AdminRequest::DRAIN);
+    for (const NodeId node : {0, 1, 2}) request.add_nodes(node);
+    ASSERT_TRUE(scenario.Administer(request));
+    scenario.WaitUntilSettled();
+    scenario.CommitRandomRequests(2);
+    for (const NodeId node : {0, 1, 2}) scenario.RestoreCopy(node, copies[node]);
+    scenario.ExpectRefusalsInIsolation({0, 1, 2});
+    scenario.CheckFinalState();
+  }
+}
+
+// Two former voters have their own directories. All nodes that saw them replaced are copies.
+TEST(RestoredCopyTest, CopiesDoNotCompleteTheCensus) {
+  CopyScenario scenario(5);
+  std::map<NodeId, DiskImage> copies;
+  for (const NodeId node : {2, 3, 4}) copies[node] = scenario.CopyDisk(node);
+  for (const NodeId node : {0, 1}) {
+    scenario.GetMachine(node).CutPower();
+    scenario.WaitUntil("the voter is replaced", [&] {
+      const wire::LogMembers& members = scenario.cluster().GetPlacement().log_members();
+      return !IsVoter(members, node) && members.target().empty();
+    });
+  }
+  scenario.CommitRandomRequests(2);
+  std::map<NodeId, DiskImage> originals;
+  for (const auto& [node, copy] : copies) {
+    originals[node] = scenario.CopyDisk(node);
+    scenario.RestoreCopy(node, copy);
+  }
+  scenario.ExpectRefusalsInIsolation({0, 1, 2, 3, 4});
+  for (const auto& [node, original] : originals) {
+    scenario.GetMachine(node).CutPower();
+    scenario.GetMachine(node).disk().Restore(original);
+  }
+  scenario.cluster().StartAllNodes();
+  scenario.CheckFinalState();
+}
+
+TEST(RestoredCopyTest, OneCopyAmongThreeNeedsNoOperatorAfterAPowerLoss) {
+  CopyScenario scenario(3);
+  const DiskImage copy = scenario.CopyDisk(0);
+  scenario.CommitRandomRequests(3);
+  scenario.RestoreCopy(0, copy);
+  for (const NodeId node : {1, 2}) scenario.GetMachine(node).CutPower();
+  scenario.cluster().StartAllNodes();
+  scenario.CheckFinalState();
+}
+
+}  // namespace
+}  // namespace spantree::sim
