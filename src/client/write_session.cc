@@ -14,6 +14,9 @@ constexpr size_t kNominalBytesPerUpdate = 50;
 // One binary request of 100,000 updates.
 constexpr size_t kInitialWindowBytes = 4 << 20;
 constexpr size_t kMaxWindowBytes = size_t{1} << 30;
+constexpr size_t kMinLargeBodyBytes = 64 << 10;
+// A node answers a write within 4.5 s, so a longer attempt has waited for the link.
+constexpr Duration kMaxNodeLatency = std::chrono::seconds(5);
 
 std::string FormatParameters(const WriteOptions& options) {
   std::string text;
@@ -150,17 +153,27 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
                       .body = write.body};
   const Routing routing =
       transport_->options().distribute_writes ? Routing::kFewestPending : Routing::kFirstEndpoint;
-  const auto deadline = std::chrono::steady_clock::now() + write.timeout;
+  // A proxy or a tunnel that buffers an upload hides its progress.
+  if (write.body.size() >= kMinLargeBodyBytes) {
+    write.timeout = std::max(write.timeout, std::min(3 * large_write_latency_,
+                                                     transport_->options().max_attempt_timeout));
+  }
+  const auto start_time = std::chrono::steady_clock::now();
   const auto response = co_await transport_->SendAttempt(request, routing, write.timeout);
-  if (response) AdjustWindow(write.body.size(), std::chrono::steady_clock::now() < deadline);
+  const auto latency = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - start_time);
+  AdjustWindow(write.body.size(), latency, response.has_value());
   co_return ParseResponse(response, ParseVersionRange);
 }
 
-// Only a slow upload lets a successful attempt outlast its timeout. Concurrent uploads then gain
-// nothing, and one that overtakes its predecessor is refused and has to be repeated.
-void WriteSession::AdjustWindow(size_t body_bytes, bool is_within_timeout) {
-  window_bytes_ =
-      is_within_timeout ? std::min(window_bytes_ + body_bytes, kMaxWindowBytes) : window_bytes_ / 2;
+// On a slow link, concurrent uploads gain nothing, and one that overtakes its predecessor is
+// refused and has to be repeated.
+void WriteSession::AdjustWindow(size_t body_bytes, Duration latency, bool has_succeeded) {
+  if (has_succeeded && body_bytes >= kMinLargeBodyBytes) large_write_latency_ = latency;
+  if (latency > kMaxNodeLatency) {
+    window_bytes_ /= 2;
+  } else if (has_succeeded) {
+    window_bytes_ = std::min(window_bytes_ + body_bytes, kMaxWindowBytes);
+  }
 }
 
 void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error) {

@@ -49,7 +49,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   void OpenSession();
   void StartAttempt(PendingWrite& write, uint64_t sequence);
   boost::asio::awaitable<Result<VersionRange>> SendWrite(PendingWrite& write, uint64_t sequence);
-  void AdjustWindow(size_t body_bytes, bool is_within_timeout);
+  void AdjustWindow(size_t body_bytes, Duration latency, bool has_succeeded);
   void HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error);
   void ResolveFailure();
 
@@ -63,6 +63,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   std::optional<Failure> failure_;
   // Limits the bodies of the pipelined writes, but never excludes the first.
   size_t window_bytes_;
+  Duration large_write_latency_{};  // Of the last one that has succeeded.
 
   // One timer for all writes, so that they are repeated in sequence order.
   boost::asio::steady_timer retry_timer_;

@@ -4,6 +4,7 @@
 
 #include "client/blocking_call.h"
 #include "client/client.h"
+#include "format/random_updates.h"
 #include "http/fake_api.h"
 
 namespace spantree {
@@ -12,6 +13,11 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 using namespace std::chrono_literals;
+
+// Each takes 33 bytes.
+std::vector<Update> MakePuts(size_t count) {
+  return std::vector(count, Update::MakePut(MakeLink(1, 2, 3, "4")));
+}
 
 Result<QueryResults> ReadTotal(asio::io_context& io_context, const ClientOptions& options) {
   Client client(io_context, options);
@@ -36,6 +42,48 @@ TEST(TransportTest, ConnectTimeoutEndsOnceAnyClientOfTheOptionsHasConnected) {
   asio::steady_timer timer(io_context, 50ms);
   timer.async_wait([&](auto) { server = api.StartServer({.port = port}); });
   EXPECT_TRUE(ReadTotal(io_context, options));
+}
+
+TEST(TransportTest, LargeWritesArePipelinedOnlyAfterAnAcknowledgement) {
+  FakeApi api;
+  const auto server = api.StartServer();
+  api.Modify([](FakeApi::State& state) {
+    state.inject_error = [&state, count = 0](std::string_view method) mutable {
+      if (method != "Acknowledge" || ++count > 3) return std::optional<Error>();
+      EXPECT_EQ(state.updates.size(), kMaxUpdatesPerRequest);
+      return std::optional(Error{wire::OUTCOME_UNKNOWN});
+    };
+  });
+  asio::io_context io_context;
+  Client client(io_context, {.endpoints = {GetEndpoint(*server)}});
+  const std::vector<Update> updates = MakePuts(kMaxUpdatesPerRequest);
+  for (int index = 0; index < 3; ++index) {
+    client.Write(updates, [](const Result<VersionRange>& range) { EXPECT_TRUE(range); });
+  }
+  io_context.run();
+  EXPECT_EQ(api.GetState().updates.size(), 3 * kMaxUpdatesPerRequest);
+}
+
+// The delay stands for a proxy that buffers the upload.
+TEST(TransportTest, LargeWriteStartsWithATimeoutThatSufficedForThePreviousOne) {
+  FakeApi api;
+  const auto server = api.StartServer();
+  asio::io_context io_context;
+  Client client(io_context, {.endpoints = {GetEndpoint(*server)}});
+  const auto count_retries = [&](Duration delay) {
+    api.Modify([delay](FakeApi::State& state) {
+      state.inject_error = [delay](std::string_view method) {
+        if (method == "Write") std::this_thread::sleep_for(delay);
+        return std::optional<Error>();
+      };
+    });
+    const uint64_t previous_count = client.GetRetryCount();
+    EXPECT_TRUE(RunUntilComplete<VersionRange>(
+        io_context, [&](auto callback) { client.Write(MakePuts(2500), std::move(callback)); }));
+    return client.GetRetryCount() - previous_count;
+  };
+  EXPECT_GT(count_retries(1000ms), 0);
+  EXPECT_EQ(count_retries(600ms), 0);
 }
 
 }  // namespace
