@@ -10,6 +10,8 @@
 The lookup outlives the attempt, so a slow one succeeds. While one is overdue, the previous addresses are used. A pending lookup is limited
 by `--timeout` and not by the 3 s for a first connection, because no endpoint has refused one yet.
 
-**Test.** `test_command_lookups.py`.
+A node had the same fault: one hung name of a seed or peer delayed all other names and the exit on SIGTERM. Its `Connector` now uses `HostLookup` too.
+
+**Test.** `test_host_lookups.py`.
 
 **Cost.** One blocked thread per hung name.

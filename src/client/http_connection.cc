@@ -9,9 +9,9 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 
-#include "client/host_lookup.h"
 #include "client/upload_progress.h"
 #include "format/fields.h"
+#include "security/host_lookup.h"
 #include "security/socket_stream.h"
 
 namespace spantree {

@@ -19,7 +19,7 @@ constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kTimeoutPerBodyByte = 1us;
 constexpr Duration kProbeInterval = 200ms;
 constexpr Duration kProbeTimeout = 2s;
-constexpr size_t kMaxProbesPerAttempt = 64;
+constexpr size_t kMaxUnknownProbes = 128;
 constexpr Duration kHandshakeDelayPerConnection = 500us;
 
 // For a status that a proxy returns instead of a node.
@@ -101,27 +101,33 @@ Transport::Pool& Transport::SelectPool(Routing routing) {
     const size_t index = (rotation + offset) % pools_.size();
     if (get_rank(index) < get_rank(best_index)) best_index = index;
   }
-  size_t probe_count = 0;
-  for (Pool& pool : pools_) {
-    if (pool.health == Health::kUnknown && probe_count >= kMaxProbesPerAttempt) continue;
-    if (&pool != &pools_[best_index] && ProbeIfDue(pool)) ++probe_count;
+  // An unknown endpoint that is not preferred matters only while no endpoint is healthy.
+  const size_t needed_count =
+      pools_[best_index].health == Health::kHealthy ? preferred_count : pools_.size();
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    Pool& pool = pools_[index];
+    const bool is_deferred = pool.health == Health::kUnknown &&
+                             (index >= needed_count || unknown_probe_count_ >= kMaxUnknownProbes);
+    if (index != best_index && !is_deferred) ProbeIfDue(pool);
   }
   return pools_[best_index];
 }
 
 // A failed endpoint gets requests again only after a probe, so that no call waits for it twice.
-bool Transport::ProbeIfDue(Pool& pool) {
-  if (pool.health == Health::kHealthy || Clock::now() < pool.next_probe_time) return false;
+void Transport::ProbeIfDue(Pool& pool) {
+  if (pool.health == Health::kHealthy || Clock::now() < pool.next_probe_time) return;
+  const size_t unknown_count = pool.health == Health::kUnknown ? 1 : 0;
+  unknown_probe_count_ += unknown_count;
   pool.next_probe_time = Clock::time_point::max();
   Spawn<HttpResponse>(
       [this, &pool] {
         static const HttpRequest request{.target = "/healthz"};
         return SendToPool(pool, request, kProbeTimeout);
       },
-      [&pool](const Result<HttpResponse>&) {
+      [this, &pool, unknown_count](const Result<HttpResponse>&) {
+        unknown_probe_count_ -= unknown_count;
         pool.next_probe_time = Clock::now() + kProbeInterval;
       });
-  return true;
 }
 
 // Fails the pending attempts, unless their retries would find no other endpoint.

@@ -92,8 +92,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   };
 
   Pool& SelectPool(Routing routing);
-  // Returns whether it has started a probe.
-  bool ProbeIfDue(Pool& pool);
+  void ProbeIfDue(Pool& pool);
   void HandleSilence(Pool& pool, Duration silence);
   boost::asio::awaitable<Result<bool>> OpenTlsConnections(Pool& pool, Duration timeout);
   static void ReleaseConnection(Pool& pool, std::list<HttpConnection>::iterator connection);
@@ -107,6 +106,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   ClientOptions options_;
   std::deque<Pool> pools_;
   size_t rotation_ = 0;
+  size_t unknown_probe_count_ = 0;  // The pending probes of unknown endpoints.
   std::deque<Task> waiting_reads_;
   size_t running_read_count_ = 0;
   std::optional<Version> floor_;

@@ -1,5 +1,7 @@
 #include "net/connector.h"
 
+#include <boost/asio/co_spawn.hpp>
+
 #include "io/logging.h"
 
 namespace spantree {
@@ -21,7 +23,7 @@ Connector::Connector(Reactor& reactor, Address source,
       find_peer_(std::move(find_peer)),
       tls_(std::move(tls)),
       on_connected_(std::move(on_connected)),
-      resolver_(reactor.io_context()),
+      host_lookup_(reactor.io_context()),
       short_attempt_{Socket(reactor.io_context())},
       long_attempt_{Socket(reactor.io_context())} {}
 
@@ -52,20 +54,23 @@ void Connector::ResolveHost() {
     endpoints_ = {{address, peer_->port}};
     return;
   }
-  // Asio calls getaddrinfo on a thread of its own.
-  resolver_.async_resolve(
-      peer_->host, std::to_string(peer_->port), tcp::resolver::numeric_service,
-      [this](error_code error, const tcp::resolver::results_type& results) {
-        next_resolution_time_ = GetMonotonicTime() + kMinResolutionInterval;
-        if (!error) {
-          const bool is_first_result = endpoints_.empty();
-          endpoints_.assign(results.begin(), results.end());
-          if (is_first_result) ConnectSocket();
-        } else if (!std::exchange(has_reported_resolution_error_, true)) {
-          WriteLogLine(Severity::kWarning, source_,
-                       fmt::format("cannot resolve host {}: {}", peer_->host, error.message()));
-        }
-      });
+  boost::asio::co_spawn(short_attempt_.socket.get_executor(), host_lookup_.ResolveHost(peer_->host),
+                        [this](const std::exception_ptr& exception, const HostAddresses& result) {
+                          if (exception) std::rethrow_exception(exception);
+                          HandleAddresses(result);
+                        });
+}
+
+void Connector::HandleAddresses(const HostAddresses& result) {
+  next_resolution_time_ = GetMonotonicTime() + kMinResolutionInterval;
+  if (!result.error) {
+    const bool is_first_result = std::exchange(endpoints_, {}).empty();
+    for (const auto& address : result.addresses) endpoints_.emplace_back(address, peer_->port);
+    if (is_first_result) ConnectSocket();
+  } else if (!std::exchange(has_reported_resolution_error_, true)) {
+    WriteLogLine(Severity::kWarning, source_,
+                 fmt::format("cannot resolve host {}: {}", peer_->host, result.error.message()));
+  }
 }
 
 void Connector::ConnectSocket() {

@@ -8,6 +8,7 @@
 #include "io/lifetime.h"
 #include "net/host_port.h"
 #include "net/reactor.h"
+#include "security/host_lookup.h"
 #include "security/socket_stream.h"
 
 namespace spantree {
@@ -33,6 +34,7 @@ class Connector {
   };
 
   void ResolveHost();
+  void HandleAddresses(const HostAddresses& result);
   void ConnectSocket();
   void StartHandshake(Socket socket);
 
@@ -41,7 +43,7 @@ class Connector {
   std::optional<HostPort> peer_;
   const TlsContext tls_;
   const std::function<void(SocketStream)> on_connected_;
-  boost::asio::ip::tcp::resolver resolver_;
+  HostLookup host_lookup_;
   TimePoint next_resolution_time_;
   bool has_reported_resolution_error_ = false;
   std::vector<boost::asio::ip::tcp::endpoint> endpoints_;

@@ -1,6 +1,7 @@
-"""The commands with a name server that is slow or does not answer."""
+"""Commands and nodes with a name server that is slow or does not answer."""
 
 import os
+import signal
 import subprocess
 
 import pytest
@@ -39,3 +40,17 @@ def test_hung_lookup_ends_at_the_timeout(run_total):
 
 def test_slow_lookup_succeeds(run_total):
     assert "version: 0" in run_total(["slowlocal"], 5).stdout
+
+
+def test_hung_lookup_of_one_seed_delays_neither_joining_nor_stopping(make_cluster):
+    cluster = make_cluster(1, max_node_count=2, uses_proxy=False)
+    cluster.start_and_wait([0])
+    get_address, port = cluster.get_address, cluster.get_peer_port(0)
+    seeds = {"hung": f"slow.test:{port}", "live": f"localhost:{port}"}
+    cluster.seeds = list(seeds)
+    cluster.get_address = lambda node: seeds.get(node) or get_address(node)
+    cluster.set_library_faults(1, LOOKUP_DELAY_S=3600)
+    cluster.start_nodes([1])
+    assert cluster.fetch_json(1)["version"] == 0
+    cluster.processes[1].send_signal(signal.SIGTERM)
+    assert cluster.processes[1].wait(TIMEOUT_S) == 0

@@ -1,4 +1,4 @@
-#include "client/host_lookup.h"
+#include "security/host_lookup.h"
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
@@ -66,9 +66,14 @@ asio::awaitable<HostAddresses> HostLookup::ResolveHost(std::string host) {
   if (!state->completion_event) {
     const int event = ::eventfd(0, EFD_CLOEXEC);
     if (event < 0) co_return HostAddresses{error_code(errno, boost::system::system_category())};
-    state->completion_event.emplace(event);
+    FileDescriptor descriptor(event);
+    try {
+      std::thread(RunLookup, host, state).detach();
+    } catch (const std::system_error& failure) {
+      co_return HostAddresses{failure.code()};
+    }
+    state->completion_event.emplace(std::move(descriptor));
     state->change_time = Clock::now();
-    std::thread(RunLookup, host, state).detach();
   }
   const int event = ::fcntl(state->completion_event->get(), F_DUPFD_CLOEXEC, 0);
   if (event < 0) co_return HostAddresses{error_code(errno, boost::system::system_category())};

@@ -3,6 +3,9 @@
 // which the process has at most one per name.
 #pragma once
 
+// Asio 1.81 uses std::exchange without including <utility>.
+#include <utility>
+
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
