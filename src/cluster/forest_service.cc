@@ -186,7 +186,10 @@ void ForestService::HandleRunUpdatesRequest(const Caller& caller,
 
 MemoryReserve ForestService::GetMemoryReserve() const {
   if (!components_) return {};
-  return {2 * kArrayBytesPerSite * components_->replica.view()->GetSummary().site_count};
+  const ForestReplica& replica = components_->replica;
+  // A bulk run builds its forest only after its last put is stored.
+  return {std::max(2 * kArrayBytesPerSite * replica.view()->GetSummary().site_count,
+                   kMemoryBytesPerSite * replica.bulk_follower().GetSiteCount())};
 }
 
 void ForestService::FillReport(wire::ServiceReport& report) {

@@ -14,7 +14,10 @@ BulkAdmission::BulkAdmission(const RaftLog& log, const LogState& committed,
                              const LogOptions& options, FileSystem& file_system)
     : log_(log), committed_(committed), options_(options), file_system_(file_system) {
   for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
-    RecordEntry(log.GetHeader(index), log.GetHeader(index).bulk_role);
+    const EntryHeader& header = log.GetHeader(index);
+    RecordEntry(header, header.bulk_role);
+    // Its payload may be on disk only.
+    if (header.kind == EntryKind::kDelta) RecordDelta(header, /*is_bulk_delta=*/true);
   }
 }
 
@@ -40,10 +43,7 @@ BulkRole BulkAdmission::ChooseRole(SessionId session, BulkRole requested_role, D
   }
   // Every replica must have a checkpoint after the last run. That bounds the log, and lets a slot
   // finish loading before its labels are void again.
-  if (run_ && committed_.truncated_version() < run_->end_version) {
-    if (HasRunEndedEarly()) DelayNextRun(log_time + options_.bulk_backoff);
-    return BulkRole::kNone;
-  }
+  if (run_ && committed_.truncated_version() < run_->end_version) return BulkRole::kNone;
   const bool can_start = log_time >= next_run_time_ && requested_role != BulkRole::kEnd &&
                          HasDiskSpace(/*put_count=*/0, kStartMarginFactor);
   return can_start ? BulkRole::kStart : BulkRole::kNone;
@@ -56,13 +56,19 @@ bool BulkAdmission::HasDiskSpace(uint64_t put_count, uint64_t margin_factor) con
 
 bool BulkAdmission::IsBetweenRuns() const {
   const EntryHeader& last = log_.GetLastHeader();
-  return run_ && run_->is_full && run_->end_version == last.version && !HasRunEndedEarly() &&
+  return run_ && run_->is_full && run_->end_version == last.version && !run_->has_ended_early &&
          committed_.truncated_version() < run_->end_version;
 }
 
-bool BulkAdmission::HasRunEndedEarly() const {
-  const Version epoch_version = log_.GetLastHeader().epoch_version;
-  return epoch_version > run_->base_version && epoch_version < run_->end_version;
+void BulkAdmission::RecordDelta(const EntryHeader& delta, bool is_bulk_delta) {
+  if (!run_ || delta.epoch_version <= run_->base_version || std::exchange(run_->has_epoch, true))
+    return;
+  run_->has_ended_early = !is_bulk_delta || delta.epoch_version < run_->end_version;
+  if (run_->has_ended_early) DelayNextRun(delta.log_time + options_.bulk_backoff);
+}
+
+bool BulkAdmission::IsExemptFromBacklogLimit(BulkRole requested_role) const {
+  return IsRunOpen() && (requested_role == BulkRole::kNone || run_->end_version < version_limit_);
 }
 
 void BulkAdmission::RecordEntry(const EntryHeader& entry, BulkRole role) {

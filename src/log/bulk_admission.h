@@ -11,6 +11,9 @@
 
 namespace spantree {
 
+// Starts the delta of a bulk run. It is no format version of forest/delta.h.
+inline constexpr char kBulkDeltaMarker = '\xff';
+
 class BulkAdmission {
  public:
   // The references must outlive it.
@@ -23,7 +26,12 @@ class BulkAdmission {
   // Returns the role of `entry`, which is appended next.
   BulkRole AdmitEntry(const EntryHeader& entry, BulkRole requested_role, Duration log_time);
 
-  bool IsRunOpen() const;
+  void RecordDelta(const EntryHeader& delta, bool is_bulk_delta);
+  // The replicas have the memory for the puts through `version`.
+  void SetVersionLimit(Version version) { version_limit_ = version; }
+
+  // A run's puts await its one epoch, and so does the write that ends it.
+  bool IsExemptFromBacklogLimit(BulkRole requested_role) const;
   // True if the latest run ends at or after `version`.
   bool HasRunAtOrAfter(Version version) const { return run_ && run_->end_version >= version; }
   // No leader has acknowledged a version above the result.
@@ -35,13 +43,14 @@ class BulkAdmission {
     Version end_version;
     SessionId last_session;
     bool has_end_entry = false;
-    bool is_full = false;  // Known only to the leader that ended the run.
+    bool has_epoch = false;
+    bool has_ended_early = false;  // Its first epoch is an ordinary one, or ends inside it.
+    bool is_full = false;          // Known only to the leader that ended the run.
   };
 
   BulkRole ChooseRole(SessionId session, BulkRole requested_role, Duration log_time);
   bool HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const;
-  // True if an epoch ends inside the latest run, which exists.
-  bool HasRunEndedEarly() const;
+  bool IsRunOpen() const;
   void RecordEntry(const EntryHeader& entry, BulkRole role);
   void DelayNextRun(Duration log_time) { next_run_time_ = std::max(next_run_time_, log_time); }
 
@@ -51,6 +60,7 @@ class BulkAdmission {
   FileSystem& file_system_;
   std::optional<Run> run_;    // The latest.
   Duration next_run_time_{};  // In log time.
+  Version version_limit_;
 };
 
 }  // namespace spantree

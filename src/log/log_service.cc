@@ -120,6 +120,11 @@ void LogService::ProposeTruncation(Version version, Epoch epoch, uint64_t placem
   });
 }
 
+void LogService::SetBulkVersionLimit(Version version) {
+  if (!replica_) return;
+  replica_->UseSequencer([&](Sequencer& sequencer) { sequencer.SetBulkVersionLimit(version); });
+}
+
 void LogService::ChangeMembers(const std::vector<NodeId>& target) {
   if (!replica_) return;
   replica_->UseRaft([&](Raft& raft) { raft.ChangeMembers({target.begin(), target.end()}); });

@@ -70,6 +70,8 @@ class LogService {
   void SetWitnessedIndex(uint64_t index);
   // Makes the voter `successor` the leader. Requests wait for at most 300 ms if that fails.
   void TransferLeadership(NodeId successor);
+  // Beyond `version`, the backlog limit applies to a bulk run too. Each term starts with 0.
+  void SetBulkVersionLimit(Version version);
   // While set, new requests that contain a put are refused with `refusal`.
   void SetPutRefusal(std::optional<Error> refusal);
 

@@ -209,7 +209,9 @@ void Sequencer::CommitDelta(const Caller& caller, wire::DeltaRecord delta) {
                    fmt::format("version={} of epoch={} is outside [{}, {}]", header.epoch_version,
                                header.epoch, last.epoch_version, last.version)});
     }
+    const bool is_bulk_delta = entry.payload->starts_with(kBulkDeltaMarker);
     AppendEntry(std::move(entry));
+    bulk_admission_.RecordDelta(tail_.last_header(), is_bulk_delta);
   }
   replies_.ReplyAfterCommit(caller, MakeProposalReply());
 }

@@ -27,6 +27,7 @@ class Sequencer {
   void HandleBoundsRequest(const Caller& caller);
   void ProposePlacement(wire::Placement placement, uint64_t base_revision);
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
+  void SetBulkVersionLimit(Version version) { bulk_admission_.SetVersionLimit(version); }
 
   void HandleTick();
   void SendFinalReplies() { replies_.SendFinalReplies(committed_); }

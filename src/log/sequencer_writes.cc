@@ -80,7 +80,8 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write)
   const uint64_t backlog_updates =
       last.version - std::max(last.epoch_version, GetGapEnd(tail_.restore().lost_versions()));
   const uint64_t max_update_count = backlog_limit_.GetMaxUpdateCount();
-  if (backlog_updates > max_update_count && !bulk_admission_.IsRunOpen()) {
+  if (backlog_updates > max_update_count &&
+      !bulk_admission_.IsExemptFromBacklogLimit(static_cast<BulkRole>(write.bulk_role()))) {
     return Error{wire::OVERLOADED,
                  fmt::format("{} updates await their epoch, more than the current limit of {}",
                              backlog_updates, max_update_count)};

@@ -1,6 +1,7 @@
 // A bulk run becomes visible in one epoch, exactly, and yields to ordinary writers.
 #include <gtest/gtest.h>
 
+#include "cluster/topology/sizing.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -193,6 +194,69 @@ TEST(BulkRunTest, RefusesPutsThatAShardCouldStageButNotLoad) {
   scenario.world().RunFor(2s);
   EXPECT_EQ(GetErrorCode(scenario.WriteOnce(0, scenario.generator().DrawImport())),
             wire::MEMORY_FULL);
+}
+
+TEST(BulkRunTest, RunsAheadOfAPausedReplicaOnlyAsFarAsItsMemoryAllows) {
+  for (const NodeId node : {1, 2}) {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
+    config.options.bulk_idle_timeout = 100s;
+    config.options.log.max_backlog_updates = 20;
+    const double max_utilization = config.options.max_memory_utilization;
+    BulkScenario scenario(std::move(config));
+    // About 43,000 bytes are free.
+    scenario.GetMachine(node).SetMemoryUtilization(max_utilization - 1e-5);
+    scenario.world().RunFor(1s);
+    scenario.GetMachine(node).Pause();
+    uint64_t put_count = 0;
+    const auto try_next_put = [&] {
+      const Link link{LinkId(1000 + put_count), SiteId(put_count), SiteId(put_count + 1), Cost()};
+      const RequestId id = scenario.client().history().AddRequest({Update::MakePut(link)}, {}, 0,
+                                                                  BulkRole::kContinuation);
+      const auto error = GetErrorCode(scenario.Write(0, id));
+      put_count += error ? 0 : 1;
+      return error;
+    };
+    std::optional<wire::ErrorCode> error;
+    while (!error && put_count < 1000) error = try_next_put();
+    EXPECT_EQ(error, wire::OVERLOADED);
+    EXPECT_LE(put_count * (node == 1 ? 2 * kMemoryBytesPerSite : kMemoryBytesPerLink), 44'000);
+
+    scenario.GetMachine(node).SetMemoryUtilization(0.5);
+    scenario.GetMachine(node).Resume();
+    scenario.world().RunFor(3s);
+    EXPECT_EQ(try_next_put(), std::nullopt);
+    scenario.WaitUntilVisible(scenario.EndRun());
+    scenario.CheckAllLinks();
+  }
+}
+
+TEST(BulkRunTest, ForestReservesTheMemoryForTheSitesOfAnOpenRun) {
+  constexpr uint64_t kPutCount = 1000;
+  BulkScenario scenario;
+  std::vector<Update> puts;
+  for (uint64_t id = 1000; id < 1000 + kPutCount; ++id) {
+    puts.push_back(Update::MakePut({LinkId(id), SiteId(id), SiteId(id + 1), Cost()}));
+  }
+  scenario.StorePuts(puts);
+  scenario.world().RunFor(2s);
+  EXPECT_GE(scenario.GetMachine(kFirstForest).GetPeakArrayBytes(ServiceKind::kForest),
+            kPutCount * kMemoryBytesPerSite);
+}
+
+TEST(BulkRunTest, FullRunThatReplacesATreeLinkAwaitsNoCheckpoint) {
+  ClusterConfig config = MakeBulkConfig();
+  config.options.log.max_bulk_run_updates = 1;  // Each run has two requests.
+  config.options.checkpoint_interval = 1000s;
+  BulkScenario scenario(std::move(config));
+  Link link = scenario.ReadTree().links.begin()->second;
+  link.cost = Cost::FromDecimal(1000);
+  Link bridge{LinkId(1000), SiteId(1000), SiteId(1001), Cost()};
+  scenario.StorePuts({Update::MakePut(link), Update::MakePut(bridge)});
+  bridge.cost = link.cost;
+  const Version version = scenario.StorePuts({Update::MakePut(bridge)});
+  scenario.Export(0, version);
+  scenario.WaitUntilVisible(scenario.StoreNewLinks(1));
+  scenario.CheckAllLinks();
 }
 
 TEST(BulkRunTest, ReplacedTreeLinkLeavesTheRestToOrdinaryEpochs) {

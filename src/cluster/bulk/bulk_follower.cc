@@ -2,12 +2,11 @@
 
 #include "io/logging.h"
 #include "io/struct_codec.h"
+#include "log/bulk_admission.h"
 
 namespace spantree {
 namespace {
 
-// No format version of forest/delta.h. The tour hash follows it.
-constexpr char kBulkDeltaMarker = '\xff';
 // A slot that falls behind the feed makes a log member decode the whole run for it.
 constexpr uint64_t kFeedBytesPerSite = 8;
 

@@ -32,6 +32,10 @@ class BulkFollower {
 
   // Of the active run's tree, or 0.
   uint64_t GetSiteCount() const { return active_ ? active_->run.site_count() : 0; }
+  // GetSiteCount includes the sites of the active run's puts through this version.
+  std::optional<Version> GetCountedVersion() const {
+    return active_ ? std::optional(active_->run.counted_version()) : std::nullopt;
+  }
   wire::RunUpdatesReply GetRunUpdates(const wire::RunUpdatesRequest& request,
                                       Version history_version) const;
 

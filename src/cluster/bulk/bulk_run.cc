@@ -137,6 +137,8 @@ void BulkRun::StartJobIfDue(const std::shared_ptr<const ForestView>& base, bool 
         tree_ = tree;
         tree->job_end_time = member_.runtime().GetTime();
         if (tree->kruskal) site_count_ = tree->kruskal->site_count();
+        if (tree->forest) site_count_ = tree->forest->GetView()->GetSummary().site_count;
+        counted_version_ = queue_start_version_;
         if (!tree->is_refused) return;
         version_ = queue_start_version_ = tree->merged_version;
         queue_.clear();

@@ -20,8 +20,9 @@ class BulkRun {
   Version version() const { return version_; }
   bool has_ended() const { return has_ended_; }
 
-  // Of the tree so far.
+  // Of the tree with the puts through counted_version().
   uint64_t site_count() const { return site_count_; }
+  Version counted_version() const { return counted_version_; }
   bool HasIdleTimeoutExpired() const;
 
   // The queue holds up to one batch, so that reading continues during a merge.
@@ -51,6 +52,7 @@ class BulkRun {
   std::vector<std::string> queue_;  // The encoded puts (queue_start_version_, version_].
   bool has_ended_ = false;
   uint64_t site_count_ = 0;
+  Version counted_version_ = base_version_;
   const TimePoint start_time_;
   TimePoint last_record_time_;
   std::shared_ptr<Tree> tree_;  // Null while a job has it.

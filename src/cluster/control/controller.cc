@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/control/bulk_version_limit.h"
 #include "cluster/member/member.h"
 #include "io/logging.h"
 #include "log/members.h"
@@ -97,6 +98,7 @@ void Controller::RunPeriodicTasks() {
   PublishOwnStatus();
   if (!RefreshLeadership()) return;
   UpdatePutRefusal();
+  log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
   TruncateLog();
   reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this),
                         CanRetainLog());

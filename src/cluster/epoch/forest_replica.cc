@@ -238,6 +238,8 @@ void ForestReplica::FillReport(wire::ServiceReport& report) const {
   replica.set_memory_bytes(std::max(site_count, bulk_follower_.GetSiteCount()) *
                                kMemoryBytesPerSite +
                            member_.options().history_bytes);
+  replica.set_accounted_version(
+      bulk_follower_.GetCountedVersion().value_or(view_->GetVersion()).value);
   report.set_is_coordinator(last_coordinator_ == member_.node());
 
   auto& metrics = *report.mutable_metrics();

@@ -197,7 +197,10 @@ MemoryReserve ShardService::GetMemoryReserve() const {
   for (const auto& [slot, replica] : replicas_) {
     max_link_count = std::max(max_link_count, replica->GetLinkCount());
     reserve.peak_array_bytes += replica->GetLinkCount() * kArrayBytesPerLink;
-    reserve.staged_bytes += replica->GetReservedMemoryBytes();
+    // Staged puts are large arrays too, which would otherwise count toward the other reserves.
+    const uint64_t put_count = replica->EstimateStagedPutCount();
+    reserve.peak_array_bytes += put_count * sizeof(Link);
+    reserve.staged_bytes += put_count * (kMemoryBytesPerLink - sizeof(Link));
   }
   reserve.peak_array_bytes += max_link_count * kArrayBytesPerLink;
   return reserve;

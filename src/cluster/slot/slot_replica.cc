@@ -114,12 +114,12 @@ void SlotReplica::WriteCheckpointIfDue() {
 void SlotReplica::FillReport(wire::ReplicaReport& report) const {
   checkpointer_.FillClaim(report);
   report.set_is_serving(is_serving_);
-  if (store_) report.set_version(store_->version().value);
+  if (store_) {
+    report.set_version(store_->version().value);
+    report.set_accounted_version(
+        (stager_.base_version() ? stager_.version() : store_->version()).value);
+  }
   report.set_memory_bytes((GetLinkCount() + stager_.EstimatePutCount()) * kMemoryBytesPerLink);
-}
-
-uint64_t SlotReplica::GetReservedMemoryBytes() const {
-  return stager_.EstimatePutCount() * (kMemoryBytesPerLink - sizeof(Link));
 }
 
 }  // namespace spantree

@@ -25,8 +25,7 @@ class SlotReplica {
   // Null while loading.
   LabelledStore* store() { return store_.get(); }
   void FillReport(wire::ReplicaReport& report) const;
-  // What the staged puts will take beyond their present size, once they are loaded.
-  uint64_t GetReservedMemoryBytes() const;
+  uint64_t EstimateStagedPutCount() const { return stager_.EstimatePutCount(); }
   uint64_t GetLinkCount() const { return store_ ? store_->links().GetLinkCount() : 0; }
 
  private:
