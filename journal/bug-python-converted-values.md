@@ -7,7 +7,9 @@ instead of 30. `frame.itertuples()` stored the `float32` 0.1 as 0.10000000149011
 
 **Fix.** `_row_checks.py` refuses a call whose rows together have the pattern of such a conversion, and names the remedy:
 
-- The third values are 0, 1, ... for each pair of first and second values, and NetworkX is imported.
+- Several 3-tuples have the costs 0, 1, ... for each pair of sites, and NetworkX is imported. The first version also checked single rows and
+  `(u, v, key, cost)`. An independent tester (a model) showed that it then refused every link to site 0, so that was undone; such 4-tuples are
+  refused anyway as soon as two edges share their first site.
 - All floats of a field are `float32` values, one has a shorter decimal as such, and NumPy is imported. A random double passes the first
   test with probability 2^-29. Multiples of 1/8, such as the cost 1234567.25, are ordinary, so they count only in pandas' own named tuples.
 

@@ -9,6 +9,9 @@
 | Tuples with `columns` | The fixed order, which replaced a stored link | `columns` names indices; a title that no row can have is refused |
 | `itertuples()` with the ids as the index, or under a title such as `Link ID` | Links numbered from 1, since pandas renames such fields | Refused without `columns` |
 
+An independent tester (a model) then found that a tuple's unmapped link id or `"delete"` was ignored, which now needs an entry in `columns`, and
+that `apply_updates` refused edges with only an id and a cost.
+
 Refusing every call with two titles for one field would be simpler, but it breaks lists that are joined from two sources.
 Two false errors went with these: `columns={"cost": "km"}` refused deletes without `km`, and `to_dataframe` refused a function as `cost_type`.
 

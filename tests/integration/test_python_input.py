@@ -107,6 +107,7 @@ def test_edge_attribute_op_is_applied_or_refused(client):
     assert_refused(client, client.put_links, graph, "op 'delete' is not put")
     client.apply_updates(graph)
     assert get_links(client) == [Link(2, 2, 3, 5), Link(4, 4, 5, 7)]
+    client.apply_updates([(4, 5, {"id": 4, "weight": 7})])
     graph = networkx.Graph([(2, 3, {"change": "delete", "id": 2, "weight": 5})])
     assert_refused(client, client.apply_updates, graph, "change.* names op")
 
@@ -132,7 +133,12 @@ def test_columns_are_used_or_refused(client):
     for source in [(1, 2, 3)], [Link(1, 1, 2, 3)], graph.edges(data="weight"):
         assert_refused(client, put_with_columns(cost="km"), source, "'km'")
     assert_refused(client, put_with_columns(link_id="fid"), graph.edges(data="km"), "'fid'")
-    client.put_links([(10, 20, 73, 400)], columns={"site_a": 0, "site_b": 1, "cost": 2})
+    indices = {"site_a": 0, "site_b": 1, "cost": 2}
+    assert_refused(client, put_with_columns(**indices), [(9, 4, 5, 6)], "6 at index 3.* link_id")
+    write = put_with_columns(**indices, link_id=3)
+    assert_refused(client, write, [(1, 2, 3, 9, "delete")], "index 4, which may be op")
+    assert_refused(client, put_with_columns(op=None), [("delete", 9, 1, 2, 3)], "op is 'delete'")
+    client.put_links([(10, 20, 73, 400)], columns={**indices, "link_id": None})
     client.put_links(graph.edges(data="km"), columns={"cost": "km"}, first_link_id=2)
     client.put_links(graph, columns={"site_b": "km", "link_id": "fid"})
     rows = [{"op": "delete", "id": 7}, {"op": "reprice", "id": 2, "km": 8}, Link(6, 1, 2, 3)]
@@ -146,10 +152,10 @@ def test_edge_keys_are_not_taken_for_costs_or_sites(client):
         graph = networkx.MultiGraph()
         graph.add_weighted_edges_from(edges)
         assert_refused(client, client.put_links, list(graph.edges), "edge keys")
-    source = list(graph.edges(keys=True, data="weight"))
-    assert_refused(client, client.put_links, source, "edge keys")
-    client.put_links([(1, 2, 0)], columns={"site_a": 0, "site_b": 1, "cost": 2})
-    client.put_links([(2, 3, 0), (3, 4, 1)], first_link_id=2)
+    client.put_links([(1, 2, 0), (2, 3, 0)], columns={"site_a": 0, "site_b": 1, "cost": 2})
+    client.put_links([(1, 2, 0)], replace=True)
+    client.put_links([(2, 5, 0, 7), (3, 6, 0, 7)])
+    client.put_links([(2, 3, 0), (3, 4, 1)], first_link_id=2, replace=True)
     client.put_links(networkx.Graph([(4, 5, {"km": 0})]).edges(data="km"), first_link_id=4)
     assert [link.cost for link in get_links(client)] == [0, 0, 1, 0]
 

@@ -14,6 +14,7 @@ from api_client import open_connection, send_request
 from cluster_processes import TIMEOUT_S, wait_until
 from spantree import Delete, Put, Reprice
 from spantree._polling_socket import PollingSocket
+from spantree._sessions import UnacknowledgedSessions
 
 
 class ProxyHandler(http.server.BaseHTTPRequestHandler):
@@ -142,6 +143,39 @@ def test_write_follows_the_pending_updates_of_a_batch_writer(proxy, uses_second_
     else:
         version = client.apply_updates([Reprice(1, 50)]).version
     assert (pending.result(), version) == (2, 3)
+
+
+def test_write_in_a_callback_does_not_overtake_its_submission(proxy, caplog):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    writer, has_callback, has_run = (
+        client.create_batch_writer(),
+        threading.Event(),
+        threading.Event(),
+    )
+
+    def write_twice(_):
+        writer.submit_update(Reprice(1, 2))
+        has_run.set()
+        client.apply_updates([Reprice(1, 3)])
+
+    proxy.handle_request = lambda path, body, forward: has_callback.wait(TIMEOUT_S) and forward()
+    writer.submit_update(Put(1, 1, 2, 1)).add_done_callback(write_twice)
+    has_callback.set()
+    assert has_run.wait(TIMEOUT_S)
+    writer.flush()
+    assert client.get_total().version == 2
+    assert caplog.records[0].exc_info[0] is RuntimeError
+
+
+def test_session_whose_request_succeeds_during_the_listing_is_not_abandoned():
+    class LockThatIsReleasedAtItsCheck:
+        def locked(self):
+            sessions.remove_session("1")
+            return False
+
+    sessions = UnacknowledgedSessions(["2"])
+    sessions._locks["1"] = LockThatIsReleasedAtItsCheck()
+    assert sessions.list_abandoned_ids() == ["2"]
 
 
 def test_numbered_links_do_not_replace_those_of_a_concurrent_call(proxy):

@@ -192,21 +192,37 @@ class _UpdateQueue(_BatchQueue):
         raise self.error
 
 
+def _create_lock() -> threading.Lock:
+    """Unlike threading.Lock, it can be pickled by name."""
+    return threading.Lock()
+
+
 class WriteOrder:
     """Orders each thread's writes across a client's batch writers and its direct calls."""
 
     def __init__(self) -> None:
         self._thread_state = ProcessLocal(threading.local)
+        self._callback_lock = ProcessLocal(_create_lock)
 
     def select_queue(self, queue: _BatchQueue | None) -> None:
         """Waits for this thread's submissions to any other queue. None is a direct write."""
         state = self._thread_state.get_value()
         previous_queue = getattr(state, "queue", None)
         if previous_queue is not queue:
-            # The callbacks of two queues could wait for each other.
-            if previous_queue and threading.current_thread().name != _THREAD_NAME:
-                previous_queue.wait_until_sent()
+            if previous_queue:
+                self._wait_for_queue(previous_queue)
             state.queue = queue
+
+    def _wait_for_queue(self, queue: _BatchQueue) -> None:
+        if threading.current_thread().name != _THREAD_NAME:
+            return queue.wait_until_sent()
+        lock = self._callback_lock.get_value()
+        if not lock.acquire(blocking=False):
+            raise RuntimeError("the callbacks of two batch writers would wait for each other")
+        try:
+            queue.wait_until_sent()
+        finally:
+            lock.release()
 
 
 class _Batcher(abc.ABC):

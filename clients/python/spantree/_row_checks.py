@@ -16,7 +16,7 @@ class TableError(ValueError):
 
 
 class EdgeKeyCheck:
-    """A multigraph's edges are (u, v, key[, value]), with the keys 0, 1, ... for each u and v."""
+    """A multigraph's edges are (u, v, key), with the keys 0, 1, ... for each u and v."""
 
     def __init__(self) -> None:
         self._may_have_keys = "networkx" in sys.modules
@@ -29,11 +29,11 @@ class EdgeKeyCheck:
             self._edge_counts[sites] += 1
 
     def check_rows(self, row_count: int) -> None:
-        if self._may_have_keys and 0 < row_count == self._edge_counts.total():
+        if self._may_have_keys and 1 < row_count == self._edge_counts.total():
             raise TableError(
-                "the third values of the tuples are 0, 1, ... for each pair of first and second "
-                "values, like the edge keys of a NetworkX multigraph; pass the graph itself, or "
-                "name the indices, as in columns={'site_a': 0, 'site_b': 1, 'cost': 2}"
+                "the costs are 0, 1, ... for each pair of sites, like the edge keys of a NetworkX "
+                "multigraph; pass the graph itself, or name the indices, as in "
+                "columns={'site_a': 0, 'site_b': 1, 'cost': 2}"
             )
 
 

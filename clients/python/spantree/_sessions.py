@@ -49,7 +49,12 @@ class UnacknowledgedSessions:
             return versions
 
     def list_abandoned_ids(self) -> list[str]:
-        return [session_id for session_id, lock in self._locks.copy().items() if not lock.locked()]
+        return [
+            session_id
+            for session_id, lock in self._locks.copy().items()
+            # A request that has succeeded since the copy has removed its lock before releasing it.
+            if not lock.locked() and self._locks.get(session_id) is lock
+        ]
 
     def remove_session(self, session_id: str) -> None:
         self._locks.pop(session_id, None)

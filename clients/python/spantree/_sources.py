@@ -4,6 +4,7 @@ import os
 import re
 import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from types import NoneType
 from typing import Any
 
 from ._columns import read_column
@@ -61,7 +62,9 @@ def _check_titles(
     if found_titles[0] is not None:
         return
     missing_fields = [
-        name for name, title in list(zip(_FIELD_ALIASES, found_titles))[2:] if title is None
+        name
+        for name, title in list(zip(_FIELD_ALIASES, found_titles))[2:]
+        if title is None and name not in columns
     ]
     # An ignored column could hold the operation, and a delete would be applied as a put.
     if not is_graph and (missing_fields or set(titles) - {*found_titles, "Index"}):
@@ -163,6 +166,20 @@ def _check_no_untitled_ids(row: Any, row_index: int, used_titles: Sequence[Any])
             )
 
 
+def _check_unmapped_values(row: Sequence[Any], columns: Columns) -> None:
+    """A tuple has no titles that would show an ignored op or link id."""
+    for index, value in enumerate(row):
+        if index not in columns.values():
+            name = "op" if str(value).lower() in ("delete", "reprice") else "link_id"
+            if name not in columns and all(
+                type(each) in (int, NoneType) for each in columns.values()
+            ):
+                raise ValueError(
+                    f"columns omits the value {value!r} at index {index}, which may be {name}; add "
+                    f"{{{name!r}: {index}}}, or {{{name!r}: None}} to ignore it"
+                )
+
+
 def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
     mappings = _MappingReader(columns, is_graph)
     edges = _MappingReader({"site_a": None, "site_b": None, **columns}, is_graph)
@@ -186,13 +203,16 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
                     if columns.get(name) is None:
                         fields[index] = row[index - 2]
         elif is_bare and titles:
+            _check_unmapped_values(row, columns)
             fields = mappings.read_fields(dict(enumerate(row)))
         elif type(row) in (Put, Link) or (is_bare and 3 <= len(row) <= 5):
             fields = [*_ABSENT_FIELD_VALUES[: 5 - len(row)], *row]
+            if 0 in ignored_indices and str(fields[0]).lower() != "put":
+                raise ValueError(f"op is {fields[0]!r}, but columns['op'] is None")
             for index in ignored_indices:
                 fields[index] = _ABSENT_FIELD_VALUES[index]
             has_put_object |= not is_bare
-            if type(row) is tuple and len(row) < 5:
+            if type(row) is tuple and len(row) == 3:
                 key_check.add_tuple(row)
         elif isinstance(row, (dict, Mapping)):
             fields = mappings.read_fields(row)

@@ -62,7 +62,9 @@ class EncodedUpdates:
         if (operation := str(operation).lower()) == "put":
             return _encode_put(link_id, site_a, site_b, cost, self.site_texts)
         if self._first_link_id is not None:
-            raise ValueError(f"op {operation!r} is not put; use apply_updates")
+            raise ValueError(
+                f"op {operation!r} is not put; use apply_updates, or pass columns={{'op': None}}"
+            )
         if operation == "delete":
             _check_unused(operation, site_a=site_a, site_b=site_b, cost=cost)
             return _encode_delete(link_id)
