@@ -16,7 +16,7 @@
 
 Delaying a backup until the log is truncated beyond the gap would have needed no new block. But a forced recovery leaves a dead node that holds the truncation, and that is when a backup is most needed.
 
-**Tests.** `ForcedRecoveryTest.LostVersionIsRefusedAndNeverAssignedAgain` and `tests/regression/test_forced_recovery.py`. The simulator's model follows gaps.
+**Tests.** `ForcedRecoveryTest.LostVersionIsRefusedAndNeverAssignedAgain` and `tests/regression/test_forced_recovery.py`. `VersionGapTest` covers wrong clocks, two gaps and an unfinished restore. The simulator's model follows gaps.
 
 **Cost.** Log format 3. A backup that spans a gap cannot be read by earlier releases. Each forced recovery takes one of the eight lost ranges, and a client whose floor is in it gets `410` even if its
 write survived. Speed was not measured.

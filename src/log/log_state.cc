@@ -22,11 +22,10 @@ void RecordVersionGap(const EntryHeader& header, wire::Restore& restore) {
   wire::LostVersions lost_versions = GetLostVersions(restore);
   AddLostVersions(lost_versions, header.epoch_version, header.version);
   *restore.mutable_lost_versions() = std::move(lost_versions);
-  // An unfinished restore counts its updates by their versions, so it can never finish.
+  // An unfinished restore counts its updates by their versions, so it cannot be resumed.
   if (GetPreviousVersion(header).value < restore.base_version() + restore.update_count()) {
     restore.set_update_count(restore.update_count() + CountSkippedVersions(header));
     restore.clear_backup_checksum();
-    restore.clear_session();
   }
 }
 

@@ -72,6 +72,18 @@ TEST(BulkRunTest, IsInvisibleUntilItEndsAndTakesOneEpoch) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, OpenRunEndsAtTheVersionGapOfAForcedRecovery) {
+  BulkScenario scenario;
+  const Version version = scenario.StoreNewLinks(20);
+  scenario.world().RunFor(1s);
+  for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).CutPower();
+  scenario.GetMachine(1).Start();
+  scenario.cluster().StartWithForcedRecovery(0);
+  EXPECT_GT(scenario.ReadTree().version, version);
+  scenario.CommitRandomRequests(2);
+  scenario.CheckAllLinks();
+}
+
 TEST(BulkRunTest, NodeIsNotReadyOnSlotReportsFromBeforeTheRun) {
   BulkScenario scenario;
   const auto check_readiness = [&] {

@@ -1,0 +1,54 @@
+#include "log/version_gap.h"
+
+#include <gtest/gtest.h>
+
+#include "log/log_state.h"
+#include "log/lost_versions.h"
+
+namespace spantree {
+namespace {
+
+constexpr int64_t kUnixTimeMs = kOriginUnixTimeMs + 1'000'000;
+
+Version ApplyGap(LogState& state, int64_t unix_time_ms) {
+  Entry entry = MakeEntry(state.last_header(), EntryKind::kCommand, "");
+  SkipVersions(entry.header, unix_time_ms);
+  state.Apply(entry);
+  return entry.header.version;
+}
+
+TEST(VersionGapTest, WrongClockStillSkipsVersionsWithinTheLimit) {
+  for (const int64_t unix_time_ms : {int64_t{0}, kUnixTimeMs, 10 * kOriginUnixTimeMs}) {
+    EntryHeader header{.version = Version(uint64_t{1} << 45)};
+    SkipVersions(header, unix_time_ms);
+    EXPECT_EQ(header.version, Version((uint64_t{1} << 45) + (uint64_t{1} << 40)));
+  }
+}
+
+TEST(VersionGapTest, GapsWithoutAnEpochBetweenThemFormOneLostRange) {
+  LogState state{Snapshot()};
+  const Version first_end = ApplyGap(state, kUnixTimeMs);
+  const Version second_end = ApplyGap(state, kUnixTimeMs + 5000);
+  const wire::LogBounds bounds = LogState(*state.MakeSnapshot()).GetBounds();
+  EXPECT_EQ(Version(bounds.restored_version()), second_end);
+  EXPECT_TRUE(AreLostVersionsValid(bounds.lost_versions(), second_end));
+  const LostVersions lost_versions(bounds.lost_versions());
+  EXPECT_TRUE(lost_versions.CheckVersion(Version(1)));
+  EXPECT_TRUE(lost_versions.CheckVersion(first_end));
+  EXPECT_FALSE(lost_versions.CheckVersion(second_end));
+}
+
+TEST(VersionGapTest, GapDoesNotCompleteAnUnfinishedRestore) {
+  LogState state{Snapshot()};
+  wire::LogCommand command;
+  command.mutable_restore()->set_base_version(100);
+  command.mutable_restore()->set_update_count(7);
+  Entry entry = MakeEntry(state.last_header(), EntryKind::kCommand, command.SerializeAsString());
+  entry.header.version = entry.header.epoch_version = Version(100);
+  state.Apply(entry);
+  const Version gap_end = ApplyGap(state, kUnixTimeMs);
+  EXPECT_EQ(Version(state.GetBounds().restored_version()), gap_end + 7);
+}
+
+}  // namespace
+}  // namespace spantree
