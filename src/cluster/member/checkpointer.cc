@@ -4,6 +4,7 @@
 #include "io/diverged_file.h"
 #include "io/logging.h"
 #include "io/slot_checkpoint.h"
+#include "log/members.h"
 
 namespace spantree {
 
@@ -24,11 +25,27 @@ bool IsCommitted(const CheckpointHeader& header, const LogBounds& bounds) {
   return header.version <= bounds.last_epoch_version && header.epoch <= bounds.last_epoch;
 }
 
-}  // namespace
-
 bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
   const CheckpointHeader& header = checkpoint.header();
   return witness.ContainsState(checkpoint.history(), header.epoch, header.version);
+}
+
+// A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history. Only
+// the revision of the map that it stored shows whether the node followed that recovery.
+bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoint,
+                    uint64_t forced_recovery_count) {
+  if (!checkpoint.history().timelines().empty() || !context.first_release_revision) return false;
+  const uint64_t followed_count = *context.first_release_revision >> kRevisionBitsPerRecovery;
+  return forced_recovery_count >
+         followed_count + GetLastTimeline(context.witness.GetHistory()).forced_count();
+}
+
+}  // namespace
+
+bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint) {
+  return IsInHistory(context.witness, checkpoint) &&
+         !MayBeDiscarded(context, checkpoint,
+                         context.map.GetPlacement()->revision() >> kRevisionBitsPerRecovery);
 }
 
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
@@ -84,10 +101,12 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
   using Reader = std::shared_ptr<CheckpointReader>;
   RunDiskTask<Reader>(
       member_.runtime(), wire::INTERNAL,
-      [&files = member_.runtime().GetFileSystem(), name = name_, &witness = member_.witness(),
-       bounds] {
+      [&files = member_.runtime().GetFileSystem(), name = name_, &context = member_.context(),
+       has_downloaded = has_downloaded_, bounds] {
         Reader reader = CheckpointReader::Open(files, name);
-        if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
+        if (!reader ||
+            (IsInHistory(context.witness, *reader) && IsCommitted(reader->header(), bounds) &&
+             (has_downloaded || !MayBeDiscarded(context, *reader, bounds.forced_recovery_count)))) {
           return reader;
         }
         throw CorruptionError(fmt::format("its version {} is of another history; renamed to {}",
@@ -131,6 +150,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
         if (header) {
           LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
           local_retry_time_.reset();
+          has_downloaded_ = true;
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }

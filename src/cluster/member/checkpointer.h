@@ -14,7 +14,8 @@ namespace spantree {
 inline constexpr std::string_view kForestCheckpointName = "forest.checkpoint";
 std::string GetSlotCheckpointName(Slot slot);
 
-bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint);
+// Thread-safe. It relies on the node's map for the count of forced recoveries.
+bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint);
 
 // Blocking. Leaves damaged files to their replicas.
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
@@ -75,6 +76,7 @@ class Checkpointer {
   TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
+  bool has_downloaded_ = false;
   std::optional<TimePoint> local_retry_time_;  // Of a local file that was rejected.
   std::unique_ptr<CheckpointDownload> download_;
   Lifetime lifetime_;

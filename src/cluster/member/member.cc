@@ -55,7 +55,7 @@ Member::Member(Runtime& runtime, NodeContext& context)
     : context_(context),
       rpc_(runtime),
       log_(rpc_, context.map.GetPlacement()->log_members()),
-      checkpoint_server_(rpc_, std::bind_front(IsInHistory, std::cref(context.witness))),
+      checkpoint_server_(rpc_, std::bind_front(CanOfferCheckpoint, std::cref(context))),
       placement_(context.map.GetPlacement()),
       layout_(*placement_, context.options, node()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {

@@ -46,6 +46,7 @@ class Member : public Service {
   Rpc& rpc() { return rpc_; }
   LogClient& log() { return log_; }
   const ClusterOptions& options() const { return context_.options; }
+  const NodeContext& context() const { return context_; }
   const Witness& witness() const { return context_.witness; }
   // Changes only before HandleReportReply, or while the service is inactive.
   const wire::Placement& placement() const { return *placement_; }

@@ -1,0 +1,46 @@
+// Release 0.1.0 wrote checkpoints without a history, and forced recoveries without a timeline.
+#include <gtest/gtest.h>
+
+#include "cluster/control/membership_file.h"
+#include "cluster/member/checkpointer.h"
+#include "log/members.h"
+#include "sim_runtime/disk.h"
+
+namespace spantree::sim {
+namespace {
+
+constexpr uint64_t kRevisionAfterRecovery = uint64_t{1} << kRevisionBitsPerRecovery;
+
+// The node is upgraded with a map of `stored_revision`, stores the current map, and restarts.
+bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_count) {
+  Disk disk(1);
+  const auto files = disk.OpenDirectory();
+  WriteCheckpoint(*files, "slot-0.checkpoint", {}, [](const BlockSink&) {});
+  Membership membership;
+  membership.placement.set_revision(stored_revision);
+  WriteMembership(*files, membership);
+
+  membership = ReadMembership(*files).value_or(Membership());
+  membership.placement.set_revision(kRevisionAfterRecovery);
+  membership.history.set_cluster_id(7);
+  wire::Timeline& timeline = *membership.history.add_timelines();
+  timeline.set_number(1);
+  timeline.set_forced_count(timeline_forced_count);
+  WriteMembership(*files, membership);
+
+  membership = ReadMembership(*files).value_or(Membership());
+  const NodeContext context{.first_release_revision = membership.first_release_revision,
+                            .map = ClusterMap(membership.placement),
+                            .witness = Witness(membership.history, /*is_confirmed=*/true)};
+  return CanOfferCheckpoint(context, *CheckpointReader::Open(*files, "slot-0.checkpoint"));
+}
+
+TEST(FirstReleaseCheckpointTest, OnlyANodeThatMissedAForcedRecoveryDistrustsIt) {
+  EXPECT_FALSE(IsCheckpointTrusted(/*stored_revision=*/5, /*timeline_forced_count=*/0));
+  EXPECT_TRUE(IsCheckpointTrusted(kRevisionAfterRecovery, /*timeline_forced_count=*/0));
+  // A later release has forced this recovery, so its timeline decides.
+  EXPECT_TRUE(IsCheckpointTrusted(/*stored_revision=*/5, /*timeline_forced_count=*/1));
+}
+
+}  // namespace
+}  // namespace spantree::sim
