@@ -92,7 +92,7 @@ bool RestoreMisjudgedLog(FileSystem& file_system, const wire::History& witnessed
     return false;
   }
   DivergedLogView view(file_system);
-  StoredLog stored = ReplayLog(view, kSnapshotFileName).log;
+  StoredLog stored = ReplayLog(view, kSnapshotFileName, /*owner=*/std::nullopt).log;
   const RaftLog log(std::move(stored.snapshot), std::move(stored.entries));
   const wire::History history = log.GetHistory(log.GetLastIndex());
   if (log.GetLastIndex() == 0 || !stored.corruption.empty() ||

@@ -7,11 +7,12 @@ constexpr Duration kFullDiskRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
-LogDisk::LogDisk(Runtime& runtime, const LogOptions& options)
+LogDisk::LogDisk(Runtime& runtime, const LogOptions& options, uint64_t cluster_id)
     : runtime_(runtime),
       // Entries leave room for the snapshot that lets their segments be removed.
       reserved_bytes_(options.min_free_disk_bytes / 16),
-      store_(std::make_shared<SegmentStore>(runtime.GetFileSystem(), options.segment_bytes)) {}
+      store_(std::make_shared<SegmentStore>(runtime.GetFileSystem(), options.segment_bytes,
+                                            LogOwner{cluster_id, runtime.GetAddress().node})) {}
 
 void LogDisk::Recover(bool erases_log, std::function<void(StoredLog)> callback) {
   const auto log = std::make_shared<StoredLog>();

@@ -10,7 +10,7 @@ namespace spantree {
 
 class LogDisk {
  public:
-  LogDisk(Runtime& runtime, const LogOptions& options);
+  LogDisk(Runtime& runtime, const LogOptions& options, uint64_t cluster_id);
 
   void Recover(bool erases_log, std::function<void(StoredLog)> callback);
 

@@ -53,7 +53,7 @@ void LogService::StartReplica(bool erases_log) {
   Runtime& runtime = context_->rpc.runtime();
   context_->known_members = GetMembers();
   replica_.reset();
-  disk_ = std::make_unique<LogDisk>(runtime, context_->options);
+  disk_ = std::make_unique<LogDisk>(runtime, context_->options, context_->witness.cluster_id());
   disk_->Recover(erases_log, [this](StoredLog stored) {
     replica_ = std::make_unique<Replica>(*context_, *disk_, std::move(stored));
   });

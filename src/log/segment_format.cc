@@ -83,12 +83,22 @@ std::optional<Entry> DecodeRecord(std::string_view bytes, EntryLocation location
   return Entry{header, std::make_shared<const std::string>(payload), location};
 }
 
-std::string EncodeSyncMarker(LogPosition last_position, EntryLocation location) {
+std::string EncodeSyncMarker(LogPosition last_position, EntryLocation location,
+                             const SegmentOrigin& origin) {
   return EncodeRecordHeader({.term = last_position.term,
                              .index = last_position.index,
                              .kind = EntryKind::kSyncMarker,
-                             .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic)},
+                             .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic),
+                             .session = SessionId(origin.owner.cluster_id),
+                             .sequence = origin.previous_segment_bytes,
+                             .update_count = 1,
+                             .coordinator = origin.owner.node},
                             location);
+}
+
+std::optional<SegmentOrigin> DecodeSegmentOrigin(const EntryHeader& marker) {
+  if (marker.update_count == 0) return std::nullopt;
+  return SegmentOrigin{{marker.session.value, marker.coordinator}, marker.sequence};
 }
 
 std::optional<Entry> FindLastSyncMarker(std::string_view bytes, uint64_t segment) {

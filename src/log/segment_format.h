@@ -32,9 +32,24 @@ std::string EncodeRecordHeader(const EntryHeader& header, EntryLocation location
 // Decodes the record at the start of `bytes`. Returns nullopt if it is incomplete or corrupt.
 std::optional<Entry> DecodeRecord(std::string_view bytes, EntryLocation location);
 
+// The member that writes a log.
+struct LogOwner {
+  uint64_t cluster_id = 0;
+  NodeId node = 0;
+};
+
+// Ties a segment to its log. Records are valid at the same location in any other.
+struct SegmentOrigin {
+  LogOwner owner;
+  uint64_t previous_segment_bytes = 0;  // 0 if the log lacks the segment with the previous number.
+};
+
 // A sync marker is written after a successful fsync. It proves that the bytes before it were
 // durable, and so tells corruption from a torn write.
-std::string EncodeSyncMarker(LogPosition last_position, EntryLocation location);
+std::string EncodeSyncMarker(LogPosition last_position, EntryLocation location,
+                             const SegmentOrigin& origin);
+// Returns nullopt for the marker of an earlier release.
+std::optional<SegmentOrigin> DecodeSegmentOrigin(const EntryHeader& marker);
 // Returns the last sync marker in the contents of a segment, even if it follows corrupt bytes.
 std::optional<Entry> FindLastSyncMarker(std::string_view bytes, uint64_t segment);
 

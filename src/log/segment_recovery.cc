@@ -45,7 +45,7 @@ StoredLog SegmentStore::Recover() {
   RecoverHardState();
   const std::optional<SyncedEnd> synced_end =
       DecodeSyncedEnd(ReadLogFile(file_system_, kSyncedEndFileName).value_or(""));
-  ReplayedLog replayed = ReplayLog(file_system_, kSnapshotFileName);
+  ReplayedLog replayed = ReplayLog(file_system_, kSnapshotFileName, owner_);
   std::string corruption = replayed.log.corruption;
   if (corruption.empty()) {
     corruption = DescribeMissingSuffix(file_system_, replayed.segment_list, synced_end);
@@ -53,7 +53,7 @@ StoredLog SegmentStore::Recover() {
   const bool was_repairing = file_system_.OpenFile(kRepairSnapshotFileName) != nullptr;
   if (was_repairing) {
     // The original log is the longer one if its damaged bytes have been restored.
-    ReplayedLog replacement = ReplayLog(file_system_, kRepairSnapshotFileName);
+    ReplayedLog replacement = ReplayLog(file_system_, kRepairSnapshotFileName, owner_);
     if (replacement.GetLastPosition() >= replayed.GetLastPosition()) {
       replayed = std::move(replacement);
     }

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "log/segment_format.h"
-
 namespace spantree {
 namespace {
 
@@ -37,14 +35,43 @@ uint64_t ReplaySegment(std::string_view bytes, EntryLocation start, ReplayedLog&
   return segment.byte_count;
 }
 
+// Returns why the segment `number` does not continue `segment_list`, or an empty string.
+std::string CheckSegmentOrigin(std::string_view bytes, uint64_t number,
+                               const SegmentList& segment_list,
+                               const std::optional<LogOwner>& owner) {
+  const std::optional<Entry> marker = FindLastSyncMarker(bytes, number);
+  const std::optional<SegmentOrigin> origin =
+      marker ? DecodeSegmentOrigin(marker->header) : std::nullopt;
+  if (!origin) return "";
+  if (owner && origin->owner.cluster_id != owner->cluster_id) {
+    throw IoError(
+        fmt::format("the directory log is of cluster {:016x}, at least its file {}, but this node "
+                    "is in cluster {:016x}; restore the right files, or rename the data directory "
+                    "and start with a new one",
+                    origin->owner.cluster_id, GetSegmentName(number), owner->cluster_id));
+  }
+  if (owner && origin->owner.node != owner->node) {
+    return fmt::format("{} was written by node {}", GetSegmentName(number), origin->owner.node);
+  }
+  const uint64_t previous_bytes = segment_list.GetSegmentBytes(number - 1);
+  if (previous_bytes == 0 || origin->previous_segment_bytes == 0 ||
+      previous_bytes == origin->previous_segment_bytes)
+    return "";
+  return fmt::format("{} is truncated or corrupt at offset {}, but had {} bytes",
+                     GetSegmentName(number - 1), previous_bytes, origin->previous_segment_bytes);
+}
+
 // If synced bytes follow the valid prefix, returns a description of where it ends.
 std::string ReplaySegments(FileSystem& file_system, const wire::LogSnapshotFile& snapshot_file,
-                           ReplayedLog& replayed) {
+                           const std::optional<LogOwner>& owner, ReplayedLog& replayed) {
   uint64_t first_offset = snapshot_file.first_offset();
   for (const wire::SealedLogSegment& sealed : snapshot_file.sealed_segments()) {
     const std::string name = GetSegmentName(sealed.number());
     const std::optional<std::string> bytes = ReadLogFile(file_system, name, sealed.byte_count());
     if (!bytes) return fmt::format("{} is missing", name);
+    std::string mismatch =
+        CheckSegmentOrigin(*bytes, sealed.number(), replayed.segment_list, owner);
+    if (!mismatch.empty()) return mismatch;
     const uint64_t end_offset =
         ReplaySegment(*bytes, {sealed.number(), std::exchange(first_offset, 0)}, replayed);
     if (end_offset < sealed.byte_count()) {
@@ -58,6 +85,8 @@ std::string ReplaySegments(FileSystem& file_system, const wire::LogSnapshotFile&
     const std::string name = GetSegmentName(number);
     const std::optional<std::string> bytes = ReadLogFile(file_system, name);
     if (!bytes) return fmt::format("{} is missing", name);
+    std::string mismatch = CheckSegmentOrigin(*bytes, number, replayed.segment_list, owner);
+    if (!mismatch.empty()) return mismatch;
     const EntryLocation start = {number, std::exchange(first_offset, 0)};
     const uint64_t end_offset = ReplaySegment(*bytes, start, replayed);
     if (end_offset > 0 && end_offset == bytes->size()) continue;
@@ -72,7 +101,8 @@ std::string ReplaySegments(FileSystem& file_system, const wire::LogSnapshotFile&
 
 }  // namespace
 
-ReplayedLog ReplayLog(FileSystem& file_system, const std::string& snapshot_name) {
+ReplayedLog ReplayLog(FileSystem& file_system, const std::string& snapshot_name,
+                      const std::optional<LogOwner>& owner) {
   ReplayedLog replayed;
   wire::LogSnapshotFile snapshot_file;
   snapshot_file.set_first_segment(1);
@@ -84,7 +114,7 @@ ReplayedLog ReplayLog(FileSystem& file_system, const std::string& snapshot_name)
     replayed.log.snapshot = DecodeSnapshot(std::move(*snapshot_file.mutable_snapshot()));
   }
   replayed.segment_list.first_unsealed_number = snapshot_file.first_segment();
-  replayed.log.corruption = ReplaySegments(file_system, snapshot_file, replayed);
+  replayed.log.corruption = ReplaySegments(file_system, snapshot_file, owner, replayed);
   return replayed;
 }
 

@@ -5,6 +5,7 @@
 
 #include "io/file_system.h"
 #include "log/raft_log.h"
+#include "log/segment_format.h"
 
 namespace spantree {
 
@@ -27,6 +28,11 @@ struct SegmentList {
   uint64_t GetNextNumber() const {
     return HasUnsealedSegment() ? segments.back().number + 1 : first_unsealed_number;
   }
+  // Returns 0 if there is no such segment.
+  uint64_t GetSegmentBytes(uint64_t number) const {
+    const auto found = std::ranges::lower_bound(segments, number, {}, &LogSegment::number);
+    return found != segments.end() && found->number == number ? found->byte_count : 0;
+  }
   EntryLocation GetEndLocation() const {
     if (!HasUnsealedSegment()) return {first_unsealed_number, 0};
     return {segments.back().number, segments.back().byte_count};
@@ -41,7 +47,9 @@ struct ReplayedLog {
   LogPosition GetLastPosition() const { return log.GetLastHeader().GetPosition(); }
 };
 
-ReplayedLog ReplayLog(FileSystem& file_system, const std::string& snapshot_name);
+// A segment of another node than `owner` is corrupt. Throws IoError for one of another cluster.
+ReplayedLog ReplayLog(FileSystem& file_system, const std::string& snapshot_name,
+                      const std::optional<LogOwner>& owner);
 
 // Returns the position of the last readable record in the segments from `first_number` on, even if
 // it follows corrupt bytes.

@@ -192,7 +192,8 @@ void SegmentStore::AppendEntries(std::span<Entry> entries) {
 void SegmentStore::AppendSyncMarker() {
   LogSegment& segment = segment_list_.segments.back();
   last_file_->Write(segment.byte_count,
-                    EncodeSyncMarker(last_position_, {segment.number, segment.byte_count}));
+                    EncodeSyncMarker(last_position_, {segment.number, segment.byte_count},
+                                     {owner_, segment_list_.GetSegmentBytes(segment.number - 1)}));
   segment.byte_count += kRecordHeaderBytes;
 }
 

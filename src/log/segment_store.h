@@ -17,8 +17,8 @@ namespace spantree {
 
 class SegmentStore {
  public:
-  SegmentStore(FileSystem& file_system, uint64_t segment_bytes)
-      : file_system_(file_system), segment_bytes_(segment_bytes) {}
+  SegmentStore(FileSystem& file_system, uint64_t segment_bytes, const LogOwner& owner = {})
+      : file_system_(file_system), segment_bytes_(segment_bytes), owner_(owner) {}
 
   // Call it first. Removes a torn tail. If synced bytes are corrupt or missing, it modifies no
   // file, and returns the entries before them, with the log's former end in
@@ -66,6 +66,7 @@ class SegmentStore {
 
   FileSystem& file_system_;
   const uint64_t segment_bytes_;
+  const LogOwner owner_;
   SyncedEndWriter synced_end_writer_{file_system_};
   HardState stored_hard_state_;
   bool is_format_current_ = false;  // Of the term file.
