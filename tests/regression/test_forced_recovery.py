@@ -1,4 +1,6 @@
-"""The versions of a cluster whose forced recovery has lost a write."""
+"""What a forced recovery loses."""
+
+import pytest
 
 from fault_cluster import wait_for_result
 
@@ -40,3 +42,60 @@ def test_lost_version_is_refused_also_after_a_backup_and_restore(make_cluster, t
     restore = restored_cluster.run_command("restore", tmp_path / "backup")
     assert restore.returncode == 0, restore.stderr
     check_versions(restored_cluster)
+
+
+def fail_if_link_is_lost(cluster, node, link_id):
+    if cluster.fetch_json(node, f"/v1/links/{link_id}")["link"] is None:
+        pytest.fail(f"the acknowledged link {link_id} is absent")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a forced recovery cannot know that the majority is only cut off",
+)
+def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
+    cluster = make_cluster(3)
+    cluster.seeds, cluster.founding_flags = [0], ["--founding-delay", "0.001"]
+    cluster.start_and_wait([0])
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([0])
+    old_disk = cluster.copy_disk(0, "copy")
+    cluster.start_and_wait(range(3))
+    cluster.wait_until_settled()
+    cluster.put_link(1, 2)
+
+    cluster.replace_disk(0, old_disk)
+    cluster.add_partition([0], [1, 2])
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.put_link(0, 3)
+    cluster.set_modes({})
+    wait_for_result(
+        lambda: "is superseded" in str(cluster.send_request(0, "/v1/tree")), "node 0 is superseded"
+    )
+    assert cluster.fetch_json(1, "/v1/links/2")["link"] is not None
+    fail_if_link_is_lost(cluster, 1, 3)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the disk records that the flag was used, and a rollback removes the record",
+)
+def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster):
+    cluster = make_cluster(3, ["--checkpoint-interval", 600], uses_proxy=False)
+    cluster.start_and_wait(range(3))
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([0])
+    old_disk = cluster.copy_disk(0, "copy")
+    cluster.node_flags[0] = ["--force-log-recovery"]
+    cluster.start_and_wait(range(3))
+    cluster.kill_nodes([1])
+    cluster.put_link(0, 2)
+
+    cluster.kill_nodes([2])
+    cluster.replace_disk(0, old_disk)
+    cluster.start_nodes([0, 1])
+    cluster.put_link(0, 3)
+    cluster.start_and_wait(range(3))
+    fail_if_link_is_lost(cluster, 2, 2)
