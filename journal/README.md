@@ -130,11 +130,14 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 One entry per bug: who found it, how it showed, its cause, its fix, its test and its cost.
 
+- [bug-abandoned-paths-starve-others](bug-abandoned-paths-starve-others.md): Long paths without a client starved other paths
 - [bug-aborted-exports-hold-capacity](bug-aborted-exports-hold-capacity.md): Closed exports made a running one fail
 - [bug-backup-and-restore-accept-mismatches](bug-backup-and-restore-accept-mismatches.md): `backup` and `restore` accepted two mismatches
 - [bug-backup-before-upgrade-drops-lost-versions](bug-backup-before-upgrade-drops-lost-versions.md): A backup of 0.1.0 nodes dropped the lost versions
+- [bug-bulk-memory-overrun](bug-bulk-memory-overrun.md): A bulk run exceeded the memory limit
 - [bug-bulk-write-invisible](bug-bulk-write-invisible.md): Reads missed bulk writes that had got status 200
 - [bug-ca-replacement-fails-writes](bug-ca-replacement-fails-writes.md): The replacement of the CA lost messages, and an untrusted peer kept receiving
+- [bug-census-waits-for-removed-nodes](bug-census-waits-for-removed-nodes.md): A restart waited for nodes whose removal was complete
 - [bug-checkpoint-read-error](bug-checkpoint-read-error.md): One read error disabled an intact checkpoint
 - [bug-command-gives-up-before-live-endpoint](bug-command-gives-up-before-live-endpoint.md): A command failed although an endpoint could answer
 - [bug-concurrent-numbered-imports](bug-concurrent-numbered-imports.md): Concurrent imports without link ids overwrote each other
@@ -143,6 +146,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-cpp-client-write-order](bug-cpp-client-write-order.md): The C++ client's failed write could apply after its next write
 - [bug-crash-after-forced-recovery](bug-crash-after-forced-recovery.md): A crash after a forced recovery brought the former history back
 - [bug-damaged-gzip-pipe](bug-damaged-gzip-pipe.md): A damaged gzip pipe stored altered rows
+- [bug-dead-learner-cannot-be-removed](bug-dead-learner-cannot-be-removed.md): A dead learner blocked every later member change
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
 - [bug-export-truncated-behind-tls-proxy](bug-export-truncated-behind-tls-proxy.md): Behind a proxy, a truncated export looked complete
@@ -159,6 +163,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-idle-session-outlives-timeout](bug-idle-session-outlives-timeout.md): An idle session outlived its timeout under leader changes
 - [bug-ids-rounded-by-printf](bug-ids-rounded-by-printf.md): Ids that `%g` had rounded were merged
 - [bug-import-session-expires](bug-import-session-expires.md): An import's session expired before its first write
+- [bug-import-waits-for-unrequested-checkpoint](bug-import-waits-for-unrequested-checkpoint.md): An import waited for a checkpoint that nothing requested
+- [bug-init-founds-second-cluster-at-member](bug-init-founds-second-cluster-at-member.md): `cluster init` founded a second cluster at an emptied member
 - [bug-lagging-shard](bug-lagging-shard.md): A shard that lagged never caught up, and was reported as serving
 - [bug-large-cluster-partial-partition](bug-large-cluster-partial-partition.md): Above 64 nodes, a partition of the cells stopped all writes
 - [bug-large-delta-election-livelock](bug-large-delta-election-livelock.md): One large request caused endless elections on slow links
@@ -166,8 +172,10 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
 - [bug-name-lookup-ends-watch-or-delays-reply](bug-name-lookup-ends-watch-or-delays-reply.md): A name lookup ended a watch early, or delayed a reply beyond 6 s
+- [bug-name-readers-depose-leader](bug-name-readers-depose-leader.md): Readers of all site names slowed writes and deposed the leader
 - [bug-named-job-skips-next-file](bug-named-job-skips-next-file.md): A job skipped rows that it had not stored
 - [bug-no-ops-refused-after-restart](bug-no-ops-refused-after-restart.md): `/v1/no-ops` refused retained versions after a restart
+- [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-partial-snapshot-discarded](bug-partial-snapshot-discarded.md): A large log snapshot never installed over a lossy link
 - [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
@@ -182,11 +190,13 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
 - [bug-refused-request-applied](bug-refused-request-applied.md): A request got 503 and took effect
 - [bug-removal-beside-dead-node](bug-removal-beside-dead-node.md): A removal left two running nodes
+- [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
 - [bug-resumed-restore-hangs](bug-resumed-restore-hangs.md): A resumed restore took quadratic time
 - [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
+- [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member
 - [bug-site-names-and-ids](bug-site-names-and-ids.md): Each interface had its own rule for a site's name or id
@@ -202,3 +212,6 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
 - [bug-unbounded-parser-work](bug-unbounded-parser-work.md): Small requests took minutes or gigabytes to parse
+- [bug-unreadable-file-at-start](bug-unreadable-file-at-start.md): One unreadable file ended a node at every start
+- [bug-version-decrease-without-floor](bug-version-decrease-without-floor.md): A client that passes a low `min_version` can see an older version
+- [bug-watch-truncated-in-partition](bug-watch-truncated-in-partition.md): A partitioned node told a watch that retained changes were gone

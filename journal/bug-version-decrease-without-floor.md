@@ -1,0 +1,13 @@
+# A client that passes a low `min_version` can see an older version
+
+**Found by** an independent check of a record of requests (a model). A client wrote at the majority, and then read with `min_version=0` at an
+isolated node, which answered with the version before that write.
+
+**Why it stays.** Take a second client that has seen nothing and sends the same bytes to the same node. The manual promises it an answer in a
+partition. The node receives equal input in both cases, so it answers both or neither. Refusing both removes the reads that `min_version` exists for.
+A floor per connection would not help, since the two reads go to different nodes; a floor per session is the same parameter under another name, and a
+partitioned node does not know the session's last write.
+
+**What holds.** Reads without `min_version` are linearizable, and both shipped clients always pass their highest version.
+
+**Test.** `test_known_issues.py::test_version_does_not_decrease_for_a_client_that_passes_no_floor`, expected to fail.

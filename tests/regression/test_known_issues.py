@@ -1,0 +1,111 @@
+"""Each test shows a known issue of the README. A fix removes its mark and its line there."""
+
+import networkx
+import pandas
+import pytest
+import spantree
+from fault_cluster import make_put, poll_until
+
+
+class BrokenPromise(Exception):
+    """Unlike a failed assertion of the setup, it is the expected failure."""
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=reason)
+
+
+def check_promise(is_kept, details):
+    if not is_kept:
+        raise BrokenPromise(details)
+
+
+@pytest.fixture
+def single_node(make_cluster):
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+    return cluster
+
+
+@mark_known_issue("the restarted member's disk could be an old image")
+def test_writes_continue_if_a_member_restarts_while_another_is_down(make_cluster):
+    cluster = make_cluster(3, uses_proxy=False)
+    cluster.start_and_wait(cluster.members)
+    cluster.wait_until_settled()
+    cluster.kill_nodes([0])
+    cluster.put_link(2, 1)
+    cluster.kill_nodes([1])
+    cluster.start_nodes([1])
+    update = make_put(2, 2, 3, 1)
+    is_acknowledged = poll_until(lambda: cluster.send_updates(2, update)[0] == 200, 10)
+    cluster.start_and_wait(cluster.members)
+    assert cluster.fetch_json(0, "/v1/tree/links/1")["in_tree"]
+    check_promise(is_acknowledged, "no write was acknowledged by two of three members")
+
+
+@mark_known_issue("a node cannot know which versions a client has seen")
+def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluster):
+    cluster = make_cluster(3)
+    cluster.start_and_wait(cluster.members)
+    cluster.wait_until_settled()
+    cluster.add_partition([2], [0, 1])
+    seen_version = cluster.put_link(0, 1)
+    version = cluster.fetch_json(2, "/v1/tree?min_version=0")["version"]
+    assert cluster.send_request(2, f"/v1/tree?min_version={seen_version}")[0] == 503
+    check_promise(version >= seen_version, f"version {version} follows version {seen_version}")
+
+
+@mark_known_issue("a node compares a new name only with the stored names that it can derive")
+def test_plain_spelling_of_a_stored_name_is_refused_over_http(single_node):
+    statuses = [
+        single_node.send_request(0, "/v1/sites/add", {"sites": [{"name": name}]})[0]
+        for name in ("St John\N{RIGHT SINGLE QUOTATION MARK}s", "St John's")
+    ]
+    assert statuses[0] == 200
+    check_promise(statuses[1] == 400, "both spellings are sites")
+
+
+@mark_known_issue("the bytes equal those of a valid file with another meaning")
+@pytest.mark.parametrize(
+    "text, expected_total",
+    [
+        # A spreadsheet has rounded the sites 1234567890123451 and 1234567890123452.
+        ("id,from,to,cost\n1,1234567890123450,7,2\n2,1234567890123450,7,3\n", "5"),
+        # The cost is 2,5, and the capacity is missing.
+        ("id,from,to,cost,capacity\n1,1,2,2,5\n", "2.5"),
+    ],
+    ids=["rounded_ids", "unquoted_decimal_comma"],
+)
+def test_damaged_file_is_read_as_intended_or_refused(single_node, tmp_path, text, expected_total):
+    (tmp_path / "graph.csv").write_text(text)
+    is_refused = single_node.run_command("import", tmp_path / "graph.csv").returncode != 0
+    total = single_node.fetch_json(0)["total_cost"]
+    check_promise(is_refused or total == expected_total, f"the total is {total}")
+
+
+def list_edges_with_a_removed_key():
+    graph = networkx.MultiGraph()
+    graph.add_weighted_edges_from([(1, 2, 50), (1, 2, 40), (2, 3, 60)])
+    graph.remove_edge(1, 2, key=0)
+    return list(graph.edges), "100"
+
+
+def list_float32_and_float64_rows():
+    frame = pandas.DataFrame({"source": [1], "target": [2], "cost": [0.1]})
+    rows = frame.astype({"cost": "float32"}).itertuples(index=False, name=None)
+    return [*rows, (2, 3, 0.2)], "0.3"
+
+
+@mark_known_issue("the converted values equal valid rows with another meaning")
+@pytest.mark.parametrize(
+    "list_rows", [list_edges_with_a_removed_key, list_float32_and_float64_rows]
+)
+def test_converted_rows_are_read_as_intended_or_refused(single_node, list_rows):
+    rows, expected_total = list_rows()
+    with spantree.Client(single_node.get_endpoints()) as client:
+        try:
+            client.put_links(rows)
+        except ValueError:
+            return
+    total = single_node.fetch_json(0)["total_cost"]
+    check_promise(total == expected_total, f"the total is {total}")
