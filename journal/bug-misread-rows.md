@@ -9,12 +9,12 @@ The first three had one cause: no code asked whether a line is also a valid row 
 | R's row names, with an empty last column | All columns were shifted | Refused if the first 100 rows have one extra field, distinct first fields, and are valid without them |
 | Rows above the header, with another field count | Skipped as titles | The field count no longer exempts them |
 | Two ditto marks | The rows between them became one note | Refused if two lines of one record look like rows |
-| NetworkX's `1 2 {'weight': 3, 'capacity': 10}` without a header | The first delimiter with enough columns won, the comma | Each delimiter is rated on 100 rows; a tie is refused |
+| NetworkX's `1 2 {'weight': 3, 'capacity': 10}` without a header | The first delimiter with enough columns won, the comma | A delimiter that splits brackets does not count, and two valid readings are [refused](bug-input-rules-overreach.md) |
 | `deleted` = `-1`, `active` = `FALSCH`, `0.00` or `-` | The link was stored: unknown values meant "present" | Only known values mean "present" |
 | `# Bonn,Trier,9` | A site named `# Bonn` | Refused by its line, since a marker in an ignored first column has the same effect |
 | With `--cost`, a second header in another spelling | A link between `from` and `to` | Refused if both sites are titles and one is a new name |
 | `cost_currency` or `reverse_cost` beside `weight` | Not checked | They are matched against the generic titles of a cost too |
-| `Cost €` beside `Weight` | The weight was stored | Titles lose the symbols of every script |
+| `Cost €` beside `Weight` | The weight was stored | Titles lose the currency signs of every script, and these two are refused together |
 | A JSON or binary body with `decimal_separator=comma` or `cost`; a query with a field of another type; `export --format csv --json` | Ignored | Refused |
 | Ids such as `1.000`, resumed under another `--decimal-separator` | The misread rows were kept | The separator is part of the job's key then too |
 

@@ -92,6 +92,7 @@ class ColumnMatcher {
 
  private:
   // A field's name takes precedence over its aliases, and an exact title over a similar one.
+  // With a symbol, as in "cost %", the name may mean something else, so it ranks as an alias.
   std::vector<size_t> FindColumns(CsvRecord titles, std::span<const std::string> normalized_titles,
                                   size_t field) const {
     const std::optional<std::string>& mapped_title = mapped_titles_[field];
@@ -101,11 +102,12 @@ class ColumnMatcher {
     for (size_t index = 0; index < titles.size(); ++index) {
       const std::string& title = normalized_titles[index];
       if (titles[index].empty() || (!mapped_title && IsMapped(title))) continue;
-      if (mapped_title ? titles[index] == *mapped_title : title == expected) {
+      if (mapped_title ? titles[index] == *mapped_title
+                       : title == expected && !HasSymbol(titles[index])) {
         exact_matches.push_back(index);
       } else if (!title.empty() &&
-                 (mapped_title ? title == expected
-                               : std::ranges::count(fields_[field].aliases, title) > 0)) {
+                 (title == expected ||
+                  (!mapped_title && std::ranges::count(fields_[field].aliases, title) > 0))) {
         other_matches.push_back(index);
       }
     }
@@ -283,7 +285,7 @@ std::string NormalizeTitle(std::string_view title) {
   std::string normalized;
   const bool is_folded = title.size() <= kMaxFoldedTitleBytes && !IsAscii(title);
   for (const unsigned char byte :
-       is_folded ? RemoveSymbols(FoldLookAlikes(title)) : std::string(title)) {
+       is_folded ? RemovePunctuationAndCurrencySigns(FoldLookAlikes(title)) : std::string(title)) {
     if (byte >= 0x80 || std::isalnum(byte) != 0)
       normalized += static_cast<char>(std::tolower(byte));
   }

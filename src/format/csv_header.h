@@ -29,8 +29,8 @@ struct CsvLayout {
 // Accepts a punctuation character, a tab or a space, or the name of a common delimiter. Throws
 // InputError.
 char ParseDelimiter(std::string_view text);
-// Returns the title in lower case, without punctuation, symbols, white space or invisible
-// characters.
+// Returns the title in lower case, without punctuation, currency signs, ASCII symbols, white space
+// or invisible characters.
 std::string NormalizeTitle(std::string_view title);
 bool IsBlank(CsvRecord record);
 // Returns the length of the #, %, // or "-- " with which `text` starts, or 0.

@@ -24,6 +24,20 @@ bool IsPlainId(std::string_view text) {
   return HasOnlyDigits(text) && (text[0] != '0' || text.size() == 1);
 }
 
+bool IsInteger(std::string_view cost) {
+  return IsNumber(cost) && cost.find_first_of(".,eE") == cost.npos;
+}
+
+bool ShowsDecimalPoint(std::string_view cost) {
+  return cost.find('.') != cost.npos && !HasAmbiguousSeparator(cost);
+}
+
+// For a row under the header of an export: true if its quotes are the marker of GraphCsvWriter.
+bool HasNameMarker(const CsvTokenizer& row) {
+  return row.fields().size() == 4 && row.IsQuoted(1) && row.IsQuoted(2) &&
+         row.IsQuoted(0) == (NeedsQuotes(row.fields()[1]) && NeedsQuotes(row.fields()[2]));
+}
+
 // An unquoted comma in a cost passes the check of the field count if the last column is empty.
 void CheckCostIsNotSplit(const CsvHeader& header, CsvRecord record) {
   if (record.size() <= header.column_count()) return;
@@ -246,7 +260,7 @@ Update CsvReader::ParseRow() {
   CheckCostIsNotSplit(header_, tokenizer_.fields());
   if (row_count_ == 1) header_.CheckRowsHaveNoNames(tokenizer_);
   if (extra_columns_) header_.CheckQuotesHideNoRow(tokenizer_);
-  if (extra_columns_ && !is_delete) extra_columns_->CheckRow(tokenizer_.fields(), update.link.cost);
+  if (extra_columns_ && !is_delete) extra_columns_->CheckRow(tokenizer_.fields(), update);
   if (!HasField(kLinkIdField)) {
     update.link.id = *options_.first_link_id + (row_count_ - 1);
     if (update.link.id < *options_.first_link_id) {
@@ -257,7 +271,8 @@ Update CsvReader::ParseRow() {
 }
 
 // A line that is commented out is still a valid row if its first column holds any text. A marker
-// can also be part of a value: of the name "#12", or of every value of an extra column.
+// can also be part of a value: of the name "#12", of "#N/A", or of every value of an extra column.
+// There, "#12" is suspect only beside a value that starts with a digit.
 void CsvReader::CheckRowIsNoComment() {
   const std::string_view value = tokenizer_.fields()[0];
   const size_t marker_length = MeasureCommentMarker(value);
@@ -271,12 +286,17 @@ void CsvReader::CheckRowIsNoComment() {
   };
   if (!header_.IsFieldColumn(0)) {
     if (!extra_columns_ || value.empty()) return;
-    if (is_marked) marked_line_number_ = line_number_;
-    has_unmarked_line_ |= marker_length == 0;
-    if ((is_marked && (suffix.empty() || suffix[0] == ' ')) ||
-        (marked_line_number_ > 0 && has_unmarked_line_)) {
-      reject_line(marked_line_number_,
-                  " or pass --ignore-extra-columns (HTTP: ignore_extra_columns=true)");
+    constexpr std::string_view kOption =
+        " or pass --ignore-extra-columns (HTTP: ignore_extra_columns=true)";
+    if (is_marked && (suffix.empty() || suffix[0] == ' ')) reject_line(line_number_, kOption);
+    if (marker_length == 0) {
+      marked_texts_.has_unmarked_value = true;
+      marked_numbers_.has_unmarked_value |= IsDecimalDigit(value[0]);
+    } else if (is_marked && !IsSpreadsheetError(value)) {
+      (IsDecimalDigit(suffix[0]) ? marked_numbers_ : marked_texts_).line_number = line_number_;
+    }
+    for (const auto& [line_number, has_unmarked_value] : {marked_texts_, marked_numbers_}) {
+      if (line_number > 0 && has_unmarked_value) reject_line(line_number, kOption);
     }
   } else if (is_marked && !suffix.empty() && !IsDecimalDigit(suffix[0]) &&
              !IsMissingValueMarker(value) && options_.site_names != nullptr &&
@@ -303,19 +323,25 @@ void CsvReader::CheckRowIsNoHeader(std::string_view site_a, std::string_view sit
 }
 
 // Among ids, a word is a damaged value and not a name, unless the row shows otherwise.
-bool CsvReader::ShowsSiteNames(std::string_view site_a, std::string_view site_b) const {
-  if (options_.refuses_site_names || (IsPlainId(site_a) && IsPlainId(site_b))) return false;
-  if (!has_read_put_ && ResemblesSiteName(site_a) && ResemblesSiteName(site_b)) return true;
-  // The marker of GraphCsvWriter. Other programs also quote a number that has a comma.
-  const bool is_marked = has_export_header_ && tokenizer_.fields().size() == 4 &&
-                         !tokenizer_.IsQuoted(0) && tokenizer_.IsQuoted(1) &&
-                         tokenizer_.IsQuoted(2);
+bool CsvReader::ShowsSiteNames(std::string_view site_a, std::string_view site_b) {
+  if (options_.refuses_site_names) return false;
+  const bool is_marked = has_export_header_ && ConsumeNameMarker();
+  if (TryParseSiteId(site_a) && TryParseSiteId(site_b)) return false;
+  if (is_marked || (!has_read_put_ && ResemblesSiteName(site_a) && ResemblesSiteName(site_b)))
+    return true;
   return std::ranges::any_of(std::array{site_a, site_b}, [&](std::string_view site) {
-    if (site.empty() || TryParseSiteId(site)) return false;
-    if (is_marked && (ResemblesSiteName(site) || site.find(',') == site.npos)) return true;
-    return options_.site_names->IsStoredName(RemoveFormulaGuard(site)) &&
+    return !site.empty() && !TryParseSiteId(site) &&
+           options_.site_names->IsStoredName(RemoveFormulaGuard(site)) &&
            !IsMissingValueMarker(site) && !number_format_.ParseFormattedId(site);
   });
+}
+
+// An export marks one row, and quotes no site before it. Other programs quote a whole column.
+bool CsvReader::ConsumeNameMarker() {
+  if (has_read_name_marker_ || !HasNameMarker(tokenizer_)) return false;
+  has_read_name_marker_ = true;
+  CsvTokenizer next_row(tokenizer_.GetUnreadLines(), tokenizer_.delimiter());
+  return !next_row.TryReadRecord() || !HasNameMarker(next_row);
 }
 
 // For a site that is a number but no plain id, in an input that has not shown names.
@@ -368,27 +394,49 @@ std::string_view CsvReader::NormalizeId(UpdateField field, std::string_view text
 }
 
 std::string_view CsvReader::NormalizeCost(std::string_view text) {
+  if (is_point_assumed_) CheckAssumedPoint(text);
   text = number_format_.NormalizeCost(text);
   if (!options_.rounds_costs) return text;
   return normalized_fields_[kCostField] = RoundCost(text);
 }
 
-bool CsvReader::IsPointDefault(std::string_view cost) const {
-  if (has_export_header_) {
-    // The marker of GraphCsvWriter: this is the only line that ends with CRLF.
-    const std::string_view next_lines = tokenizer_.GetUnreadLines();
-    return tokenizer_.record_text().ends_with("\r\n") && next_lines.find('\r') == next_lines.npos;
+// Between commas, the point is decimal unless an integer suggests that it groups thousands.
+bool CsvReader::AssumeDecimalPoint(std::string_view cost) {
+  if (tokenizer_.delimiter() != ',') return false;
+  // The marker of GraphCsvWriter: this is the only line that ends with CRLF.
+  if (has_export_header_ && tokenizer_.record_text().ends_with("\r\n") &&
+      tokenizer_.GetUnreadLines().find('\r') == std::string_view::npos) {
+    return true;
   }
-  if (!options_.is_api_encoding) return false;
-  // A program pads either all fractions with zeros or none, so it does not write 950 beside 1.250.
   bool has_integer = has_read_cost_;
   bool has_padded_fraction = cost.ends_with('0');
   ScanNextCosts([&](std::string_view next_cost) {
-    has_integer |= HasOnlyDigits(next_cost) && next_cost != "0";
+    has_integer |= IsInteger(next_cost) && !(options_.is_api_encoding && next_cost == "0");
     has_padded_fraction |= next_cost.find('.') != next_cost.npos && next_cost.ends_with('0');
     return true;
   });
-  return !has_integer || !has_padded_fraction;
+  // A program pads either all fractions with zeros or none, so it does not write 950 beside 1.250.
+  if (options_.is_api_encoding) return !has_integer || !has_padded_fraction;
+  if (has_integer) return false;
+  // Plain rows would bypass CheckAssumedPoint.
+  allows_plain_rows_ = false;
+  is_point_assumed_ = true;
+  return true;
+}
+
+// An integer may be beyond the rows that AssumeDecimalPoint has scanned, as in a sorted file.
+void CsvReader::CheckAssumedPoint(std::string_view cost) {
+  const auto keep_assumption = [&](std::string_view other_cost) {
+    return is_point_assumed_ = !ShowsDecimalPoint(other_cost);
+  };
+  if (!keep_assumption(cost) || !IsInteger(cost)) return;
+  ScanNextCosts(keep_assumption);
+  if (!is_point_assumed_) return;
+  throw InputError(fmt::format(
+      "cost {} is an integer, so the point in the earlier costs is ambiguous: pass "
+      "--decimal-separator point if they have fractions, or --decimal-separator comma if the point "
+      "is a thousands separator (HTTP: decimal_separator)",
+      QuoteValue(cost)));
 }
 
 void CsvReader::ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const {

@@ -71,6 +71,13 @@ class CsvReader {
   uint64_t consumed_bytes() const { return tokenizer_.consumed_bytes(); }
 
  private:
+  // For a first column that holds no field: the last line whose value starts with a comment marker,
+  // and whether a comparable value has none.
+  struct MarkedValues {
+    uint64_t line_number = 0;
+    bool has_unmarked_value = false;
+  };
+
   void CheckHeader();
   bool ReadRow(Update& update);
   PlainCsvDialect GetPlainDialect() const;
@@ -78,13 +85,15 @@ class CsvReader {
   Update ParseRow();
   void CheckRowIsNoComment();
   void CheckRowIsNoHeader(std::string_view site_a, std::string_view site_b) const;
-  bool ShowsSiteNames(std::string_view site_a, std::string_view site_b) const;
+  bool ShowsSiteNames(std::string_view site_a, std::string_view site_b);
+  bool ConsumeNameMarker();
   void CheckSiteIsNoName(UpdateField field, std::string_view text) const;
   void CheckIdIsNotRounded(UpdateField field, std::string_view text);
   std::string_view NormalizeId(UpdateField field, std::string_view text);
   std::string_view NormalizeCost(std::string_view text);
   void ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const;
-  bool IsPointDefault(std::string_view cost) const;
+  bool AssumeDecimalPoint(std::string_view cost);
+  void CheckAssumedPoint(std::string_view cost);
   std::string AppendRemedy(std::string message) const;
 
   CsvTokenizer tokenizer_;
@@ -92,19 +101,19 @@ class CsvReader {
   CsvHeader header_;
   CsvNumberFormat number_format_{options_.decimal_separator,
                                  std::bind_front(&CsvReader::ScanNextCosts, this),
-                                 std::bind_front(&CsvReader::IsPointDefault, this)};
+                                 std::bind_front(&CsvReader::AssumeDecimalPoint, this)};
   std::optional<ExtraColumns> extra_columns_;
   bool has_export_header_ = false;
+  bool has_read_name_marker_ = false;
+  bool is_point_assumed_ = false;  // No cost has shown that it is decimal.
   bool allows_plain_rows_ = false;
   bool has_read_put_ = false;
   bool has_read_cost_ = false;
   bool has_read_ambiguous_id_ = false;
   bool has_shown_exact_ids_ = false;
   uint64_t row_count_ = 0;
-  // For a first column that holds no field: the last line whose value starts with a comment marker,
-  // and whether one has another value.
-  uint64_t marked_line_number_ = 0;
-  bool has_unmarked_line_ = false;
+  MarkedValues marked_texts_;
+  MarkedValues marked_numbers_;
   uint64_t line_number_ = 0;
   std::array<std::string, kUpdateFieldNames.size()> normalized_fields_;
 };

@@ -15,7 +15,7 @@ bool ResemblesFormula(std::string_view name) {
 }
 
 void AppendSite(SiteId id, std::string_view name, bool forces_quotes, std::string& output) {
-  const bool is_quoted = forces_quotes || name.find_first_of("\",;|") != name.npos;
+  const bool is_quoted = forces_quotes || NeedsQuotes(name);
   if (is_quoted) output += '"';
   if (name.empty()) AppendText(output, id);
   if (ResemblesFormula(name)) output += '\'';
@@ -25,7 +25,11 @@ void AppendSite(SiteId id, std::string_view name, bool forces_quotes, std::strin
 
 void AppendNamedRow(const Link& link, const SiteNameTable& names, bool forces_quotes,
                     std::string& output) {
+  const bool quotes_link_id = forces_quotes && NeedsQuotes(names.FindName(link.site_a)) &&
+                              NeedsQuotes(names.FindName(link.site_b));
+  if (quotes_link_id) output += '"';
   AppendText(output, link.id);
+  if (quotes_link_id) output += '"';
   for (const SiteId site : {link.site_a, link.site_b}) {
     AppendSite(site, names.FindName(site), forces_quotes, output += ',');
   }
@@ -76,6 +80,8 @@ void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
   if (names.lines().empty()) return AppendGraphCsvRows(links, output);
   for (const Link& link : links) AppendNamedRow(link, names, /*forces_quotes=*/false, output);
 }
+
+bool NeedsQuotes(std::string_view name) { return name.find_first_of("\",;|") != name.npos; }
 
 std::string_view RemoveFormulaGuard(std::string_view field) {
   return field.substr(field.starts_with('\'') && ResemblesFormula(field) ? 1 : 0);

@@ -23,11 +23,13 @@ void AppendUpdatesCsvRows(std::span<const Update> updates, std::string& output);
 void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
                         std::string& output);
 std::string_view RemoveFormulaGuard(std::string_view field);
+bool NeedsQuotes(std::string_view name);
 
 // Writes the rows of one graph.csv, part by part, so that a CsvReader needs no option for them. Its
 // two markers change no value. Unless the first row shows that sites are names, the first row with
-// a name has both sites in quotes. If the first cost with a fraction is ambiguous, as 1.251 is, and
-// no cost near it shows that the point is decimal, a PointMarker follows it.
+// a name has quotes that it does not need: around both sites, and around the link id too if both
+// sites need theirs. If the first cost with a fraction is ambiguous, as 1.251 is, and no cost near
+// it shows that the point is decimal, a PointMarker follows it.
 class GraphCsvWriter {
  public:
   // A trailing zero survives a conversion of line ends, but the API's costs have none.

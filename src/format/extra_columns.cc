@@ -75,6 +75,8 @@ bool IsCostUnitTitle(std::string_view title, std::span<const std::string_view> c
       continue;
     }
     const std::string_view prefix = title.substr(0, index);
+    // A bare unit_name or unit_id is that of an organization or a device.
+    if (prefix.empty() && IsAnyWord(word, {"unit", "units"})) return title == word;
     if (prefix.empty() || std::ranges::count(cost_titles, prefix) > 0) return true;
     return !extra_titles.contains(prefix) && (word[0] == 'c' || cost_titles[0].starts_with(prefix));
   }
@@ -152,9 +154,12 @@ ExtraColumns::Kind ExtraColumns::ClassifyTitle(std::string_view title,
   return Kind::kOther;
 }
 
-void ExtraColumns::CheckRow(CsvRecord record, Cost cost) {
+void ExtraColumns::CheckRow(CsvRecord record, const Update& update) {
   for (Column& column : columns_) {
-    const std::optional<std::string> defect = FindDefect(column, record, cost);
+    // A reprice need not repeat the attributes of its link.
+    const bool is_omitted = update.operation == Operation::kReprice && record[column.index].empty();
+    if (is_omitted && column.kind == Kind::kActiveFlag) continue;
+    const std::optional<std::string> defect = FindDefect(column, record, update.link.cost);
     if (!defect) continue;
     throw InputError(
         fmt::format("column {} ({}) has {}, {}, or pass --ignore-extra-columns (HTTP: "

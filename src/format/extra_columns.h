@@ -10,7 +10,7 @@
 
 #include "format/csv_header.h"
 #include "format/csv_numbers.h"
-#include "graph/cost.h"
+#include "graph/update.h"
 
 namespace spantree {
 
@@ -22,7 +22,7 @@ class ExtraColumns {
   ExtraColumns(const CsvHeader& header, CsvNumberFormat& number_format);
 
   // `record` is a put or a reprice with all columns. Throws InputError.
-  void CheckRow(CsvRecord record, Cost cost);
+  void CheckRow(CsvRecord record, const Update& update);
 
  private:
   enum class Kind : uint8_t {

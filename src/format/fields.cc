@@ -49,14 +49,14 @@ Operation ParseOperation(std::string_view text) {
 
 }  // namespace
 
+bool IsSpreadsheetError(std::string_view text) {
+  return (text.starts_with('#') && (text.ends_with('!') || text.ends_with('?'))) ||
+         text.starts_with("#N/") || text.starts_with("Err:") || IsAnyWord(text, {"#nv"});
+}
+
 bool IsMissingValueMarker(std::string_view text) {
-  if (IsAnyWord(text,
-                {"\\n", "\\\\n", "-1", "-9", "-99", "-999", "-9999", "-99999", "-1.0", "#nv"})) {
-    return true;
-  }
-  // The errors of spreadsheets in any language, such as #REF!, #WERT!, #NAME? and Err:502.
-  if ((text.starts_with('#') && (text.ends_with('!') || text.ends_with('?'))) ||
-      text.starts_with("#N/") || text.starts_with("Err:")) {
+  if (IsSpreadsheetError(text) ||
+      IsAnyWord(text, {"\\n", "\\\\n", "-1", "-9", "-99", "-999", "-9999", "-99999", "-1.0"})) {
     return true;
   }
   // Punctuation alone, such as "-" or "?", or around a word, as in "<NA>" and "(null)".

@@ -55,6 +55,8 @@ inline bool HasOnlyDigits(std::string_view text) {
 
 // True for what databases, statistics programs, spreadsheets and people write for a missing value.
 bool IsMissingValueMarker(std::string_view text);
+// True for an error value in any language, such as #N/A, #WERT!, #NAME? and Err:502.
+bool IsSpreadsheetError(std::string_view text);
 
 // Quotes, escapes and truncates user input for an error message.
 std::string QuoteValue(std::string_view text);

@@ -104,7 +104,15 @@ const GeoJsonWriter::Site* GeoJsonWriter::FindSite(SiteId id) const {
   const auto position = row_indices_.find(id);
   if (position == row_indices_.end()) return nullptr;
   const auto [by_key, by_name, has_repeated_name] = position->second;
-  if (by_key == RowIndices::kNone) return has_repeated_name ? nullptr : &sites_[by_name];
+  if (by_key == RowIndices::kNone) {
+    if (has_repeated_name) return nullptr;
+    if (MayHaveName(id)) return &sites_[by_name];
+    // The graph may use the site_id column, and the file lack this site.
+    throw InputError(fmt::format(
+        "the sites file has site {} only as the name on line {}; pass --columns name= if the graph "
+        "uses the site_id column, or --columns site_id= if it uses the names",
+        id, sites_[by_name].line_number));
+  }
   if (by_name == RowIndices::kNone || by_name == by_key) return &sites_[by_key];
   throw InputError(fmt::format(
       "the sites file has site {} as the site_id on line {} and as the name on line {}; pass "

@@ -19,7 +19,7 @@ class GeoJsonWriter {
 
   // Appends one line per link, with the commas of a JSON array between them, also across calls.
   // Returns the links whose geometry is null, because a site has no unique position. Throws
-  // InputError for a site that is the id of one row and the name of another.
+  // InputError for a site that is the name of one row, and either a number or the id of another.
   std::vector<Link> AppendFeatures(std::span<const Link> links, const SiteNameTable& names,
                                    std::string& output);
 

@@ -14,48 +14,66 @@ namespace {
 constexpr std::string_view kDelimiters = "\t;|, ";
 constexpr size_t kMaxSampledRowCount = 100;
 
-enum Plausibility : uint8_t { kInvalid, kFragment, kName, kNumber };
-
 // The sampled rows, as one delimiter splits them.
 struct Sample {
+  bool HasTextWith(char character) const { return texts.find(character) != texts.npos; }
+
   char delimiter = 0;
-  size_t score = 0;
+  bool has_valid_row = false;
+  bool has_only_valid_rows = true;  // With one field count.
   std::vector<std::string> values;
+  std::string texts;  // The concatenated values of the columns that need no number.
 };
 
-// A wrong delimiter leaves the right one in a value, or splits a list such as {'a': 1, 'b': 2}.
-Plausibility RateValue(std::string_view value, bool is_number, char delimiter) {
-  if (IsNumber(value)) return kNumber;
-  if (value.empty() || is_number) return kInvalid;
-  int bracket_depth = 0;
-  for (const char character : value) {
-    if (character != delimiter && character != ' ' && kDelimiters.find(character) != value.npos)
-      return kFragment;
-    if (std::string_view("([{").find(character) != value.npos) ++bracket_depth;
-    if (std::string_view(")]}").find(character) != value.npos) --bracket_depth;
+// True if one of the first `field_count` fields ends within a list such as {'a': 1, 'b': 2}.
+bool SplitsBrackets(std::span<const std::string_view> fields, size_t field_count) {
+  int depth = 0;
+  bool is_split = false;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    for (const char character : fields[index]) {
+      if (std::string_view("([{").find(character) != std::string_view::npos) ++depth;
+      if (std::string_view(")]}").find(character) != std::string_view::npos) --depth;
+    }
+    is_split |= index < field_count && depth > 0;
   }
-  return bracket_depth == 0 ? kName : kFragment;
+  return is_split && depth == 0;
 }
 
+// Returns nullopt if the first row lacks one of `columns`.
 std::optional<Sample> SampleRows(std::string_view text, std::span<const MappedColumn> columns,
                                  char delimiter) {
-  const size_t max_index = std::ranges::max(columns, {}, &MappedColumn::index).index;
+  const size_t min_field_count = std::ranges::max(columns, {}, &MappedColumn::index).index + 1;
   std::optional<Sample> sample;
+  size_t first_field_count = 0;
   CsvTokenizer tokenizer(text, delimiter);
   for (size_t count = 0; count < kMaxSampledRowCount && tokenizer.TryReadRecord(); ++count) {
-    if (tokenizer.fields().size() <= max_index) {
-      if (!sample) break;
-      continue;
+    const std::span<const std::string_view> fields = tokenizer.fields();
+    bool is_valid = fields.size() >= min_field_count && !SplitsBrackets(fields, min_field_count);
+    if (!sample) {
+      if (!is_valid) break;
+      sample = Sample{delimiter};
+      first_field_count = fields.size();
     }
-    if (!sample) sample = Sample{delimiter};
-    Plausibility plausibility = kNumber;
+    if (std::ranges::all_of(fields, &std::string_view::empty)) continue;
     for (const auto [index, is_number] : columns) {
-      sample->values.emplace_back(tokenizer.fields()[index]);
-      plausibility = std::min(plausibility, RateValue(sample->values.back(), is_number, delimiter));
+      const std::string& value =
+          sample->values.emplace_back(index < fields.size() ? fields[index] : "");
+      is_valid &= is_number ? IsNumber(value) : !value.empty() && value.find('\t') == value.npos;
+      if (!is_number) sample->texts += value;
     }
-    sample->score += plausibility;
+    sample->has_valid_row |= is_valid;
+    sample->has_only_valid_rows &= is_valid && fields.size() == first_field_count;
   }
   return sample;
+}
+
+// The delimiter of `other` follows that of `first` in kDelimiters. It is no alternative if it only
+// leaves the first one in the sites, as the comma does in "Aue;Hof;1,5". Names often have spaces,
+// and the delimiter ' ' also splits at tabs.
+bool IsAlternativeReading(const Sample& first, const Sample& other) {
+  if (!other.has_only_valid_rows || other.values == first.values) return false;
+  if (other.delimiter == ' ') return first.delimiter != '\t' && !other.HasTextWith(first.delimiter);
+  return !other.HasTextWith(first.delimiter) || first.HasTextWith(other.delimiter);
 }
 
 }  // namespace
@@ -67,19 +85,17 @@ std::optional<char> DetectRowDelimiter(std::string_view text,
     if (auto sample = SampleRows(text, columns, delimiter)) samples.push_back(std::move(*sample));
   }
   if (samples.empty()) return std::nullopt;
-  const Sample& best = *std::ranges::max_element(samples, {}, &Sample::score);
-  for (const Sample& other : samples) {
-    // The delimiter ' ' also splits at tabs, so it never competes with the tab.
-    if (best.score == 0 || other.score < best.score || other.values == best.values ||
-        (best.delimiter == '\t' && other.delimiter == ' ')) {
-      continue;
-    }
+  // One valid row suffices, so that a damaged row is reported and selects no other delimiter.
+  const auto first = std::ranges::find_if(samples, &Sample::has_valid_row);
+  if (first == samples.end()) return samples[0].delimiter;
+  for (const Sample& other : std::span(first + 1, samples.end())) {
+    if (!IsAlternativeReading(*first, other)) continue;
     throw InputError(
         fmt::format("the delimiter is ambiguous: the rows fit both {} and {}; pass --delimiter "
                     "(HTTP: delimiter)",
-                    QuoteValue({&best.delimiter, 1}), QuoteValue({&other.delimiter, 1})));
+                    QuoteValue({&first->delimiter, 1}), QuoteValue({&other.delimiter, 1})));
   }
-  return best.delimiter;
+  return first->delimiter;
 }
 
 }  // namespace spantree

@@ -12,9 +12,9 @@ struct MappedColumn {
   bool is_number = false;
 };
 
-// `text` starts with the first row. Returns the delimiter under which the values of `columns` are
-// most plausible in the first rows, or nullopt if none gives the first row those columns. Throws
-// InputError if two delimiters give different values that are equally plausible.
+// `text` starts with the first row. Returns the first of tab, ';', '|', ',' and space that gives
+// valid values in `columns`, or nullopt if none gives the first row those columns. Throws
+// InputError if another delimiter gives the first rows other values that are valid too.
 std::optional<char> DetectRowDelimiter(std::string_view text,
                                        std::span<const MappedColumn> columns);
 

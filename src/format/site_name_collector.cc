@@ -45,15 +45,27 @@ std::string DescribeConflict(std::string_view name, std::string_view other_name)
                      DescribeFirstDifference(other_name, name));
 }
 
+[[noreturn]] void RejectSpelling(std::string_view field_name, std::string_view name,
+                                 std::string_view other_name) {
+  throw InputError(
+      fmt::format("{} {} {} for one site, or another name for a second site, since both are equal "
+                  "in Unicode NFC",
+                  field_name, QuoteValue(name), DescribeConflict(name, other_name)));
+}
+
 }  // namespace
 
 SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view name) {
   const SiteId id = HashSiteName(name);
-  if (!name.empty() && table_.FindName(id) == name) return id;
+  if (!name.empty() && table_.FindName(id) == name) {
+    if (spellings_by_id_.contains(id)) RejectSpelling(field_name, name, spellings_by_id_.at(id));
+    return id;
+  }
   CheckSiteName(field_name, name);
   if (const std::string composed_name = ConvertToNfc(name); composed_name != name) {
     // If `name` proves to be stored, FindConflict needs this answer in the next pass.
     lookup_(composed_name);
+    if (has_literal_names_ && IsNewName(name)) return AddSpelling(field_name, name, composed_name);
     if (!IsStoredName(name)) return AddName(field_name, composed_name);
   }
   if (has_literal_names_) return table_.AddName(name);
@@ -69,6 +81,20 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
   }
   if (folded_name != name) ids_by_folded_name_.emplace(ComputeChecksum(folded_name), id);
   return table_.AddName(name);
+}
+
+// Literal names that differ may be different sites, as in an export, so NFC must not merge them.
+SiteId SiteNameCollector::AddSpelling(std::string_view field_name, std::string_view name,
+                                      std::string_view composed_name) {
+  const SiteId id = HashSiteName(composed_name);
+  if (table_.FindName(id) != composed_name) {
+    spellings_by_id_.emplace(AddName(field_name, composed_name), name);
+  }
+  const auto position = spellings_by_id_.find(id);
+  const std::string_view spelling =
+      position == spellings_by_id_.end() ? composed_name : position->second;
+  if (spelling != name) RejectSpelling(field_name, name, spelling);
+  return id;
 }
 
 // No lookup depends on the result of another, so one pass requests all that the next one needs.

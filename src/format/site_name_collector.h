@@ -3,7 +3,8 @@
 // A valid name is suspect if it probably stands for something else: a missing value, an id, or
 // another name that looks the same. Storing it would merge or split sites without an error. A
 // suspect name is accepted only if the cluster has stored it, or if names are literal. Every
-// name is converted to Unicode NFC, unless the cluster has stored it as written.
+// name is converted to Unicode NFC, unless the cluster has stored it as written. Two literal names
+// that this would merge are refused.
 #pragma once
 
 #include <functional>
@@ -42,6 +43,8 @@ class SiteNameCollector {
 
  private:
   bool IsNewName(std::string_view name) const { return !lookup_(name).value_or(true); }
+  SiteId AddSpelling(std::string_view field_name, std::string_view name,
+                     std::string_view composed_name);
   // Returns the cause and the remedy, or an empty text.
   std::string FindConflict(std::string_view name, std::string_view folded_name) const;
   std::string FindStoredVariant(std::string_view name, std::string_view folded_name);
@@ -50,6 +53,8 @@ class SiteNameCollector {
   StoredNameLookup lookup_;
   StoredNameListing list_stored_names_;
   SiteNameTable table_;
+  // The literal names that NFC has changed, as written.
+  boost::unordered_flat_map<SiteId, std::string> spellings_by_id_;
   // The names in `table_` that FoldLookAlikes changes, by a checksum of the result, which can be
   // eleven times as long.
   boost::unordered_flat_map<uint64_t, SiteId> ids_by_folded_name_;

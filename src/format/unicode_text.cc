@@ -135,14 +135,20 @@ std::string FoldLookAlikes(std::string_view text) {
   return ConvertText<char>(folded);
 }
 
-std::string RemoveSymbols(std::string_view text) {
+std::string RemovePunctuationAndCurrencySigns(std::string_view text) {
   if (!IsUtf8(text)) return std::string(text);
   std::u32string characters = ConvertText<char32_t>(text);
   std::erase_if(characters, [](char32_t character) {
-    const char major_class = utf8proc_category_string(character)[0];
-    return major_class == 'P' || major_class == 'S';
+    return utf8proc_category_string(character)[0] == 'P' ||
+           utf8proc_category(character) == UTF8PROC_CATEGORY_SC;
   });
   return ConvertText<char>(characters);
+}
+
+bool HasSymbol(std::string_view text) {
+  return std::ranges::any_of(ConvertText<char32_t>(text), [](char32_t character) {
+    return character == '%' || utf8proc_category_string(character)[0] == 'S';
+  });
 }
 
 }  // namespace spantree

@@ -26,7 +26,9 @@ std::string ConvertToNfc(std::string_view text);
 // between words, and with ASCII for typographic punctuation and for Greek and Cyrillic homoglyphs.
 // It keeps case and accents.
 std::string FoldLookAlikes(std::string_view text);
-// Removes the punctuation and the symbols, such as currency signs, of any script.
-std::string RemoveSymbols(std::string_view text);
+std::string RemovePunctuationAndCurrencySigns(std::string_view text);
+
+// True if `text` has a percent sign or a character of Unicode's category S, such as $ or +.
+bool HasSymbol(std::string_view text);
 
 }  // namespace spantree

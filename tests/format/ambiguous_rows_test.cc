@@ -40,16 +40,29 @@ TEST(AmbiguousRowsTest, ChoosesTheDelimiterThatFitsTheMappedColumns) {
   for (const auto& [text, expected] :
        {std::pair("5 6 {'weight': 3, 'capacity': 10}\n", "1,5,6,1\n"),
         {"Aue Hof {'weight': 3, 'capacity': 10}\n", "1,Aue,Hof,1\n"},
-        {"5 6 3,5\n", "1,5,6,1\n"},
-        {"5,6,a;b\n", "1,5,6,1\n"},
-        {"Aue,Hof,a|b\n", "1,Aue,Hof,1\n"},
+        {"Aue;Hof;1,5;2,5\n", "1,Aue,Hof,1\n"},
+        {"Bad Aue am See, DE\tHof, DE\n", "1,\"Bad Aue am See, DE\",\"Hof, DE\",1\n"},
+        {"Aue, DE\tHof, DE\n", "1,\"Aue, DE\",\"Hof, DE\",1\n"},
         {"5, 6\n", "1,5,6,1\n"},
         {"Old Mill,New Town\n", "1,Old Mill,New Town,1\n"},
         {"Old Mill\tNew Town\n", "1,Old Mill,New Town,1\n"},
         {"Am Old Mill,Hof\nHof,Aue\n", "1,Am Old Mill,Hof,1\n2,Hof,Aue,1\n"}}) {
     EXPECT_EQ(ConvertCsv(text, options), expected) << text;
   }
-  EXPECT_THAT(ConvertCsv("Aue Hof aerial, old\n", options), IsErrorWith("pass --delimiter"));
+}
+
+TEST(AmbiguousRowsTest, NeverChoosesBetweenTwoValidDelimiters) {
+  CsvOptions options = MakeConstantCostOptions();
+  options.layout = {"site_a=1,site_b=2", {}, /*has_header=*/false};
+  for (const char* text : {"Aue Hof aerial, old\n", "5 6 3,5\n", "5,6,a;b\n", "Aue,Hof,a|b\n",
+                           "R1|eth0,R2|eth1\n", "(0, 0) (0, 1)\n", "Aue, Sax, DE;Hof\n"}) {
+    EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("--delimiter")) << text;
+  }
+  // A damaged row does not select the space.
+  EXPECT_THAT(ConvertCsv("Old Mill,New Town\nOld Hof,New Aue,x\n", options), IsErrorWith("line 2"));
+  options = {.layout = {"site_a=2,site_b=3,cost=4", {}, /*has_header=*/false}};
+  EXPECT_EQ(ConvertCsv("{1,2,3,4,5}\tAue\tHof\t50\n", options), "1,Aue,Hof,50\n");
+  EXPECT_THAT(ConvertCsv("1,2,3,4,5\tAue\tHof\t50\n", options), IsErrorWith("pass --delimiter"));
 }
 
 TEST(AmbiguousRowsTest, StoresALinkOnlyIfItsFlagIsKnownToMeanPresent) {
@@ -77,27 +90,40 @@ TEST(AmbiguousRowsTest, StoresALinkOnlyIfItsFlagIsKnownToMeanPresent) {
   EXPECT_EQ(convert_flags("active", "", ""), "1,5,6,1\n2,6,7,2\n");
   EXPECT_THAT(ConvertCsv("from,to,cost,active\n5,6,1,yes\n6,7,2,5\n"),
               IsErrorWith("unquoted decimal comma"));
+  const std::string updates = "op,id,from,to,cost,active\nput,1,5,6,1,true\nreprice,1,,,2,";
+  EXPECT_EQ(ConvertCsv(updates + "\n"), "1,5,6,1\nreprice,1,,,2\n");
+  EXPECT_THAT(ConvertCsv(updates + "false\n"), IsErrorWith("would be stored"));
 }
 
 TEST(AmbiguousRowsTest, ChecksUnitsAndReverseCostsUnderAnyTitleOfTheCost) {
   const auto convert_table = [](std::string_view titles) {
     return ConvertCsv(fmt::format("from;to;{}\n5;6;3;9;1\n6;7;4;2;1\n", titles));
   };
-  for (const char* titles :
-       {"weight;cost_currency;x", "weight;Price currency;x", "weight;cost_unit;x",
-        "cost;billing_ccy;x", "cost;Unit of measure;x"}) {
+  for (const char* titles : {"weight;cost_currency;x", "weight;Price currency;x",
+                             "weight;cost_unit;x", "cost;billing_ccy;x", "cost;Unit of measure;x",
+                             "cost;currency_name;x", "cost;cost_unit_id;x", "cost;unit;x"}) {
     EXPECT_THAT(convert_table(titles), IsErrorWith("one unit")) << titles;
   }
   EXPECT_THAT(convert_table("weight;reverse_cost;x"), IsErrorWith("less than the cost"));
-  for (const char* titles : {"cost;business_unit;x", "cost;rent_currency;rent",
-                             "cost;weight_unit;weight", "cost;community;x"}) {
+  for (const char* titles :
+       {"cost;business_unit;x", "cost;rent_currency;rent", "cost;weight_unit;weight",
+        "cost;community;x", "cost;unit_name;x", "cost;unit_id;x"}) {
     EXPECT_EQ(convert_table(titles), "1,5,6,3\n2,6,7,4\n") << titles;
   }
 }
 
-TEST(AmbiguousRowsTest, TitleIgnoresSymbolsOfAnyScript) {
-  EXPECT_EQ(ConvertCsv("from,to,Cost \u20ac,Weight\n5,6,5000,12\n"), "1,5,6,5000\n");
-  EXPECT_THAT(ConvertCsv("from,to,Cost \u00a3,Cost (%)\n"), IsErrorWith("both name cost"));
+TEST(AmbiguousRowsTest, TitleWithASymbolDisplacesNoOtherColumn) {
+  const auto convert_table = [](std::string_view titles) {
+    return ConvertCsv(fmt::format("from,to,{}\n5,6,100,3\n", titles));
+  };
+  for (const char* titles : {"Cost \u20ac,x", "cost,cost \u20ac", "cost,cost %", "[Cost],weight",
+                             "weight,\u2206 cost", "weight,\u00b1 cost"}) {
+    EXPECT_EQ(convert_table(titles), "1,5,6,100\n") << titles;
+  }
+  for (const char* titles : {"Cost \u20ac,Weight", "Cost $,Weight", "Cost \u00a3,Cost (%)",
+                             "Cost \u20ac,Cost $", "weight,+/- cost", "weight,cost %"}) {
+    EXPECT_THAT(convert_table(titles), IsErrorWith("both name cost")) << titles;
+  }
 }
 
 TEST(AmbiguousRowsTest, RefusesARowThatIsCommentedOut) {
@@ -112,6 +138,11 @@ TEST(AmbiguousRowsTest, RefusesARowThatIsCommentedOut) {
   }
   EXPECT_EQ(ConvertCsv("from,to,cost\n#12,#Hof,5\n\"# A\",B,1\n"), "1,#12,#Hof,5\n2,# A,B,1\n");
   EXPECT_EQ(ConvertCsv("color,from,to,cost\n#f00,5,6,1\n,6,7,1\n"), "1,5,6,1\n2,6,7,1\n");
+  const std::string table = "region,from,to,cost\nWest,5,6,1\n";
+  for (const char* row : {"#N/A,6,7,1\n", "#REF!,6,7,1\n", "#12,6,7,1\n"})
+    EXPECT_EQ(ConvertCsv(table + row), "1,5,6,1\n2,6,7,1\n") << row;
+  for (const char* row : {"#East,6,7,1\n", "#NA,6,7,1\n", "#,6,7,1\n"})
+    EXPECT_THAT(ConvertCsv(table + row), IsErrorWith("commented out")) << row;
 }
 
 TEST(AmbiguousRowsTest, RefusesQuotesThatHideARow) {

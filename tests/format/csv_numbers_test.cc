@@ -63,14 +63,29 @@ TEST(CsvNumbersTest, AmbiguousCostNeedsAnotherRowOrTheOption) {
   EXPECT_THAT(ConvertCosts('\t', {"2.751", "3.125"}), IsErrorWith("ambiguous"));
 }
 
-TEST(CsvNumbersTest, PointIsAlsoAmbiguousBetweenCommas) {
+TEST(CsvNumbersTest, PointBetweenCommasIsAmbiguousBesideAnInteger) {
   for (std::vector<std::string> costs :
-       {std::vector<std::string>{"640", "2.751"}, {"1.251", "2.304"}, {"640.000", "2.750"}}) {
+       {std::vector<std::string>{"640", "2.751"}, {"1.251", "-640"}, {"2.750", "0"}}) {
     EXPECT_THAT(ConvertCosts(',', costs), IsErrorWith("ambiguous", "--decimal-separator point"));
     costs.insert(costs.end(), 5000, "7");
     costs.emplace_back("0.125");
     EXPECT_THAT(ConvertCosts(',', costs), testing::EndsWith(" 7 0.125"));
   }
+}
+
+TEST(CsvNumbersTest, PointBetweenCommasIsDecimalWithoutAnInteger) {
+  EXPECT_EQ(ConvertCosts(',', {"12.345", "7.001"}), "12.345 7.001");
+  EXPECT_EQ(ConvertCosts(',', {"640.000", "2.750"}), "640 2.75");
+  EXPECT_THAT(ConvertCosts(';', {"12.345", "7.001"}), IsErrorWith("ambiguous"));
+}
+
+TEST(CsvNumbersTest, IntegerBeyondTheLookaheadMakesThePointAmbiguous) {
+  std::string text(kGraphCsvHeader);
+  for (int id = 10; text.size() < 2 * CsvTokenizer::kMaxRecordBytes; ++id)
+    text += fmt::format("{},5,6,1.251\n", id);
+  EXPECT_THAT(ConvertCsv(text + "1,5,6,950\n"), IsErrorWith("ambiguous", "--decimal-separator"));
+  for (const char* rows : {"1,5,6,950\n2,5,6,0.5\n", "1,5,6,0.5\n2,5,6,950\n"})
+    EXPECT_TRUE(ConvertCsv(text + rows) == text.substr(kGraphCsvHeader.size()) + rows) << rows;
 }
 
 TEST(CsvNumbersTest, PointIsDecimalInTheEncodingOfTheApi) {
@@ -81,7 +96,7 @@ TEST(CsvNumbersTest, PointIsDecimalInTheEncodingOfTheApi) {
 }
 
 TEST(CsvNumbersTest, OrdinaryLineEndsAreNotTheMarkerOfAnExport) {
-  for (const char* text : {"link_id,site_a,site_b,cost\r\n1,5,6,1.251\r\n",
+  for (const char* text : {"link_id,site_a,site_b,cost\r\n1,5,6,950\r\n2,6,7,1.251\r\n",
                            "link_id,site_a,site_b,cost\n1,5,6,1.251\r\n2,6,7,950\r\n"}) {
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("ambiguous")) << text;
   }

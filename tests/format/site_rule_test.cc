@@ -81,6 +81,44 @@ TEST(SiteRuleTest, LiteralNamesAreComposedUnlessStoredAsWritten) {
   EXPECT_EQ(ConvertCsv(text, {}, MakeCollector("Forli\u0300", true)), "1,None,Forli\u0300,1\n");
 }
 
+TEST(SiteRuleTest, LiteralNamesAreNotMergedByComposition) {
+  const auto convert_sites = [](const std::string& sites, const std::string& stored_name = "") {
+    return ConvertCsv("from,to,cost\n" + sites + ",1\n", {}, MakeCollector(stored_name, true));
+  };
+  for (const char* sites : {"Ko\u0308ln,K\u00f6ln", "K\u00f6ln,Ko\u0308ln", "A\u030a,\u212b"})
+    EXPECT_THAT(convert_sites(sites), IsErrorWith("equal in Unicode NFC")) << sites;
+  EXPECT_EQ(convert_sites("Ko\u0308ln,Ko\u0308ln"), "1,K\u00f6ln,K\u00f6ln,1\n");
+  EXPECT_EQ(convert_sites("K\u00f6ln,Ko\u0308ln", "Ko\u0308ln"), "1,K\u00f6ln,Ko\u0308ln,1\n");
+}
+
+TEST(SiteRuleTest, ExportOfANumericNameIsNeverReadAsAnId) {
+  const std::vector<std::string> sites = {"7", "12,0", "1,200,000", "1,5", "18446744073709551616"};
+  for (const std::string& site_a : sites) {
+    for (const std::string& site_b : sites) {
+      SiteNameCollector names(/*has_literal_names=*/true);
+      const std::array links = {MakeLink(1, ParseSite("site_a", site_a, &names).value,
+                                         ParseSite("site_b", site_b, &names).value, "1")};
+      std::string text(kGraphCsvHeader);
+      GraphCsvWriter().AppendRows(links, names.table(), text);
+      std::string expected;
+      AppendNamedCsvRows(links, names.table(), expected);
+      EXPECT_EQ(ConvertCsv(text, {}, MakeCollector("", true)), expected);
+      EXPECT_THAT(ConvertCsv(text), testing::AnyOf(expected, IsErrorWith("--literal-names")));
+    }
+  }
+}
+
+TEST(SiteRuleTest, QuotedColumnsAreNotTheMarkerOfAnExport) {
+  const std::string header(kGraphCsvHeader);
+  const std::string id_row = "1,\"5\",\"6\",1\n";
+  for (const char* site : {"014", "-14", "14.5", "x"}) {
+    const std::string row = fmt::format("2,\"6\",\"{}\",1\n", site);
+    EXPECT_THAT(ConvertCsv(fmt::format("{}{}{}", header, id_row, row)), IsErrorWith("line 3"));
+    EXPECT_THAT(ConvertCsv(fmt::format("{}{}{}", header, row, id_row)), IsErrorWith("line 2"));
+  }
+  EXPECT_EQ(ConvertCsv(header + id_row + "2,\"12.0\",\"1 400\",1\n"), "1,5,6,1\n2,12,1400,1\n");
+}
+
 TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
   const std::vector<std::string> sites = {"7",  "0",    "10115", "01067", "Aachen", "3-4",
                                           "=x", "a\"b", "1.5",   "# x",   "-5",     "Halle, S"};
@@ -139,12 +177,23 @@ TEST(SiteRuleTest, SitesFileResolvesBothColumnsLikeAnImport) {
   }
   for (const std::string id : {"100000", "1e+05", "100000.0", "1.00000e+05"}) {
     EXPECT_THAT(LocateSite(id + "||6|50\n", SiteId(100'000)), is_located) << id;
-    EXPECT_THAT(LocateSite("1|" + id + "|6|50\n", SiteId(100'000)), is_located) << id;
   }
   EXPECT_THAT(LocateSite("01067||6|50\n", SiteId(1067)), HasSubstr(":null"));
   EXPECT_THAT(LocateSite("01067||6|50\n", SiteId(1067), /*drops_leading_zeros=*/true), is_located);
   EXPECT_THAT(LocateSite("1|1|6|50\n2|1|7|51\n(3 rows)\n", SiteId(1)), is_located);
   EXPECT_THAT(LocateSite("1||\u22126,5|50\n", SiteId(1)), HasSubstr("[[-6.5,50],[0,0]]"));
+}
+
+TEST(SiteRuleTest, SitesFileTakesANumericNameForAnIdOnlyOnRequest) {
+  for (const std::string name : {"7", "7.0"})
+    EXPECT_THAT(LocateSite("3|" + name + "|6|50\n", SiteId(7)), HasSubstr("--columns site_id="));
+  for (const auto& [columns, expected] :
+       {std::pair("site_id=", "[[6,50],[0,0]]"), {"name=", ":null"}}) {
+    std::istringstream input("id|name|lon|lat\n99|99|0|0\n3|7|6|50\n");
+    std::string feature;
+    GeoJsonWriter(input, columns).AppendFeatures(std::array{MakeLink(9, 7, 99, "1")}, {}, feature);
+    EXPECT_THAT(feature, HasSubstr(expected));
+  }
 }
 
 TEST(SiteRuleTest, SitesFileRefusesASiteThatTwoColumnsClaim) {

@@ -1,0 +1,29 @@
+# New input rules misread or refused other files
+
+**Found by** an independent tester of the fixes for [rows](bug-misread-rows.md) and [sites](bug-site-names-and-ids.md) (a model).
+All but the name `12,0` were regressions of those fixes.
+
+| Input | Result | Cause | Fix |
+|---|---|---|---|
+| Tabs without a header, with commas in a field | Split at commas or spaces | The delimiter with the highest score won | No score: the first valid delimiter is taken, and a second valid reading is refused |
+| Site columns quoted in every row, with `"014"` | Damaged ids became names | Any such row counted as an export's marker | Only the first marked row counts, unless the next one is marked too |
+| `∆ cost` or `± cost` beside `weight` | It was stored as the cost | Titles lost all symbols, and a name precedes an alias | Mathematical symbols beyond ASCII remain, and a name with any symbol ranks as an alias |
+| An export with a name in both NFD and NFC, with `--literal-names` | Two sites merged | Literal names are converted to NFC | Two literal spellings of one name are refused |
+| A sites file without the id 7, but with the name `7` | That row's position | A numeric name was also an id | The export fails, and names the two `--columns` that decide |
+| An export whose first name is `12,0` | Site 12 | Spreadsheets quote such numbers too, so the marker was ignored | The marker is now a quote that the row does not need, which a spreadsheet never writes |
+| Costs from `%.3f` | Refused | The point had no default | See [the thousands separator](bug-thousands-separator-misread.md) |
+| A column `unit_name` or `unit_id` | Refused | Taken for the cost's unit | A suffix counts only after a currency or the cost's title |
+| `#N/A` or `#12` in a leading extra column | Refused | Taken for a comment | A spreadsheet error is a value, and so is `#12` unless another value starts with a digit |
+| An empty `active` in a `reprice` | Refused | Taken for "no" | It is ignored |
+
+A numeric name could be resolved by the column of the link's other site. That was rejected, because a graph may mix ids and names.
+
+**Tests.** `AmbiguousRowsTest` and `SiteRuleTest`; above all `NeverChoosesBetweenTwoValidDelimiters`, `QuotedColumnsAreNotTheMarkerOfAnExport`,
+`TitleWithASymbolDisplacesNoOtherColumn`, `LiteralNamesAreNotMergedByComposition`, `SitesFileTakesANumericNameForAnIdOnlyOnRequest` and
+`ExportOfANumericNameIsNeverReadAsAnId`.
+
+**Cost.** `5 6 3,5` without a header needs `--delimiter` if only the sites are mapped, and `Cost $` beside `Weight` needs `--columns`.
+The time is not measured.
+
+**Open.** Without `--literal-names`, NFC merges two spellings, also in an export of a cluster that stores both. An export has the header of
+an ordinary file, for which that is the documented rule.
