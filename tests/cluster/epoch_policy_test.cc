@@ -47,7 +47,7 @@ TEST(AttemptTest, SlotIsLateIfOnlySecondariesAnsweredInAnyOrder) {
   constexpr uint32_t kSlotCount = 6;
   for (uint64_t seed = 0; seed < 200; ++seed) {
     std::mt19937_64 random(seed);
-    Attempt attempt(Forest().GetView(), {}, kSlotCount);
+    Attempt attempt(Forest().GetView(), Version(0), {}, kSlotCount);
     std::map<Slot, bool> has_primary_result;
     for (int index = 0; index < 10; ++index) {
       wire::SlotResult result;
@@ -58,7 +58,7 @@ TEST(AttemptTest, SlotIsLateIfOnlySecondariesAnsweredInAnyOrder) {
       result.set_changed_links(EncodeList(std::vector<Link>()));
       has_primary_result[result.slot()] |= !result.is_from_secondary();
 
-      Attempt remote_attempt(Forest().GetView(), {}, kSlotCount);
+      Attempt remote_attempt(Forest().GetView(), Version(0), {}, kSlotCount);
       Attempt& receiver = random() % 2 == 0 ? attempt : remote_attempt;
       receiver.HedgeSlot(result.slot());
       receiver.AddSlotResult(result);
