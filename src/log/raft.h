@@ -277,6 +277,7 @@ class Raft {
   bool needs_confirmation_ = false;
   RoundPacer pacer_;
   LogIndex catch_up_index_ = 0;
+  LogIndex member_change_index_ = 0;  // Of this term's first entry, or of a later member list.
   LogIndex witnessed_index_ = 0;
   std::optional<Transfer> transfer_;
 };

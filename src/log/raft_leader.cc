@@ -37,7 +37,7 @@ void Raft::BecomeLeader(bool is_forced) {
     progress.rejoin_index = log_.GetLastIndex();
     progress.is_recovery_voter = true;
   }
-  catch_up_index_ = log_.GetLastIndex();
+  member_change_index_ = catch_up_index_ = log_.GetLastIndex();
   needs_heartbeat_ = true;
 }
 

@@ -40,9 +40,7 @@ bool Raft::IsRemovedSince(uint64_t revision) const {
 // leader, can still win an election, and the majorities of the two results need not intersect.
 // Old disks forget commits, so that commit and the one of the last list must also be witnessed.
 bool Raft::CanChangeMembers() const {
-  const LogIndex index = std::min(commit_index_, witnessed_index_);
-  return index >= log_.GetSnapshotIndex() && log_.GetHeader(index).term == term() &&
-         log_.GetMembers(index).revision() == GetMembers().revision();
+  return std::min(commit_index_, witnessed_index_) >= member_change_index_;
 }
 
 void Raft::ChangeMembers(const std::set<NodeId>& target) {
@@ -72,7 +70,7 @@ void Raft::ProposeMembers(wire::LogMembers members) {
   wire::LogCommand command;
   *command.mutable_members() = std::move(members);
   ProposeCommand(command);
-  catch_up_index_ = log_.GetLastIndex();
+  member_change_index_ = catch_up_index_ = log_.GetLastIndex();
 }
 
 void Raft::AdvanceMemberChange() {

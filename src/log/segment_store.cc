@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kAllocationSlackBytes = 16 << 10;
 // Records that are closer than this are read together, so that small ones need few system calls.
 constexpr uint64_t kMaxReadGapBytes = 16 << 10;
+// An open file's blocks are freed later, on another lane, but each takes a descriptor until then.
+constexpr size_t kMaxOpenRemovedFileCount = 32;
 
 uint64_t GetRecordEnd(const Entry& entry) {
   return entry.location.offset + kRecordHeaderBytes + entry.header.payload_bytes;
@@ -144,7 +146,9 @@ std::vector<std::shared_ptr<File>> SegmentStore::RemoveUnlistedSegments() {
   std::vector<std::shared_ptr<File>> files;
   for (const uint64_t number : ListSegmentNumbers(file_system_)) {
     if (!std::ranges::binary_search(segment_list_.segments, number, {}, &LogSegment::number)) {
-      files.push_back(file_system_.OpenFile(GetSegmentName(number)));
+      if (files.size() < kMaxOpenRemovedFileCount) {
+        files.push_back(file_system_.OpenFile(GetSegmentName(number)));
+      }
       file_system_.RemoveFile(GetSegmentName(number));
     }
   }

@@ -48,7 +48,7 @@ class SegmentStore {
   void WriteFiles(WriteBatch& batch);
   void WriteHardState(HardState hard_state);
   void WriteSnapshot(const WriteBatch& batch);
-  // Returns the removed files, still open.
+  // Returns a bounded number of the removed files, still open.
   std::vector<std::shared_ptr<File>> RemoveUnlistedSegments();
   void StartSegment();
   void AppendEntries(std::span<Entry> entries);
