@@ -194,6 +194,8 @@ MemoryReserve ForestService::GetMemoryReserve() const {
 
 void ForestService::FillReport(wire::ServiceReport& report) {
   if (!checkpointer_) return;
+  // The steps of a recovery have their own timeouts, or compute for long without a measurable unit.
+  if (!components_) checkpointer_->RecordProgress();
   checkpointer_->FillClaim(*report.add_replicas());
   if (!components_) return;
   // Otherwise a slow or abandoned export would make the cluster refuse puts.

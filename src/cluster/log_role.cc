@@ -56,6 +56,10 @@ class LogRole : public Service {
     } else if (message.cluster().has_boot_probe()) {
       // A former member never rejoins, and its node's readiness must not wait for that.
       const Address self = rpc_.runtime().GetAddress();
+      // A disk that hangs while the log is being read keeps the member from answering the leader.
+      if (sender.node != self.node && rpc_.runtime().GetFileSystem().GetActivity().IsStalled()) {
+        return rpc_.ReplyWithError(caller, {wire::TIMEOUT, "the log's disk is stalled"});
+      }
       const bool is_unused = sender.node == self.node && !IsServiceActive(*placement_, self);
       ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
     } else if (message.cluster().membership().has_join_request()) {
@@ -79,6 +83,7 @@ class LogRole : public Service {
   // A follower needs the addresses of new members even if no leader answers its node's reports.
   void PollMap(NodeContext& context) {
     rpc_.runtime().Schedule(kMapPollInterval, [this, &context] { PollMap(context); });
+    log_.SetCheckpointReserve(context.status.GetCheckpointReserve());
     context.map.Update(rpc_.runtime(), log_.GetPlacement());
     const auto placement = context.map.GetPlacement();
     log_.UpdateMembers(placement->log_members());

@@ -211,9 +211,23 @@ class CheckpointDownload::Attempt {
 
   void WriteChunk(uint64_t offset, std::string chunk) {
     ++queued_write_count_;
+    const uint64_t required_bytes =
+        download_.min_free_bytes_ + offer_->byte_count - received_bytes_;
+    received_bytes_ += chunk.size();
     RunOnOutput(
-        [offset, chunk = std::move(chunk)](TemporaryFile& file) { file.Write(offset, chunk); },
+        [output = output_, &files = runtime_.GetFileSystem(), name = download_.name_,
+         required_bytes, offset, chunk = std::move(chunk)](TemporaryFile& file) {
+          if (const uint64_t free_bytes = files.GetFreeBytes(); free_bytes < required_bytes) {
+            // Now, so that the next chunk of a concurrent download finds the space.
+            output->is_abandoned = true;
+            file.Discard();
+            throw IoError(fmt::format("the download of {} needs {} more bytes, and {} are free",
+                                      name, required_bytes, free_bytes));
+          }
+          file.Write(offset, chunk);
+        },
         [this] {
+          ++download_.written_chunk_count_;
           --queued_write_count_;
           FillWindow();
         });
@@ -281,6 +295,7 @@ class CheckpointDownload::Attempt {
   bool is_copying_ = false;
   uint64_t next_offset_ = 0;
   std::set<uint64_t> requested_offsets_;
+  uint64_t received_bytes_ = 0;
   size_t queued_write_count_ = 0;
   int silent_copy_intervals_ = 0;
   TimePoint progress_time_;
@@ -290,10 +305,12 @@ class CheckpointDownload::Attempt {
 
 CheckpointDownload::CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources,
                                        std::string name, CheckpointHeader minimum,
-                                       BlockSink check_block, Callback<CheckpointHeader> callback)
+                                       uint64_t min_free_bytes, BlockSink check_block,
+                                       Callback<CheckpointHeader> callback)
     : rpc_(rpc),
       name_(std::move(name)),
       minimum_(minimum),
+      min_free_bytes_(min_free_bytes),
       check_block_(std::move(check_block)),
       callback_(std::move(callback)) {
   for (const Address source : sources) remaining_attempts_[source] = kAttemptsPerSource;

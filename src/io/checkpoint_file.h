@@ -44,6 +44,7 @@ class CheckpointReader {
   const wire::History& history() const { return history_; }
   // True if this is not the file that was written, but a copy. False if it records no origin.
   bool is_copy() const { return is_copy_; }
+  uint64_t file_bytes() const { return file_bytes_; }
   // Of everything read so far.
   uint64_t checksum() const { return checksum_; }
   // Returns nullopt after the last block.

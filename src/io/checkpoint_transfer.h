@@ -55,12 +55,16 @@ class CheckpointDownload {
   // Copies the newest file `name` that a node in `sources` has, and whose epoch and version are at
   // least those of `minimum`, to the same name here: verified, atomically and durably. It moves on
   // to the next source if one fails or is damaged. The error is NOT_FOUND if no source that
-  // responds has a usable file, and DISK_FULL if the file cannot be stored.
+  // responds has a usable file, and DISK_FULL if the file cannot be stored, or would leave
+  // less than `min_free_bytes` free.
   // `check_block` runs on another thread, and refuses a file by throwing CorruptionError.
   CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources, std::string name,
-                     CheckpointHeader minimum, BlockSink check_block,
+                     CheckpointHeader minimum, uint64_t min_free_bytes, BlockSink check_block,
                      Callback<CheckpointHeader> callback);
   ~CheckpointDownload();
+
+  // Of all attempts.
+  uint64_t written_chunk_count() const { return written_chunk_count_; }
 
  private:
   class Attempt;
@@ -71,8 +75,10 @@ class CheckpointDownload {
   std::map<Address, int> remaining_attempts_;  // By source; always positive.
   std::string name_;
   CheckpointHeader minimum_;
+  uint64_t min_free_bytes_;
   BlockSink check_block_;
   Callback<CheckpointHeader> callback_;
+  uint64_t written_chunk_count_ = 0;
   std::unique_ptr<Attempt> attempt_;
 };
 

@@ -4,6 +4,7 @@
 // and removal since SyncDirectory may be undone.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <stdexcept>
@@ -53,6 +54,16 @@ class File {
   virtual void DropCache() {}
 };
 
+// Of the calls to one FileSystem and its files. A slow disk is busy, and a hung one is stalled.
+struct DiskActivity {
+  static constexpr std::chrono::seconds kStallTimeout{3};
+
+  bool IsStalled() const { return stall_duration >= kStallTimeout; }
+
+  std::chrono::microseconds stall_duration{};  // Of the oldest call in progress.
+  std::chrono::microseconds busy_duration{};   // The total of the completed calls.
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -69,6 +80,8 @@ class FileSystem {
   virtual std::vector<std::string> ListFiles() = 0;
   virtual void SyncDirectory() = 0;
   virtual uint64_t GetFreeBytes() = 0;
+  // Never blocks on the disk.
+  virtual DiskActivity GetActivity() const { return {}; }
 };
 
 }  // namespace spantree

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "io/disk_call_timer.h"
 #include "io/file_descriptor.h"
 
 namespace spantree {
@@ -44,10 +45,11 @@ void CreateDirectories(const path& directory) {
 
 class PosixFile final : public File {
  public:
-  PosixFile(int descriptor, path file_path)
-      : descriptor_(descriptor), path_(std::move(file_path)) {}
+  PosixFile(int descriptor, path file_path, std::shared_ptr<DiskCallTimer> timer)
+      : descriptor_(descriptor), path_(std::move(file_path)), timer_(std::move(timer)) {}
 
   std::string Read(uint64_t offset, size_t byte_count) override {
+    const DiskCallTimer::Call call(*timer_);
     std::string bytes(byte_count, '\0');
     size_t total_bytes = 0;
     while (total_bytes < byte_count) {
@@ -62,6 +64,7 @@ class PosixFile final : public File {
   }
 
   void Write(uint64_t offset, std::string_view bytes) override {
+    const DiskCallTimer::Call call(*timer_);
     while (!bytes.empty()) {
       const ssize_t written_bytes =
           TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset));
@@ -71,10 +74,12 @@ class PosixFile final : public File {
   }
 
   void Truncate(uint64_t byte_count) override {
+    const DiskCallTimer::Call call(*timer_);
     CheckResult(TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), byte_count)), "truncate", path_);
   }
 
   uint64_t GetSize() override {
+    const DiskCallTimer::Call call(*timer_);
     struct stat status = {};
     CheckResult(fstat(descriptor_.get(), &status), "get the size of", path_);
     return status.st_size;
@@ -90,7 +95,10 @@ class PosixFile final : public File {
   }
 
   // fdatasync also flushes the file size.
-  void Sync() override { CheckResult(fdatasync(descriptor_.get()), "sync", path_); }
+  void Sync() override {
+    const DiskCallTimer::Call call(*timer_);
+    CheckResult(fdatasync(descriptor_.get()), "sync", path_);
+  }
 
   // A length of 0 extends to the end of the file. Failure only leaves the pages cached.
   void DropCache() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
@@ -98,6 +106,7 @@ class PosixFile final : public File {
  private:
   FileDescriptor descriptor_;
   path path_;
+  std::shared_ptr<DiskCallTimer> timer_;
 };
 
 class PosixFileSystem final : public FileSystem {
@@ -108,20 +117,25 @@ class PosixFileSystem final : public FileSystem {
   std::shared_ptr<File> CreateFile(const std::string& name) override {
     // O_TRUNC would destroy the contents for those who have the previous file open.
     RemoveFile(name);
+    const DiskCallTimer::Call call(*timer_);
     const path file_path = GetPath(name);
     const int descriptor =
         openat(descriptor_.get(), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-    return std::make_shared<PosixFile>(CheckResult(descriptor, "create", file_path), file_path);
+    return std::make_shared<PosixFile>(CheckResult(descriptor, "create", file_path), file_path,
+                                       timer_);
   }
 
   std::shared_ptr<File> OpenFile(const std::string& name) override {
+    const DiskCallTimer::Call call(*timer_);
     const path file_path = GetPath(name);
     const int descriptor = openat(descriptor_.get(), name.c_str(), O_RDWR | O_CLOEXEC);
     if (descriptor < 0 && errno == ENOENT) return nullptr;
-    return std::make_shared<PosixFile>(CheckResult(descriptor, "open", file_path), file_path);
+    return std::make_shared<PosixFile>(CheckResult(descriptor, "open", file_path), file_path,
+                                       timer_);
   }
 
   void RenameFile(const std::string& from, const std::string& to) override {
+    const DiskCallTimer::Call call(*timer_);
     const std::string operation = fmt::format("rename {} to", GetPath(from).native());
     const path new_path = GetPath(to);
     CheckResult(renameat(descriptor_.get(), from.c_str(), descriptor_.get(), to.c_str()), operation,
@@ -129,6 +143,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void RemoveFile(const std::string& name) override {
+    const DiskCallTimer::Call call(*timer_);
     const path file_path = GetPath(name);
     if (unlinkat(descriptor_.get(), name.c_str(), 0) < 0 && errno != ENOENT) {
       ThrowIoError("remove", file_path, errno);
@@ -136,6 +151,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::vector<std::string> ListFiles() override {
+    const DiskCallTimer::Call call(*timer_);
     std::vector<std::string> names;
     try {
       for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
@@ -148,13 +164,18 @@ class PosixFileSystem final : public FileSystem {
     return names;
   }
 
-  void SyncDirectory() override { CheckResult(fsync(descriptor_.get()), "sync", directory_); }
+  void SyncDirectory() override {
+    const DiskCallTimer::Call call(*timer_);
+    CheckResult(fsync(descriptor_.get()), "sync", directory_);
+  }
 
   uint64_t GetFreeBytes() override {
     struct statvfs status = {};
     CheckResult(fstatvfs(descriptor_.get(), &status), "get the free space of", directory_);
     return status.f_bavail * status.f_frsize;
   }
+
+  DiskActivity GetActivity() const override { return timer_->GetActivity(); }
 
  private:
   // Validates `name`, which may come from another node.
@@ -167,6 +188,7 @@ class PosixFileSystem final : public FileSystem {
 
   path directory_;
   FileDescriptor descriptor_;
+  const std::shared_ptr<DiskCallTimer> timer_ = std::make_shared<DiskCallTimer>();
 };
 
 }  // namespace
@@ -179,7 +201,8 @@ std::unique_ptr<FileSystem> OpenPosixFileSystem(const path& directory) {
 
 std::shared_ptr<File> OpenReadOnlyFile(const path& file_path) {
   const int descriptor = open(file_path.c_str(), O_RDONLY | O_CLOEXEC);
-  return std::make_shared<PosixFile>(CheckResult(descriptor, "open", file_path), file_path);
+  return std::make_shared<PosixFile>(CheckResult(descriptor, "open", file_path), file_path,
+                                     std::make_shared<DiskCallTimer>());
 }
 
 }  // namespace spantree

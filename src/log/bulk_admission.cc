@@ -51,6 +51,7 @@ BulkRole BulkAdmission::ChooseRole(SessionId session, BulkRole requested_role, D
 
 bool BulkAdmission::HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const {
   return file_system_.GetFreeBytes() >= margin_factor * options_.min_free_disk_bytes +
+                                            options_.checkpoint_reserve_bytes +
                                             put_count * options_.checkpoint_bytes_per_bulk_put;
 }
 

@@ -28,6 +28,8 @@ struct LogOptions {
   Duration bulk_backoff = std::chrono::seconds(60);
   // Writes are refused while less disk space than this is free.
   uint64_t min_free_disk_bytes = 256 << 20;
+  // Further space that must be free, for the node's next checkpoints. It changes at run time.
+  uint64_t checkpoint_reserve_bytes = 0;
   // Lets a majority of restarted members elect a leader without the others, and although their
   // logs are damaged. Off because it loses every acknowledged write that only the absent members or
   // the damaged bytes held. Turn it on when those are gone for good. It has no effect on an empty

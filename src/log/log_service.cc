@@ -142,6 +142,10 @@ void LogService::SetSubscribers(std::vector<Address> subscribers) {
   context_->subscribers = std::move(subscribers);
 }
 
+void LogService::SetCheckpointReserve(uint64_t byte_count) {
+  context_->options.checkpoint_reserve_bytes = byte_count;
+}
+
 void LogService::SetPutRefusal(std::optional<Error> refusal) {
   context_->put_refusal = std::move(refusal);
 }

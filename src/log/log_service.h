@@ -25,6 +25,9 @@ struct LogStatus {
   // from its entry to that of the delta.
   LatencyHistogram<> epoch_lag;
   Version min_slot_version;  // See LogState.
+  // On the leader: members whose disk is hung or completely full.
+  std::vector<NodeId> stalled_members;
+  bool is_full = false;  // On the leader: writes get DISK_FULL.
 };
 
 class LogService {
@@ -54,6 +57,8 @@ class LogService {
   const wire::LogMembers& GetMembers() const;
   LogStatus GetStatus() const;
   void SetSubscribers(std::vector<Address> subscribers);
+  // Only checkpoints allow a truncation, so the log must not take their space.
+  void SetCheckpointReserve(uint64_t byte_count);
 
   // The following have an effect on the serving leader only, and may be lost.
 

@@ -38,6 +38,7 @@ struct Progress {
   LogIndex rejoin_index = 0;  // The entry that it must store to rejoin; 0 if there is none.
   bool is_recovery_voter = false;
   bool is_storage_degraded = false;
+  bool is_storage_stalled = false;
   int silent_ticks = 0;
 
   LogIndex next_index = 1;

@@ -84,6 +84,9 @@ class Raft {
   void HandleDurableBatch(const WriteBatch& batch);
   // A member whose disk is nearly full leaves leadership to the others if they can commit alone.
   void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
+  // So does one whose disk does not complete a read or write, once the others have nothing to
+  // store.
+  void SetStorageStalled(bool is_stalled) { is_storage_stalled_ = is_stalled; }
   // Takes a committed list from another source. An older one than known_members is ignored.
   void UpdateKnownMembers(const wire::LogMembers& members);
   // A majority of the cluster's nodes has stored that the entries through `index` are committed.
@@ -132,6 +135,7 @@ class Raft {
   uint64_t StartConfirmationRound();
   uint64_t GetConfirmedRound() const;
   std::vector<NodeId> GetActiveMembers() const;
+  std::vector<NodeId> ListStalledMembers() const;
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
   // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
@@ -235,6 +239,7 @@ class Raft {
   bool is_rejoining_ = true;
   bool can_force_recovery_ = false;
   bool is_disk_nearly_full_ = false;
+  bool is_storage_stalled_ = false;
   uint64_t uptime_ticks_ = 0;
   RaftOutput output_;
 

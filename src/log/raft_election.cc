@@ -47,7 +47,8 @@ void Raft::RecordLeaderContact() {
 
 void Raft::AdvanceElectionTimer() {
   if (durable_hard_state_.term != term() && !leader_) return;
-  if (++elapsed_ticks_ < timeout_ticks_ + (IsStorageDegraded() ? kDegradedStorageDelayTicks : 0)) {
+  const bool prefers_others = IsStorageDegraded() || is_storage_stalled_;
+  if (++elapsed_ticks_ < timeout_ticks_ + (prefers_others ? kDegradedStorageDelayTicks : 0)) {
     if (role_ != RaftRole::kFollower) RequestVotes();
     CountVotes();  // The review of a recovery may have changed.
   } else if (role_ == RaftRole::kPreCandidate && CanForceRecovery()) {

@@ -83,6 +83,7 @@ void Raft::RespondToLeader() {
   response.set_received_index(follower_.received_index);
   response.set_durable_index(durable_index);
   response.set_is_storage_degraded(IsStorageDegraded());
+  response.set_is_storage_stalled(is_storage_stalled_);
   if (follower_.rejected_sequence != 0) {
     response.set_rejected_sequence(std::exchange(follower_.rejected_sequence, 0));
     *response.mutable_conflict_hint() = EncodePosition(follower_.conflict_hint);

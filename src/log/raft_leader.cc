@@ -77,15 +77,22 @@ void Raft::Propose(Entry entry) {
 void Raft::CheckQuorum() {
   size_t live_count = 1;
   size_t successor_count = 0;
+  // Disks that are all slow have calls in progress at the same time, and a new leader would not
+  // help.
+  size_t idle_successor_count = 0;
   for (auto& [follower, progress] : followers_) {
     if (!progress.IsResponsive()) continue;
     ++progress.silent_ticks;
     if (!IsVoter(GetMembers(), follower)) continue;
     // An admitted follower needs only time to catch up, and a new election would not help it.
     live_count += progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0;
-    successor_count += progress.is_active && !progress.is_storage_degraded;
+    if (!progress.is_active || progress.is_storage_degraded || progress.is_storage_stalled)
+      continue;
+    ++successor_count;
+    idle_successor_count += progress.match_index == progress.received_index;
   }
-  if (live_count < GetQuorumSize() || (IsStorageDegraded() && successor_count >= GetQuorumSize())) {
+  if (live_count < GetQuorumSize() || (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
+      (is_storage_stalled_ && idle_successor_count >= GetQuorumSize())) {
     BecomeFollower();
   }
 }
@@ -169,6 +176,15 @@ std::vector<NodeId> Raft::GetActiveMembers() const {
     }
   }
   std::ranges::sort(members);
+  return members;
+}
+
+std::vector<NodeId> Raft::ListStalledMembers() const {
+  std::vector<NodeId> members;
+  if (is_storage_stalled_) members.push_back(config_.self);
+  for (const auto& [follower, progress] : followers_) {
+    if (progress.is_storage_stalled) members.push_back(follower);
+  }
   return members;
 }
 

@@ -88,6 +88,8 @@ LogStatus Replica::GetStatus() const {
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
+    status.stalled_members = raft_.ListStalledMembers();
+    status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {
@@ -109,8 +111,7 @@ void Replica::UseRaft(const std::function<void(Raft&)>& operation) {
 void Replica::HandleTick() {
   if (!CheckHistory()) return;
   runtime_.Schedule(kRaftTickInterval, lifetime_.Guard([this] { HandleTick(); }));
-  raft_.SetDiskNearlyFull(is_disk_full_ || runtime_.GetFileSystem().GetFreeBytes() <
-                                               context_.options.min_free_disk_bytes);
+  UpdateStorageState();
   // On a slow link, even one fragment can take longer than an election timeout.
   if (const std::optional<NodeId> leader = raft_.leader();
       leader && !raft_.IsLeader() &&
@@ -129,6 +130,20 @@ void Replica::HandleTick() {
   // A snapshot would start the repair and end the reports, which only a leader may cause.
   if (corruption_.empty() || raft_.leader()) CompactLog();
   Flush();
+}
+
+void Replica::UpdateStorageState() {
+  FileSystem& files = runtime_.GetFileSystem();
+  const LogOptions& options = context_.options;
+  raft_.SetDiskNearlyFull(is_disk_full_ ||
+                          files.GetFreeBytes() <
+                              options.min_free_disk_bytes + options.checkpoint_reserve_bytes);
+  const bool was_stalled = std::exchange(is_disk_stalled_, files.GetActivity().IsStalled());
+  if (is_disk_stalled_ && !was_stalled) {
+    LogWarning(runtime_, "a disk operation has not returned for {} s",
+               DiskActivity::kStallTimeout.count());
+  }
+  raft_.SetStorageStalled(is_disk_stalled_ || is_disk_full_);
 }
 
 // The node keeps running even as the only voter: the unreadable entries may have added others.

@@ -48,6 +48,7 @@ class Replica {
  private:
   RaftConfig MakeRaftConfig();
   void HandleTick();
+  void UpdateStorageState();
   void ReportCorruption() const;
   void ReportForceFlag() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);
@@ -80,6 +81,7 @@ class Replica {
   bool has_caught_up_ = false;
   bool is_flush_scheduled_ = false;
   bool is_disk_full_ = false;
+  bool is_disk_stalled_ = false;
   uint64_t tick_count_ = 0;
   bool is_round_scheduled_ = false;
   LatencyHistogram<> epoch_lag_;

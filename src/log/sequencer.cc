@@ -137,9 +137,11 @@ void Sequencer::RefuseFinally(const Caller& caller, const Error& error) {
 // Deltas and commands are exempt: they lead to the truncation that frees space.
 std::optional<Error> Sequencer::CheckStorage() const {
   if (raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum()) {
-    return Error{wire::DISK_FULL,
-                 fmt::format("no majority of log members has min_free_disk_bytes={} free",
-                             options_.min_free_disk_bytes)};
+    return Error{
+        wire::DISK_FULL,
+        fmt::format("no majority of log members has min_free_disk_bytes={} free, in addition to "
+                    "the space for its next checkpoints ({} bytes on the leader)",
+                    options_.min_free_disk_bytes, options_.checkpoint_reserve_bytes)};
   }
   if (raft_.IsStorageDegraded()) {
     return Error{wire::OVERLOADED, fmt::format("{} bytes await the log leader's disk",

@@ -58,8 +58,8 @@ class CheckpointTransferTest : public testing::TestWithParam<uint64_t> {
     TransferService& service = GetService(0);
     result_.reset();
     service.download = std::make_unique<CheckpointDownload>(
-        service.rpc, std::vector<Address>{{1}, {2}}, kCheckpointName, minimum, check_block,
-        [this, &service](Result<CheckpointHeader> result) {
+        service.rpc, std::vector<Address>{{1}, {2}}, kCheckpointName, minimum, min_free_bytes,
+        check_block, [this, &service](Result<CheckpointHeader> result) {
           service.download.reset();
           EXPECT_FALSE(result_.has_value());
           result_ = std::move(result);
@@ -92,6 +92,7 @@ class CheckpointTransferTest : public testing::TestWithParam<uint64_t> {
   }
 
   sim::World world{GetParam()};
+  uint64_t min_free_bytes = 0;
   BlockSink check_block = [](std::string_view) {};
 
  private:
@@ -105,6 +106,19 @@ TEST_P(CheckpointTransferTest, CopiesTheNewestFileAndReleasesAllPins) {
   ExpectDownload(newest);
   world.RunFor(seconds(1));
   EXPECT_EQ(GetService(1).server.GetPinCount() + GetService(2).server.GetPinCount(), 0);
+}
+
+TEST_P(CheckpointTransferTest, LeavesTheMinimumOfFreeSpace) {
+  const TestCheckpoint checkpoint = StoreCheckpoint(1, 5, /*mebibyte_count=*/4);
+  min_free_bytes = 2 << 20;
+  GetDisk(0).options().capacity_bytes = 5 << 20;
+  StartDownload();
+  ExpectError(wire::DISK_FULL);
+  EXPECT_THAT(ListReceiverFiles(), IsEmpty());
+
+  GetDisk(0).options().capacity_bytes = 7 << 20;
+  StartDownload();
+  ExpectDownload(checkpoint);
 }
 
 TEST_P(CheckpointTransferTest, RefusesFilesBelowTheMinimum) {

@@ -54,8 +54,11 @@ class Disk::OpenInode final : public File {
 
 class Disk::Mount final : public FileSystem {
  public:
-  Mount(Disk& disk, std::shared_ptr<Directory> directory)
-      : disk_(disk), generation_(disk.generation_), directory_(std::move(directory)) {}
+  Mount(Disk& disk, ServiceKind service, std::shared_ptr<Directory> directory)
+      : disk_(disk),
+        service_(service),
+        generation_(disk.generation_),
+        directory_(std::move(directory)) {}
 
   std::shared_ptr<File> CreateFile(const std::string& name) override {
     disk_.BeginOperation(generation_);
@@ -92,14 +95,20 @@ class Disk::Mount final : public FileSystem {
 
   uint64_t GetFreeBytes() override { return disk_.GetFreeBytes(); }
 
+  DiskActivity GetActivity() const override {
+    const auto entry = disk_.stall_durations_.find(service_);
+    return {entry == disk_.stall_durations_.end() ? Duration() : entry->second, disk_.busy_time_};
+  }
+
  private:
   Disk& disk_;
+  ServiceKind service_;
   uint64_t generation_;
   std::shared_ptr<Directory> directory_;
 };
 
 std::unique_ptr<FileSystem> Disk::OpenDirectory(ServiceKind service) {
-  return std::make_unique<Mount>(*this, GetDirectory(service));
+  return std::make_unique<Mount>(*this, service, GetDirectory(service));
 }
 
 void Disk::LosePower(PowerLossMode mode) {
@@ -181,6 +190,13 @@ void Disk::BeginOperation(uint64_t generation) {
 
 void Disk::ChargeTransfer(uint64_t byte_count) {
   busy_time_ += Duration(byte_count * 1'000'000 / options_.bytes_per_second);
+}
+
+bool Disk::RecordBlockedCall(ServiceKind service, Duration duration) {
+  const auto entry = stall_durations_.find(service);
+  if (entry == stall_durations_.end()) return false;
+  entry->second = std::max(entry->second, duration);
+  return true;
 }
 
 uint64_t Disk::GetFreeBytes() const {

@@ -48,6 +48,12 @@ class Disk {
   // Cancels LosePowerAfter and FailNextSync.
   void CancelScheduledFaults();
 
+  // Under a World, the disk lanes of `service` start no work until EndStalls.
+  void BeginStall(ServiceKind service) { stall_durations_.try_emplace(service); }
+  void EndStalls() { stall_durations_.clear(); }
+  // Returns false unless `service` is stalled.
+  bool RecordBlockedCall(ServiceKind service, Duration duration);
+
   // The files as reads see them.
   DiskImage TakeSnapshot() const;
   // Replaces all files. The node must be down.
@@ -87,6 +93,7 @@ class Disk {
   uint64_t operation_count_ = 0;
   uint64_t power_loss_count_ = 0;
   Duration busy_time_{};
+  std::map<ServiceKind, Duration> stall_durations_;  // Of the oldest blocked call.
   std::optional<ScheduledPowerLoss> scheduled_power_loss_;
   std::optional<SyncFailure> sync_failure_;
 };

@@ -100,7 +100,15 @@ class Machine::ServiceRuntime final : public Runtime {
 
   // The work is atomic. The lane stays occupied for as long as its disk operations and its
   // computation take.
-  void ScheduleFirstJob(JobQueue& jobs) {
+  void ScheduleFirstJob(JobQueue& jobs, Duration stall_duration = {}) {
+    constexpr Duration kStallPollInterval = std::chrono::milliseconds(50);
+    const auto lane = static_cast<Lane>(&jobs - lanes_.data());
+    if ((lane == Lane::kUrgentDisk || lane == Lane::kBulkDisk) &&
+        machine_.disk_.RecordBlockedCall(kind_, stall_duration)) {
+      return machine_.ExecuteAfter(kStallPollInterval, [=, this, &jobs] {
+        ScheduleFirstJob(jobs, stall_duration + kStallPollInterval);
+      });
+    }
     machine_.ExecuteAfter(DrawDelay(), [this, &jobs] {
       const Duration previous_busy_time = machine_.disk_.busy_time();
       job_duration_ = Duration::zero();

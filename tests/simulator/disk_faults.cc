@@ -16,6 +16,16 @@ bool FaultInjector::SlowDownDisk(NodeId node) {
   return true;
 }
 
+bool FaultInjector::StallDisk(NodeId node) {
+  Disk& disk = cluster_.GetMachine(node).disk();
+  disk.BeginStall(random_.DrawElement(kServiceKinds));
+  if (random_.DrawBool()) {
+    for (const ServiceKind service : kServiceKinds) disk.BeginStall(service);
+  }
+  ScheduleStep(3 * DrawFaultDuration(), [&disk] { disk.EndStalls(); });
+  return true;
+}
+
 bool FaultInjector::FillDisk(NodeId node) {
   nodes_with_disk_errors_.insert(node);
   Disk& disk = cluster_.GetMachine(node).disk();

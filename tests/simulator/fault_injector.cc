@@ -35,6 +35,7 @@ void FaultInjector::Start() {
       {"deposed_while_paused", &FaultInjector::DeposeWhilePaused},
       {"duplicates_across_restart", &FaultInjector::DuplicateAcrossRestart},
       {"slow_disk", &FaultInjector::SlowDownDisk},
+      {"stalled_disk", &FaultInjector::StallDisk},
       {"full_disk", &FaultInjector::FillDisk},
       {"failed_sync", &FaultInjector::FailSync},
       {"empty_disk", &FaultInjector::EraseDisk},

@@ -52,6 +52,7 @@ class FaultInjector {
 
   // disk_faults.cc
   bool SlowDownDisk(NodeId node);
+  bool StallDisk(NodeId node);
   bool FillDisk(NodeId node);
   bool FailSync(NodeId node);
   bool EraseDisk(NodeId node);

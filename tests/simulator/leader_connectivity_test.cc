@@ -87,10 +87,22 @@ class ConnectivityScenario : public Scenario {
   std::vector<NodeId> leaders_;
 };
 
+void ExpectOnlySlotsOfNodeMoved(const wire::Placement& before, const wire::Placement& after,
+                                NodeId moved_node) {
+  EXPECT_EQ(after.log_members().SerializeAsString(), before.log_members().SerializeAsString());
+  EXPECT_EQ(after.forest().SerializeAsString(), before.forest().SerializeAsString());
+  for (int slot = 0; slot < before.slots_size(); ++slot) {
+    EXPECT_EQ(after.slots(slot).nodes_size(), before.slots(slot).nodes_size());
+    for (const NodeId node : before.slots(slot).nodes()) {
+      EXPECT_EQ(std::ranges::count(after.slots(slot).nodes(), node), node == moved_node ? 0 : 1);
+    }
+  }
+}
+
 // The parameter is the node count.
 class LeaderPartitionTest : public testing::TestWithParam<NodeId> {};
 
-TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoNodeIsReplaced) {
+TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoWorkingReplicaIsReplaced) {
   uint64_t seed = GetParam();
   Duration max_outage{};
   for (const Targets targets :
@@ -100,16 +112,25 @@ TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoNodeIsReplace
     SCOPED_TRACE(fmt::format("targets={} direction={}", fmt::underlying(targets),
                              fmt::underlying(direction)));
     ConnectivityScenario scenario(GetParam(), seed, kReplacementTimeout);
-    const uint64_t revision = scenario.cluster().GetPlacement().revision();
+    const wire::Placement placement = scenario.cluster().GetPlacement();
     const std::vector<NodeId> nodes = scenario.SelectNodes(targets);
     if (nodes.empty()) continue;
-    scenario.BlockMessages(scenario.leaders().front(), nodes, direction);
+    const NodeId leader = scenario.leaders().front();
+    scenario.BlockMessages(leader, nodes, direction);
     const Duration outage = scenario.MeasureOutage(nodes.back());
     ASSERT_LE(outage, kMaxOutage);
     max_outage = std::max(max_outage, outage);
     scenario.world().RunFor(kReplacementTimeout + 2s);
     EXPECT_LE(scenario.leaders().size(), 2);
-    EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision);
+    const auto is_blocked = [&](NodeId node) { return std::ranges::count(nodes, node) > 0; };
+    if (GetRoles(*FindNode(placement, leader)).shard &&
+        std::ranges::all_of(placement.forest().nodes(), is_blocked)) {
+      // The slot replicas of the former leader get no epoch, and would hold the log.
+      scenario.WaitUntilTruncated(scenario.client().floor());
+      ExpectOnlySlotsOfNodeMoved(placement, scenario.cluster().GetPlacement(), leader);
+    } else {
+      EXPECT_EQ(scenario.cluster().GetPlacement().revision(), placement.revision());
+    }
     scenario.WaitUntilHealthy();
   }
   EXPECT_GT(max_outage, 0s);

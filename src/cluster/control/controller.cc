@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cluster/control/bulk_version_limit.h"
-#include "cluster/member/member.h"
+#include "cluster/member/checkpointer.h"
 #include "io/logging.h"
 #include "log/members.h"
 
@@ -79,6 +79,8 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   *reply.mutable_stamp() = reports_.stamp();
   const LogBounds bounds = log_.GetBounds();
   reply.set_truncated_version(bounds.truncated_version.value);
+  reply.set_last_epoch_version(bounds.last_epoch_version.value);
+  reply.set_is_log_full(log_.GetStatus().is_full);
   for (const NodeId node : reports_.placement().forest().nodes()) {
     const Address forest{node, ServiceKind::kForest};
     // A new leader must not send all shards to the first cells that report to it.
@@ -123,8 +125,10 @@ void Controller::PublishOutages() {
 
 bool Controller::CanRetainLog() const {
   const uint64_t required_bytes = context_.options.log.min_free_disk_bytes * kFreeDiskFactor +
+                                  context_.status.GetCheckpointReserve() +
                                   log_.GetStatus().disk_bytes * kFreeBytesPerRetainedByte;
-  return rpc_.runtime().GetFileSystem().GetFreeBytes() > required_bytes &&
+  return !log_.GetStatus().is_full &&
+         rpc_.runtime().GetFileSystem().GetFreeBytes() > required_bytes &&
          std::ranges::none_of(reports_.services(), [this](const auto& entry) {
            return reports_.IsReachable(entry.second) && entry.second.report.has_storage_failure() &&
                   IsLogMember(log_.GetMembers(), entry.first.node);
@@ -163,6 +167,32 @@ void Controller::TruncateLog() {
   }
 }
 
+bool Controller::HasTimedOut(Address address) const {
+  return !reports_.AwaitsFirstReport(address) &&
+         rpc_.runtime().GetTime() - reports_.services().at(address).healthy_time >
+             context_.options.replacement_timeout;
+}
+
+// A set whose members have all failed keeps them all, even the dead ones. So a stalled replica
+// counts only if another works, and one that still serves only after the dead ones have left.
+bool Controller::IsStalledForTimeout(Address address, const wire::ReplicaReport& report) const {
+  if (report.stall_ms() == 0 ||
+      (GetStallDuration(report) <= context_.options.replacement_timeout && !HasTimedOut(address))) {
+    return false;
+  }
+  const wire::Placement& placement = reports_.placement();
+  const wire::ReplicaSet& replicas =
+      address.service == ServiceKind::kForest ? placement.forest() : placement.slots(report.slot());
+  bool has_working_peer = false;
+  bool has_dead_peer = false;
+  for (const Address peer : GetAddresses(replicas, address.service)) {
+    has_working_peer |= reports_.IsServing(peer, report.slot()) &&
+                        reports_.FindReport(peer, report.slot())->stall_ms() == 0;
+    has_dead_peer |= HasTimedOut(peer) && !reports_.IsReachable(reports_.services().at(peer));
+  }
+  return has_working_peer && !(has_dead_peer && report.is_serving());
+}
+
 ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
   const auto entry = reports_.services().find(address);
   if (entry == reports_.services().end()) return {};
@@ -170,10 +200,10 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
   const wire::ReplicaReport* report = reports_.FindReport(address, slot);
   const wire::ReplicaReport* claim = reports_.FindClaim(address, slot);
   return {
-      .is_failed =
-          !reports_.AwaitsFirstReport(address) &&
-          rpc_.runtime().GetTime() - state.healthy_time > context_.options.replacement_timeout,
-      .is_healthy = reports_.IsHealthy(state),
+      .is_failed = report != nullptr && reports_.IsReachable(state)
+                       ? IsStalledForTimeout(address, *report)
+                       : HasTimedOut(address),
+      .is_healthy = reports_.IsHealthy(state) && !state.report.has_recent_stall(),
       .free_memory_bytes = state.report.free_memory_bytes(),
       .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
                      Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,

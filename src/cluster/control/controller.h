@@ -34,6 +34,10 @@ class Controller {
   bool RefreshLeadership();
   void RunPeriodicTasks();
   ReplicaCondition GetCondition(Address address, Slot slot) const;
+  // Unreachable, or with a storage failure, for the replacement timeout.
+  bool HasTimedOut(Address address) const;
+  // For a replica that is in the report of a reachable service.
+  bool IsStalledForTimeout(Address address, const wire::ReplicaReport& report) const;
   void TruncateLog();
   void UpdatePutRefusal();
   void PublishOutages();

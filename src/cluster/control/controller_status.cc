@@ -157,6 +157,9 @@ Controller::Health Controller::ComputeHealth() const {
   };
   VisitReplicaSets(reports_.placement(), check_replicas);
   for (const auto& [address, state] : reports_.services()) {
+    if (HasStalledReplica(state.report) && health.is_serving.contains(address)) {
+      health.is_healthy = false;
+    }
     if (address.service != ServiceKind::kForest || state.report.replicas().empty() ||
         !reports_.IsReachable(state)) {
       continue;
@@ -198,12 +201,14 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   status.set_is_healthy(health_->is_healthy && HasAllLogMembers(placement, log_.GetMembers()) &&
                         log_.GetBounds().last_epoch_version >= inherited_version_);
 
-  const std::vector<NodeId> active_members = log_.GetStatus().active_members;
+  const LogStatus log_status = log_.GetStatus();
   for (const NodeId node : ListLogMembers(log_.GetMembers())) {
+    const bool is_stalled = std::ranges::count(log_status.stalled_members, node) > 0;
+    if (is_stalled) status.set_is_healthy(false);
     if (node == status.leader()) {
       AddOwnStatus(status);
-    } else if (std::ranges::count(active_members, node) > 0) {
-      AddService(status, {node, ServiceKind::kLog}, "follower");
+    } else if (std::ranges::count(log_status.active_members, node) > 0) {
+      AddService(status, {node, ServiceKind::kLog}, is_stalled ? "stalled" : "follower");
     } else {
       AddService(status, {node, ServiceKind::kLog}, "unreachable");
       status.set_is_healthy(false);
@@ -221,6 +226,7 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
     // The first report of a boot has no replicas, and may be newer than `health_`.
     const char* name = !reports_.IsReachable(state)                        ? "unreachable"
                        : !is_assigned                                      ? "replaced"
+                       : HasStalledReplica(state.report)                   ? "stalled"
                        : entry->second && !state.report.replicas().empty() ? "serving"
                                                                            : "recovering";
     auto& metrics = AddService(status, address, name);

@@ -100,7 +100,13 @@ void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t 
 
 // A node that has only the log role sends no reports, and a learner is not an active member.
 void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus& status) {
-  const std::vector<NodeId> nodes = FindNodes(placement, &NodeRoles::log);
+  // A node whose log disk hangs would otherwise look healthy without the role, and get it back.
+  std::vector<NodeId> nodes;
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (GetRoles(node).log || outages_.GetDuration({node.id(), ServiceKind::kLog}) > Duration()) {
+      nodes.push_back(node.id());
+    }
+  }
   std::erase_if(log_contacts_,
                 [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first); });
   const auto record_contact = [this](NodeId node, bool is_responding) {
@@ -112,8 +118,9 @@ void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus
   for (const NodeId node : nodes) {
     log_contacts_.try_emplace(node, LogContact{rpc_.runtime().GetTime() -
                                                outages_.GetDuration({node, ServiceKind::kLog})});
-    if (std::ranges::count(status.active_members, node) > 0) {
-      record_contact(node, true);
+    const bool is_stalled = std::ranges::count(status.stalled_members, node) > 0;
+    if (is_stalled || std::ranges::count(status.active_members, node) > 0) {
+      record_contact(node, !is_stalled);
       continue;
     }
     rpc_.Call({node, ServiceKind::kLog}, MakeBootProbe(), kProbeTimeout,

@@ -63,6 +63,7 @@ void ForestRebuild::DownloadSlot() {
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), GetAddresses(member_.placement().slots(slot_), ServiceKind::kShard),
       GetSlotCheckpointName(slot_), CheckpointHeader{Epoch(0), bounds_.truncated_version},
+      GetCheckpointMarginBytes(member_.options()),
       std::bind_front(CheckSlotBlock, slot_, member_.slot_count()),
       [this](const Result<CheckpointHeader>& header) {
         if (!header) return FinishRebuild(header.error());

@@ -101,6 +101,7 @@ void ForestReplica::HandleRecords(ReadResult& records) {
   const TimePoint start_time = member_.runtime().GetTime();
   for (const DeltaRecord& delta : records.deltas) ApplyDelta(delta);
   log_contact_time_ = member_.runtime().GetTime();
+  checkpointer_.RecordProgress();
   apply_duration_ += *log_contact_time_ - start_time;
   TrackLag(records.bounds.last_epoch);
 }

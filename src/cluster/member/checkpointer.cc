@@ -63,6 +63,23 @@ void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
   }
 }
 
+uint64_t GetCheckpointMarginBytes(const ClusterOptions& options) {
+  return options.log.min_free_disk_bytes / 2;
+}
+
+uint64_t ComputeCheckpointReserve(const ReplicaReports& replicas) {
+  uint64_t total_bytes = 0;
+  uint64_t max_bytes = 0;
+  uint64_t used_bytes = 0;
+  for (const wire::ReplicaReport& replica : replicas) {
+    total_bytes += replica.checkpoint_bytes();
+    max_bytes = std::max(max_bytes, replica.checkpoint_bytes());
+    used_bytes += replica.disk_bytes();
+  }
+  // A checkpoint is removed only when its successor is complete.
+  return std::max(total_bytes + max_bytes, used_bytes) - used_bytes;
+}
+
 std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind service) {
   std::vector<Address> addresses;
   for (const NodeId node : replicas.nodes()) addresses.push_back({node, service});
@@ -145,7 +162,8 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     if (slot) CheckSlotBlock(*slot, count, block);
   };
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds), check_block,
+      member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds),
+      GetCheckpointMarginBytes(member_.options()), check_block,
       [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (header) {
           LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
@@ -154,14 +172,16 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }
-        if (header.error().code == wire::DISK_FULL) {
-          member_.RecordStorageFailure(header.error().message);
-        }
+        if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
         callback(header.error());
       });
 }
 
-void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) { Claim(point.GetHeader()); }
+void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) {
+  failure_time_.reset();
+  stored_bytes_ = point.reader ? point.reader->file_bytes() : 0;
+  Claim(point.GetHeader());
+}
 
 void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
   LogWarning(member_.runtime(), "{} is unusable: {}", name_, cause);
@@ -185,7 +205,8 @@ bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
       slot_ ? estimated_bytes * member_.slot_count() / kAllSlotsBytesPerInterval
             : estimated_bytes / kForestBytesPerInterval,
       1, kMaxIntervalFactor);
-  return is_due_ || version >= claim_.version + interval_updates_ * factor ||
+  return is_due_ || member_.is_log_full() ||
+         version >= claim_.version + interval_updates_ * factor ||
          member_.runtime().GetTime() >=
              interval_start_time_ + interval_ * static_cast<int64_t>(factor);
 }
@@ -199,12 +220,12 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
                               const std::function<BlockWriter()>& take_snapshot) {
   Runtime& runtime = member_.runtime();
   const TimePoint now = runtime.GetTime();
+  estimated_bytes_ = estimated_bytes;
   if (is_writing_ || state == claim_ || now < retry_time_) return;
   if (!IsDue(state.version, estimated_bytes)) return;
 
-  // Filling the disk would stop a log replica that shares it.
   FileSystem& files = runtime.GetFileSystem();
-  const uint64_t required_bytes = estimated_bytes + member_.options().log.min_free_disk_bytes / 2;
+  const uint64_t required_bytes = estimated_bytes + GetCheckpointMarginBytes(member_.options());
   if (const uint64_t free_bytes = files.GetFreeBytes(); free_bytes < required_bytes) {
     return HandleWriteFailure(
         fmt::format("{} needs {} bytes, and {} are free", name_, required_bytes, free_bytes));
@@ -213,24 +234,39 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
   const std::optional<wire::History> history = member_.GetOwnHistory();
   if (!history) return;
   is_writing_ = true;
+  written_bytes_ = std::make_shared<std::atomic<uint64_t>>(0);
   RunDiskTask<CheckpointHeader>(
       runtime, wire::INTERNAL,
-      [&files, name = name_, state, history, write_blocks = take_snapshot()] {
-        WriteCheckpoint(files, name, state, write_blocks, *history);
+      [&files, name = name_, state, history, written_bytes = written_bytes_,
+       write_blocks = take_snapshot()] {
+        const auto write_counted_blocks = [&](const BlockSink& sink) {
+          write_blocks([&](std::string_view block) {
+            sink(block);
+            *written_bytes += block.size();
+          });
+        };
+        WriteCheckpoint(files, name, state, write_counted_blocks, *history);
         return state;
       },
       lifetime_.Guard([this](const Result<CheckpointHeader>& header) {
         is_writing_ = false;
         if (!header) return HandleWriteFailure(header.error().message);
         local_retry_time_.reset();
+        failure_time_.reset();
+        stored_bytes_ = *written_bytes_;
         Claim(*header);
         RestartInterval();
       }));
 }
 
+void Checkpointer::RecordFailure(std::string_view cause) {
+  member_.RecordStorageFailure(cause);
+  if (!failure_time_) failure_time_ = member_.runtime().GetTime();
+}
+
 // The next attempt writes a new file from memory, so it never relies on a failed sync.
 void Checkpointer::HandleWriteFailure(std::string_view cause) {
-  member_.RecordStorageFailure(cause);
+  RecordFailure(cause);
   retry_time_ = member_.runtime().GetTime() +
                 std::min<Duration>(5s, member_.options().replacement_timeout / 4);
 }
@@ -239,6 +275,10 @@ void Checkpointer::FillClaim(wire::ReplicaReport& report) const {
   report.set_slot(slot_.value_or(0));
   report.set_checkpoint_version(claim_.version.value);
   report.set_checkpoint_epoch(claim_.epoch.value);
+  report.set_checkpoint_bytes(std::max(estimated_bytes_, stored_bytes_));
+  report.set_disk_bytes(stored_bytes_ + (is_writing_ ? written_bytes_->load() : 0));
+  report.set_progress_count(progress_count_ + (download_ ? download_->written_chunk_count() : 0));
+  if (failure_time_) report.set_stall_ms((member_.runtime().GetTime() - *failure_time_) / 1ms + 1);
 }
 
 }  // namespace spantree

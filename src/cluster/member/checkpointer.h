@@ -2,6 +2,7 @@
 // and the claim that allows the log to be truncated.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <set>
 #include <string>
@@ -20,6 +21,11 @@ bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& chec
 // Blocking. Leaves damaged files to their replicas.
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
                              const std::set<std::string>& kept_names);
+
+// What checkpoints leave free. Filling the disk would stop a log replica that shares it.
+uint64_t GetCheckpointMarginBytes(const ClusterOptions& options);
+// The further disk space that `replicas` need to write their next checkpoints, one at a time.
+uint64_t ComputeCheckpointReserve(const ReplicaReports& replicas);
 
 std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind service);
 
@@ -54,6 +60,10 @@ class Checkpointer {
   // The next WriteIfDue writes a checkpoint, unless its state has one.
   void MakeDue() { is_due_ = true; }
 
+  // The replica has completed a step of loading or of following the log.
+  void RecordProgress() { ++progress_count_; }
+
+  // Also fills the progress and the disk space.
   void FillClaim(wire::ReplicaReport& report) const;
 
  private:
@@ -64,6 +74,7 @@ class Checkpointer {
   void RestartInterval();
   bool IsDue(Version version, uint64_t estimated_bytes) const;
   int64_t DrawPercent();
+  void RecordFailure(std::string_view cause);
   void HandleWriteFailure(std::string_view cause);
 
   Member& member_;
@@ -77,7 +88,12 @@ class Checkpointer {
   TimePoint retry_time_;
   bool is_writing_ = false;
   bool has_downloaded_ = false;
-  std::optional<TimePoint> local_retry_time_;  // Of a local file that was rejected.
+  std::optional<TimePoint> failure_time_;  // Of the first failure to store since the last success.
+  uint64_t progress_count_ = 0;            // Without the chunks of `download_`.
+  uint64_t estimated_bytes_ = 0;           // Of the next checkpoint.
+  uint64_t stored_bytes_ = 0;              // Of the claimed one.
+  std::shared_ptr<std::atomic<uint64_t>> written_bytes_;  // Of the last write.
+  std::optional<TimePoint> local_retry_time_;             // Of a local file that was rejected.
   std::unique_ptr<CheckpointDownload> download_;
   Lifetime lifetime_;
 };

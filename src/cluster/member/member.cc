@@ -146,15 +146,11 @@ void Member::PublishStatus(const wire::ServiceReport& report) {
   const bool is_serving =
       !lacks_replica && std::ranges::all_of(report.replicas(), &wire::ReplicaReport::is_serving);
   const char* state = !is_serving ? "recovering" : report.metrics().empty() ? "" : "serving";
-  context_.status.SetServiceStatus(self, state, report.metrics());
+  context_.status.SetServiceStatus(self, HasStalledReplica(report) ? "stalled" : state,
+                                   report.metrics());
 }
 
 void Member::FillResourceState(wire::ServiceReport& report) const {
-  // One failure is reported for less than the replacement timeout, so it replaces nothing.
-  report.set_has_storage_failure(
-      runtime().GetFileSystem().GetFreeBytes() < options().log.min_free_disk_bytes ||
-      (storage_failure_time_ &&
-       runtime().GetTime() - *storage_failure_time_ < options().replacement_timeout / 2));
   const MemoryReserve reserve = GetMemoryReserve();
   uint64_t max_bytes = options().max_memory_utilization * runtime().GetMemoryLimitBytes();
   max_bytes -= std::min(max_bytes, reserve.staged_bytes);
@@ -162,6 +158,30 @@ void Member::FillResourceState(wire::ServiceReport& report) const {
       runtime().MeasureRequiredMemory(reserve.peak_array_bytes, max_bytes);
   report.set_is_memory_full(required_bytes > max_bytes);
   report.set_free_memory_bytes(max_bytes - std::min(max_bytes, required_bytes));
+}
+
+void Member::FillStorageState(wire::ServiceReport& report) {
+  const TimePoint now = runtime().GetTime();
+  const Duration timeout = options().replacement_timeout;
+  FileSystem& files = runtime().GetFileSystem();
+  const DiskActivity disk = files.GetActivity();
+  if (!std::exchange(is_disk_stalled_, disk.IsStalled()) && is_disk_stalled_) {
+    LogWarning(runtime(), "a disk operation has not returned for {} s",
+               DiskActivity::kStallTimeout.count());
+  }
+  // One failure is reported for less than the replacement timeout, so it replaces nothing.
+  report.set_has_storage_failure(
+      is_disk_stalled_ || files.GetFreeBytes() < GetCheckpointMarginBytes(options()) ||
+      (storage_failure_time_ && now - *storage_failure_time_ < timeout / 2));
+
+  progress_monitor_.MarkStalledReplicas(*report.mutable_replicas(), disk);
+  for (const wire::ReplicaReport& replica : report.replicas()) {
+    if (GetStallDuration(replica) > timeout) stall_time_ = now;
+  }
+  // A replica that moved back at once would hold the log again before any truncation.
+  report.set_has_recent_stall(stall_time_ && now - *stall_time_ < timeout / 2);
+  context_.status.SetCheckpointReserve(runtime().GetAddress().service,
+                                       ComputeCheckpointReserve(report.replicas()));
 }
 
 void Member::SendReport() {
@@ -180,6 +200,7 @@ void Member::SendReport() {
   if (has_reported_) *report.mutable_last_reply() = last_reply_stamp_;
   if (runtime().GetAddress().service != ServiceKind::kGateway) FillResourceState(report);
   FillReport(report);
+  if (runtime().GetAddress().service != ServiceKind::kGateway) FillStorageState(report);
   if (!report.replicas().empty()) {
     AddResourceMetrics(*report.mutable_metrics(), runtime().GetResourceUsage());
     AddMetric(*report.mutable_metrics(), "has_storage_failure",
@@ -200,6 +221,9 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
   has_reported_ = true;
   const wire::ReportReply& reply = result->cluster().report_reply();
   last_reply_stamp_ = reply.stamp();
+  is_log_full_ = reply.is_log_full();
+  progress_monitor_.RecordReply(replicas, reply, runtime().GetTime(),
+                                runtime().GetFileSystem().GetActivity());
   serving_forests_.clear();
   for (const wire::ReportReply::Forest& forest : reply.serving_forests()) {
     serving_forests_[forest.node()] = forest.apply_duration();

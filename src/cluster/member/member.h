@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/member/fallback_cursor.h"
+#include "cluster/member/progress_monitor.h"
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/cluster_map.h"
 #include "io/checkpoint_transfer.h"
@@ -27,7 +28,6 @@ void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metric
 wire::Message MakeBootProbe();
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader);
 
-using ReplicaReports = google::protobuf::RepeatedPtrField<wire::ReplicaReport>;
 // `replicas` is in ascending order of slot. Returns null if it lacks `slot`.
 const wire::ReplicaReport* FindReplicaReport(const ReplicaReports& replicas, Slot slot);
 
@@ -57,6 +57,7 @@ class Member : public Service {
   std::optional<wire::History> GetOwnHistory() const;
 
   // As of the controller's last reply.
+  bool is_log_full() const { return is_log_full_; }
   bool IsForestServing(NodeId node) const;
   // The same, for CellRanking::GetApplyDuration.
   double GetApplyDuration(NodeId node) const;
@@ -85,6 +86,7 @@ class Member : public Service {
   void RefreshPlacement();
   void PublishStatus(const wire::ServiceReport& report);
   void FillResourceState(wire::ServiceReport& report) const;
+  void FillStorageState(wire::ServiceReport& report);
   void SendReport();
   void CompleteReport(const ReplicaReports& replicas, const Result<wire::Message>& result);
   // `replicas` are those of a report that the leader has answered.
@@ -103,9 +105,14 @@ class Member : public Service {
   Version truncated_version_;
   wire::ReportStamp last_reply_stamp_;
   bool has_reported_ = false;
+  bool is_log_full_ = false;
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
   std::optional<TimePoint> storage_failure_time_;
+  ProgressMonitor progress_monitor_;
+  // When a replica had last been stalled for the replacement timeout.
+  std::optional<TimePoint> stall_time_;
+  bool is_disk_stalled_ = false;
   std::optional<TimePoint> staging_request_time_;
 };
 

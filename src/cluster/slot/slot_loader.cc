@@ -138,6 +138,7 @@ wire::Message SlotLoader::MakeLabelRequest(Version version) const {
 
 void SlotLoader::ApplyBatch(const CellReply& labels, Version version, Step next) {
   const wire::LabelReply& reply = labels.message.cluster().label_reply();
+  checkpointer_.RecordProgress();
   label_source_ = labels.cell;
   cell_version_ = Version(reply.committed().version());
   // The slot's own cell may have less history than the source of the labels.

@@ -9,6 +9,18 @@ constexpr std::string_view kInitialWork = "it has not reported to the log leader
 
 }  // namespace
 
+void NodeStatusStore::SetCheckpointReserve(ServiceKind service, uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  checkpoint_reserves_[service] = byte_count;
+}
+
+uint64_t NodeStatusStore::GetCheckpointReserve() const {
+  const std::scoped_lock lock(mutex_);
+  uint64_t total_bytes = 0;
+  for (const auto& [service, byte_count] : checkpoint_reserves_) total_bytes += byte_count;
+  return total_bytes;
+}
+
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics) {
   std::map<std::string, uint64_t> values;
   for (const wire::Metric& metric : metrics) values[metric.name()] = metric.value();

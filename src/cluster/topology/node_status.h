@@ -41,11 +41,16 @@ class NodeStatusStore {
   void UpdateCatchUp(ServiceKind service, std::optional<std::string> remaining_work);
   std::optional<std::string> GetRemainingWork(ServiceKind service) const;
 
+  // The disk space that a forest or shard service needs for its next checkpoints.
+  void SetCheckpointReserve(ServiceKind service, uint64_t byte_count);
+  uint64_t GetCheckpointReserve() const;  // Of both services.
+
  private:
   mutable std::mutex mutex_;
   std::map<Address, std::pair<std::string, Metrics>> services_;
   LatencyHistogram<> epoch_lag_;
   std::map<ServiceKind, std::optional<std::string>> remaining_work_;
+  std::map<ServiceKind, uint64_t> checkpoint_reserves_;
 };
 
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics);

@@ -1,0 +1,25 @@
+# Telling a stalled replica from a slow one
+
+**Problem.** A replica that answers but achieves nothing must be replaced. But loading or writing a checkpoint of the full graph
+can take longer than the replacement timeout, and replacing a slow replica adds load to a cluster that is already short of it.
+
+| Option | Verdict |
+|---|---|
+| A deadline for a whole checkpoint or load | It depends on the graph and the disk. |
+| The controller fails the replica whose claim holds the log | The slowest replica always does, and the timer restarts with each leader. |
+| The distance to the log's end must shrink | Under overload that holds for no replica. |
+| The node times single disk calls and single steps | Chosen. Both have a bounded size. |
+
+**Design.** The node measures, so a change of the leader restarts nothing. A replica's `stall_ms` is the longest of:
+
+1. The age of its directory's oldest call in progress, from 3 s on (`DiskCallTimer`).
+2. The time since a checkpoint first failed to be stored, until one succeeds.
+3. The time with work but without a step, from 5 s on (`ProgressMonitor`). A step is an epoch, a batch of a load, a downloaded
+   chunk or, for a forest, a reply of the log. The time in which the disk was busy is subtracted, since a load can wait behind
+   another replica's checkpoint. Time without a leader or without a serving forest does not count.
+
+The controller replaces a stalled replica only if another of its set works; otherwise the cause is not that replica. Its node then
+gets no replica for half of the timeout, because a replica that moved back at once would hold the log before any truncation.
+
+**Not covered.** A replica that makes steps more slowly than updates arrive is never replaced. The recovery of a forest replica
+is judged only by its disk calls and by the timeouts of its downloads, since it computes for long without a measurable step.
