@@ -1,7 +1,7 @@
 # New input rules misread or refused other files
 
 **Found by** an independent tester of the fixes for [rows](bug-misread-rows.md) and [sites](bug-site-names-and-ids.md) (a model).
-All but the name `12,0` were regressions of those fixes.
+The name `12,0` and the last two rows are gaps in those fixes, and the others are regressions.
 
 | Input | Result | Cause | Fix |
 |---|---|---|---|
@@ -15,6 +15,9 @@ All but the name `12,0` were regressions of those fixes.
 | A column `unit_name` or `unit_id` | Refused | Taken for the cost's unit | A suffix counts only after a currency or the cost's title |
 | `#N/A` or `#12` in a leading extra column | Refused | Taken for a comment | A spreadsheet error is a value, and so is `#12` unless another value starts with a digit |
 | An empty `active` in a `reprice` | Refused | Taken for "no" | It is ignored |
+| `5 6 1 250` under `from to weight (km)` | The cost 1 | The space was detected as the delimiter | It is not detected if a title starts with a bracket |
+| `#53111,Bonn,2` among numeric sites; `--Trier,Bonn,2` | Stored as links | Taken for names | Sites follow the same rule for `#12`, and `--` needs no space |
+| Ditto marks in a sites file | Rows were hidden | The check was missing | It is added |
 
 A numeric name could be resolved by the column of the link's other site. That was rejected, because a graph may mix ids and names.
 

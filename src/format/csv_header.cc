@@ -203,7 +203,11 @@ bool IsSpaceDelimited(std::string_view text, const ColumnMatcher& matcher) try {
   CsvTokenizer other_tokenizer(text, kHeaderDelimiters[0]);
   if (!SearchHeader(other_tokenizer, matcher, kHeaderDelimiters).titles.empty()) return false;
   CsvTokenizer tokenizer(text, ' ');
-  const size_t title_count = SearchHeader(tokenizer, matcher, " ").titles.size();
+  const std::vector<std::string> titles = SearchHeader(tokenizer, matcher, " ").titles;
+  const size_t title_count = titles.size();
+  // In "weight (km)", the space is part of a title, so it may be part of a cost too.
+  const auto is_unit = [](std::string_view title) { return title.find_first_of("([") == 0; };
+  if (std::ranges::any_of(titles, is_unit)) return false;
   while (title_count > 0 && tokenizer.ReadRecord()) {
     // One more field may be a row name, for which a later check names the remedy.
     if (!IsHorizontalRule(tokenizer.fields())) return tokenizer.fields().size() - title_count <= 1;
@@ -295,7 +299,7 @@ std::string NormalizeTitle(std::string_view title) {
 bool IsBlank(CsvRecord record) { return std::ranges::all_of(record, &std::string_view::empty); }
 
 size_t MeasureCommentMarker(std::string_view text) {
-  if (text.starts_with("-- ")) return 2;
+  if (text.starts_with("--") && text.find_first_not_of('-') == 2) return 2;
   if (text.starts_with('/') && !text.starts_with("//")) return 0;
   return std::min(text.find_first_not_of("#%/"), text.size());
 }
@@ -460,7 +464,7 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const {
 }
 
 // In a record with a real multiline field, at most one line looks like a row.
-void CsvHeader::CheckQuotesHideNoRow(const CsvTokenizer& tokenizer) const {
+void CsvHeader::CheckQuotesHideNoRow(const CsvTokenizer& tokenizer, std::string_view remedy) const {
   if (!tokenizer.has_multiline_record()) return;
   std::string text(tokenizer.record_text());
   std::ranges::replace(text, '"', '\'');
@@ -471,9 +475,8 @@ void CsvHeader::CheckQuotesHideNoRow(const CsvTokenizer& tokenizer) const {
     if (!HasRowValues(lines.fields()) || ++row_count < 2) continue;
     throw InputError(fmt::format(
         "a quoted field continues on line {}, which looks like a row; if the quotes are literal, "
-        "as ditto marks are, remove or escape them; if that line belongs to the field, pass "
-        "--ignore-extra-columns (HTTP: ignore_extra_columns=true)",
-        tokenizer.line_number() + lines.line_number() - 1));
+        "as ditto marks are, remove or escape them; if that line belongs to the field, {}",
+        tokenizer.line_number() + lines.line_number() - 1, remedy));
   }
 }
 

@@ -33,7 +33,7 @@ char ParseDelimiter(std::string_view text);
 // or invisible characters.
 std::string NormalizeTitle(std::string_view title);
 bool IsBlank(CsvRecord record);
-// Returns the length of the #, %, // or "-- " with which `text` starts, or 0.
+// Returns the length of the #, %, // or -- with which `text` starts, or 0.
 size_t MeasureCommentMarker(std::string_view text);
 
 // A field is an index into `fields`. Every failure is an InputError.
@@ -68,8 +68,8 @@ class CsvHeader {
   // The last record is the first row. R writes a name before each row, and no title for it.
   void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const;
   // Two literal quotes, such as ditto marks, make the rows between them one field of the last
-  // record.
-  void CheckQuotesHideNoRow(const CsvTokenizer& tokenizer) const;
+  // record. `remedy` is for a field that really has such lines.
+  void CheckQuotesHideNoRow(const CsvTokenizer& tokenizer, std::string_view remedy) const;
   // Returns `message`, followed by the column of the field whose name it starts with.
   std::string AppendColumn(std::string_view message) const;
 

@@ -11,6 +11,9 @@ namespace spantree {
 namespace {
 
 constexpr size_t kMinPlainRowBytes = 8;
+constexpr std::string_view kExtraColumnsRemedy =
+    "pass --ignore-extra-columns (HTTP: ignore_extra_columns=true)";
+constexpr std::string_view kLiteralNamesRemedy = "pass --literal-names (HTTP: literal_names=true)";
 
 // Indexed by UpdateField.
 constexpr auto kUpdateFields =
@@ -259,7 +262,7 @@ Update CsvReader::ParseRow() {
   header_.CheckFieldCount(tokenizer_, /*allows_fewer=*/is_delete);
   CheckCostIsNotSplit(header_, tokenizer_.fields());
   if (row_count_ == 1) header_.CheckRowsHaveNoNames(tokenizer_);
-  if (extra_columns_) header_.CheckQuotesHideNoRow(tokenizer_);
+  if (extra_columns_) header_.CheckQuotesHideNoRow(tokenizer_, kExtraColumnsRemedy);
   if (extra_columns_ && !is_delete) extra_columns_->CheckRow(tokenizer_.fields(), update);
   if (!HasField(kLinkIdField)) {
     update.link.id = *options_.first_link_id + (row_count_ - 1);
@@ -271,40 +274,36 @@ Update CsvReader::ParseRow() {
 }
 
 // A line that is commented out is still a valid row if its first column holds any text. A marker
-// can also be part of a value: of the name "#12", of "#N/A", or of every value of an extra column.
-// There, "#12" is suspect only beside a value that starts with a digit.
+// can also be part of a value: of "#N/A", of every value of an extra column, or of "#12" unless
+// another value starts with a digit.
 void CsvReader::CheckRowIsNoComment() {
   const std::string_view value = tokenizer_.fields()[0];
-  const size_t marker_length = MeasureCommentMarker(value);
-  const bool is_marked = marker_length > 0 && !tokenizer_.IsQuoted(0);
-  const std::string_view suffix = value.substr(marker_length);
-  const auto reject_line = [](uint64_t line_number, std::string_view option) {
-    throw InputError(
-        fmt::format("line {} seems to be commented out; remove it, or if the marker is part of its "
-                    "first value, quote that value{}",
-                    line_number, option));
-  };
-  if (!header_.IsFieldColumn(0)) {
-    if (!extra_columns_ || value.empty()) return;
-    constexpr std::string_view kOption =
-        " or pass --ignore-extra-columns (HTTP: ignore_extra_columns=true)";
-    if (is_marked && (suffix.empty() || suffix[0] == ' ')) reject_line(line_number_, kOption);
-    if (marker_length == 0) {
-      marked_texts_.has_unmarked_value = true;
-      marked_numbers_.has_unmarked_value |= IsDecimalDigit(value[0]);
-    } else if (is_marked && !IsSpreadsheetError(value)) {
-      (IsDecimalDigit(suffix[0]) ? marked_numbers_ : marked_texts_).line_number = line_number_;
-    }
-    for (const auto& [line_number, has_unmarked_value] : {marked_texts_, marked_numbers_}) {
-      if (line_number > 0 && has_unmarked_value) reject_line(line_number, kOption);
-    }
-  } else if (is_marked && !suffix.empty() && !IsDecimalDigit(suffix[0]) &&
-             !IsMissingValueMarker(value) && options_.site_names != nullptr &&
-             (header_.GetColumnIndex(kSiteAField) == 0 ||
-              header_.GetColumnIndex(kSiteBField) == 0) &&
-             !options_.site_names->AcceptsSuspectName(value)) {
-    reject_line(line_number_, " or pass --literal-names (HTTP: literal_names=true)");
+  const bool is_site =
+      header_.GetColumnIndex(kSiteAField) == 0 || header_.GetColumnIndex(kSiteBField) == 0;
+  const bool is_checked =
+      is_site ? options_.site_names != nullptr : extra_columns_ && !header_.IsFieldColumn(0);
+  if (!is_checked || value.empty()) return;
+  const std::string_view suffix = value.substr(MeasureCommentMarker(value));
+  const bool is_number = !suffix.empty() && IsDecimalDigit(suffix[0]);
+  uint64_t line_number = 0;
+  if (suffix.size() == value.size()) {
+    marked_texts_.has_unmarked_value = true;
+    marked_numbers_.has_unmarked_value |= is_number;
+  } else if (!tokenizer_.IsQuoted(0) &&
+             !(is_site
+                   ? IsMissingValueMarker(value) || options_.site_names->AcceptsSuspectName(value)
+                   : IsSpreadsheetError(value))) {
+    (is_number ? marked_numbers_ : marked_texts_).line_number = line_number_;
+    if (!is_number && (is_site || suffix.empty() || suffix[0] == ' ')) line_number = line_number_;
   }
+  for (const MarkedValues& values : {marked_texts_, marked_numbers_}) {
+    if (line_number == 0 && values.has_unmarked_value) line_number = values.line_number;
+  }
+  if (line_number == 0) return;
+  throw InputError(
+      fmt::format("line {} seems to be commented out; remove it, or if the marker is part of its "
+                  "first value, quote that value or {}",
+                  line_number, is_site ? kLiteralNamesRemedy : kExtraColumnsRemedy));
 }
 
 // Without a cost or an id, the header of a concatenated file is a valid row, whatever its spelling.

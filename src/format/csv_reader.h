@@ -71,7 +71,7 @@ class CsvReader {
   uint64_t consumed_bytes() const { return tokenizer_.consumed_bytes(); }
 
  private:
-  // For a first column that holds no field: the last line whose value starts with a comment marker,
+  // For the first column: the last line whose value starts with a comment marker,
   // and whether a comparable value has none.
   struct MarkedValues {
     uint64_t line_number = 0;

@@ -53,6 +53,7 @@ GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, const std::string& colum
     try {
       header.CheckFieldCount(tokenizer, /*allows_fewer=*/false);
       if (sites_.empty()) header.CheckRowsHaveNoNames(tokenizer);
+      header.CheckQuotesHideNoRow(tokenizer, "remove the line break");
       AddSite(header, tokenizer);
     } catch (const InputError& error) {
       throw InputError(

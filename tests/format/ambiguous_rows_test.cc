@@ -127,7 +127,7 @@ TEST(AmbiguousRowsTest, TitleWithASymbolDisplacesNoOtherColumn) {
 }
 
 TEST(AmbiguousRowsTest, RefusesARowThatIsCommentedOut) {
-  for (const std::string marker : {"# ", "#", "% ", "//", "-- "}) {
+  for (const std::string marker : {"# ", "#", "% ", "//", "-- ", "--"}) {
     const std::string text = "from,to,cost\nAue,Hof,5\n" + marker + "Hof,Ulm,9\n";
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 3 seems to be commented out")) << marker;
     EXPECT_THAT(ConvertCsv(text, {}, SiteNameCollector(/*has_literal_names=*/true)),
@@ -138,6 +138,9 @@ TEST(AmbiguousRowsTest, RefusesARowThatIsCommentedOut) {
   }
   EXPECT_EQ(ConvertCsv("from,to,cost\n#12,#Hof,5\n\"# A\",B,1\n"), "1,#12,#Hof,5\n2,# A,B,1\n");
   EXPECT_EQ(ConvertCsv("color,from,to,cost\n#f00,5,6,1\n,6,7,1\n"), "1,5,6,1\n2,6,7,1\n");
+  EXPECT_THAT(ConvertCsv("from,to,cost\nAue,Hof,1\n#53111,Hof,2\n10115,Hof,3\n"),
+              IsErrorWith("line 3 seems to be commented out"));
+  EXPECT_EQ(ConvertCsv("from,to,cost\nAue,Hof,1\n#12,Hof,2\n"), "1,Aue,Hof,1\n2,#12,Hof,2\n");
   const std::string table = "region,from,to,cost\nWest,5,6,1\n";
   for (const char* row : {"#N/A,6,7,1\n", "#REF!,6,7,1\n", "#12,6,7,1\n"})
     EXPECT_EQ(ConvertCsv(table + row), "1,5,6,1\n2,6,7,1\n") << row;
@@ -178,6 +181,7 @@ TEST(AmbiguousRowsTest, ReadsConcatenatedAndSpaceDelimitedFiles) {
     EXPECT_EQ(ConvertCsv(text), "1,5,6,1.5\n2,6,7,3\n") << text;
   }
   EXPECT_THAT(ConvertCsv("# Links from A to B\n5 6 1\n"), IsErrorWith("--no-header"));
+  EXPECT_THAT(ConvertCsv("from to weight (km)\n5 6 1 250\n"), IsErrorWith("expected a header"));
 }
 
 TEST(AmbiguousRowsTest, ReportsThatAnIdDependsOnTheDecimalSeparator) {

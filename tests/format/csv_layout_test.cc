@@ -45,11 +45,15 @@ TEST(CsvLayoutTest, ReadsColumnsByIndexWithoutAHeader) {
 }
 
 TEST(CsvLayoutTest, ReadsOtherDelimitersOnRequest) {
-  for (const auto& [name, text] : {std::pair("~", "from~to~cost\n5~6~1.5\n6~7~3\n"),
-                                   {":", "from:to:cost\n5:6:1.5\n6:7:3\n"}}) {
+  for (const auto& [name, text] :
+       {std::pair("space", "# from to cost (note)\n5 6 1.5 a\n6  7 3 b\n"),
+        {"~", "from~to~cost\n5~6~1.5\n6~7~3\n"},
+        {":", "from:to:cost\n5:6:1.5\n6:7:3\n"}}) {
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("--delimiter"));
     EXPECT_EQ(ConvertCsv(text, {.layout = {.delimiter = ParseDelimiter(name)}}), kExpectedRows);
   }
+  EXPECT_EQ(ConvertCsv("# from to cost\n5 6 1.5\n6  7 3\n", {.layout = {.delimiter = ' '}}),
+            kExpectedRows);
   for (const char* text : {"", "\"", ".", "7", ";;"})
     EXPECT_THROW(ParseDelimiter(text), InputError);
 }

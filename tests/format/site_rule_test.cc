@@ -196,6 +196,10 @@ TEST(SiteRuleTest, SitesFileTakesANumericNameForAnIdOnlyOnRequest) {
   }
 }
 
+TEST(SiteRuleTest, SitesFileRefusesQuotesThatHideARow) {
+  EXPECT_THAT(LocateSite("1|\"|6|50\n2|\"|7|51\n", SiteId(1)), HasSubstr("ditto marks"));
+}
+
 TEST(SiteRuleTest, SitesFileRefusesASiteThatTwoColumnsClaim) {
   for (const char* rows : {"1|Aachen|6|50\n3|1|13|52\n", "3|1|13|52\n1|Aachen|6|50\n"}) {
     EXPECT_THAT(LocateSite(rows, SiteId(1)), HasSubstr("--columns name="));

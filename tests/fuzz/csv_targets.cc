@@ -131,11 +131,15 @@ bool CheckSitesCsv(std::string_view input) {
   auto writer = TryParse<InputError>([&] { return GeoJsonWriter(stream, ""); });
   if (!writer) return false;
   std::string feature;
-  const auto has_geometry = TryParse<InputError>([&] {
-    return writer->AppendFeatures(std::array{MakeLink(1, 1, 2, "1")}, {}, feature).empty();
-  });
-  if (!has_geometry) return false;
-  FUZZ_EXPECT(boost::json::parse(feature).at("geometry").is_object() == *has_geometry);
+  bool has_geometry = false;
+  try {
+    has_geometry = writer->AppendFeatures(std::array{MakeLink(1, 1, 2, "1")}, {}, feature).empty();
+  } catch (const InputError& error) {
+    // Only a site in the name column can be ambiguous.
+    FUZZ_EXPECT(std::string_view(error.what()).find(" as the name on line ") != input.npos);
+    return false;
+  }
+  FUZZ_EXPECT(boost::json::parse(feature).at("geometry").is_object() == has_geometry);
   return true;
 }
 

@@ -17,6 +17,13 @@ CASES = [
         "header=false&columns=link_id=1,site_a=2,site_b=3,cost=4",
         "2",
     ),
+    (
+        "id from to cost (note)\n1 5 6 10 x\n",
+        "--delimiter",
+        ["--delimiter=space"],
+        "delimiter=space",
+        "10",
+    ),
     ("id:from:to:cost\n1:5:6:3\n", "--delimiter", ["--delimiter=:"], "delimiter=:", "3"),
     ("id,from,to\n1,5,6\n", "--cost", ["--cost=4"], "cost=4", "4"),
     (
