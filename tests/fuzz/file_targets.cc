@@ -149,7 +149,9 @@ bool CheckBackupUpdates(std::string_view input) {
     BackupReader reader(GetBackupDirectory());
     return reader.ReadUpdates(reader.update_count());
   });
-  FUZZ_EXPECT(!updates || EncodeUpdates(*updates) == input);
+  // No update is as short as the block that marks skipped versions.
+  const std::string_view expected = input.size() == kBackupGapBlockBytes ? "" : input;
+  FUZZ_EXPECT(!updates || EncodeUpdates(*updates) == expected);
   return updates.has_value();
 }
 
