@@ -13,7 +13,9 @@ this start and the restart of a cluster that never grew have the same file conte
 inode number, which no copying program can set. If they differ at start, the directory is a *restored copy* until a leader has answered the node:
 
 - Its vote is not intact, like that of an emptied disk. Its log still takes part in the comparison of logs.
-- It is not confirmed in the census. If any answer is from a copy, half of the nodes must be confirmed, even when all have answered.
+- It is not confirmed in the census. If more answers are from copies than the fault model allows, half of the nodes must be confirmed,
+  even when all have answered. At first one copy sufficed for that; the simulator then found an outage within the model, one copy and two
+  empty disks of five, that needed an operator.
 - It stores no map, and marks `gateway/history`, so a restart changes nothing.
 
 One copy among three voters therefore recovers without an operator. If the copies are current, as after a move to new disks,

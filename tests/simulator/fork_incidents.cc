@@ -32,6 +32,7 @@ void OldDiskSimulation::RunFork() {
   BeginIncident("fork");
   IsolateUncheckedNodes(old_nodes);
   workload_.Start();
+  CheckFileCopiesWait(old_nodes);
   for (const NodeId node : old_nodes) ReplaceDisk(node, copies_.front().disks.at(node));
   world_.RunFor(world_.network().options().max_delay + 10ms);
   StartInRandomOrder(old_nodes);
@@ -62,6 +63,22 @@ void OldDiskSimulation::RunFork() {
     StartInRandomOrder({node});
   }
   cluster_.SetUncheckedNodes({});
+}
+
+// Only images can start a second history. Copies of their files cannot, even beside emptied nodes.
+void OldDiskSimulation::CheckFileCopiesWait(const NodeSet& nodes) {
+  const NodeSet emptied_nodes = DrawSubset(nodes, 0.2);
+  for (const NodeId node : nodes) {
+    ReplaceDisk(node, emptied_nodes.contains(node) ? DiskImage() : copies_.front().disks.at(node),
+                RestoreMode::kFileCopy);
+  }
+  world_.RunFor(world_.network().options().max_delay + 10ms);
+  StartInRandomOrder(nodes);
+  world_.RunFor(5000ms);
+  for (const NodeId node : nodes) {
+    const Result<VersionRange> write = WriteUnchecked(node);
+    SPANTREE_CHECK(!write, "node={} acknowledges a write from a copied directory", node);
+  }
 }
 
 // The remedy if the other history has no log left.

@@ -169,10 +169,10 @@ void OldDiskSimulation::StopNodes(const NodeSet& nodes) {
   for (const NodeId node : nodes) cluster_.GetMachine(node).CutPower();
 }
 
-void OldDiskSimulation::ReplaceDisk(NodeId node, const DiskImage& image) {
+void OldDiskSimulation::ReplaceDisk(NodeId node, const DiskImage& image, RestoreMode mode) {
   cluster_.Trace("node {} gets an {} disk", node, image.empty() ? "empty" : "earlier");
   cluster_.GetMachine(node).CutPower();
-  cluster_.GetMachine(node).disk().Restore(image);
+  cluster_.GetMachine(node).disk().Restore(image, mode);
 }
 
 void OldDiskSimulation::StartInRandomOrder(NodeSet nodes) {

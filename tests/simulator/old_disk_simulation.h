@@ -44,7 +44,8 @@ class OldDiskSimulation {
   // Returns running nodes that together hold every slot, if possible without `avoided_nodes`.
   NodeSet DrawSlotHolders(const NodeSet& avoided_nodes = {});
   void StopNodes(const NodeSet& nodes);
-  void ReplaceDisk(NodeId node, const DiskImage& image);
+  void ReplaceDisk(NodeId node, const DiskImage& image,
+                   RestoreMode mode = RestoreMode::kBlockImage);
   void StartInRandomOrder(NodeSet nodes);
 
   // outage_incident.cc
@@ -57,6 +58,7 @@ class OldDiskSimulation {
 
   // fork_incidents.cc
   void RunFork();
+  void CheckFileCopiesWait(const NodeSet& nodes);
   void ForceSupersededHistory(const NodeSet& nodes);
   void RunForcedRecovery();
   void ForceAgainstLaterList(const NodeSet& former_nodes);

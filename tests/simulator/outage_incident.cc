@@ -42,10 +42,17 @@ void OldDiskSimulation::RunOutage() {
   NodeSet stopped_nodes = DrawSubset(informed_nodes, random_.DrawElement({0.0, 0.5, 1.0, 1.0}));
   if (!is_within_model) stopped_nodes.erase(informed_node);
   StopNodes(stopped_nodes);
+  // Without a member change the model allows any number of old disks, but the census cannot know
+  // that, and waits if most nodes run from copied files.
+  const auto old_disk_count =
+      std::ranges::count_if(replacements, [](const auto& each) { return !each.second.empty(); });
+  const bool allows_file_copies = !is_within_model || old_disk_count == 1;
   DiskImages current_disks;
   for (const auto& [node, image] : replacements) {
     current_disks[node] = cluster_.GetMachine(node).disk().TakeSnapshot();
-    ReplaceDisk(node, image);
+    ReplaceDisk(node, image,
+                random_.DrawBool() && allows_file_copies ? RestoreMode::kFileCopy
+                                                         : RestoreMode::kBlockImage);
   }
 
   workload_.Start();

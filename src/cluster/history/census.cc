@@ -10,12 +10,13 @@ namespace {
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxDescribedNodeCount = 16;
 
+size_t GetMaxOldDiskCount(size_t voter_count) { return std::max<size_t>(1, (voter_count - 1) / 2); }
+
 }  // namespace
 
 size_t GetCensusQuorum(size_t node_count, size_t voter_count) {
   const size_t max_uninformed_count = (node_count - 1) / 2;
-  const size_t max_old_disk_count = std::max<size_t>(1, (voter_count - 1) / 2);
-  return max_uninformed_count + max_old_disk_count + 1;
+  return max_uninformed_count + GetMaxOldDiskCount(voter_count) + 1;
 }
 
 std::optional<std::string> Census::FindObstacle(const RecoveryAttempt& attempt) {
@@ -82,9 +83,11 @@ std::optional<std::string> Census::FindMissingNodes(const wire::Placement& place
     }
   }
   // The other nodes could then be a majority that has stored a later member list.
-  if (silent_nodes.empty() && !restored_copies.empty() && 2 * confirmed_count < node_count) {
+  if (silent_nodes.empty() &&
+      restored_copies.size() > GetMaxOldDiskCount(placement.log_members().voters_size()) &&
+      2 * confirmed_count < node_count) {
     return fmt::format(
-        "most nodes have an empty or copied data directory, and the one of {} is a copy: {}",
+        "most nodes have an empty or copied data directory, and that of each of {} is a copy: {}",
         DescribeNodes(restored_copies), kRestoredCopyRemedy);
   }
   if (silent_nodes.empty()) return std::nullopt;
