@@ -11,6 +11,9 @@ timeouts, so each second another cell sent another copy, and each arrived too la
 reloads. The tester suggested a reload in both cases, which would discard a store that is nearly current. The limit counts the node's share of the
 updates, so a large cluster, whose replies are small, behaves as before. The two scripts caught up in 2.6 s, and in 7.0 s with 80 MB.
 
+The first version had no lower limit. With `max_epoch_updates=1`, simulator seed 5057 then sent replicas to the log for a lag of three updates, again
+and again, and never became healthy. The limit is now at least 2,000 updates.
+
 A reply can still have about 16 MB, so a link that cannot carry that in a few seconds remains too slow for a shard node.
 
 **Test.** `LaggingShardTest` in `tests/simulator/slot_load_test.cc`. **Cost.** One field in the peer protocol.

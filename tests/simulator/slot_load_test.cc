@@ -122,5 +122,21 @@ TEST(LaggingShardTest, CatchesUpInBoundedMessagesWithoutAReload) {
   scenario.CheckAllLinks();
 }
 
+TEST(LaggingShardTest, ShortLagNeedsOneReplyHoweverSmallTheEpochs) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, kSlotCount));
+  config.options.max_epoch_updates = 1;
+  Scenario scenario(config);
+  scenario.GetMachine(kLoadingNode).Pause();
+  scenario.CommitRandomRequests(5);
+  size_t label_request_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (envelope.message.cluster().has_label_request()) ++label_request_count;
+    return Verdict::kDeliver;
+  });
+  scenario.GetMachine(kLoadingNode).Resume();
+  scenario.WaitUntilTruncated(scenario.client().floor());
+  EXPECT_EQ(label_request_count, 0);
+}
+
 }  // namespace
 }  // namespace spantree::sim

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxPartitionCount = 3;
 // The slower replicas of a slot are normally this far behind.
 constexpr uint64_t kNormalEpochLag = 2;
+// A reply with this many updates is small, even if max_epoch_updates is smaller.
+constexpr uint64_t kMinUpdateLimit = 2000;
 
 }  // namespace
 
@@ -31,7 +33,7 @@ bool ShardFeed::ExceedsUpdateLimit(const wire::WorkRequest& request) const {
     }
   }
   // The hash gives each slot an equal share of the updates.
-  return lag_sum / slot_count_ > kNormalEpochLag * max_epoch_updates_;
+  return lag_sum / slot_count_ > std::max(kNormalEpochLag * max_epoch_updates_, kMinUpdateLimit);
 }
 
 bool ShardFeed::NeedsSearch(const wire::WorkRequest& request, const Attempt* attempt) const {
