@@ -1,5 +1,7 @@
 // Two histories grow on the sides of a partition, which no protocol can prevent, and then meet. The
 // model follows the one that must prevail.
+#include "log/segment_format.h"
+#include "log/segment_replay.h"
 #include "simulator/old_disk_simulation.h"
 
 namespace spantree::sim {
@@ -10,6 +12,24 @@ using Request = wire::AdminRequest;
 
 // From the end of a partition until every node has stored the other side's evidence.
 constexpr Duration kMaxDetectionDelay = 3000ms;
+
+uint64_t ReadWitnessedMembersRevision(Disk& disk) {
+  Membership membership = ReadMembership(*disk.OpenDirectory(ServiceKind::kGateway)).value();
+  for (const ServiceKind kind :
+       {ServiceKind::kGateway, ServiceKind::kForest, ServiceKind::kShard}) {
+    MergeStoredHistories(*disk.OpenDirectory(kind), membership);
+  }
+  return membership.history.members_revision();
+}
+
+// The list may be uncommitted.
+uint64_t ReadLoggedMembersRevision(Disk& disk) {
+  StoredLog stored =
+      ReplayLog(*disk.OpenDirectory(ServiceKind::kLog), kSnapshotFileName, /*owner=*/std::nullopt)
+          .log;
+  const RaftLog log(std::move(stored.snapshot), std::move(stored.entries));
+  return log.GetMembers(log.GetLastIndex()).revision();
+}
 
 }  // namespace
 
@@ -134,17 +154,17 @@ void OldDiskSimulation::RunForcedRecovery() {
   world_.RunFor(random_.DrawDuration({}, 6000ms));
   NodeSet former_nodes = absent_nodes;
   former_nodes.insert(stopped_nodes.begin(), stopped_nodes.end());
-  const auto has_later_list = [&](NodeId node) {
+  world_.RunFor(700ms);
+  uint64_t witnessed_revision = 0;
+  uint64_t logged_revision = 0;
+  for (const NodeId node : former_nodes) {
     Disk disk(/*seed=*/0);
     disk.Restore(cluster_.GetMachine(node).disk().TakeSnapshot());
-    const auto directory = disk.OpenDirectory(ServiceKind::kGateway);
-    Membership membership = ReadMembership(*directory).value();
-    MergeStoredHistories(*directory, membership);
-    return membership.history.members_revision() > members_revision;
-  };
-  world_.RunFor(700ms);
-  if (std::ranges::any_of(former_nodes, has_later_list)) {
-    ForceAgainstLaterList(former_nodes);
+    witnessed_revision = std::max(witnessed_revision, ReadWitnessedMembersRevision(disk));
+    logged_revision = std::max(logged_revision, ReadLoggedMembersRevision(disk));
+  }
+  if (std::max(witnessed_revision, logged_revision) > members_revision) {
+    ForceAgainstLaterList(former_nodes, witnessed_revision > members_revision);
     absent_nodes = former_nodes;
   }
   bed_.client().HealNetwork();
@@ -160,7 +180,7 @@ void OldDiskSimulation::RunForcedRecovery() {
 
 // The `former_nodes` have changed the log members since the forcing node last heard of them, so
 // their log may be running. Their history stops the forced one, until that is forced again.
-void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes) {
+void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes, bool is_list_witnessed) {
   BeginIncident("forced_recovery.later_list");
   NodeSet forced_voters = GetVoters();
   const NodeSet running_nodes = GetRunningNodes();
@@ -178,6 +198,7 @@ void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes) {
   }
   StartInRandomOrder(former_nodes);
   world_.RunFor(3 * kMaxDetectionDelay);
+  if (!is_list_witnessed && bed_.Export(forcing_node)) return;
   CheckRefusalAsSuperseded(forcing_node);
 
   StopNodes({forcing_node});

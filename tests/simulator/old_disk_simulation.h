@@ -61,7 +61,7 @@ class OldDiskSimulation {
   void CheckFileCopiesWait(const NodeSet& nodes);
   void ForceSupersededHistory(const NodeSet& nodes);
   void RunForcedRecovery();
-  void ForceAgainstLaterList(const NodeSet& former_nodes);
+  void ForceAgainstLaterList(const NodeSet& former_nodes, bool is_list_witnessed);
   void IsolateUncheckedNodes(const NodeSet& nodes);
   // These bypass the model.
   Result<VersionRange> WriteUnchecked(NodeId node);
