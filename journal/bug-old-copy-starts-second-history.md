@@ -36,6 +36,10 @@ tell them apart, since a cluster may be stopped for any time. So a program that 
 also start that image. Only giving up the unattended restart would close this. The same holds for copies of directories that an
 earlier release wrote, which record no identity. The second history still ends at its first contact with the real one.
 
+**Found in the fix** by an independent tester of the log (a model): the blocked outage above, and a second move that ignored the flag,
+because the copied `log/term` records its use. The error and the procedure now name the start without it. Rearming it for a copy would
+let a forgotten flag force a recovery after a rollback.
+
 **Tests.** `RestoredCopyTest` in the simulator, `test_restored_copies.py`, and `test_copy_of_a_local_cluster_reopens`.
 
 **Cost.** A cluster whose log is mostly on copied directories needs one `--force-log-recovery`: every moved one-node cluster, for

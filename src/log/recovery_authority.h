@@ -18,7 +18,8 @@ inline constexpr std::string_view kLostEntriesRemedy =
 inline constexpr std::string_view kRestoredCopyRemedy =
     "a copy may be older than the cluster, so reconnect the other nodes, or start the original "
     "directories. If the copies are current, as after a move to another disk, start one log member "
-    "once with --force-log-recovery";
+    "once with --force-log-recovery. If its previous start had that flag too, first start it "
+    "without";
 
 // A recovery election for which all voters have granted their pre-vote.
 struct RecoveryAttempt {

@@ -8,11 +8,11 @@ from cluster_processes import Cluster, copy_as_disk_image
 from fault_cluster import make_put, wait_for_result
 
 
-def wait_until_copy_is_refused(cluster, node):
+def wait_until_copy_is_refused(cluster, node, text="is a copy"):
     def is_refused():
         status, body = cluster.send_request(node, "/v1/tree")
         assert status != 200
-        return status == 503 and "is a copy" in body["error"]["message"]
+        return status == 503 and text in body["error"]["message"]
 
     wait_for_result(is_refused, f"node {node} reports its copied directory")
     assert cluster.send_updates(node, make_put(100, 100, 101, 1))[0] == 503
@@ -56,6 +56,27 @@ def test_moved_one_node_cluster_needs_one_forced_recovery(make_cluster):
     cluster.kill_nodes([0])
     cluster.start_nodes([0])
     assert cluster.fetch_json(0)["link_count"] == 2
+
+
+def test_second_move_names_the_start_that_rearms_the_flag(make_cluster):
+    cluster = make_cluster(1)
+    cluster.start_and_wait([0])
+    cluster.put_link(0, 1)
+    cluster.replace_disk(0, cluster.copy_disk(0, "first"))
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    wait_for_result(lambda: cluster.are_nodes_ready([0]), "the first move is complete")
+
+    cluster.replace_disk(0, cluster.copy_disk(0, "second"))
+    term_file = cluster.get_data_directory(0) / "log/term"
+    used_flag_bytes = term_file.read_bytes()
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    wait_until_copy_is_refused(cluster, 0, "first start it without")
+    cluster.kill_nodes([0])
+    cluster.start_nodes([0])
+    wait_for_result(lambda: term_file.read_bytes() != used_flag_bytes, "the flag is rearmed")
+    cluster.kill_nodes([0])
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    assert cluster.fetch_json(0)["link_count"] == 1
 
 
 def test_copy_of_a_local_cluster_reopens(tmp_path):
