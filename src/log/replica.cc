@@ -182,7 +182,8 @@ void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
 
 void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (!replay_filter_.Admit(proposal.client_id(), proposal.send_number())) return;
-  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership()) {
+  const bool is_accepted = !raft_.IsTransferringLeadership() || (proposal.has_delta() && raft_.IsTransferAwaitingEpoch());
+  if (sequencer_ && proposal.term() == raft_.term() && is_accepted) {
     sequencer_->HandleProposal(caller, std::move(proposal));
     ScheduleFlush();
     return;
@@ -269,6 +270,7 @@ void Replica::ScheduleFlush() {
 
 void Replica::Flush() {
   if (!CheckHistory()) return;
+  raft_.SetHasPendingWrites(sequencer_ && sequencer_->HasPendingWrites());
   RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
   if (output.next_round_time) ScheduleRound(*output.next_round_time);
   for (RaftOutput::Message& message : output.messages) {

@@ -21,6 +21,7 @@ class ReplyQueue {
       : rpc_(rpc), raft_(raft), options_(options), inherited_version_(inherited_version) {}
 
   bool IsFull() const;
+  bool HasPendingWrites() const { return !writes_.empty(); }
   // Sends `reply` once the last entry of the log is committed. It must be small, since only the
   // number of these is limited, and a full disk delays the commit without a bound.
   void ReplyAfterCommit(const Caller& caller, wire::Message reply);

@@ -22,6 +22,8 @@ class Sequencer {
             const std::optional<Error>& put_refusal);
 
   Term term() const { return term_; }
+  // True while a write awaits its acknowledgement.
+  bool HasPendingWrites() const { return replies_.HasPendingWrites(); }
 
   void HandleProposal(const Caller& caller, wire::Proposal proposal);
   void HandleBoundsRequest(const Caller& caller);

@@ -106,6 +106,34 @@ TEST_F(MembershipTest, TransferLeavesNoWriteWithAnUnknownOutcome) {
   EXPECT_EQ(cluster.ReadLinkIds().size(), writes.size());
 }
 
+TEST(TransferTest, WaitsForTheEpochOfAcceptedWrites) {
+  LogCluster cluster(3);
+  const NodeId leader = cluster.WaitForLeader();
+  const Future<VersionRange> accepted_write = cluster.StartWrite(MakeWrite(1));
+  cluster.world().RunFor(200ms);
+  cluster.GetService(leader).TransferLeadership(cluster.GetOtherMember(leader));
+  const Future<VersionRange> later_write = cluster.StartWrite(MakeWrite(2));
+  cluster.world().RunFor(500ms);
+  ASSERT_TRUE(cluster.CommitDelta(1, 1));
+  EXPECT_EQ(cluster.WaitForResult(accepted_write).value(), MakeRange(1, 1));
+  cluster.world().RunFor(300ms);
+  EXPECT_EQ(cluster.FindLeader(), cluster.GetOtherMember(leader));
+  ASSERT_TRUE(cluster.CommitDelta(2, 2));
+  EXPECT_EQ(cluster.WaitForResult(later_write).value(), MakeRange(2, 2));
+}
+
+TEST(TransferTest, CompletesWithoutAnEpoch) {
+  for (const bool is_urgent : {false, true}) {
+    LogCluster cluster(3);
+    const NodeId leader = cluster.WaitForLeader();
+    cluster.StartWrite(MakeWrite(1));
+    cluster.world().RunFor(200ms);
+    cluster.GetService(leader).TransferLeadership(cluster.GetOtherMember(leader), is_urgent);
+    cluster.world().RunFor(is_urgent ? 100ms : 1200ms);
+    EXPECT_EQ(cluster.FindLeader(), cluster.GetOtherMember(leader));
+  }
+}
+
 TEST_F(MembershipTest, WritesResumeAfterAFailedTransfer) {
   cluster.GetMachine(follower).Crash();
   cluster.GetService(leader).TransferLeadership(follower);
