@@ -30,8 +30,8 @@ BulkRole BulkAdmission::AdmitEntry(const EntryHeader& entry, BulkRole requested_
 
 BulkRole BulkAdmission::ChooseRole(SessionId session, BulkRole requested_role, Duration log_time) {
   if (requested_role == BulkRole::kNone) {
-    const bool is_interruption = IsRunOpen() && session != run_->last_session;
-    DelayNextRun(log_time + (is_interruption ? options_.bulk_backoff : options_.bulk_quiet_time));
+    if (IsRunOpen() && session != run_->last_session) StartBackoff(log_time);
+    quiet_end_time_ = log_time + options_.bulk_quiet_time;
     return BulkRole::kNone;
   }
   if (IsRunOpen()) {
@@ -44,7 +44,8 @@ BulkRole BulkAdmission::ChooseRole(SessionId session, BulkRole requested_role, D
   // Every replica must have a checkpoint after the last run. That bounds the log, and lets a slot
   // finish loading before its labels are void again.
   if (run_ && committed_.truncated_version() < run_->end_version) return BulkRole::kNone;
-  const bool can_start = log_time >= next_run_time_ && requested_role != BulkRole::kEnd &&
+  const Duration next_run_time = std::max({quiet_end_time_, backoff_end_time_, committed_.catalog().next_bulk_run_time()});
+  const bool can_start = log_time >= next_run_time && requested_role != BulkRole::kEnd &&
                          HasDiskSpace(/*put_count=*/0, kStartMarginFactor);
   return can_start ? BulkRole::kStart : BulkRole::kNone;
 }
@@ -65,7 +66,7 @@ void BulkAdmission::RecordDelta(const EntryHeader& delta, bool is_bulk_delta) {
   if (!run_ || delta.epoch_version <= run_->base_version || std::exchange(run_->has_epoch, true))
     return;
   run_->has_ended_early = !is_bulk_delta || delta.epoch_version < run_->end_version;
-  if (run_->has_ended_early) DelayNextRun(delta.log_time + options_.bulk_backoff);
+  if (run_->has_ended_early) StartBackoff(delta.log_time);
 }
 
 bool BulkAdmission::IsExemptFromBacklogLimit(BulkRole requested_role) const {

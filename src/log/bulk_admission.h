@@ -34,6 +34,8 @@ class BulkAdmission {
   bool IsExemptFromBacklogLimit(BulkRole requested_role) const;
   // True if the latest run ends at or after `version`.
   bool HasRunAtOrAfter(Version version) const { return run_ && run_->end_version >= version; }
+  // The end of the latest bulk_backoff, in log time.
+  Duration backoff_end_time() const { return backoff_end_time_; }
   // No leader has acknowledged a version above the result.
   Version GetAcknowledgementBound() const;
 
@@ -52,14 +54,15 @@ class BulkAdmission {
   bool HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const;
   bool IsRunOpen() const;
   void RecordEntry(const EntryHeader& entry, BulkRole role);
-  void DelayNextRun(Duration log_time) { next_run_time_ = std::max(next_run_time_, log_time); }
+  void StartBackoff(Duration log_time) { backoff_end_time_ = log_time + options_.bulk_backoff; }
 
   const RaftLog& log_;
   const LogState& committed_;
   const LogOptions& options_;
   FileSystem& file_system_;
   std::optional<Run> run_;    // The latest.
-  Duration next_run_time_{};  // In log time.
+  Duration quiet_end_time_{};  // In log time.
+  Duration backoff_end_time_{};
   Version version_limit_;
 };
 

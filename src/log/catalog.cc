@@ -5,12 +5,14 @@ namespace spantree {
 Catalog::Catalog(const wire::CatalogSnapshot& snapshot)
     : job_table_(snapshot),
       link_id_guards_(snapshot),
+      next_bulk_run_time_(snapshot.next_bulk_run_time_us()),
       unindexed_site_names_(snapshot.site_names()) {}
 
 wire::CatalogSnapshot Catalog::MakeSnapshot() const {
   wire::CatalogSnapshot snapshot;
   job_table_.FillSnapshot(snapshot);
   link_id_guards_.FillSnapshot(snapshot);
+  snapshot.set_next_bulk_run_time_us(next_bulk_run_time_.count());
   snapshot.set_site_names(site_names_.lines() + unindexed_site_names_);
   return snapshot;
 }
@@ -24,6 +26,9 @@ SessionId Catalog::Apply(const wire::CatalogRequest& request) {
     return job_table_.StartJob(request.start_job(), request.restarts_job());
   }
   if (request.has_guard_link_ids()) link_id_guards_.AddGuard(request.guard_link_ids());
+  if (request.has_next_bulk_run_time_us()) {
+    next_bulk_run_time_ = Duration(request.next_bulk_run_time_us());
+  }
   unindexed_site_names_ += request.add_site_names();
   return {};
 }

@@ -1,8 +1,9 @@
 // The part of the log's state that clients change besides updates: site names, unfinished jobs and
-// link id guards.
+// link id guards. It also passes the backoff between bulk runs on to the next leader.
 #pragma once
 
 #include "graph/site_names.h"
+#include "io/runtime.h"
 #include "log/job_table.h"
 #include "log/link_id_guards.h"
 
@@ -22,10 +23,12 @@ class Catalog {
   LinkIdGuards& link_id_guards() { return link_id_guards_; }
   const LinkIdGuards& link_id_guards() const { return link_id_guards_; }
   const SiteNameTable& GetSiteNames() const;
+  Duration next_bulk_run_time() const { return next_bulk_run_time_; }
 
  private:
   JobTable job_table_;
   LinkIdGuards link_id_guards_;
+  Duration next_bulk_run_time_{};  // In log time.
   // Only a leader looks names up, so followers and compaction do not spend the time to index them.
   mutable SiteNameTable site_names_;
   mutable std::string unindexed_site_names_;

@@ -84,6 +84,11 @@ void Sequencer::HandleTick() {
   const LogState& tail = UpdateTailState();
   backlog_limit_.RecordProgress(rpc_.runtime().GetTime(), tail.last_header().epoch_version);
   RefuseExpiredEarlyWrites();
+  if (bulk_admission_.backoff_end_time() > tail.catalog().next_bulk_run_time()) {
+    wire::CatalogRequest request;
+    request.set_next_bulk_run_time_us(bulk_admission_.backoff_end_time().count());
+    AppendCatalogCommand(request);
+  }
   if (++tick_count_ % kCleanupIntervalTicks != 0) return;
   replies_.DropExpiredRequests();
   const auto is_expired = [this](const auto& session) { return IsExpired(session.second); };

@@ -2,6 +2,7 @@
 // idempotent, and a delayed copy undoes no later request.
 #include "graph/check.h"
 #include "io/checksum.h"
+#include "log/messages.h"
 #include "log/packed_updates.h"
 #include "log/sequencer.h"
 
@@ -56,7 +57,13 @@ void FillSiteNamePage(std::string_view lines, const wire::SiteIds& request,
   reply.set_has_more_site_names(end < lines.size());
 }
 
+std::optional<Error> CheckRestoreIsComplete(const LogState& state) {
+  if (state.last_header().version >= state.GetRestoredVersion()) return std::nullopt;
+  return MakeRestoreError(state.last_header().version, state.GetRestoredVersion());
+}
+
 wire::Message FindSiteNames(const wire::SiteIds& sites, const LogState& committed) {
+  if (const auto error = CheckRestoreIsComplete(committed)) return MakeErrorMessage(*error);
   const SiteNameTable& names = committed.catalog().GetSiteNames();
   wire::Message message;
   wire::CatalogReply& reply = *message.mutable_log()->mutable_catalog_reply();
@@ -90,7 +97,11 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRe
   }
 
   UpdateTailState();
-  if (const std::optional<Error> error = CheckStorage()) return rpc_.ReplyWithError(caller, *error);
+  std::optional<Error> error = CheckStorage();
+  if (!error && request.has_add_site_names() && !request.is_from_backup()) {
+    error = CheckRestoreIsComplete(tail_);
+  }
+  if (error) return rpc_.ReplyWithError(caller, *error);
   const Result<wire::CatalogReply> result = ChangeCatalog(request);
   if (!result) return RefuseFinally(caller, result.error());
   wire::Message message;

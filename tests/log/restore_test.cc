@@ -53,6 +53,26 @@ TEST_F(RestoreTest, DelayedStartOfAnOlderSessionHasNoEffect) {
   EXPECT_EQ(cluster.Write(MakeSessionWrite(session, 1)).value(), MakeRange(1001, 1001));
 }
 
+TEST_F(RestoreTest, NamesAreRefusedUntilTheBackupIsStored) {
+  const auto call_catalog = [&](const wire::CatalogRequest& request) {
+    return cluster.WaitForResult(
+        cluster.StartCall<wire::CatalogReply>(&LogClient::CallCatalog, request));
+  };
+  const SessionId session(StartRestore(1000).value().session());
+  wire::CatalogRequest lookup;
+  lookup.mutable_find_site_names();
+  EXPECT_EQ(GetErrorCode(call_catalog(lookup)), wire::UNAVAILABLE);
+  wire::CatalogRequest addition;
+  addition.set_add_site_names("Aachen\n");
+  EXPECT_EQ(GetErrorCode(call_catalog(addition)), wire::UNAVAILABLE);
+
+  addition.set_add_site_names("Bonn\n");
+  addition.set_is_from_backup(true);
+  ASSERT_TRUE(call_catalog(addition));
+  ASSERT_TRUE(cluster.Write(MakeSessionWrite(session, 1, 3)));
+  EXPECT_EQ(call_catalog(lookup).value().site_names(), "Bonn\n");
+}
+
 TEST_F(RestoreTest, UsedLogAndBaseVersionOutOfRangeAreRefused) {
   EXPECT_EQ(GetErrorCode(StartRestore(0)), wire::INVALID_ARGUMENT);
   EXPECT_EQ(GetErrorCode(StartRestore(kMaxBaseVersion + 1)), wire::INVALID_ARGUMENT);

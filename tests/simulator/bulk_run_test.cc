@@ -164,6 +164,13 @@ TEST(BulkRunTest, OrdinaryWriteEndsItAndPreventsTheNext) {
   scenario.WaitUntilTruncated(version);
   scenario.world().RunFor(5s);
   scenario.WaitUntilVisible(scenario.StoreNewLinks(1), 1s);
+
+  scenario.WaitUntilTruncated(scenario.ReadTree().version);
+  Machine& leader = scenario.GetMachine(scenario.monitor().status().leader);
+  leader.Crash();
+  leader.Start();
+  scenario.world().RunFor(5s);
+  scenario.WaitUntilVisible(scenario.StoreNewLinks(1), 1s);
   scenario.CheckAllLinks();
 }
 

@@ -47,6 +47,11 @@ void ReadUpdates(Member& member, Version after_version, Callback<wire::BackupRep
   member.log().Read({after_version}, FillReply<ReadResult>(std::move(callback), fill));
 }
 
+wire::CatalogRequest MarkAsFromBackup(wire::CatalogRequest request) {
+  request.set_is_from_backup(true);
+  return request;
+}
+
 void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transfer,
                      const Callback<wire::BackupReply>& callback) {
   const auto handle_reply = [callback](Result<wire::Message> result) {
@@ -88,7 +93,7 @@ void Gateway::CallBackup(const wire::BackupRequest& request, Callback<wire::Back
     case wire::BackupRequest::kTransfer:
       return ForwardTransfer(*this, request.transfer(), callback);
     case wire::BackupRequest::kCatalog:
-      return CallCatalog(request.catalog(), FillReply<wire::CatalogReply>(
+      return CallCatalog(MarkAsFromBackup(request.catalog()), FillReply<wire::CatalogReply>(
                                                 callback, [](const auto& catalog, auto& reply) {
                                                   *reply.mutable_catalog() = catalog;
                                                 }));
