@@ -108,6 +108,14 @@ boost::asio::awaitable<Result<SessionId>> WriteSession::ReplaceSession() {
   }
   const HttpRequest request{.method = "POST", .target = "/v1/sessions"};
   const auto response = co_await transport_->SendWithRetries(request, timeout, nullptr);
+  // A restore ends every session. If it has lost this client's writes, a later write would raise
+  // the version floor beyond them, and no read could notice.
+  if (response && has_written_) {
+    const HttpRequest read{
+        .target = fmt::format("/v1/tree?min_version={}", *transport_->version_floor())};
+    const auto tree = co_await transport_->SendWithRetries(read, timeout, nullptr);
+    if (!tree) co_return tree.error();
+  }
   co_return ParseResponse(response, ParseSession);
 }
 
@@ -136,6 +144,7 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
           write.state = State::kAcknowledged;
           retry_state_ = {};
           transport_->RaiseVersionFloor(range->last);
+          has_written_ = true;
           std::exchange(write.callback, nullptr)(range);
         } else {
           HandleAttemptError(write, sequence, range.error());

@@ -44,7 +44,8 @@ BulkRole BulkAdmission::ChooseRole(SessionId session, BulkRole requested_role, D
   // Every replica must have a checkpoint after the last run. That bounds the log, and lets a slot
   // finish loading before its labels are void again.
   if (run_ && committed_.truncated_version() < run_->end_version) return BulkRole::kNone;
-  const Duration next_run_time = std::max({quiet_end_time_, backoff_end_time_, committed_.catalog().next_bulk_run_time()});
+  const Duration next_run_time =
+      std::max({quiet_end_time_, backoff_end_time_, committed_.catalog().next_bulk_run_time()});
   const bool can_start = log_time >= next_run_time && requested_role != BulkRole::kEnd &&
                          HasDiskSpace(/*put_count=*/0, kStartMarginFactor);
   return can_start ? BulkRole::kStart : BulkRole::kNone;

@@ -60,7 +60,7 @@ class BulkAdmission {
   const LogState& committed_;
   const LogOptions& options_;
   FileSystem& file_system_;
-  std::optional<Run> run_;    // The latest.
+  std::optional<Run> run_;     // The latest.
   Duration quiet_end_time_{};  // In log time.
   Duration backoff_end_time_{};
   Version version_limit_;

@@ -135,7 +135,8 @@ void LogService::SetWitnessedIndex(uint64_t index) {
 }
 
 void LogService::TransferLeadership(NodeId successor, bool is_urgent) {
-  if (replica_) replica_->UseRaft([&](Raft& raft) { raft.TransferLeadership(successor, is_urgent); });
+  if (replica_)
+    replica_->UseRaft([&](Raft& raft) { raft.TransferLeadership(successor, is_urgent); });
 }
 
 void LogService::SetSubscribers(std::vector<Address> subscribers) {

@@ -158,7 +158,8 @@ bool Raft::IsTransferAwaitingEpoch() const {
 
 // It waits for the commit of the whole log, so that no request is left with an unknown outcome.
 void Raft::ContinueTransfer(NodeId follower, Progress& progress) {
-  if (!IsTransferringLeadership() || transfer_->successor != follower || transfer_->is_sent || IsTransferAwaitingEpoch() ||
+  if (!IsTransferringLeadership() || transfer_->successor != follower || transfer_->is_sent ||
+      IsTransferAwaitingEpoch() ||
       std::min(commit_index_, progress.match_index) < log_.GetLastIndex()) {
     return;
   }

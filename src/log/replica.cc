@@ -182,7 +182,8 @@ void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
 
 void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (!replay_filter_.Admit(proposal.client_id(), proposal.send_number())) return;
-  const bool is_accepted = !raft_.IsTransferringLeadership() || (proposal.has_delta() && raft_.IsTransferAwaitingEpoch());
+  const bool is_accepted = !raft_.IsTransferringLeadership() ||
+                           (proposal.has_delta() && raft_.IsTransferAwaitingEpoch());
   if (sequencer_ && proposal.term() == raft_.term() && is_accepted) {
     sequencer_->HandleProposal(caller, std::move(proposal));
     ScheduleFlush();

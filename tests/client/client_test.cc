@@ -229,6 +229,18 @@ TEST_F(ClientTest, EndsTheSessionOfAFailedWriteBeforeTheNextWrite) {
   EXPECT_FALSE(api.GetState().sessions.contains(first_session));
 }
 
+TEST_F(ClientTest, DoesNotContinueAfterARestoreThatHasLostItsWrites) {
+  ASSERT_TRUE(Write(GenerateUpdates(1, 1)));
+  api.Modify([](FakeApi::State& state) { state.sessions.clear(); });
+  api.FailCalls("AnswerQueries", wire::HISTORY_TRUNCATED);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Result<VersionRange> refusal = Write(GenerateUpdates(1, 2));
+    ASSERT_FALSE(refusal);
+    EXPECT_EQ(refusal.error().code, wire::HISTORY_TRUNCATED);
+  }
+  EXPECT_EQ(api.GetState().updates.size(), 1);
+}
+
 TEST_F(ClientTest, ReportsUnreachableEndpoints) {
   tcp::socket unlistened(io_context, {asio::ip::address_v4::loopback(), 0});
   client.emplace(io_context,

@@ -93,10 +93,11 @@ void Gateway::CallBackup(const wire::BackupRequest& request, Callback<wire::Back
     case wire::BackupRequest::kTransfer:
       return ForwardTransfer(*this, request.transfer(), callback);
     case wire::BackupRequest::kCatalog:
-      return CallCatalog(MarkAsFromBackup(request.catalog()), FillReply<wire::CatalogReply>(
-                                                callback, [](const auto& catalog, auto& reply) {
-                                                  *reply.mutable_catalog() = catalog;
-                                                }));
+      return CallCatalog(
+          MarkAsFromBackup(request.catalog()),
+          FillReply<wire::CatalogReply>(callback, [](const auto& catalog, auto& reply) {
+            *reply.mutable_catalog() = catalog;
+          }));
     case wire::BackupRequest::kRestore:
       return log().StartRestore(
           request.restore(),
