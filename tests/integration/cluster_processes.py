@@ -1,5 +1,6 @@
 """Runs `spantree cluster up` and the other commands as real processes."""
 
+import itertools
 import json
 import os
 import random
@@ -17,6 +18,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("SPANTREE_BINARY", REPOSITORY / "build/release/bin/spantree"))
 # Only a test that fails waits this long.
 TIMEOUT_S = 120.0
+WORKER_PORT_COUNT = 1_400
 
 
 def wait_until(condition: Callable[[], object], description: str) -> None:
@@ -34,15 +36,25 @@ def is_port_free(port: int) -> bool:
     return True
 
 
-def find_free_ports(port_count: int) -> int:
-    """Returns the first of consecutive ports. They lie below those of outgoing connections."""
+def iterate_ports() -> Iterator[int]:
+    """Cycles through this process's ports, which lie below those of outgoing connections."""
     # Each pytest-xdist worker has its own range, above that of the history checker.
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    min_port = 21_000 + 1_400 * worker_index
+    min_port = 21_000 + WORKER_PORT_COUNT * worker_index
+    first_index = random.SystemRandom().randrange(WORKER_PORT_COUNT)
+    return (min_port + index % WORKER_PORT_COUNT for index in itertools.count(first_index))
+
+
+_ports = iterate_ports()
+
+
+def find_free_ports(port_count: int) -> int:
+    """Returns the first of consecutive ports. They exclude those of the preceding calls, which
+    their callers may not have bound yet."""
     while True:
-        base_port = random.SystemRandom().randrange(min_port, min_port + 1_400 - port_count)
-        if all(is_port_free(base_port + index) for index in range(port_count)):
-            return base_port
+        ports = list(itertools.islice(_ports, port_count))
+        if ports[0] <= ports[-1] and all(map(is_port_free, ports)):
+            return ports[0]
 
 
 def run_command(*arguments: object) -> "subprocess.CompletedProcess[str]":
