@@ -602,7 +602,7 @@ paths:
   /healthz:
     get:
       operationId: checkReadiness
-      summary: Whether the cluster is available and this node has caught up
+      summary: Whether the cluster is available and this node has caught up since its start
       security: []
       responses:
         "200":
@@ -722,10 +722,19 @@ components:
         application/json:
           schema:
             type: object
-            required: [revision, settled, nodes]
+            required: [revision, settled, nodes, removed_nodes]
             properties:
+              removed_nodes:
+                type: array
+                description: The last 128 removed nodes, the oldest first
+                items:
+                  type: object
+                  required: [id, address]
+                  properties:
+                    id: {type: integer}
+                    address: {type: string}
               revision: {$ref: "#/components/schemas/Count"}
-              settled: {type: boolean, description: All replicas serve and no move is planned}
+              settled: {type: boolean, description: "No replica is missing, all serve and no move is planned"}
               nodes:
                 type: array
                 items:
@@ -906,7 +915,7 @@ components:
         leader: {$ref: "#/components/schemas/Count"}
         coordinator: {type: [integer, "null"], format: int64}
         available: {type: boolean, description: A forest replica and every slot are serving}
-        healthy: {type: boolean, description: All replicas of all roles are serving}
+        healthy: {type: boolean, description: "Every role has all its replicas, and they serve now"}
         version: {$ref: "#/components/schemas/Count"}
         visible_version: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}

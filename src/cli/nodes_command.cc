@@ -39,17 +39,22 @@ json::value ChangeNodes(ClientCommand& command, const std::string& suffix) {
   });
 }
 
-// `name` is an id, an advertised "host:port", or a host with one node.
+// `name` is an id, an advertised "host:port", or a host with one node. A removed node keeps its
+// name, so that its removal can be repeated.
 uint64_t ResolveNodeName(const json::value& list, const std::string& name) {
   if (name.find_first_not_of("0123456789") == name.npos) return ParseUnsigned("node", name);
-  std::vector<uint64_t> ids;
-  for (const json::value& node : list.at("nodes").as_array()) {
-    const std::string_view address = node.at("address").as_string();
-    if (address == name || address.starts_with(name + ':')) {
-      ids.push_back(node.at("id").to_number<uint64_t>());
+  // An address can have had several nodes, of which the last counts.
+  std::map<std::string_view, uint64_t> ids;
+  for (const char* field : {"nodes", "removed_nodes"}) {
+    for (const json::value& node : list.at(field).as_array()) {
+      const std::string_view address = node.at("address").as_string();
+      if (address == name || address.starts_with(name + ':')) {
+        ids[address] = node.at("id").to_number<uint64_t>();
+      }
     }
+    if (!ids.empty()) break;
   }
-  if (ids.size() == 1) return ids[0];
+  if (ids.size() == 1) return ids.begin()->second;
   throw InputError(fmt::format("{} nodes have the address {}", ids.size(), QuoteValue(name)));
 }
 

@@ -39,8 +39,15 @@ std::string FormatNodeList(const wire::NodeList& list) {
         {"slots", entry.slot_count()},
         {"primary_slots", entry.primary_count()}});
   }
-  const json::object document = {
-      {"revision", list.revision()}, {"settled", list.is_settled()}, {"nodes", std::move(nodes)}};
+  json::array removed_nodes;
+  for (const wire::NodeInfo& node : list.removed_nodes()) {
+    removed_nodes.push_back(
+        json::object{{"id", node.id()}, {"address", FormatAddress(node.address())}});
+  }
+  const json::object document = {{"revision", list.revision()},
+                                 {"settled", list.is_settled()},
+                                 {"nodes", std::move(nodes)},
+                                 {"removed_nodes", std::move(removed_nodes)}};
   return json::serialize(document) + '\n';
 }
 

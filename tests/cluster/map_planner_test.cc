@@ -38,7 +38,7 @@ class ClusterModel {
     wire::AdminRequest request;
     request.set_action(action);
     request.mutable_nodes()->Assign(nodes.begin(), nodes.end());
-    const Result<wire::Placement> next = ApplyAdminRequest(placement, request, GetHealth(), 1);
+    const Result<wire::Placement> next = ApplyAdminRequest(placement, request, GetHealth());
     if (!next) return next.error().message;
     placement = *next;
     return "";
@@ -216,6 +216,17 @@ TEST(MapPlannerTest, GrowthKeepsANodePerSlotAndMovesOneReplicaOfASlotAtATime) {
     model.ExpectBalance();
   }
   EXPECT_EQ(GetRoles(model.placement.nodes(0)), NodeRoles{.log = true});
+}
+
+TEST(MapPlannerTest, ForestNodesKeepTheirSlotsWhileTheOthersLackTheMemory) {
+  ClusterModel model(1, 5);
+  model.slot_bytes = kGibibyte;
+  model.AddNodes(1);
+  model.RunUntilSettled();
+  EXPECT_EQ(FindNodes(model.placement, &NodeRoles::shard).size(), 6);
+  model.slot_bytes = kGibibyte / 2;
+  model.RunUntilSettled();
+  EXPECT_EQ(FindNodes(model.placement, &NodeRoles::shard).size(), 3);
 }
 
 TEST(MapPlannerTest, LargeNodesGetTheForestAndNoOtherRole) {

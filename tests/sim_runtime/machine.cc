@@ -72,7 +72,12 @@ class Machine::ServiceRuntime final : public Runtime {
   uint64_t GetMemoryLimitBytes() const override { return uint64_t{4} << 30; }
   uint64_t MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) override {
     machine_.peak_array_bytes_[kind_] = peak_array_bytes;
-    return Runtime::MeasureRequiredMemory(peak_array_bytes, max_bytes);
+    const uint64_t used_bytes = Runtime::MeasureRequiredMemory(peak_array_bytes, max_bytes);
+    const auto resident_bytes =
+        static_cast<uint64_t>(used_bytes + machine_.free_page_utilization_ * GetMemoryLimitBytes());
+    if (resident_bytes <= max_bytes) return resident_bytes;
+    machine_.free_page_utilization_ = 0;
+    return used_bytes;
   }
 
  private:

@@ -57,6 +57,8 @@ class Machine {
   void SetClockRate(double rate);
   void AdvanceClock(Duration offset) { clock_base_ += offset; }
   void SetMemoryUtilization(double utilization) { memory_utilization_ = utilization; }
+  // Further memory, which counts as used until Runtime::MeasureRequiredMemory releases it.
+  void SetFreePageUtilization(double utilization) { free_page_utilization_ = utilization; }
   // The `peak_array_bytes` of the service's last call to Runtime::MeasureRequiredMemory.
   uint64_t GetPeakArrayBytes(ServiceKind kind) const { return peak_array_bytes_.at(kind); }
   // Background work waits up to this long before it runs, and again before `done`.
@@ -90,6 +92,7 @@ class Machine {
   Duration clock_base_time_{};
   double clock_rate_ = 1;
   double memory_utilization_ = 0.1;
+  double free_page_utilization_ = 0;
   std::map<ServiceKind, uint64_t> peak_array_bytes_;
   Duration max_background_delay_{500};
   std::map<Computation, Duration> computation_costs_;

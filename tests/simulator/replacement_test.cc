@@ -1,4 +1,4 @@
-// The replacement of failed replicas, and the copies that a truncation of the log leaves.
+// What the controller does about failed and full nodes, also across leaders.
 #include <gtest/gtest.h>
 
 #include "simulator/scenario.h"
@@ -101,6 +101,70 @@ TEST(ReplacementTest, TimeoutContinuesAcrossLeaders) {
   }
   EXPECT_EQ(has_replica(), std::pair(false, false));
   scenario.WaitUntilTruncated(version);
+  scenario.CheckAllLinks();
+}
+
+TEST(PutRefusalTest, OutlastsAnElectionAndARestartOfTheFullNode) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 3));
+  config.options.replacement_timeout = 10s;
+  Scenario scenario(config);
+  const auto write_put = [&] {
+    const Update put = Update::MakePut({LinkId(1'000'000), SiteId(1), SiteId(2), Cost()});
+    return GetErrorCode(scenario.WriteOnce(3, {put}));
+  };
+  const auto expect_refusals = [&] {
+    for (const Duration end = scenario.world().GetTime() + 3s; scenario.world().GetTime() < end;) {
+      ASSERT_NE(write_put(), std::nullopt);
+      scenario.world().RunFor(std::chrono::milliseconds(10));
+    }
+    EXPECT_EQ(write_put(), wire::MEMORY_FULL);
+  };
+  scenario.GetMachine(4).SetMemoryUtilization(0.95);
+  scenario.world().RunFor(2s);
+  scenario.GetMachine(scenario.monitor().status().leader).Crash();
+  expect_refusals();
+  scenario.GetMachine(4).Crash();
+  expect_refusals();
+
+  scenario.GetMachine(4).SetMemoryUtilization(0);
+  scenario.GetMachine(4).Start();
+  scenario.world().RunFor(3s);
+  EXPECT_EQ(write_put(), std::nullopt);
+
+  // A full node that stays down is replaced.
+  scenario.GetMachine(5).SetMemoryUtilization(0.95);
+  scenario.world().RunFor(2s);
+  scenario.GetMachine(5).Crash();
+  scenario.world().RunFor(12s);
+  EXPECT_EQ(write_put(), std::nullopt);
+}
+
+TEST(ReplacementTest, ForestReturnsToAnEqualNodeAlthoughItsEstimateExceedsThatNode) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, 1));
+  config.options.replacement_timeout = 3s;
+  config.options.history_bytes = uint64_t{5} << 30;  // A node has 4 GiB.
+  Scenario scenario(config);
+  scenario.GetMachine(3).SetMemoryUtilization(0.5);
+  scenario.GetMachine(1).Crash();
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+  ASSERT_EQ(scenario.cluster().GetPlacement().forest().nodes_size(), 1);
+  scenario.GetMachine(1).Start();
+  EXPECT_TRUE(scenario.WaitUntilSettled().entries(1).has_forest());
+  scenario.GetMachine(2).Crash();
+  scenario.CheckAllLinks();
+}
+
+TEST(ReplacementTest, SubstituteReleasesItsFreePagesForAReplica) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, 1));
+  config.options.replacement_timeout = 3s;
+  Scenario scenario(config);
+  // The node is not full, but has less free memory than the forest's history needs.
+  scenario.GetMachine(3).SetFreePageUtilization(0.89);
+  scenario.world().RunFor(10s);
+  scenario.GetMachine(1).Crash();
+  scenario.WaitUntil("node 3 serves the forest",
+                     [&] { return scenario.monitor().GetServiceState(3, "forest") == "serving"; });
+  scenario.GetMachine(2).Crash();
   scenario.CheckAllLinks();
 }
 

@@ -39,8 +39,9 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconcil
 void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& message) {
   if (message.has_outage_notice()) {
     const wire::OutageNotice& notice = message.outage_notice();
-    if (notice.term() == log_.GetStatus().term) reconciler_.outages().HandleNotice(notice);
-    return;
+    if (notice.term() != log_.GetStatus().term) return;
+    reconciler_.outages().HandleNotice(notice);
+    return UpdatePutRefusal();
   }
   if (!RefreshLeadership()) return log_.RedirectToLeader(caller);
   if (message.has_report_batch()) {
@@ -77,6 +78,7 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   wire::ReportReply& reply = *message.mutable_cluster()->mutable_report_reply();
   map_transfer_.FillReply(batch, reply);
   *reply.mutable_stamp() = reports_.stamp();
+  reply.set_needs_free_memory(reconciler_.NeedsFreeMemory());
   const LogBounds bounds = log_.GetBounds();
   reply.set_truncated_version(bounds.truncated_version.value);
   reply.set_last_epoch_version(bounds.last_epoch_version.value);
@@ -99,7 +101,6 @@ void Controller::RunPeriodicTasks() {
                           [this] { RunPeriodicTasks(); });
   PublishOwnStatus();
   if (!RefreshLeadership()) return;
-  UpdatePutRefusal();
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
   TruncateLog();
   reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this),
@@ -110,17 +111,31 @@ void Controller::RunPeriodicTasks() {
 void Controller::PublishOutages() {
   OutageTable& table = reconciler_.outages();
   OutageTable::Outages outages = reconciler_.ListLogOutages();
+  std::set<Address> full_services;
   for (const auto& [address, state] : reports_.services()) {
+    if (IsMemoryFull(address, state)) full_services.insert(address);
     if (reports_.AwaitsFirstReport(address) && table.GetDuration(address) == Duration(0)) continue;
     if (!reports_.IsHealthy(state))
       outages[address] = rpc_.runtime().GetTime() - state.healthy_time;
   }
   const std::optional<wire::Message> notice =
-      table.PublishOutages(reports_.stamp().term(), std::move(outages));
+      table.PublishOutages(reports_.stamp().term(), std::move(outages), std::move(full_services));
+  UpdatePutRefusal();
   if (!notice) return;
   for (const NodeId node : ListLogMembers(log_.GetMembers())) {
     if (node != rpc_.runtime().GetAddress().node) rpc_.Send({node, ServiceKind::kLog}, *notice);
   }
+}
+
+// A full service that is down or loading would have to apply the puts later.
+bool Controller::IsMemoryFull(Address address, const ReportTable::ServiceState& state) const {
+  const bool is_reachable = reports_.IsReachable(state);
+  if (is_reachable && state.report.is_memory_full()) return true;
+  if (!reconciler_.outages().full_services().contains(address)) return false;
+  if (!is_reachable) return !GetCondition(address, 0).is_failed;
+  // The first report of a boot has no replicas.
+  return !state.report.has_last_reply() ||
+         !std::ranges::all_of(state.report.replicas(), &wire::ReplicaReport::is_serving);
 }
 
 bool Controller::CanRetainLog() const {
@@ -136,15 +151,13 @@ bool Controller::CanRetainLog() const {
 }
 
 void Controller::UpdatePutRefusal() {
-  for (const auto& [address, state] : reports_.services()) {
-    if (!reports_.IsReachable(state) || !state.report.is_memory_full()) continue;
-    return log_.SetPutRefusal(
-        Error{wire::MEMORY_FULL,
-              fmt::format("node {} uses more than {:.0f}% of its memory; only deletes and reprices "
-                          "are accepted",
-                          address.node, 100 * context_.options.max_memory_utilization)});
-  }
-  log_.SetPutRefusal(std::nullopt);
+  const std::set<Address>& full_services = reconciler_.outages().full_services();
+  if (full_services.empty()) return log_.SetPutRefusal(std::nullopt);
+  log_.SetPutRefusal(Error{
+      wire::MEMORY_FULL,
+      fmt::format("node {} uses more than {:.0f}% of its memory; only deletes and reprices "
+                  "are accepted",
+                  full_services.begin()->node, 100 * context_.options.max_memory_utilization)});
 }
 
 void Controller::TruncateLog() {
@@ -207,7 +220,10 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
       .free_memory_bytes = state.report.free_memory_bytes(),
       .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
                      Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
-      .memory_bytes = report != nullptr ? report->memory_bytes() : 0,
+      .memory_bytes =
+          report != nullptr
+              ? reports_.GetReplicaBytes(address, *report, context_.options.max_memory_utilization)
+              : 0,
       .apply_totals = address.service == ServiceKind::kForest && reports_.IsServing(address, slot)
                           ? std::optional(GetApplyTotals(state.report))
                           : std::nullopt};

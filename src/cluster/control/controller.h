@@ -41,6 +41,7 @@ class Controller {
   void TruncateLog();
   void UpdatePutRefusal();
   void PublishOutages();
+  bool IsMemoryFull(Address address, const ReportTable::ServiceState& state) const;
   bool CanRetainLog() const;
 
   void HandleReports(const Caller& caller, wire::ReportBatch& batch);

@@ -1,33 +1,48 @@
 #include "cluster/control/outage_table.h"
 
 namespace spantree {
+namespace {
+
+void EncodeOutage(Address service, Duration duration, wire::OutageNotice::Outage& outage) {
+  outage.set_node(service.node);
+  outage.set_service(static_cast<uint32_t>(service.service));
+  outage.set_duration_us(duration.count());
+}
+
+Address DecodeService(const wire::OutageNotice::Outage& outage) {
+  return {outage.node(), static_cast<ServiceKind>(outage.service())};
+}
+
+}  // namespace
 
 Duration OutageTable::GetDuration(Address service) const {
   const auto entry = outages_.find(service);
   return entry == outages_.end() ? Duration(0) : entry->second;
 }
 
-std::optional<wire::Message> OutageTable::PublishOutages(uint64_t term, Outages outages) {
-  if (outages_.empty() && outages.empty()) return std::nullopt;
+std::optional<wire::Message> OutageTable::PublishOutages(uint64_t term, Outages outages,
+                                                         std::set<Address> full_services) {
+  const bool was_empty = IsEmpty();
   outages_ = std::move(outages);
+  full_services_ = std::move(full_services);
+  if (was_empty && IsEmpty()) return std::nullopt;
   wire::Message message;
   wire::OutageNotice& notice = *message.mutable_cluster()->mutable_outage_notice();
   notice.set_term(term);
   for (const auto& [service, duration] : outages_) {
-    wire::OutageNotice::Outage& outage = *notice.add_outages();
-    outage.set_node(service.node);
-    outage.set_service(static_cast<uint32_t>(service.service));
-    outage.set_duration_us(duration.count());
+    EncodeOutage(service, duration, *notice.add_outages());
   }
+  for (const Address service : full_services_)
+    EncodeOutage(service, {}, *notice.add_full_services());
   return message;
 }
 
 void OutageTable::HandleNotice(const wire::OutageNotice& notice) {
-  outages_.clear();
+  *this = {};
   for (const wire::OutageNotice::Outage& outage : notice.outages()) {
-    outages_[{outage.node(), static_cast<ServiceKind>(outage.service())}] =
-        Duration(outage.duration_us());
+    outages_[DecodeService(outage)] = Duration(outage.duration_us());
   }
+  for (const auto& service : notice.full_services()) full_services_.insert(DecodeService(service));
 }
 
 }  // namespace spantree

@@ -1,5 +1,6 @@
-// How long each failed service has been failing, according to the last log leader. Its successor
-// continues these durations, since it would otherwise start the replacement timeout again.
+// What a log leader must know from its predecessor before it has any reports: how long each failed
+// service has been failing, and whose memory is full. It would otherwise start the replacement
+// timeout again, and accept puts.
 //
 // Durations need no common clock, and the time without a leader does not count. A member that
 // misses a notice at worst replaces a service early that is down when that member is elected.
@@ -7,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "io/runtime.h"
 
@@ -18,13 +20,18 @@ class OutageTable {
 
   // Zero for a service without an outage.
   Duration GetDuration(Address service) const;
+  const std::set<Address>& full_services() const { return full_services_; }
   // On the leader of `term`. Returns the notice for the other log members, unless the table was and
   // remains empty.
-  std::optional<wire::Message> PublishOutages(uint64_t term, Outages outages);
+  std::optional<wire::Message> PublishOutages(uint64_t term, Outages outages,
+                                              std::set<Address> full_services);
   void HandleNotice(const wire::OutageNotice& notice);
 
  private:
+  bool IsEmpty() const { return outages_.empty() && full_services_.empty(); }
+
   Outages outages_;
+  std::set<Address> full_services_;
 };
 
 }  // namespace spantree

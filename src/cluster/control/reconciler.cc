@@ -10,6 +10,8 @@ namespace spantree {
 namespace {
 
 constexpr Duration kBlockedChangeWarningInterval = std::chrono::seconds(10);
+constexpr Duration kMemoryCheckInterval = std::chrono::seconds(5);
+constexpr uint64_t kMemoryChecksPerWarning = 12;
 constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
@@ -74,6 +76,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
     cell_ranking_.ExchangeSlowNode(*next.mutable_forest(), CountEpochJobs(next, context_.options),
                                    get_condition, rpc_.runtime().GetTime());
   }
+  if (unchanged_interval_count_ == kIntervalsBetweenMoves) CheckMemoryBlock(placement, health);
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
   ProposeChange(placement, std::move(next));
@@ -85,6 +88,22 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
       witnessed.commit_index() < status.commit_index) {
     ReportBlockedChange(placement, witnessed.commit_index());
   }
+}
+
+void Reconciler::CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health) {
+  const TimePoint now = rpc_.runtime().GetTime();
+  if (now < next_memory_check_time_) return;
+  next_memory_check_time_ = now + kMemoryCheckInterval;
+  if (!IsBlockedByMemory(placement, health)) {
+    memory_block_count_ = 0;
+    return;
+  }
+  memory_request_end_ = now + kIntervalsBetweenMoves * GetReportInterval(placement);
+  // The first request for free pages may end the block.
+  if (memory_block_count_++ % kMemoryChecksPerWarning != 1) return;
+  LogWarning(rpc_.runtime(),
+             "a replica is not rebuilt or moved, because no suitable node has the free memory for "
+             "it; add a node or memory");
 }
 
 void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index) {
@@ -160,7 +179,7 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
     if (condition.is_healthy) return NodeHealth::kHealthy;
     return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
   };
-  return {get_health, get_condition_, can_retain_log_};
+  return {get_health, get_condition_, can_retain_log_, context_.options.max_memory_utilization};
 }
 
 void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {
@@ -191,8 +210,7 @@ std::optional<Error> Reconciler::CheckAdminRequest(const wire::AdminRequest& req
   const auto placement = context_.map.GetPlacement();
   // One missed probe refuses nothing. By the caller's later copies, the node answers or is down.
   const Result<wire::Placement> next = ApplyAdminRequest(
-      *placement, request, GetHealth(*placement, request, /*trusts_reports=*/true),
-      context_.options.max_memory_utilization);
+      *placement, request, GetHealth(*placement, request, /*trusts_reports=*/true));
   return next ? std::nullopt : std::optional(next.error());
 }
 
@@ -202,8 +220,7 @@ void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminReque
   silent_nodes_ = {probes.silent_nodes().begin(), probes.silent_nodes().end()};
   const auto placement = context_.map.GetPlacement();
   const ClusterHealth health = GetHealth(*placement, request, /*trusts_reports=*/false);
-  Result<wire::Placement> next =
-      ApplyAdminRequest(*placement, request, health, context_.options.max_memory_utilization);
+  Result<wire::Placement> next = ApplyAdminRequest(*placement, request, health);
   if (!next) return log_.RedirectToLeader(caller);
   if (ProposeChange(*placement, std::move(*next))) return;  // The caller's next copy is answered.
   if (witnesses_.IsRemovalUnstored(*placement)) return;

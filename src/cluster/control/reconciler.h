@@ -36,6 +36,8 @@ class Reconciler {
   std::vector<NodeId> ListRespondingLogNodes() const;
   OutageTable::Outages ListLogOutages() const;
   OutageTable& outages() { return outages_; }
+  // True while the nodes are to release their free pages, which count as used until then.
+  bool NeedsFreeMemory() const { return rpc_.runtime().GetTime() < memory_request_end_; }
   WitnessTable& witnesses() { return witnesses_; }
   const CellRanking& cell_ranking() const { return cell_ranking_; }
 
@@ -45,6 +47,7 @@ class Reconciler {
     std::optional<bool> is_responding;  // Absent until the first probe of this term is complete.
   };
 
+  void CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health);
   void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
   void ProbeLogNodes(const wire::Placement& placement, const LogStatus& status);
   ClusterHealth GetHealth(const wire::Placement& placement) const;
@@ -68,6 +71,9 @@ class Reconciler {
   OutageTable outages_;
   std::optional<uint64_t> last_witnessed_index_;  // At the last check for a blocked member change.
   TimePoint next_blocked_check_time_ = TimePoint::min();
+  TimePoint next_memory_check_time_ = TimePoint::min();
+  TimePoint memory_request_end_ = TimePoint::min();
+  uint64_t memory_block_count_ = 0;  // Consecutive checks that have found a block.
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };

@@ -8,6 +8,10 @@ namespace {
 constexpr Duration kMinReportTimeout = std::chrono::milliseconds(1500);
 // Covers two further silent hubs.
 constexpr Duration kHubFailoverTimeout = std::chrono::seconds(10);
+// The estimates include a rebuild and a full history, so low usage now reduces them only this far.
+constexpr double kMinUsedFraction = 0.75;
+// The rest is for the process without replicas.
+constexpr double kMaxUsedFraction = 0.95;
 
 }  // namespace
 
@@ -50,6 +54,9 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
       continue;
     }
     state.report = std::move(report);
+    state.estimated_bytes = 0;
+    for (const auto& replica : state.report.replicas())
+      state.estimated_bytes += replica.memory_bytes();
   }
 }
 
@@ -78,6 +85,22 @@ const wire::ReplicaReport* ReportTable::FindClaim(Address address, Slot slot) co
 
 bool ReportTable::IsHealthy(const ServiceState& state) const {
   return IsReachable(state) && !state.report.has_storage_failure();
+}
+
+uint64_t ReportTable::GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
+                                      double max_memory_utilization) const {
+  double estimated_bytes = 0;
+  for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
+    const auto entry = services_.find({address.node, kind});
+    if (entry != services_.end()) estimated_bytes += entry->second.estimated_bytes;
+  }
+  const wire::ServiceReport& report = services_.at(address).report;
+  const double max_bytes =
+      max_memory_utilization * FindNode(*placement_, address.node)->memory_bytes();
+  const double used_bytes = std::clamp(max_bytes - report.free_memory_bytes(),
+                                       kMinUsedFraction * max_bytes, kMaxUsedFraction * max_bytes);
+  if (estimated_bytes <= used_bytes) return replica.memory_bytes();
+  return static_cast<uint64_t>(replica.memory_bytes() * (used_bytes / estimated_bytes));
 }
 
 bool ReportTable::IsServing(Address address, Slot slot) const {

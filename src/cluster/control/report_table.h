@@ -22,6 +22,7 @@ class ReportTable {
     std::optional<NodeId> hub;      // That relayed the report.
     TimePoint healthy_time;         // Of the last report without a storage failure, to any leader.
     TimePoint start_time;           // Of the entry.
+    uint64_t estimated_bytes = 0;   // The memory of all replicas in `report`.
     uint64_t min_batch_number = 0;  // Of the stamps that are not superseded.
   };
 
@@ -48,6 +49,10 @@ class ReportTable {
   const wire::ReplicaReport* FindClaim(Address address, Slot slot) const;
   // Reachable, and without a storage failure.
   bool IsHealthy(const ServiceState& state) const;
+  // The estimate in `replica`, reduced if the estimates of all replicas that the node of `address`
+  // holds exceed what it may use. An equal node must be able to take them over.
+  uint64_t GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
+                           double max_memory_utilization) const;
   bool IsServing(Address address, Slot slot) const;
   // True if the service has not had time to report to this leader.
   bool AwaitsFirstReport(Address address) const;

@@ -224,6 +224,10 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
   is_log_full_ = reply.is_log_full();
   progress_monitor_.RecordReply(replicas, reply, runtime().GetTime(),
                                 runtime().GetFileSystem().GetActivity());
+  if (reply.needs_free_memory() && runtime().GetAddress().service != ServiceKind::kGateway) {
+    // A limit of 0 releases all free pages.
+    runtime().MeasureRequiredMemory(GetMemoryReserve().peak_array_bytes, /*max_bytes=*/0);
+  }
   serving_forests_.clear();
   for (const wire::ReportReply::Forest& forest : reply.serving_forests()) {
     serving_forests_[forest.node()] = forest.apply_duration();

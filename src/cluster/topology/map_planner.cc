@@ -1,5 +1,7 @@
 #include "cluster/topology/map_planner.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/topology/rebalancer.h"
@@ -13,6 +15,7 @@ namespace {
 constexpr int kMinConcurrentMoves = 2;
 constexpr int kSlotsPerConcurrentMove = 8;
 constexpr int kMaxLogMemberAddressCount = 32;
+constexpr int kMaxRemovedNodeCount = 128;
 
 void AssignHomeNodes(wire::Placement& placement) {
   *placement.mutable_forest()->mutable_nodes() = placement.forest().home_nodes();
@@ -50,6 +53,33 @@ bool IsReferenced(const wire::Placement& placement, NodeId node) {
   };
   return IsLogMember(placement.log_members(), node) || contains_node(placement.forest()) ||
          std::ranges::any_of(placement.slots(), contains_node);
+}
+
+void RemoveDrainedNodes(wire::Placement& placement) {
+  auto& nodes = *placement.mutable_nodes();
+  auto& removed_nodes = *placement.mutable_removed_nodes();
+  for (auto node = nodes.begin(); node != nodes.end();) {
+    if (node->state() != wire::NodeInfo::REMOVING || IsReferenced(placement, node->id())) {
+      ++node;
+      continue;
+    }
+    wire::NodeInfo& removed = *removed_nodes.Add();
+    removed.set_id(node->id());
+    *removed.mutable_address() = node->address();
+    node = nodes.erase(node);
+  }
+  removed_nodes.DeleteSubrange(0, std::max(0, removed_nodes.size() - kMaxRemovedNodeCount));
+}
+
+bool AreSlotSizesKnown(const wire::Placement& placement, const ConditionSource& get_condition) {
+  for (int slot = 0; slot < placement.slots_size(); ++slot) {
+    if (std::ranges::none_of(placement.slots(slot).nodes(), [&](NodeId node) {
+          return get_condition({node, ServiceKind::kShard}, slot).has_replica;
+        })) {
+      return false;
+    }
+  }
+  return true;
 }
 
 // With only two running nodes, the loss of both disks destroys the log too.
@@ -110,17 +140,80 @@ void RecordLogMembers(wire::Placement& placement, const wire::LogMembers& member
   addresses.DeleteSubrange(0, std::max(0, addresses.size() - kMaxLogMemberAddressCount));
 }
 
-void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
+std::optional<std::string> CheckMemory(const wire::Placement& next, const ClusterHealth& health) {
+  const ConditionSource& get_condition = health.get_condition;
+  const uint64_t forest_bytes =
+      GetReplicaBytes(next.forest(), ServiceKind::kForest, 0, get_condition);
+  std::vector<uint64_t> held_bytes(next.next_node_id());
+  for (const NodeId node : next.forest().nodes()) held_bytes[node] += forest_bytes;
+  uint64_t slot_bytes = 0;
+  for (int slot = 0; slot < next.slots_size(); ++slot) {
+    slot_bytes += GetReplicaBytes(next.slots(slot), ServiceKind::kShard, slot, get_condition);
+  }
+  slot_bytes /= next.slots_size();
+  size_t replica_count = 0;
+  for (const wire::ReplicaSet& replicas : next.slots()) {
+    replica_count += replicas.home_nodes_size();
+    for (const NodeId node : replicas.nodes()) held_bytes[node] += slot_bytes;
+  }
+  const size_t shard_count = FindNodes(next, &NodeRoles::shard).size();
+  const uint64_t shard_bytes = (replica_count + shard_count - 1) / shard_count * slot_bytes;
+
+  for (const wire::NodeInfo& node : next.nodes()) {
+    const NodeRoles roles = GetRoles(node);
+    const uint64_t required_bytes = roles.forest * forest_bytes + roles.shard * shard_bytes;
+    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, 0);
+    const auto available_bytes = static_cast<uint64_t>(
+        condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
+                             : health.max_memory_utilization * node.memory_bytes());
+    if (required_bytes <= std::max(available_bytes, held_bytes[node.id()])) continue;
+    return fmt::format("node {} would need {} MiB of memory for its replicas, but has {} MiB",
+                       node.id(), required_bytes >> 20, available_bytes >> 20);
+  }
+  return std::nullopt;
+}
+
+void PlanRoles(wire::Placement& placement, const ClusterHealth& health) {
+  std::vector<NodeId> leaving_shards = FindNodes(placement, &NodeRoles::shard);
   AssignRoles(placement, health.get_health);
+  std::erase_if(leaving_shards, [&](NodeId id) {
+    const wire::NodeInfo& node = *FindNode(placement, id);
+    return GetRoles(node).shard || node.has_fixed_roles() || node.state() != wire::NodeInfo::ACTIVE;
+  });
+  if (leaving_shards.empty() ||
+      (AreSlotSizesKnown(placement, health.get_condition) && !CheckMemory(placement, health))) {
+    return;
+  }
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+    if (!std::ranges::binary_search(leaving_shards, node.id())) continue;
+    NodeRoles roles = GetRoles(node);
+    roles.shard = true;
+    SetRoles(node, roles);
+  }
+}
+
+bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& health) {
+  ClusterHealth unlimited = health;
+  unlimited.get_condition = [&](Address address, Slot slot) {
+    ReplicaCondition condition = health.get_condition(address, slot);
+    condition.free_memory_bytes = UINT64_MAX / 2;
+    return condition;
+  };
+  const auto plan_map = [&](const ClusterHealth& assumed_health) {
+    wire::Placement next = placement;
+    PlanNextMap(next, assumed_health, /*starts_moves=*/true);
+    return next.SerializeAsString();
+  };
+  return plan_map(health) != plan_map(unlimited);
+}
+
+void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
+  PlanRoles(placement, health);
   if (starts_moves) {
     RebalanceForest(placement, health.get_condition);
     RebalanceSlots(placement, health.get_condition,
                    std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
-    auto& nodes = *placement.mutable_nodes();
-    const auto is_removable = [&](const wire::NodeInfo& node) {
-      return node.state() == wire::NodeInfo::REMOVING && !IsReferenced(placement, node.id());
-    };
-    nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removable), nodes.end());
+    RemoveDrainedNodes(placement);
   }
   PlanReplicaSets(placement, health.get_condition, KeepsFailedSlotReplicas(placement, health));
 }

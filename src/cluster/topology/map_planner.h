@@ -10,7 +10,8 @@ namespace spantree {
 struct ClusterHealth {
   HealthSource get_health;
   ConditionSource get_condition;
-  bool can_retain_log = false;  // The log's disks have ample free space.
+  bool can_retain_log = false;        // The log's disks have ample free space.
+  double max_memory_utilization = 1;  // As in ClusterOptions.
 };
 
 // Completes the first map of a cluster, of which `nodes` and `settings` are set. Throws InputError
@@ -23,6 +24,15 @@ void AdmitNode(wire::Placement& placement, const wire::NodeInfo& node);
 
 // Copies the log's committed list into the map, and remembers the addresses of its members.
 void RecordLogMembers(wire::Placement& placement, const wire::LogMembers& members);
+
+// Names a node that lacks the memory for its share of the replicas under the roles of `next`.
+std::optional<std::string> CheckMemory(const wire::Placement& next, const ClusterHealth& health);
+
+// AssignRoles, but automatic nodes keep the shard role while the others cannot hold the slots.
+void PlanRoles(wire::Placement& placement, const ClusterHealth& health);
+
+// True if the next step would differ with unlimited free memory.
+bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& health);
 
 // One step toward the roles and the balance. Without `starts_moves` it only completes moves and
 // replaces failed replicas.

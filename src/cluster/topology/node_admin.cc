@@ -29,40 +29,6 @@ std::optional<std::string> CheckReplicaCounts(const wire::Placement& current,
   return std::nullopt;
 }
 
-std::optional<std::string> CheckMemory(const wire::Placement& next,
-                                       const ConditionSource& get_condition,
-                                       double max_memory_utilization) {
-  const uint64_t forest_bytes =
-      GetReplicaBytes(next.forest(), ServiceKind::kForest, 0, get_condition);
-  std::vector<uint64_t> held_bytes(next.next_node_id());
-  for (const NodeId node : next.forest().nodes()) held_bytes[node] += forest_bytes;
-  uint64_t slot_bytes = 0;
-  for (int slot = 0; slot < next.slots_size(); ++slot) {
-    slot_bytes += GetReplicaBytes(next.slots(slot), ServiceKind::kShard, slot, get_condition);
-  }
-  slot_bytes /= next.slots_size();
-  size_t replica_count = 0;
-  for (const wire::ReplicaSet& replicas : next.slots()) {
-    replica_count += replicas.home_nodes_size();
-    for (const NodeId node : replicas.nodes()) held_bytes[node] += slot_bytes;
-  }
-  const size_t shard_count = FindNodes(next, &NodeRoles::shard).size();
-  const uint64_t shard_bytes = (replica_count + shard_count - 1) / shard_count * slot_bytes;
-
-  for (const wire::NodeInfo& node : next.nodes()) {
-    const NodeRoles roles = GetRoles(node);
-    const uint64_t required_bytes = roles.forest * forest_bytes + roles.shard * shard_bytes;
-    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, 0);
-    const auto available_bytes = static_cast<uint64_t>(
-        condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
-                             : max_memory_utilization * node.memory_bytes());
-    if (required_bytes <= std::max(available_bytes, held_bytes[node.id()])) continue;
-    return fmt::format("node {} would need {} MiB of memory for its replicas, but has {} MiB",
-                       node.id(), required_bytes >> 20, available_bytes >> 20);
-  }
-  return std::nullopt;
-}
-
 void ApplyAction(const wire::AdminRequest& request, wire::NodeInfo& node) {
   if (request.action() == wire::AdminRequest::SET_ROLES) {
     node.set_state(wire::NodeInfo::ACTIVE);
@@ -101,8 +67,7 @@ bool IsClusterSettled(const wire::Placement& placement, const ClusterHealth& hea
 
 Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
                                           const wire::AdminRequest& request,
-                                          const ClusterHealth& health,
-                                          double max_memory_utilization) {
+                                          const ClusterHealth& health) {
   for (const NodeId node : request.nodes()) {
     const bool was_member = node < placement.next_node_id();
     if (FindNode(placement, node) ||
@@ -140,9 +105,9 @@ Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
     }
   }
   if (!changes_nodes) return next;
-  AssignRoles(next, health.get_health);
+  PlanRoles(next, health);
   std::optional<std::string> cause = CheckReplicaCounts(placement, next, health.get_health);
-  if (!cause) cause = CheckMemory(next, health.get_condition, max_memory_utilization);
+  if (!cause) cause = CheckMemory(next, health);
   if (cause) return Error{wire::INVALID_ARGUMENT, *cause + "; add a node first"};
   return next;
 }
@@ -156,6 +121,7 @@ wire::NodeList ListNodes(const wire::Placement& placement, const ClusterHealth& 
   }
   wire::NodeList list;
   list.set_revision(placement.revision());
+  *list.mutable_removed_nodes() = placement.removed_nodes();
   list.set_is_settled(IsClusterSettled(placement, health));
   for (const wire::NodeInfo& node : placement.nodes()) {
     wire::NodeList::Entry& entry = *list.add_entries();

@@ -7,11 +7,10 @@
 namespace spantree {
 
 // Returns the map with the new states and roles. Fails if the remaining nodes would be too few for
-// the replicas, or would use more than `max_memory_utilization` of their memory.
+// the replicas, or would use more memory than they may.
 Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
                                           const wire::AdminRequest& request,
-                                          const ClusterHealth& health,
-                                          double max_memory_utilization);
+                                          const ClusterHealth& health);
 
 wire::NodeList ListNodes(const wire::Placement& placement, const ClusterHealth& health);
 

@@ -135,11 +135,15 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
 
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                          const ConditionSource& get_condition) {
-  uint64_t byte_count = 0;
+  uint64_t max_bytes = 0;
+  uint64_t min_loaded_bytes = UINT64_MAX;
   for (const NodeId node : replicas.nodes()) {
-    byte_count = std::max(byte_count, get_condition({node, service}, slot).memory_bytes);
+    const ReplicaCondition condition = get_condition({node, service}, slot);
+    max_bytes = std::max(max_bytes, condition.memory_bytes);
+    if (condition.has_replica)
+      min_loaded_bytes = std::min(min_loaded_bytes, condition.memory_bytes);
   }
-  return byte_count;
+  return std::min(max_bytes, min_loaded_bytes);
 }
 
 bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,

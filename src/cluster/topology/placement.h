@@ -66,7 +66,7 @@ struct ReplicaCondition {
 // The slot of a forest replica is 0. Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
 
-// The memory that another replica would need.
+// The memory that another replica would need: the least with which a node holds it.
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                          const ConditionSource& get_condition);
 // True if exactly the home nodes are assigned, and all of them have the replica.

@@ -20,10 +20,10 @@ class SlotMover {
         slot_bytes_(placement.slots_size()) {
     for (int slot = 0; slot < placement.slots_size(); ++slot) {
       for (const NodeId node : placement.slots(slot).home_nodes()) ++nodes_[node].load;
+      slot_bytes_[slot] =
+          GetReplicaBytes(placement.slots(slot), ServiceKind::kShard, slot, get_condition);
       for (const NodeId node : placement.slots(slot).nodes()) {
-        const ReplicaCondition condition = GetCondition(node, slot);
-        slot_bytes_[slot] = std::max(slot_bytes_[slot], condition.memory_bytes);
-        if (!IsLoading(condition)) continue;
+        if (!IsLoading(GetCondition(node, slot))) continue;
         nodes_[node].is_loading = true;
         loading_slots_.insert(slot);
       }
