@@ -1,0 +1,65 @@
+"""Known issues of the replacement of failed replicas."""
+
+import shutil
+import time
+
+import pytest
+from fault_cluster import poll_until, wait_for_result
+
+
+class KnownIssue(Exception):
+    """Unlike an AssertionError, it cannot come from the setup."""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownIssue,
+    reason="without a substitute or room for the log, a slot continues with two copies",
+)
+def test_slot_survives_two_lost_disks_while_the_log_has_no_room(make_cluster, tmp_path):
+    # Writes are accepted, but the log is retained only with four times this much free space.
+    min_free_bytes = shutil.disk_usage(tmp_path).free * 2 // 5
+    flags = ["--checkpoint-interval", 0.5, "--replacement-timeout", 2]
+    cluster = make_cluster(6, flags, uses_proxy=False)
+    log_flags = ["--role", "log", "--min-free-disk", min_free_bytes]
+    cluster.node_flags = {
+        node: log_flags if node < 3 else ["--role", "forest+shard"] for node in range(6)
+    }
+    cluster.start_and_wait(range(6))
+    cluster.kill_nodes([5])
+    version = cluster.put_link(0, 1)
+    wait_for_result(
+        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version,
+        "the log is truncated",
+    )
+
+    cluster.kill_nodes([3, 4])
+    for node in (3, 4):
+        cluster.replace_disk(node)
+    cluster.start_nodes([3, 4, 5])
+    if not poll_until(lambda: cluster.send_request(0, "/v1/links/1")[0] == 200, 10):
+        raise KnownIssue("link 1 is lost")
+
+
+@pytest.mark.xfail(
+    strict=False,  # On a slow machine one term can outlast the timeout.
+    raises=KnownIssue,
+    reason="a restart of all log members restarts the replacement timeout",
+)
+def test_replacement_timeout_continues_across_restarts_of_the_whole_log(make_cluster):
+    timeout_s = 6
+    cluster = make_cluster(5, ["--replacement-timeout", timeout_s], uses_proxy=False)
+    cluster.node_flags = {node: ["--role", "shard" if node else "log+forest"] for node in range(5)}
+    cluster.start_and_wait(range(5))
+    cluster.kill_nodes([4])
+
+    def is_replaced():
+        table = cluster.list_nodes()
+        return table and table[4]["slots"] == 0
+
+    deadline = time.monotonic() + 2 * timeout_s
+    while not poll_until(is_replaced, timeout_s / 2):
+        if time.monotonic() > deadline:
+            raise KnownIssue(f"node 4 keeps its slots after {2 * timeout_s} s")
+        cluster.kill_nodes([0])
+        cluster.start_nodes([0])
