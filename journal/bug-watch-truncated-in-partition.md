@@ -6,8 +6,10 @@
 
 **Cause.** `ForestRouter` preferred one replica's truncation to the timeouts of the others, but each replica has its own history.
 
-**Fix.** For changes and no-ops, a truncation becomes 503 if a replica that is listed as serving has failed otherwise in the same round. Requiring the answer of every replica would have
+**Fix.** For changes and no-ops, the router retries a replica that is listed as serving and has failed otherwise, and returns 503 at the read's deadline. Requiring the answer of every replica would have
 withheld a true 410 for as long as one node is down, and a replica that has stopped does not return with its history.
+
+The first version gave up after one round. The history checker then saw 503 in healthy periods, when one replica was briefly behind.
 
 **Test.** `ChangesAreTruncatedOnlyIfNoServingReplicaMayRetainThem`.
 

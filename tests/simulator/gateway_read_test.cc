@@ -76,6 +76,17 @@ TEST(GatewayReadTest, ChangesAreTruncatedOnlyIfNoServingReplicaMayRetainThem) {
   scenario.world().RunFor(3s);
   EXPECT_EQ(read_changes(), std::nullopt);
 
+  // One failure of the replica that retains them decides nothing.
+  int request_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    return envelope.message.cluster().has_forest_request() && envelope.destination.node == 2 &&
+                   ++request_count == 1
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
+  EXPECT_EQ(read_changes(), std::nullopt);
+  EXPECT_EQ(request_count, 2);
+
   scenario.GetMachine(2).Crash();
   scenario.world().RunFor(5s);
   EXPECT_EQ(read_changes(), wire::HISTORY_TRUNCATED);

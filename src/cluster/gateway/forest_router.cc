@@ -95,13 +95,13 @@ std::optional<NodeId> ForestRouter::ChooseForest(const std::vector<NodeId>& excl
 void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
   if (!read->callback) return;
   const std::optional<NodeId> node = ChooseForest(read->tried_nodes);
-  if (read->error && (member_.runtime().GetTime() >= read->deadline ||
-                      (!node && EndsAfterOneRound(read->request, *read->error)))) {
+  if (read->error &&
+      (member_.runtime().GetTime() >= read->deadline ||
+       (!node && EndsAfterOneRound(read->request, *read->error) && !FindPossibleSource(*read)))) {
     return FailRead(*read);
   }
   if (!node) {
     read->tried_nodes.clear();
-    read->failed_serving_node.reset();
     return member_.runtime().Schedule(kRoundDelay, [this, read] { TryNextForest(read); });
   }
   read->tried_nodes.push_back(*node);
@@ -117,15 +117,22 @@ void ForestRouter::TryNextForest(const std::shared_ptr<PendingRead>& read) {
 
 // Each replica has its own history of changes and no-ops. One that has stopped serving will not
 // return with its history, but one that this node cannot reach may have it.
-void ForestRouter::FailRead(PendingRead& read) {
+std::optional<NodeId> ForestRouter::FindPossibleSource(const PendingRead& read) const {
   const bool reads_history =
       read.request.has_changes_from_version() || read.request.analysis().has_no_ops();
-  if (read.error->code == wire::HISTORY_TRUNCATED && reads_history && read.failed_serving_node) {
+  if (read.error->code != wire::HISTORY_TRUNCATED || !reads_history) return std::nullopt;
+  const auto found = std::ranges::find_if(
+      read.undecided_nodes, [this](NodeId node) { return member_.IsForestServing(node); });
+  return found == read.undecided_nodes.end() ? std::nullopt : std::optional(*found);
+}
+
+void ForestRouter::FailRead(PendingRead& read) {
+  if (const std::optional<NodeId> source = FindPossibleSource(read)) {
     read.error = Error{
         wire::UNAVAILABLE,
         fmt::format(
             "the forest replica on node {} did not answer, and may retain what another lacks: {}",
-            *read.failed_serving_node, read.error->message)};
+            *source, read.error->message)};
   }
   std::exchange(read.callback, nullptr)(*read.error);
 }
@@ -149,8 +156,10 @@ void ForestRouter::HandleReply(const std::shared_ptr<PendingRead>& read, Attempt
   }
   if (!is_latest_attempt) return;
   if (reply.error().code == wire::UNAVAILABLE) RecordFailure(attempt.first);
-  if (reply.error().code != wire::HISTORY_TRUNCATED && member_.IsForestServing(attempt.first)) {
-    read->failed_serving_node = attempt.first;
+  if (reply.error().code == wire::HISTORY_TRUNCATED) {
+    read->undecided_nodes.erase(attempt.first);
+  } else {
+    read->undecided_nodes.insert(attempt.first);
   }
   if (!read->error || !EndsAfterOneRound(read->request, *read->error)) read->error = reply.error();
   TryNextForest(read);
@@ -169,7 +178,7 @@ void ForestRouter::RerouteReads(NodeId node) {
     if (member_.runtime().GetTime() < read->deadline && !ChooseForest(read->tried_nodes)) continue;
     if (!read->error)
       read->error = Error{wire::UNAVAILABLE, fmt::format("node {} does not respond", node)};
-    if (member_.IsForestServing(node)) read->failed_serving_node = node;
+    read->undecided_nodes.insert(node);
     open_attempts_.erase(attempt);
     TryNextForest(read);
   }

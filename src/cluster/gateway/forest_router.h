@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "cluster/gateway/silence_detector.h"
@@ -38,10 +39,10 @@ class ForestRouter {
     wire::ForestRequest request;
     Callback<ForestReply> callback;  // Null once the read is complete.
     TimePoint reply_deadline;
-    TimePoint deadline;                         // For the start of an attempt.
-    std::vector<NodeId> tried_nodes;            // In the current round.
-    std::optional<Error> error;                 // The most informative so far.
-    std::optional<NodeId> failed_serving_node;  // In this round, other than by a truncation.
+    TimePoint deadline;                // For the start of an attempt.
+    std::vector<NodeId> tried_nodes;   // In the current round.
+    std::optional<Error> error;        // The most informative so far.
+    std::set<NodeId> undecided_nodes;  // Their last failure was no truncation.
   };
 
   using AttemptKey = std::pair<NodeId, uint64_t>;
@@ -51,6 +52,8 @@ class ForestRouter {
   std::optional<NodeId> ChooseForest(const std::vector<NodeId>& excluded_nodes) const;
   void TryNextForest(const std::shared_ptr<PendingRead>& read);
   void RecordFailure(NodeId node);
+  // A serving replica that may retain the history for which `read` has a truncation.
+  std::optional<NodeId> FindPossibleSource(const PendingRead& read) const;
   void FailRead(PendingRead& read);
   void MonitorAttempt(AttemptKey attempt);
   void HandleReply(const std::shared_ptr<PendingRead>& read, AttemptKey attempt,
