@@ -24,3 +24,6 @@ first loses an acknowledged write in the second.
 A member that stops cleanly could tell the leader that its boot will never vote again. That would cover planned restarts but no crash, and was not built.
 
 **Cost.** Availability, until the operator starts C or an empty node at its address; the error says so. Five members tolerate one that is down and one that restarts.
+
+**The argument's limit.** An independent tester (a model) agrees for two members that fall silent together. If C is down first, A and B could commit
+that C's boot is inactive, after which A could admit B's new boot alone. That has not been modelled or built.

@@ -8,12 +8,16 @@ history, and the committed tree became wrong on all nodes.
 **Cause.** A checkpoint of 0.1.0 has no history, and its forced recoveries have no timeline, so only the versions were compared.
 
 **Fix.** Every forced recovery raises the high half of the map's revision. The membership file keeps the last revision that 0.1.0
-stored. If the log counts more recoveries without a timeline than that revision shows, the node offers no checkpoint without a history, renames its
-own to `*.diverged`, and downloads new ones.
+stored. If the log counts more recoveries without a timeline than that revision shows, the node offers no checkpoint without a history, and replaces its
+own by a download. It uses its own only if every other replica has answered that it has none.
+
+**Failed attempt.** The first version renamed the file to `*.diverged` at once. An independent tester (a model) upgraded a cluster whose shard nodes
+had all been down during a recovery that lost nothing: all 12 checkpoints were renamed, and the graph was inaccessible.
 
 **What remains.** A node that returned while it still ran 0.1.0, or the release after it, has stored the newer map. Nothing on its disk then shows
 which history its checkpoints are from.
 
-**Test.** `FirstReleaseCheckpointTest`. The tester's script, which needs the 0.1.0 program, passes too.
+**Test.** `FirstReleaseCheckpointTest`, and the archive `release-1-forced.tar.xz` in `test_stored_formats.py`. Both testers' scripts, which need the 0.1.0
+program, pass too.
 
 **Cost.** Eight bytes in the membership file. Such a node downloads its replicas again, also if they were valid.

@@ -109,7 +109,9 @@ class CheckpointDownload::Attempt {
     if (reply) {
       const wire::CheckpointOffer& offer = reply->checkpoint().offer();
       CompareOffer({source, {Epoch(offer.epoch()), Version(offer.version())}, offer.byte_count()});
-    } else if (reply.error().code != wire::NOT_FOUND) {
+    } else if (reply.error().code == wire::NOT_FOUND) {
+      download_.unrefused_sources_.erase(source);
+    } else {
       if (reply.error().code == wire::OVERLOADED) silent_intervals_[source] = 0;
       return;
     }
@@ -308,6 +310,7 @@ CheckpointDownload::CheckpointDownload(Rpc& rpc, const std::vector<Address>& sou
                                        uint64_t min_free_bytes, BlockSink check_block,
                                        Callback<CheckpointHeader> callback)
     : rpc_(rpc),
+      unrefused_sources_(sources.begin(), sources.end()),
       name_(std::move(name)),
       minimum_(minimum),
       min_free_bytes_(min_free_bytes),

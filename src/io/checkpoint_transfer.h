@@ -65,6 +65,8 @@ class CheckpointDownload {
 
   // Of all attempts.
   uint64_t written_chunk_count() const { return written_chunk_count_; }
+  // False if any source has offered a file, or has been silent.
+  bool HasEverySourceRefused() const { return unrefused_sources_.empty(); }
 
  private:
   class Attempt;
@@ -73,6 +75,7 @@ class CheckpointDownload {
 
   Rpc& rpc_;
   std::map<Address, int> remaining_attempts_;  // By source; always positive.
+  std::set<Address> unrefused_sources_;
   std::string name_;
   CheckpointHeader minimum_;
   uint64_t min_free_bytes_;

@@ -9,7 +9,8 @@ from format_archive import JOB_KEY, ArchivedCluster
 from graph_model import UpdateGenerator
 
 
-@pytest.fixture(params=["release-1.tar.xz", "release-2.tar.xz"])
+# The last is the first after a forced recovery by 0.1.0, with its map from before that recovery.
+@pytest.fixture(params=["release-1.tar.xz", "release-2.tar.xz", "release-1-forced.tar.xz"])
 def expected(request, tmp_path):
     """Extracts an archive into `tmp_path`."""
     with tarfile.open(Path(__file__).parent / "archives" / request.param) as archive:

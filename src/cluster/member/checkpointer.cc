@@ -118,12 +118,10 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
   using Reader = std::shared_ptr<CheckpointReader>;
   RunDiskTask<Reader>(
       member_.runtime(), wire::INTERNAL,
-      [&files = member_.runtime().GetFileSystem(), name = name_, &context = member_.context(),
-       has_downloaded = has_downloaded_, bounds] {
+      [&files = member_.runtime().GetFileSystem(), name = name_, &witness = member_.witness(),
+       bounds] {
         Reader reader = CheckpointReader::Open(files, name);
-        if (!reader ||
-            (IsInHistory(context.witness, *reader) && IsCommitted(reader->header(), bounds) &&
-             (has_downloaded || !MayBeDiscarded(context, *reader, bounds.forced_recovery_count)))) {
+        if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
           return reader;
         }
         throw CorruptionError(fmt::format("its version {} is of another history; renamed to {}",
@@ -133,16 +131,20 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
       lifetime_.Guard([this, bounds, callback = std::move(callback)](const Result<Reader>& reader) {
         if (!reader) RejectRecoveryPoint(reader.error().message);
         const CheckpointHeader minimum = GetMinimumHeader(bounds);
-        if (reader && *reader && (*reader)->header().version >= minimum.version &&
-            (*reader)->header().epoch >= minimum.epoch) {
-          callback(RecoveryPoint{*reader, bounds});
-        } else {
+        if (!reader || !*reader || (*reader)->header().version < minimum.version ||
+            (*reader)->header().epoch < minimum.epoch) {
           Download(bounds, callback);
+        } else if (!trusts_local_file_ &&
+                   MayBeDiscarded(member_.context(), **reader, bounds.forced_recovery_count)) {
+          Download(bounds, callback, /*has_unverified_file=*/true);
+        } else {
+          callback(RecoveryPoint{*reader, bounds});
         }
       }));
 }
 
-void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> callback) {
+void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
+                            bool has_unverified_file) {
   if (bounds.truncated_version == bounds.base_version) {
     return callback(RecoveryPoint{nullptr, bounds});
   }
@@ -164,12 +166,19 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds),
       GetCheckpointMarginBytes(member_.options()), check_block,
-      [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
+      [this, has_unverified_file,
+       callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (header) {
           LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
           local_retry_time_.reset();
-          has_downloaded_ = true;
+          trusts_local_file_ = true;
           // The file can be newer than `bounds`, so it is checked against current ones.
+          return FindRecoveryPoint(callback);
+        }
+        // No replica has followed that recovery, so the file is the only state that the log
+        // continues.
+        if (has_unverified_file && download_->HasEverySourceRefused()) {
+          trusts_local_file_ = true;
           return FindRecoveryPoint(callback);
         }
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);

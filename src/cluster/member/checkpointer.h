@@ -68,7 +68,9 @@ class Checkpointer {
 
  private:
   void OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint> callback);
-  void Download(const LogBounds& bounds, Callback<RecoveryPoint> callback);
+  // With `has_unverified_file`, the local file is used if no replica has another.
+  void Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
+                bool has_unverified_file = false);
   CheckpointHeader GetMinimumHeader(const LogBounds& bounds) const;
   void Claim(const CheckpointHeader& header);
   void RestartInterval();
@@ -87,7 +89,7 @@ class Checkpointer {
   TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
-  bool has_downloaded_ = false;
+  bool trusts_local_file_ = false;         // Although MayBeDiscarded may hold for it.
   std::optional<TimePoint> failure_time_;  // Of the first failure to store since the last success.
   uint64_t progress_count_ = 0;            // Without the chunks of `download_`.
   uint64_t estimated_bytes_ = 0;           // Of the next checkpoint.
