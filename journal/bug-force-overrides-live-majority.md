@@ -17,3 +17,27 @@ remedy, and makes the same final checks.
 
 **Cost.** A second forced recovery if a node returns with a later member list. Timelines have four more fields, and histories and stamps one each. Writes that the forced side
 acknowledges during the partition are not in the running history; it cannot know that the majority lives. They stay in its files.
+
+## An empty replacement of a running voter
+
+**Found by** an independent tester of the fix (a model), on real processes.
+
+**Symptom.** Node 0 is cut off, and forces a recovery together with an empty node that has node 1's advertised address, while nodes 1 and 2 still run. After the
+partition they took the forced history despite their leader, and ten acknowledged writes were gone.
+
+**Cause.** A majority of the same list counted as proof that the other history had stopped. An empty node's vote says nothing about that voter's earlier process. The model
+had the same assumption, and a unit test required the result.
+
+**Fix.** A history that has a leader at the meeting rejects every forced recovery, not only one that had heard of it.
+
+Not counting empty voters as proof was rejected: almost every legitimate forced recovery has one, and each returning member would then stop the recovered cluster.
+
+**Tests.** `ForcedRecoveryTest.EmptyReplacementOfARunningVoterDoesNotReplaceTheRunningLog`, its counterpart in `tests/regression/test_forced_recovery.py`, and
+`REJECTION_COVERS_ELECTING_LIST` in `histories.pml`.
+
+**Cost.** A node counts as having a leader for three report intervals after the last answer: 0.75 s in a small cluster, 3 s at 500 nodes. A recovery that is forced
+within that time is superseded, and must be forced again.
+
+**Open.** If that majority has stopped before the meeting, it is replaced, with the writes that it acknowledged after the force; they stay in `*.diverged`. Its files do not differ from those of a majority that
+stopped before the force, since commits have no time. `test_write_after_the_force_survives_if_its_log_has_stopped` is the expected failure, and the model's assertion
+`replaced_entries_precede_force` exempts a duplicate voter.

@@ -30,10 +30,10 @@ clock the other side stops, and keeps its files. Timelines of earlier releases h
 | Everything with a lower count | Erases a running log. |
 | Nothing; returning nodes need a command | The usual case, an absent member of the same list, would need an operator for no gain. |
 | Other nodes adopt after 1.5 s without a leader | A shard that is cut off from its running leader would discard its replicas. |
-| The history of the electing list, and what the forcing node had heard of | Kept. The first cannot commit, since the electors are a majority of its voters. |
+| The history of the electing list, and what the forcing node had heard of | Kept. The first cannot commit, since the electors are a majority of its voters, unless [one has a second process](bug-force-overrides-live-majority.md#an-empty-replacement-of-a-running-voter). |
 
 The second case has two limits, each with a counterexample in the model: only up to the position that was heard, and not if the
-history has a leader at the meeting (an idle log commits nothing that would show it is alive). The node records that rejection in
+history has a leader at the meeting (an idle log commits nothing that would show it is alive). The second limit applies to the first case too. The node records that rejection in
 its history, so that the comparison stays a pure function.
 
 The price: a node that returns with a later member list than the forcing node had heard of stops the recovered cluster, until the
@@ -50,7 +50,7 @@ operator forces once more. It holds acknowledged writes whose loss no one has ac
 
 ## Exhaustive searches
 
-None has a violation. The bound is the number of committed entries.
+None has a violation. The bound is the number of committed entries. These runs predate the model's duplicate voters.
 
 | Nodes | Entries | Forks | Forced recoveries | States |
 |---|---|---|---|---|

@@ -46,15 +46,15 @@ bool HasOwnCommits(const wire::History& history, const wire::History& other, uin
 }
 
 bool IsAbandoned(const wire::History& history, const wire::Timeline& forced) {
-  return forced.forced_count() > history.rejected_forced_count() &&
-         std::ranges::any_of(forced.abandoned_ends(), [&](const wire::TimelineEnd& end) {
-           return end.timeline_id() == GetLastTimeline(history).id() &&
-                  IsWithin(DecodePosition(history.last_position()), DecodePosition(end.position()));
-         });
+  return std::ranges::any_of(forced.abandoned_ends(), [&](const wire::TimelineEnd& end) {
+    return end.timeline_id() == GetLastTimeline(history).id() &&
+           IsWithin(DecodePosition(history.last_position()), DecodePosition(end.position()));
+  });
 }
 
-// True if a forced recovery of `forced` has given up the diverged `other`. That needs proof that
-// `other` commits nothing more, or that the forcing node knew all of it.
+// True if a forced recovery of `forced` has given up the diverged `other`. That needs evidence that
+// `other` commits nothing more, or that the forcing node knew all of it. In both cases `other` must
+// have had no leader when they met.
 bool ReplacesHistory(const wire::History& forced, const wire::History& other) {
   const wire::Timeline& other_last = GetLastTimeline(other);
   if (GetLastTimeline(forced).forced_count() <= other_last.forced_count()) return false;
@@ -67,7 +67,9 @@ bool ReplacesHistory(const wire::History& forced, const wire::History& other) {
     if (timeline.start_unix_time_ms() == 0 && timeline.forced_count() > other_last.forced_count()) {
       return true;
     }
-    // The election has taken a majority of the list under which `other` would commit.
+    if (timeline.forced_count() <= other.rejected_forced_count()) continue;
+    // The election has taken a majority of the list under which `other` would commit, unless an
+    // elector was an empty replacement of a voter that still runs. Only a leader shows that.
     const bool has_lost_majority =
         timeline.number() == common + 1 && other_last.forced_count() == base_count &&
         other.members_revision() <= timeline.base_members_revision() &&

@@ -221,7 +221,8 @@ TEST(HistoryTest, ForcedRecoveryReplacesTheHistoryOfItsOwnListButNotOfALaterOne)
   const ExplicitLog common = ChangeMembers(StartTimeline({}));
   const ExplicitLog same_list = StartTimeline(AppendEntry(common));
   const ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
-  EXPECT_EQ(ExchangeHistories(same_list, forced, /*left_has_leader=*/true), kFirstIsReplaced);
+  EXPECT_EQ(ExchangeHistories(same_list, forced), kFirstIsReplaced);
+  EXPECT_EQ(ExchangeHistories(same_list, forced, /*left_has_leader=*/true), kSecondIsSuperseded);
   EXPECT_EQ(ExchangeHistories(ChangeMembers(common), forced), kSecondIsSuperseded);
 }
 

@@ -23,6 +23,7 @@ typedef Entry {
   byte timeline_id; /* Its first entry, and so its start time. */
   byte forced_count;
   byte members_revision;
+  bool has_duplicate_voter; /* A voter of one of its forced elections has a second process. */
   bool is_continued; /* Its timeline has a later entry, or can commit none. */
   /* Of the first entry of a timeline. */
   bool is_forced;
@@ -60,6 +61,7 @@ inline append_entry(parent) {
   entries[newest_id].log_index = entries[parent].log_index + 1;
   entries[newest_id].timeline_id = entries[parent].timeline_id;
   entries[newest_id].forced_count = entries[parent].forced_count;
+  entries[newest_id].has_duplicate_voter = entries[parent].has_duplicate_voter;
   entries[newest_id].members_revision = entries[parent].members_revision
 }
 
@@ -116,6 +118,7 @@ inline compute_rank(entry_id, other_id, other_rejected_count, rank) {
       !CHECKS_REPLACED_HISTORY ||
       (entries[next_id].is_forced && !HAS_OWN_COMMITS(next_id) && entries[other_id].timeline_id < next_id &&
        entries[other_id].forced_count == entries[common_id].forced_count &&
+       (entries[next_id].forced_count > other_rejected_count || !REJECTION_COVERS_ELECTING_LIST) &&
        entries[other_id].members_revision <= entries[entries[next_id].parent_id].members_revision);
   for (cursor_id : common_id + 1 .. entry_id) {
     is_replacing = is_replacing ||
@@ -156,7 +159,9 @@ inline merge_prefix(node, other_id, other_rejected_count, has_leader) {
       :: entries[cursor_id].is_forced -> break
       :: else -> cursor_id = entries[cursor_id].parent_id
       od;
-      replaced_entries_precede_force = witnesses[node].last_id < cursor_id;
+      /* Without a leader, nothing shows that a duplicate voter has committed after the force. */
+      replaced_entries_precede_force =
+          witnesses[node].last_id < cursor_id || entries[cursor_id].has_duplicate_voter;
       assert(replaced_entries_precede_force);
       replaced_history_has_no_leader = !has_leader;
       assert(replaced_history_has_no_leader);
@@ -193,17 +198,19 @@ inline merge_prefix(node, other_id, other_rejected_count, has_leader) {
 }
 
 /* `choice` is the end of the forcing member's log. Its electors are a majority of that log's list,
- * so nothing commits under that list afterwards. */
-inline force_recovery() {
+ * so nothing commits under that list afterwards, unless `is_duplicate`: one of them is an empty
+ * replacement of a voter that still runs. */
+inline force_recovery(is_duplicate) {
   force_count++;
   for (cursor_id : 0 .. newest_id) {
     entries[cursor_id].is_continued =
         entries[cursor_id].is_continued ||
-        (IS_PREFIX(choice, cursor_id) &&
+        (!is_duplicate && IS_PREFIX(choice, cursor_id) &&
          entries[cursor_id].members_revision == entries[choice].members_revision)
   }
   start_timeline(choice, 0);
   entries[newest_id].is_forced = true;
+  entries[newest_id].has_duplicate_voter = entries[newest_id].has_duplicate_voter || is_duplicate;
   entries[newest_id].abandoned_ids =
       entries[OWN_ID].prefix_ids | entries[superseding[self].last_id].prefix_ids;
   cursor_id = (entries[OWN_ID].forced_count > entries[superseding[self].last_id].forced_count
@@ -263,7 +270,10 @@ active [NODE_COUNT] proctype run_node() {
         RUN_ACTION(IS_IMAGE(choice / 2), start_from_image(choice / 2, choice % 2))
       :: HAS_ROOM && force_count < MAX_FORCED_RECOVERIES ->
         CHOOSE_VALUE(OWN_ID);
-        RUN_ACTION(IS_PREFIX(choice, OWN_ID), force_recovery())
+        if
+        :: RUN_ACTION(IS_PREFIX(choice, OWN_ID), force_recovery(false))
+        :: RUN_ACTION(IS_PREFIX(choice, OWN_ID), force_recovery(true))
+        fi
       :: CHOOSE_VALUE(2 * NODE_COUNT - 1); RUN_ACTION(choice / 2 != self, exchange_histories())
       fi
     }

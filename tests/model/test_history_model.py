@@ -32,6 +32,7 @@ def test_exhaustive_search_finds_no_violation(configuration):
         ),
         (FORCED_RECOVERIES, "ABANDONS_ONLY_KNOWN_ENTRIES", "replaced_entries_precede_force"),
         (FORCED_RECOVERIES, "LEADER_REJECTS_REPLACEMENT", "replaced_history_has_no_leader"),
+        (FORCED_RECOVERIES, "REJECTION_COVERS_ELECTING_LIST", "replaced_history_has_no_leader"),
     ],
 )
 def test_assertion_is_violated_without_rule(configuration, rule, assertions):

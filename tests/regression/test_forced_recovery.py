@@ -2,7 +2,9 @@
 
 import pytest
 
+import fault_cluster
 from fault_cluster import wait_for_result
+from fault_proxy import get_route_host
 
 
 def test_lost_version_is_refused_also_after_a_backup_and_restore(make_cluster, tmp_path):
@@ -99,3 +101,67 @@ def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster):
     cluster.put_link(0, 3)
     cluster.start_and_wait(range(3))
     fail_if_link_is_lost(cluster, 2, 2)
+
+
+def force_beside_running_majority(make_cluster, monkeypatch):
+    """Node 0 forces a recovery with node 3, an empty node with the advertised address of node 1.
+
+    Nodes 1 and 2 are cut off from both, and acknowledge link 2 before and link 3 after that.
+    """
+    cluster = make_cluster(3, max_node_count=4)
+    get_address = cluster.get_address
+    monkeypatch.setattr(cluster, "get_address", lambda node: get_address(1 if node == 3 else node))
+
+    def resolve_shared_address(destination):
+        """Affects the nodes that start later."""
+        monkeypatch.setattr(
+            fault_cluster,
+            "get_route_host",
+            lambda node, peer: get_route_host(node, destination if peer in (1, 3) else peer),
+        )
+
+    resolve_shared_address(1)
+    cluster.start_and_wait(range(3))
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([0])
+    cluster.add_partition([0, 3], [1, 2])
+    cluster.put_link(2, 2)
+    resolve_shared_address(3)
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_nodes([3])
+    cluster.fetch_json(0)
+    cluster.put_link(2, 3)
+    return cluster
+
+
+def wait_for_history_exchange(cluster):
+    """Returns once node 0 is superseded, or node 2 has taken the history of node 0."""
+    wait_for_result(
+        lambda: "is superseded" in cluster.read_log(0)
+        or "history has been replaced" in cluster.read_log(2),
+        "nodes 0 and 2 have exchanged their histories",
+    )
+
+
+def test_empty_replacement_of_a_running_voter_does_not_replace_the_log(make_cluster, monkeypatch):
+    cluster = force_beside_running_majority(make_cluster, monkeypatch)
+    cluster.set_modes({})
+    wait_for_history_exchange(cluster)
+    cluster.put_link(2, 4)
+    for link_id in (1, 2, 3, 4):
+        fail_if_link_is_lost(cluster, 2, link_id)
+    assert "is superseded" in str(cluster.send_request(0, "/v1/tree"))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="without a leader, nothing shows that the absent voters have committed after the force",
+)
+def test_write_after_the_force_survives_if_its_log_has_stopped(make_cluster, monkeypatch):
+    cluster = force_beside_running_majority(make_cluster, monkeypatch)
+    cluster.kill_nodes([1, 2])
+    cluster.set_modes({})
+    cluster.start_nodes([2])
+    wait_for_history_exchange(cluster)
+    fail_if_link_is_lost(cluster, 2, 3)

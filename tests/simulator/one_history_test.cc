@@ -367,6 +367,30 @@ TEST(ForcedRecoveryTest, FormerMembersDoNotReplaceTheRunningLog) {
   scenario.CheckFinalState();
 }
 
+// A simulated node has one process, so the empty replacement of node 1 runs in a second simulation.
+// Both have the same seed, and so the same history until node 0 stops.
+TEST(ForcedRecoveryTest, EmptyReplacementOfARunningVoterDoesNotReplaceTheRunningLog) {
+  const DiskImage forced_disk = [] {
+    ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+    scenario.ForceRecoveryThatLosesAWrite();
+    scenario.CommitRandomRequests(1);
+    return scenario.CopyDisk(0);
+  }();
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  scenario.world().RunFor(1s);
+  scenario.ReplaceDisk(0, forced_disk);
+  scenario.CommitRandomRequests(3);
+
+  scenario.cluster().SetUncheckedNodes({0});
+  scenario.StartNodes({0});
+  scenario.ExpectRefusals({0}, HasSubstr("is superseded"));
+  scenario.CommitRandomRequests(2);
+  scenario.ReplaceDisk(0, {});
+  scenario.cluster().SetUncheckedNodes({});
+  scenario.StartNodes({0});
+  scenario.CheckFinalState();
+}
+
 TEST(OneHistoryTest, ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal) {
   ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(1));
   scenario.world().RunFor(1s);
