@@ -7,7 +7,7 @@
 | Cause | Without another shard node, the planner dropped the failed replica, and the log was truncated beyond its checkpoint. |
 | Fix | A forest node substitutes if no shard node can, as shard nodes already do for the forest. If none has the memory, the failed replica stays assigned while the log's disk has ample room. |
 | Test | `ThirdCopyTest` |
-| Cost | A forest node searches slots during the outage, or the log grows, by at most an eighth of its free disk. Not measured. |
+| Cost | A forest node searches slots during the outage, or the log grows, by at most an eighth of its free disk and 1/32 of a member's memory. An import then gets at most one bulk run. Not measured. |
 
 ## Options that were not built
 
@@ -19,6 +19,6 @@
 ## What remains
 
 A slot still drops to two copies in two cases. If only two nodes run, no third disk exists, and losing both destroys the log
-anyway. If no shard or forest node has the memory and the log's disk has no room, the alternatives are two copies or no writes.
+anyway. If no shard or forest node has the memory and the log has no room on disk or in memory, the alternatives are two copies or no writes.
 `healthy` is false in both. A slot of a cluster with one or two shard nodes has that many replicas, and gets a substitute in the
 same way. The forest may drop to one replica, since it can be recomputed from the slots.

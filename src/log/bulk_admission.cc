@@ -59,8 +59,8 @@ bool BulkAdmission::HasDiskSpace(uint64_t put_count, uint64_t margin_factor) con
 
 bool BulkAdmission::IsBetweenRuns() const {
   const EntryHeader& last = log_.GetLastHeader();
-  return run_ && run_->is_full && run_->end_version == last.version && !run_->has_ended_early &&
-         committed_.truncated_version() < run_->end_version;
+  return !is_log_retained_ && run_ && run_->is_full && run_->end_version == last.version &&
+         !run_->has_ended_early && committed_.truncated_version() < run_->end_version;
 }
 
 void BulkAdmission::RecordDelta(const EntryHeader& delta, bool is_bulk_delta) {

@@ -29,6 +29,8 @@ class BulkAdmission {
   void RecordDelta(const EntryHeader& delta, bool is_bulk_delta);
   // The replicas have the memory for the puts through `version`.
   void SetVersionLimit(Version version) { version_limit_ = version; }
+  // No truncation comes while the log is retained, so bulk requests then take ordinary epochs.
+  void SetLogRetained(bool is_retained) { is_log_retained_ = is_retained; }
 
   // A run's puts await its one epoch, and so does the write that ends it.
   bool IsExemptFromBacklogLimit(BulkRole requested_role) const;
@@ -64,6 +66,7 @@ class BulkAdmission {
   Duration quiet_end_time_{};  // In log time.
   Duration backoff_end_time_{};
   Version version_limit_;
+  bool is_log_retained_ = false;
 };
 
 }  // namespace spantree

@@ -120,6 +120,11 @@ void LogService::ProposeTruncation(Version version, Epoch epoch, uint64_t placem
   });
 }
 
+void LogService::SetLogRetained(bool is_retained) {
+  if (!replica_) return;
+  replica_->UseSequencer([&](Sequencer& sequencer) { sequencer.SetLogRetained(is_retained); });
+}
+
 void LogService::SetBulkVersionLimit(Version version) {
   if (!replica_) return;
   replica_->UseSequencer([&](Sequencer& sequencer) { sequencer.SetBulkVersionLimit(version); });

@@ -27,7 +27,8 @@ struct LogStatus {
   Version min_slot_version;  // See LogState.
   // On the leader: members whose disk is hung or completely full.
   std::vector<NodeId> stalled_members;
-  bool is_full = false;  // On the leader: writes get DISK_FULL.
+  bool is_full = false;             // On the leader: writes get DISK_FULL.
+  uint64_t entry_header_bytes = 0;  // The memory that the entries take without their payloads.
 };
 
 class LogService {
@@ -78,6 +79,8 @@ class LogService {
   void TransferLeadership(NodeId successor, bool is_urgent = false);
   // Beyond `version`, the backlog limit applies to a bulk run too. Each term starts with 0.
   void SetBulkVersionLimit(Version version);
+  // Says that a failed replica without a substitute prevents truncation.
+  void SetLogRetained(bool is_retained);
   // While set, new requests that contain a put are refused with `refusal`.
   void SetPutRefusal(std::optional<Error> refusal);
 

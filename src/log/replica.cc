@@ -84,6 +84,8 @@ LogStatus Replica::GetStatus() const {
   LogStatus status{"candidate", raft_.term(), raft_.commit_index(), disk_.byte_count(),
                    committed_.sessions().size()};
   status.epoch_lag = epoch_lag_;
+  status.entry_header_bytes =
+      (raft_.log().GetLastIndex() - raft_.log().GetSnapshotIndex()) * sizeof(Entry);
   status.min_slot_version = committed_.min_slot_version();
   if (raft_.IsLeader()) {
     status.state = "leader";

@@ -30,6 +30,7 @@ class Sequencer {
   void ProposePlacement(wire::Placement placement, uint64_t base_revision);
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
   void SetBulkVersionLimit(Version version) { bulk_admission_.SetVersionLimit(version); }
+  void SetLogRetained(bool is_retained) { bulk_admission_.SetLogRetained(is_retained); }
 
   void HandleTick();
   void SendFinalReplies() { replies_.SendFinalReplies(committed_); }

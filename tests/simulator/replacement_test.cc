@@ -159,7 +159,7 @@ TEST(ReplacementTest, SubstituteReleasesItsFreePagesForAReplica) {
   config.options.replacement_timeout = 3s;
   Scenario scenario(config);
   // The node is not full, but has less free memory than the forest's history needs.
-  scenario.GetMachine(3).SetFreePageUtilization(0.89);
+  scenario.GetMachine(3).SetFreePageUtilization(0.79);
   scenario.world().RunFor(10s);
   scenario.GetMachine(1).Crash();
   scenario.WaitUntil("node 3 serves the forest",

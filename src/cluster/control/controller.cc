@@ -14,6 +14,8 @@ namespace {
 // times min_free_disk_bytes, and room for the checkpoints of its puts.
 constexpr uint64_t kFreeDiskFactor = 4;
 constexpr uint64_t kFreeBytesPerRetainedByte = 8;
+// The entries stay within the memory that a node keeps free.
+constexpr uint64_t kMemoryPerRetainedByte = 32;
 
 ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
   ApplyTotals totals;
@@ -102,6 +104,7 @@ void Controller::RunPeriodicTasks() {
   PublishOwnStatus();
   if (!RefreshLeadership()) return;
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
+  log_.SetLogRetained(CanRetainLog() && HasFailedSlotReplicaWithoutSubstitute());
   TruncateLog();
   reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this),
                         CanRetainLog());
@@ -138,7 +141,27 @@ bool Controller::IsMemoryFull(Address address, const ReportTable::ServiceState& 
          !std::ranges::all_of(state.report.replicas(), &wire::ReplicaReport::is_serving);
 }
 
+bool Controller::HasFailedSlotReplicaWithoutSubstitute() const {
+  for (int slot = 0; slot < reports_.placement().slots_size(); ++slot) {
+    const wire::ReplicaSet& replicas = reports_.placement().slots(slot);
+    if (replicas.nodes_size() <= replicas.home_nodes_size() &&
+        std::ranges::any_of(replicas.nodes(), [&](NodeId node) {
+          return GetCondition({node, ServiceKind::kShard}, slot).is_failed;
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool Controller::CanRetainLog() const {
+  const uint64_t required_memory_bytes =
+      log_.GetStatus().entry_header_bytes * kMemoryPerRetainedByte;
+  for (const wire::NodeInfo& node : reports_.placement().nodes()) {
+    if (IsLogMember(log_.GetMembers(), node.id()) && node.memory_bytes() < required_memory_bytes) {
+      return false;
+    }
+  }
   const uint64_t required_bytes = context_.options.log.min_free_disk_bytes * kFreeDiskFactor +
                                   context_.status.GetCheckpointReserve() +
                                   log_.GetStatus().disk_bytes * kFreeBytesPerRetainedByte;

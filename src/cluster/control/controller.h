@@ -43,6 +43,7 @@ class Controller {
   void PublishOutages();
   bool IsMemoryFull(Address address, const ReportTable::ServiceState& state) const;
   bool CanRetainLog() const;
+  bool HasFailedSlotReplicaWithoutSubstitute() const;
 
   void HandleReports(const Caller& caller, wire::ReportBatch& batch);
 
