@@ -20,3 +20,9 @@ Delaying a backup until the log is truncated beyond the gap would have needed no
 
 **Cost.** Log format 3. A backup that spans a gap cannot be read by earlier releases. Each forced recovery takes one of the eight lost ranges, and a client whose floor is in it gets `410` even if its
 write survived. Speed was not measured.
+
+## A gateway kept lost site names
+
+An independent tester of the forced recovery (a model) saw a gateway that ran through one answer with a site name that it had lost, while the other nodes omitted the name.
+The gateway is not restarted at a new generation of its witness, and its name cache answered known ids without the leader. The cache is now cleared at a new generation,
+and a page that continues the cleared list is fetched again. `ForcedRecoveryTest.RunningGatewayForgetsALostSiteName` shows it. The cost is one more fetch of the names.

@@ -2,6 +2,7 @@
 // write.
 #include <gmock/gmock.h>
 
+#include "graph/site_names.h"
 #include "io/checkpoint_file.h"
 #include "simulator/scenario.h"
 
@@ -324,6 +325,46 @@ TEST(ForcedRecoveryTest, LostVersionIsRefusedAndNeverAssignedAgain) {
   }
   scenario.StartNodes({2});
   scenario.CheckFinalState();
+}
+
+TEST(ForcedRecoveryTest, RunningGatewayForgetsALostSiteName) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  const NodeId gateway = scenario.AddNode(NodeRoles());
+  scenario.WaitUntilSettled();
+  const auto call_catalog = [&](const wire::CatalogRequest& request) {
+    const auto reply = scenario.Await<wire::CatalogReply>([&](const auto& callback) {
+      scenario.cluster().Call<wire::CatalogReply>(
+          gateway,
+          [request](Node& target, const auto& respond) {
+            target.GetApi().CallCatalog(request, respond);
+          },
+          callback);
+    });
+    return reply ? reply->site_names() : reply.error().message;
+  };
+  wire::CatalogRequest addition;
+  wire::CatalogRequest find_by_id;
+  find_by_id.mutable_find_site_names()->add_ids(HashSiteName("Rome").value);
+  wire::CatalogRequest find_all;
+  find_all.mutable_find_site_names();
+  addition.set_add_site_names("Oslo\n");
+  call_catalog(addition);
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({0});
+  scenario.world().RunFor(1s);
+  addition.set_add_site_names("Rome\n");
+  call_catalog(addition);
+  ASSERT_EQ(call_catalog(find_all), "Oslo\nRome\n");
+  ASSERT_EQ(call_catalog(find_by_id), "Rome\n");
+
+  scenario.StopNodes({2});
+  scenario.ReplaceDisk(1, {});
+  scenario.StartNodes({1});
+  scenario.cluster().StartWithForcedRecovery(0);
+  scenario.CommitRandomRequests(1);
+  scenario.world().RunFor(2s);
+  EXPECT_EQ(call_catalog(find_by_id), "");
+  EXPECT_EQ(call_catalog(find_all), "Oslo\n");
 }
 
 TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAgain) {

@@ -71,7 +71,7 @@ class Gateway : public Member, public Api {
   // `status`.
   bool HasLogCaughtUp(const ClusterStatus& status, bool is_log_started) const;
 
-  SiteNameCache site_names_{runtime(), log()};
+  SiteNameCache site_names_{runtime(), log(), witness()};
   const PublishedView& published_view_;
   const NodeStatusStore& status_;
   SilenceDetector silence_detector_;

@@ -13,6 +13,11 @@ constexpr int kMaxIdsPerCall = 1024;
 }  // namespace
 
 void SiteNameCache::FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback) {
+  const uint64_t generation = witness_.generation();
+  if (std::exchange(generation_, generation) != generation) {
+    listed_lines_.clear();
+    names_ = {};
+  }
   wire::CatalogReply cached;
   if (AppendSiteNames(names_, sites, *cached.mutable_site_names()))
     return callback(std::move(cached));
@@ -48,6 +53,8 @@ void SiteNameCache::FetchNextPage() {
 void SiteNameCache::HandlePage(const Result<wire::CatalogReply>& page) {
   is_fetching_ = false;
   const uint64_t call_number = call_count_;  // A callback may start the next call.
+  // FindNames has cleared the lines that this page continues.
+  if (page && page->site_name_offset() > listed_lines_.size()) return FetchNextPage();
   if (page) {
     // A forced recovery has dropped some of them.
     if (page->site_name_offset() != listed_lines_.size()) {

@@ -7,12 +7,14 @@
 
 #include "graph/site_names.h"
 #include "log/log_client.h"
+#include "log/witness.h"
 
 namespace spantree {
 
 class SiteNameCache {
  public:
-  SiteNameCache(Runtime& runtime, LogClient& log) : runtime_(runtime), log_(log) {}
+  SiteNameCache(Runtime& runtime, LogClient& log, const Witness& witness)
+      : runtime_(runtime), log_(log), witness_(witness) {}
 
   // Linearizable. Without ids, it finds all names.
   void FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback);
@@ -31,8 +33,10 @@ class SiteNameCache {
 
   Runtime& runtime_;
   LogClient& log_;
-  std::string listed_lines_;  // A prefix of the leader's SiteNameTable::lines().
-  SiteNameTable names_;       // These, and the results of small lookups.
+  const Witness& witness_;
+  uint64_t generation_ = witness_.generation();  // A later one may lack cached names.
+  std::string listed_lines_;                     // A prefix of the leader's SiteNameTable::lines().
+  SiteNameTable names_;                          // These, and the results of small lookups.
   std::vector<std::shared_ptr<Lookup>> lookups_;
   uint64_t call_count_ = 0;
   bool is_fetching_ = false;
