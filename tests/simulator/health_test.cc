@@ -251,6 +251,31 @@ TEST(HealthTest, ForestReplicaBehindASlowLinkGivesNoStaleAnswer) {
   EXPECT_EQ(scenario.Export(kSlowNode, Version(0))->version, scenario.client().floor());
 }
 
+TEST(HealthTest, StatusAndNodeListDoNotWaitForASlowTransfer) {
+  Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
+  const Address leader{scenario.monitor().status().leader, ServiceKind::kLog};
+  const NodeId slow_node = (leader.node + 1) % 3;
+  // The probes of one node are queued behind a transfer that makes progress for 30 s.
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const bool is_probe = envelope.message.cluster().has_health_probe();
+    return is_probe && envelope.destination.node == slow_node ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  Envelope report{leader, leader};
+  wire::TransferProgress& progress = *report.message.mutable_transfer_progress();
+  progress.set_node(slow_node);
+  progress.set_service(static_cast<uint32_t>(ServiceKind::kGateway));
+  progress.set_is_acknowledgement(true);
+  for (Duration delay{}; delay < 30s; delay += 100ms) {
+    scenario.world().Schedule(delay, [&] { scenario.world().network().Send(report); });
+  }
+  const Result<ClusterStatus> status = FetchStatus(scenario, leader.node);
+  ASSERT_TRUE(status) << status.error().message;
+  EXPECT_FALSE(status->is_healthy);
+  const Result<wire::NodeList> list = scenario.Administer({}, leader.node);
+  ASSERT_TRUE(list) << list.error().message;
+  EXPECT_FALSE(list->entries(static_cast<int>(slow_node)).is_healthy());
+}
+
 TEST(HealthTest, RolesOfARestartedNodeAreRecoveringWithoutALeader) {
   Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
   for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).Crash();

@@ -5,6 +5,7 @@
 namespace spantree {
 namespace {
 
+// A slow transfer does not extend it, since every status and node request awaits the round.
 constexpr Duration kHealthProbeTimeout = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -21,28 +22,32 @@ void ProbeHealth(Rpc& rpc, const ProbeTargets& targets, ProbeCallback callback) 
   wire::Message probe;
   wire::HealthProbe& body = *probe.mutable_cluster()->mutable_health_probe();
   for (const Address service : targets.services) {
-    rpc.Call(service, service.service == ServiceKind::kLog ? MakeBootProbe() : probe,
-             kHealthProbeTimeout,
-             [result, complete_probe, service](const Result<wire::Message>& reply) {
-               if (!reply && reply.error().code == wire::TIMEOUT) {
-                 result->add_silent_nodes(service.node);
-               } else if (!reply) {
-                 result->add_unready_nodes(service.node);
-               }
-               complete_probe();
-             });
+    rpc.Call(
+        service, service.service == ServiceKind::kLog ? MakeBootProbe() : probe,
+        kHealthProbeTimeout,
+        [result, complete_probe, service](const Result<wire::Message>& reply) {
+          if (!reply && reply.error().code == wire::TIMEOUT) {
+            result->add_silent_nodes(service.node);
+          } else if (!reply) {
+            result->add_unready_nodes(service.node);
+          }
+          complete_probe();
+        },
+        kHealthProbeTimeout);
   }
   for (const auto& [hub, clients] : targets.hub_clients) {
     body.mutable_hub_clients()->Assign(clients.begin(), clients.end());
-    rpc.Call({hub, ServiceKind::kGateway}, probe, 2 * kHealthProbeTimeout,
-             [result, complete_probe, clients](const Result<wire::Message>& reply) {
-               if (reply) {
-                 result->MergeFrom(reply->cluster().health_reply());
-               } else {
-                 result->mutable_silent_nodes()->Add(clients.begin(), clients.end());
-               }
-               complete_probe();
-             });
+    rpc.Call(
+        {hub, ServiceKind::kGateway}, probe, 2 * kHealthProbeTimeout,
+        [result, complete_probe, clients](const Result<wire::Message>& reply) {
+          if (reply) {
+            result->MergeFrom(reply->cluster().health_reply());
+          } else {
+            result->mutable_silent_nodes()->Add(clients.begin(), clients.end());
+          }
+          complete_probe();
+        },
+        2 * kHealthProbeTimeout);
   }
 }
 
