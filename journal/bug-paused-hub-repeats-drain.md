@@ -15,6 +15,7 @@ read. For a request without one, the gateway reads the list, and goes on only if
 that changes nothing takes none: every revision pauses the moves, so a script that polls with that request would stop its own drain.
 Such a request therefore does not cancel an earlier `set-role` that got 504.
 
-**Test.** `tests/regression/test_delayed_node_changes.py`.
+**Test.** `tests/regression/test_delayed_node_changes.py`. The open case is `test_open_defects.py::test_repeated_drain_cancels_a_delayed_role_change`,
+expected to fail.
 
 **Cost.** One more round trip to the leader for a request without `revision`, and up to 11 bytes per changed node in the map. Not measured.

@@ -14,4 +14,5 @@ part, and has not been built. Refusing every such read in a partition would fix 
 
 **What holds.** Reads without `min_version` are linearizable, and both shipped clients always pass their highest version.
 
-**Test.** `test_known_issues.py::test_version_does_not_decrease_for_a_client_that_passes_no_floor`, expected to fail.
+**Test.** `test_known_issues.py::test_version_does_not_decrease_for_a_client_that_passes_no_floor` and
+`test_open_defects.py::test_version_does_not_decrease_on_one_connection`, expected to fail.

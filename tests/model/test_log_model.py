@@ -2,6 +2,7 @@
 
 import pytest
 from check_model import check_model
+from known_issues import check_promise, mark_known_issue
 
 LOST_ENTRY_ASSERTION = "leader_has_acknowledged_entries"
 EVIDENCE_ASSERTION = "log_contains_evidence"
@@ -102,6 +103,13 @@ CONFIGURATIONS_BY_RULE = {
 def test_acknowledged_entry_is_lost_without_rule(rule):
     result = find_violation(f"{CONFIGURATIONS_BY_RULE[rule]} {rule}=0")
     assert result.violated_assertion == LOST_ENTRY_ASSERTION
+
+
+@mark_known_issue("the disk of a removed node can pass a census together with one image")
+def test_disks_of_removed_nodes_need_not_count_as_images():
+    rule = "LIMITS_REMOVED_NODES"
+    result = find_violation(f"{CONFIGURATIONS_BY_RULE[rule]} {rule}=0")
+    check_promise(result.violated_assertion is None, "\n".join(result.counterexample_steps))
 
 
 @pytest.mark.parametrize("rule", ["COMPARES_EVIDENCE", "RECORD_HAS_TIMELINE"])

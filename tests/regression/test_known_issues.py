@@ -5,19 +5,7 @@ import pandas
 import pytest
 import spantree
 from fault_cluster import make_put, poll_until
-
-
-class BrokenPromise(Exception):
-    """Unlike a failed assertion of the setup, it is the expected failure."""
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=reason)
-
-
-def check_promise(is_kept, details):
-    if not is_kept:
-        raise BrokenPromise(details)
+from known_issues import check_promise, mark_known_issue
 
 
 @pytest.fixture

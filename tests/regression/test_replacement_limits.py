@@ -3,19 +3,11 @@
 import shutil
 import time
 
-import pytest
 from fault_cluster import poll_until, wait_for_result
+from known_issues import check_promise, mark_known_issue
 
 
-class KnownIssue(Exception):
-    """Unlike an AssertionError, it cannot come from the setup."""
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownIssue,
-    reason="without a substitute or room for the log, a slot continues with two copies",
-)
+@mark_known_issue("without a substitute or room for the log, a slot continues with two copies")
 def test_slot_survives_two_lost_disks_while_the_log_has_no_room(make_cluster, tmp_path):
     # Writes are accepted, but the log is retained only with four times this much free space.
     min_free_bytes = shutil.disk_usage(tmp_path).free * 2 // 5
@@ -37,15 +29,12 @@ def test_slot_survives_two_lost_disks_while_the_log_has_no_room(make_cluster, tm
     for node in (3, 4):
         cluster.replace_disk(node)
     cluster.start_nodes([3, 4, 5])
-    if not poll_until(lambda: cluster.send_request(0, "/v1/links/1")[0] == 200, 10):
-        raise KnownIssue("link 1 is lost")
+    is_served = poll_until(lambda: cluster.send_request(0, "/v1/links/1")[0] == 200, 10)
+    check_promise(is_served, "link 1 is lost")
 
 
-@pytest.mark.xfail(
-    strict=False,  # On a slow machine one term can outlast the timeout.
-    raises=KnownIssue,
-    reason="a restart of all log members restarts the replacement timeout",
-)
+# Not strict: on a slow machine one term can outlast the timeout.
+@mark_known_issue("a restart of all log members restarts the replacement timeout", is_strict=False)
 def test_replacement_timeout_continues_across_restarts_of_the_whole_log(make_cluster):
     timeout_s = 6
     cluster = make_cluster(5, ["--replacement-timeout", timeout_s], uses_proxy=False)
@@ -59,7 +48,8 @@ def test_replacement_timeout_continues_across_restarts_of_the_whole_log(make_clu
 
     deadline = time.monotonic() + 2 * timeout_s
     while not poll_until(is_replaced, timeout_s / 2):
-        if time.monotonic() > deadline:
-            raise KnownIssue(f"node 4 keeps its slots after {2 * timeout_s} s")
+        check_promise(
+            time.monotonic() <= deadline, f"node 4 keeps its slots after {2 * timeout_s} s"
+        )
         cluster.kill_nodes([0])
         cluster.start_nodes([0])
