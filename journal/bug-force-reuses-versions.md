@@ -26,3 +26,11 @@ write survived. Speed was not measured.
 An independent tester of the forced recovery (a model) saw a gateway that ran through one answer with a site name that it had lost, while the other nodes omitted the name.
 The gateway is not restarted at a new generation of its witness, and its name cache answered known ids without the leader. The cache is now cleared at a new generation,
 and a page that continues the cleared list is fetched again. `ForcedRecoveryTest.RunningGatewayForgetsALostSiteName` shows it. The cost is one more fetch of the names.
+
+## The gap counted as updates of other writers
+
+The same tester moved a cluster with a forced recovery, and `POST /v1/jobs` returned an `other_update_count` of 1.3e14: a fifth place that took a difference of versions
+for a count. A gap now advances each job's base version. `test_job_does_not_count_the_version_gap_as_other_updates` shows it.
+
+**Open.** A session's retry of a write after the last epoch returns its original version, which is in the lost range, so a read with it gets `410` although the write is applied.
+No fix was attempted. `test_version_of_a_retry_after_a_forced_recovery_is_readable` is the expected failure.

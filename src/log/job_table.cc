@@ -70,6 +70,14 @@ void JobTable::CountUpdates(SessionId session, Version base_version, uint64_t up
   job.clear_next_checksum();
 }
 
+void JobTable::SkipVersions(uint64_t version_count) {
+  for (auto& [session, job] : jobs_) {
+    const bool is_interrupted = interrupted_jobs_.erase({job.base_version(), session}) > 0;
+    job.set_base_version(job.base_version() + version_count);
+    if (is_interrupted) interrupted_jobs_.emplace(job.base_version(), session);
+  }
+}
+
 void JobTable::HandleSessionEnd(SessionId session) {
   if (!jobs_.contains(session)) return;
   const wire::Job& job = jobs_.at(session);

@@ -35,6 +35,8 @@ class JobTable {
   void ResetCount(SessionId session);
   void SetNextChecksum(SessionId session, uint64_t checksum);
   void CountUpdates(SessionId session, Version base_version, uint64_t update_count);
+  // Advances each base version over a version gap, which holds no updates.
+  void SkipVersions(uint64_t version_count);
   // Idempotent.
   void HandleSessionEnd(SessionId session);
 

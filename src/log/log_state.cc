@@ -99,7 +99,10 @@ void LogState::Apply(const Entry& entry) {
       header.index == last_header_.index + 1 && GetPreviousVersion(header) == last_header_.version,
       "index={} version={} follows index={} version={}", header.index, header.version,
       last_header_.index, last_header_.version);
-  if (CountSkippedVersions(header) > 0) RecordVersionGap(header, restore_);
+  if (CountSkippedVersions(header) > 0) {
+    RecordVersionGap(header, restore_);
+    catalog_.job_table().SkipVersions(CountSkippedVersions(header));
+  }
   if (header.bulk_role == BulkRole::kStart) first_bulk_version_ = last_header_.version + 1;
   if (header.kind == EntryKind::kDelta) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;

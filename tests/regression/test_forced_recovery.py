@@ -3,7 +3,7 @@
 import pytest
 
 import fault_cluster
-from fault_cluster import wait_for_result
+from fault_cluster import make_put, wait_for_result
 from fault_proxy import get_route_host
 
 
@@ -165,3 +165,51 @@ def test_write_after_the_force_survives_if_its_log_has_stopped(make_cluster, mon
     cluster.start_nodes([2])
     wait_for_history_exchange(cluster)
     fail_if_link_is_lost(cluster, 2, 3)
+
+
+def move_directories(cluster):
+    cluster.kill_nodes(cluster.members)
+    for node in cluster.members:
+        cluster.replace_disk(node, cluster.copy_disk(node, f"copy-{node}"))
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_and_wait(cluster.members)
+
+
+def test_job_does_not_count_the_version_gap_as_other_updates(make_cluster):
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+
+    def start_job():
+        session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
+        return session, cluster.fetch_json(0, f"/v1/jobs?key=7&session={session}", {})
+
+    session, _ = start_job()
+    body = {"updates": [make_put(1, 1, 2, 1)]}
+    cluster.fetch_json(0, f"/v1/updates?session={session}&sequence=1", body)
+    move_directories(cluster)
+    assert start_job()[1]["other_update_count"] == 0
+    session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
+    cluster.fetch_json(0, f"/v1/updates?session={session}&sequence=1", body)
+    assert start_job()[1]["other_update_count"] == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the lost range starts after the last epoch, and so includes writes that survive",
+)
+def test_version_of_a_retry_after_a_forced_recovery_is_readable(make_cluster):
+    cluster = make_cluster(3, uses_proxy=False)
+    # Without a forest node no epoch covers the write.
+    cluster.node_flags = {0: ["--role", "log"], 1: ["--role", "forest"], 2: ["--role", "shard"]}
+    cluster.start_and_wait(range(3))
+    cluster.kill_nodes([1])
+    session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
+    request = f"/v1/updates?session={session}&sequence=1", {"updates": [make_put(1, 1, 2, 1)]}
+    wait_for_result(lambda: cluster.send_request(0, *request)[0] == 504, "the write times out")
+    move_directories(cluster)
+
+    target = f"/v1/links/1?min_version={cluster.fetch_json(0, *request)['version']}"
+    assert cluster.fetch_json(0, "/v1/links/1")["link"] is not None
+    if cluster.send_request(0, target)[0] == 410:
+        pytest.fail(f"{target} is refused as lost")
