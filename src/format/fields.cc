@@ -50,7 +50,8 @@ Operation ParseOperation(std::string_view text) {
 }  // namespace
 
 bool IsSpreadsheetError(std::string_view text) {
-  return (text.starts_with('#') && (text.ends_with('!') || text.ends_with('?'))) ||
+  return (text.starts_with('#') && text.find(' ') == text.npos &&
+          (text.ends_with('!') || text.ends_with('?'))) ||
          text.starts_with("#N/") || text.starts_with("Err:") || IsAnyWord(text, {"#nv"});
 }
 

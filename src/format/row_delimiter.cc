@@ -71,7 +71,11 @@ std::optional<Sample> SampleRows(std::string_view text, std::span<const MappedCo
 // leaves the first one in the sites, as the comma does in "Aue;Hof;1,5". Names often have spaces,
 // and the delimiter ' ' also splits at tabs.
 bool IsAlternativeReading(const Sample& first, const Sample& other) {
-  if (!other.has_only_valid_rows || other.values == first.values) return false;
+  // Numbers in all mapped columns are no coincidence, even if the field counts differ.
+  const bool fits_all_rows =
+      other.has_only_valid_rows ||
+      std::ranges::all_of(other.values, [](const std::string& value) { return IsNumber(value); });
+  if (!fits_all_rows || other.values == first.values) return false;
   if (other.delimiter == ' ') return first.delimiter != '\t' && !other.HasTextWith(first.delimiter);
   return !other.HasTextWith(first.delimiter) || first.HasTextWith(other.delimiter);
 }

@@ -55,7 +55,8 @@ TEST(AmbiguousRowsTest, NeverChoosesBetweenTwoValidDelimiters) {
   CsvOptions options = MakeConstantCostOptions();
   options.layout = {"site_a=1,site_b=2", {}, /*has_header=*/false};
   for (const char* text : {"Aue Hof aerial, old\n", "5 6 3,5\n", "5,6,a;b\n", "Aue,Hof,a|b\n",
-                           "R1|eth0,R2|eth1\n", "(0, 0) (0, 1)\n", "Aue, Sax, DE;Hof\n"}) {
+                           "R1|eth0,R2|eth1\n", "(0, 0) (0, 1)\n", "Aue, Sax, DE;Hof\n",
+                           "1 2 Main St, north\n2 3 Elm, south\n", "1,2,a;b\n2,3,x,y;z\n"}) {
     EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("--delimiter")) << text;
   }
   // A damaged row does not select the space.
@@ -144,7 +145,7 @@ TEST(AmbiguousRowsTest, RefusesARowThatIsCommentedOut) {
   const std::string table = "region,from,to,cost\nWest,5,6,1\n";
   for (const char* row : {"#N/A,6,7,1\n", "#REF!,6,7,1\n", "#12,6,7,1\n"})
     EXPECT_EQ(ConvertCsv(table + row), "1,5,6,1\n2,6,7,1\n") << row;
-  for (const char* row : {"#East,6,7,1\n", "#NA,6,7,1\n", "#,6,7,1\n"})
+  for (const char* row : {"#East,6,7,1\n", "#NA,6,7,1\n", "#,6,7,1\n", "# do not use!,6,7,1\n"})
     EXPECT_THAT(ConvertCsv(table + row), IsErrorWith("commented out")) << row;
 }
 
