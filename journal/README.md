@@ -115,6 +115,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [load-generator](load-generator.md): Measuring lag and verifying a run
 - [own-gains](own-gains.md): The gain of each optimization by itself
 - [ci-time](ci-time.md): The duration of the builds, tests and linters
+- [cost-of-corrections](cost-of-corrections.md): The timing against d7e3101
 
 ## Reviews
 

@@ -1,0 +1,13 @@
+# What the corrections since d7e3101 cost in speed
+
+`bench/run.sh tree-hits --sites 500000 --duration 15` with a new seed each time: three nodes on an otherwise idle machine of 32 AMD EPYC cores, at
+50,000 updates and 20,000 queries per second. The two commits ran alternately, and every run was verified against Kruskal.
+
+| | d7e3101 | d160195 |
+|---|---|---|
+| p99.9 lag, ms | 34.8, 28.4, 29.6 | 30.5, 31.7, 30.8 |
+| Import to first answer, ms | 1,859, 1,422, 1,395 | 1,756, 1,691, 1,677 |
+| CPU time of the whole run, s | 368, 369, 372 | 371, 369, 367 |
+
+The lag and the CPU time show no difference. The import's median is 19% higher, but within the range of d7e3101, so three runs do not decide that.
+Overload, failover times and larger graphs were not measured. Each bug's entry has its cost in availability, format and protocol.
