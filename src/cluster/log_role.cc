@@ -3,6 +3,7 @@
 #include "cluster/control/connectivity_monitor.h"
 #include "cluster/control/controller.h"
 #include "cluster/history/census.h"
+#include "cluster/member/checkpointer.h"
 #include "cluster/member/member.h"
 #include "io/disk_task.h"
 
@@ -29,6 +30,15 @@ LogOptions GetLogOptions(const ClusterOptions& options, const NodeRoles& roles) 
   if (roles.shard || roles.forest) log.checkpoint_bytes_per_bulk_put = 3 * sizeof(Link);
   log.min_backlog_limit_updates = options.min_backlog_limit_epochs * options.max_epoch_updates;
   return log;
+}
+
+// Tells the leader whether this node, which is not an active member, could store the log.
+void ReplyToHealthProbe(Rpc& rpc, const Caller& caller, const ClusterOptions& options) {
+  FileSystem& files = rpc.runtime().GetFileSystem();
+  if (files.GetActivity().IsStalled() || files.GetFreeBytes() < GetCheckpointMarginBytes(options)) {
+    return rpc.ReplyWithError(caller, {wire::UNAVAILABLE, "the log's disk is stalled or full"});
+  }
+  rpc.Reply(caller, {});
 }
 
 }  // namespace
@@ -118,6 +128,9 @@ LogRoleStarter::~LogRoleStarter() = default;
 void LogRoleStarter::HandleMessage(Address sender, wire::Message message) {
   // The stored map may be older than the log's member list, and the log may need this vote.
   if (message.log().has_raft()) StartRole();
+  if (message.cluster().has_health_probe()) {
+    return ReplyToHealthProbe(rpc_, {sender, message.request_id()}, context_.options);
+  }
   if (role_) return role_->HandleMessage(sender, std::move(message));
   if (message.cluster().has_boot_probe()) rpc_.Reply({sender, message.request_id()}, {});
 }

@@ -32,6 +32,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"forest", "sites", "Sites in the graph."},
     {"forest", "is_cell", "1 if this replica leads a cell."},
     {"forest", "has_storage_failure", "1 if this replica cannot store its checkpoint."},
+    {"forest", "free_disk_bytes", "Free space for checkpoints."},
     {"forest", "tree_changes_total", "Links that have entered or left the tree."},
     {"forest", "planned_epochs_total", "Epochs that this node has coordinated."},
     {"forest", "late_slots_total", "Slots whose first result came from a secondary replica."},
@@ -40,6 +41,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"shard", "slots", "Slot replicas on this node."},
     {"shard", "links", "Links in this node's slot replicas."},
     {"shard", "has_storage_failure", "1 if a slot replica cannot store its checkpoint."},
+    {"shard", "free_disk_bytes", "Free space for checkpoints."},
     {"shard", "searches_total", "Searches for the links that cross an epoch's cuts."},
     {"shard", "examined_links_total", "Links that those searches have examined."},
 });

@@ -107,5 +107,67 @@ TEST(FullDiskTest, FullLogMakesCheckpointsDue) {
   scenario.CheckAllLinks();
 }
 
+TEST(FullDiskTest, FailedCheckpointIsRetriedAfterTheLogHasSpaceAgain) {
+  ClusterConfig config = MakeConfig(3);
+  config.options.checkpoint_interval = std::chrono::hours(1);
+  config.options.replacement_timeout = 20s;
+  Scenario scenario(config);
+  scenario.CommitRandomRequests(5);
+  LimitDisks(scenario, config.options.log.min_free_disk_bytes / 3);
+  scenario.world().RunFor(3s);
+  ASSERT_EQ(scenario.monitor().GetServiceState(0, "shard"), "stalled");
+  LimitDisks(scenario, 1 << 30);
+  scenario.world().RunFor(7s);
+  EXPECT_TRUE(scenario.monitor().status().is_healthy);
+}
+
+TEST(FullDiskTest, NoReplicaMovesAfterAllDisksWereFull) {
+  ClusterConfig config = MakeConfig(3);
+  config.options.replacement_timeout = 20s;
+  Scenario scenario(config);
+  scenario.WaitUntilSettled();
+  const uint64_t revision = scenario.cluster().GetPlacement().revision();
+  scenario.CommitRandomRequests(1);
+  LimitDisks(scenario, config.options.log.min_free_disk_bytes / 3);
+  scenario.world().RunFor(26s);
+  ASSERT_EQ(scenario.monitor().GetServiceState(0, "forest"), "stalled");
+  // Node 0 recovers one retry earlier than the others.
+  scenario.GetMachine(0).disk().options().capacity_bytes = 1 << 30;
+  scenario.WaitUntil("node 0 has a checkpoint",
+                     [&] { return scenario.monitor().GetServiceState(0, "forest") == "serving"; });
+  LimitDisks(scenario, 1 << 30);
+  scenario.world().RunFor(20s);
+  EXPECT_TRUE(scenario.monitor().status().is_healthy);
+  EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision);
+}
+
+TEST(FullDiskTest, LogMemberWithAFullDiskIsReplacedOnce) {
+  ClusterConfig config = MakeConfig(7);
+  config.has_fixed_roles = false;
+  config.options.replacement_timeout = 5s;
+  Scenario scenario(config);
+  const auto get_members = [&] {
+    return FindNodes(scenario.cluster().GetPlacement(), &NodeRoles::log);
+  };
+  const NodeId follower = get_members()[get_members()[0] == scenario.monitor().status().leader];
+  Disk& disk = scenario.GetMachine(follower).disk();
+  // Also after the member has erased its log, only small files fit.
+  const auto fill_disk = [&] {
+    disk.options().capacity_bytes =
+        disk.GetUsedBytes() + config.options.log.min_free_disk_bytes / 20;
+  };
+  fill_disk();
+  scenario.CommitRandomRequests(5);
+  scenario.WaitUntil("the member is replaced",
+                     [&] { return std::ranges::count(get_members(), follower) == 0; });
+  for (int count = 0; count < 30; ++count) {
+    fill_disk();
+    scenario.CommitRandomRequests(1);
+    scenario.world().RunFor(1s);
+    ASSERT_THAT(get_members(), testing::Not(testing::Contains(follower)));
+  }
+  scenario.CheckAllLinks();
+}
+
 }  // namespace
 }  // namespace spantree::sim

@@ -74,6 +74,31 @@ TEST_F(ThirdCopyTest, RetainedLogIsTruncatedBeforeItFillsTheDisks) {
   scenario.CheckAllLinks();
 }
 
+TEST(ReplacementTest, LogIsRetainedDuringADiskStallOnALogMember) {
+  std::vector<NodeRoles> roles(3, {.log = true, .forest = true});
+  roles.resize(6, {.shard = true});
+  ClusterConfig config = MakeScenarioConfig(roles);
+  config.options.replacement_timeout = 8s;
+  Scenario scenario(config);
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+  scenario.GetMachine(5).Crash();
+  const Version version = scenario.CommitRandomRequests(10);
+  scenario.world().RunFor(2s);
+  scenario.GetMachine(0).disk().BeginStall(ServiceKind::kForest);
+  scenario.CommitRandomRequests(1);
+  for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).SetMemoryUtilization(0.9);
+  scenario.world().RunFor(7s);
+  ASSERT_EQ(scenario.monitor().GetServiceState(0, "forest"), "stalled");
+  scenario.GetMachine(0).disk().EndStalls();
+  scenario.world().RunFor(10s);
+  ASSERT_LT(scenario.monitor().status().bounds.truncated_version, version);
+
+  for (const NodeId node : {3, 4}) scenario.RestartWithEmptyDisk(node);
+  scenario.GetMachine(5).Start();
+  scenario.WaitUntilSettled();
+  scenario.CheckAllLinks();
+}
+
 TEST(ReplacementTest, TimeoutContinuesAcrossLeaders) {
   ClusterConfig config = MakeScenarioConfig(ChooseRoles(9));
   config.has_fixed_roles = false;

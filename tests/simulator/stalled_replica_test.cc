@@ -134,6 +134,25 @@ TEST(StalledLogTest, FollowerIsReplaced) {
   scenario.CheckAllLinks();
 }
 
+TEST(StalledLogTest, NoMemberIsReplacedAfterAllLogDisksHung) {
+  ClusterConfig config = MakeConfig(ChooseRoles(5));
+  config.has_fixed_roles = false;
+  Scenario scenario(config);
+  scenario.WaitUntilSettled();
+  const uint64_t revision = scenario.cluster().GetPlacement().revision();
+  const std::vector<NodeId> members = GetLogMembers(scenario.cluster().GetPlacement());
+  for (const NodeId node : members) scenario.GetMachine(node).disk().BeginStall(ServiceKind::kLog);
+  EXPECT_FALSE(scenario.WriteOnce(0, scenario.generator().DrawUpdates()));
+  scenario.world().RunFor(2 * kReplacementTimeout);
+  for (const NodeId node : members) {
+    scenario.GetMachine(node).disk().EndStalls();
+    scenario.world().RunFor(1s);
+  }
+  scenario.world().RunFor(kReplacementTimeout);
+  EXPECT_TRUE(scenario.monitor().status().is_healthy);
+  EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision);
+}
+
 TEST(StalledLogTest, MemberWhoseDiskHangsAtItsStartIsReplaced) {
   ClusterConfig config = MakeConfig(ChooseRoles(4));
   config.has_fixed_roles = false;

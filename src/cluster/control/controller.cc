@@ -26,6 +26,12 @@ ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
   return totals;
 }
 
+bool HasLowDiskSpace(const wire::ServiceReport& report, const ClusterOptions& options) {
+  return std::ranges::any_of(report.metrics(), [&](const wire::Metric& metric) {
+    return metric.name() == "free_disk_bytes" && metric.value() < GetCheckpointMarginBytes(options);
+  });
+}
+
 }  // namespace
 
 Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconciler& reconciler)
@@ -168,7 +174,8 @@ bool Controller::CanRetainLog() const {
   return !log_.GetStatus().is_full &&
          rpc_.runtime().GetFileSystem().GetFreeBytes() > required_bytes &&
          std::ranges::none_of(reports_.services(), [this](const auto& entry) {
-           return reports_.IsReachable(entry.second) && entry.second.report.has_storage_failure() &&
+           return reports_.IsReachable(entry.second) &&
+                  HasLowDiskSpace(entry.second.report, context_.options) &&
                   IsLogMember(log_.GetMembers(), entry.first.node);
          });
 }
@@ -222,9 +229,12 @@ bool Controller::IsStalledForTimeout(Address address, const wire::ReplicaReport&
   bool has_working_peer = false;
   bool has_dead_peer = false;
   for (const Address peer : GetAddresses(replicas, address.service)) {
-    has_working_peer |= reports_.IsServing(peer, report.slot()) &&
+    // After an outage of all disks, the first replica to recover must wait for the others' retries.
+    const ReportTable::ServiceState& state = reports_.services().at(peer);
+    has_working_peer |= reports_.IsHealthy(state) && !state.report.has_recent_stall() &&
+                        reports_.IsServing(peer, report.slot()) &&
                         reports_.FindReport(peer, report.slot())->stall_ms() == 0;
-    has_dead_peer |= HasTimedOut(peer) && !reports_.IsReachable(reports_.services().at(peer));
+    has_dead_peer |= HasTimedOut(peer) && !reports_.IsReachable(state);
   }
   return has_working_peer && !(has_dead_peer && report.is_serving());
 }

@@ -119,7 +119,7 @@ void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t 
 
 // A node that has only the log role sends no reports, and a learner is not an active member.
 void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus& status) {
-  // A node whose log disk hangs would otherwise look healthy without the role, and get it back.
+  // A node whose log disk hangs or is full would otherwise get the role back.
   std::vector<NodeId> nodes;
   for (const wire::NodeInfo& node : placement.nodes()) {
     if (GetRoles(node).log || outages_.GetDuration({node.id(), ServiceKind::kLog}) > Duration()) {
@@ -134,17 +134,32 @@ void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus
     entry->second.is_responding = is_responding;
     if (is_responding) entry->second.time = rpc_.runtime().GetTime();
   };
+  const auto is_stalled = [&](NodeId node) {
+    return std::ranges::count(status.stalled_members, node) > 0;
+  };
+  const auto is_active = [&](NodeId node) {
+    return std::ranges::count(status.active_members, node) > 0;
+  };
+  // A stall that leaves no majority is not the fault of one member, so it starts no timeout.
+  const auto& voters = log_.GetMembers().voters();
+  const bool is_stall_shared =
+      2 * std::ranges::count_if(voters,
+                                [&](NodeId node) { return is_stalled(node) && is_active(node); }) >=
+      voters.size();
+  wire::Message probe;
+  probe.mutable_cluster()->mutable_health_probe();
   for (const NodeId node : nodes) {
     log_contacts_.try_emplace(node, LogContact{rpc_.runtime().GetTime() -
                                                outages_.GetDuration({node, ServiceKind::kLog})});
-    const bool is_stalled = std::ranges::count(status.stalled_members, node) > 0;
-    if (is_stalled || std::ranges::count(status.active_members, node) > 0) {
-      record_contact(node, !is_stalled);
+    if (is_stalled(node) || is_active(node)) {
+      if (is_stall_shared && is_active(node))
+        log_contacts_.at(node).time = rpc_.runtime().GetTime();
+      record_contact(node, !is_stalled(node));
       continue;
     }
-    rpc_.Call({node, ServiceKind::kLog}, MakeBootProbe(), kProbeTimeout,
+    rpc_.Call({node, ServiceKind::kLog}, probe, kProbeTimeout,
               [record_contact, node](const Result<wire::Message>& reply) {
-                record_contact(node, reply || reply.error().code != wire::TIMEOUT);
+                record_contact(node, static_cast<bool>(reply));
               });
   }
 }

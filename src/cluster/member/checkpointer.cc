@@ -214,7 +214,7 @@ bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
       slot_ ? estimated_bytes * member_.slot_count() / kAllSlotsBytesPerInterval
             : estimated_bytes / kForestBytesPerInterval,
       1, kMaxIntervalFactor);
-  return is_due_ || member_.is_log_full() ||
+  return is_due_ || failure_time_.has_value() || member_.is_log_full() ||
          version >= claim_.version + interval_updates_ * factor ||
          member_.runtime().GetTime() >=
              interval_start_time_ + interval_ * static_cast<int64_t>(factor);

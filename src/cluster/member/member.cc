@@ -205,6 +205,8 @@ void Member::SendReport() {
     AddResourceMetrics(*report.mutable_metrics(), runtime().GetResourceUsage());
     AddMetric(*report.mutable_metrics(), "has_storage_failure",
               report.has_storage_failure() ? 1 : 0);
+    AddMetric(*report.mutable_metrics(), "free_disk_bytes",
+              runtime().GetFileSystem().GetFreeBytes());
   }
   PublishStatus(report);
   if (report.replicas().empty()) report.clear_metrics();
