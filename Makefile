@@ -71,7 +71,7 @@ test-tsan: build-tsan
 	printf 'build/tsan/bin/%s\n' $(THREADED_TESTS) | \
 		xargs -P $(TEST_JOBS) -I TEST timeout 900 TEST --gtest_brief=1 '--gtest_filter=-*PropertyTest*'
 
-test-python: test-packages build
+test-python: test-packages build-release
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
 
 # Debian has no pyarrow, so this runs the tests of the package's input with that of conda-forge.

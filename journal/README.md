@@ -190,6 +190,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-node-list-ignores-stalled-shard](bug-node-list-ignores-stalled-shard.md): The node list shows a node with a stalled shard service as healthy
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
+- [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster does not recover
 - [bug-partial-snapshot-discarded](bug-partial-snapshot-discarded.md): A large log snapshot never installed over a lossy link
 - [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
 - [bug-planned-transfer-unknown-outcome](bug-planned-transfer-unknown-outcome.md): Draining the leader gave writes an unknown outcome

@@ -1,0 +1,24 @@
+"""Simulator seeds in which the cluster does not recover. journal/bug-open-seeds.md has their logs.
+
+Any change to the order of messages can make a seed pass without a fix, so no mark is strict.
+"""
+
+import subprocess
+
+import pytest
+from cluster_processes import BINARY, TIMEOUT_S
+from known_issues import check_promise, mark_known_issue
+
+
+@mark_known_issue("the cluster does not recover", is_strict=False)
+@pytest.mark.parametrize(
+    "flags",
+    ["--first-seed 780155", "--bulk --first-seed 9405325", "--bulk --first-seed 9400235"],
+    ids=["damage_before_first_election", "slot_behind_short_history", "bulk_run_without_end"],
+)
+def test_cluster_recovers(flags):
+    command = [BINARY.with_name("spantree_simulate"), *flags.split()]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    output = result.stdout + result.stderr
+    assert result.returncode == 0 or "timeout while waiting until" in output, output
+    check_promise(result.returncode == 0, output[:300])
