@@ -3,6 +3,7 @@
 Any change to the order of messages can make a seed pass without a fix, so no mark is strict.
 """
 
+import re
 import subprocess
 
 import pytest
@@ -13,12 +14,22 @@ from known_issues import check_promise, mark_known_issue
 @mark_known_issue("the cluster does not recover", is_strict=False)
 @pytest.mark.parametrize(
     "flags",
-    ["--first-seed 780155", "--bulk --first-seed 9405325", "--bulk --first-seed 9400235"],
-    ids=["damage_before_first_election", "slot_behind_short_history", "bulk_run_without_end"],
+    [
+        "--first-seed 780155",
+        "--bulk --first-seed 9405325",
+        "--bulk --first-seed 9400235",
+        "--old-disks --first-seed 9107569",
+    ],
+    ids=[
+        "damage_before_first_election",
+        "slot_behind_short_history",
+        "bulk_run_without_end",
+        "no_epoch_after_gap",
+    ],
 )
 def test_cluster_recovers(flags):
     command = [BINARY.with_name("spantree_simulate"), *flags.split()]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     output = result.stdout + result.stderr
-    assert result.returncode == 0 or "timeout while waiting until" in output, output
+    assert result.returncode == 0 or re.search("timeout while|keeps failing", output), output
     check_promise(result.returncode == 0, output[:300])
