@@ -12,5 +12,7 @@ A job's count of other updates is a difference of versions, which includes the g
 **Why it is open.** It was found too late for a tested fix, and none was attempted. No data is lost. The tester suggested recording no loss beyond
 the gap if all voters took part with intact logs, answering such a retry with 410 otherwise, and subtracting the gap from the job's count.
 
-**Tests.** In `test_open_defects.py`, expected to fail: `test_write_that_is_acknowledged_after_a_forced_recovery_can_be_read` and
-`test_version_gap_does_not_count_as_updates_outside_a_job`.
+**Since fixed:** the job's count, as [bug-force-reuses-versions](bug-force-reuses-versions.md) describes. The 410 remains.
+
+**Tests.** In `test_forced_recovery.py`: `test_job_does_not_count_the_version_gap_as_other_updates`, and, expected to fail,
+`test_version_of_a_retry_after_a_forced_recovery_is_readable`.

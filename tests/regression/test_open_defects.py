@@ -15,56 +15,6 @@ def start_cluster(make_cluster, node_count, flags=()):
     return cluster
 
 
-def open_session(cluster):
-    return cluster.fetch_json(0, "/v1/sessions", {})["session"]
-
-
-def make_write_request(session, sequence):
-    update = make_put(sequence, sequence, sequence + 1, 1)
-    return f"/v1/updates?session={session}&sequence={sequence}", {"updates": [update]}
-
-
-def move_cluster(cluster, forced_node):
-    """Restarts all nodes from copies of their directories, which loses no entry."""
-    cluster.kill_nodes(cluster.members)
-    for node in cluster.members:
-        cluster.replace_disk(node, cluster.copy_disk(node, f"copy-{node}"))
-    cluster.start_nodes([forced_node], ["--force-log-recovery"])
-    cluster.start_and_wait(cluster.members)
-
-
-# Not strict: a leader that has noticed the loss of its followers does not append the write.
-@mark_known_issue("the lost versions start at the last epoch", is_strict=False)
-def test_write_that_is_acknowledged_after_a_forced_recovery_can_be_read(make_cluster):
-    cluster = start_cluster(make_cluster, 3)
-    cluster.wait_until_settled()
-    session = open_session(cluster)
-    cluster.fetch_json(0, *make_write_request(session, 1))
-    leader = cluster.find_leader(0)
-    cluster.kill_nodes(cluster.members - {leader})
-    request = make_write_request(session, 2)
-    assert cluster.send_request(leader, *request, timeout_s=1)[0] != 200
-    move_cluster(cluster, leader)
-
-    version = cluster.fetch_json(0, *request)["version"]
-    assert cluster.fetch_json(0)["total_cost"] == "2"
-    status, body = cluster.send_request(0, f"/v1/links/2?min_version={version}")
-    check_promise(status != 410, f"min_version={version}: {body}")
-
-
-@mark_known_issue("other_update_count is a difference of versions, which includes the gap")
-def test_version_gap_does_not_count_as_updates_outside_a_job(make_cluster):
-    cluster = start_cluster(make_cluster, 1)
-    session = open_session(cluster)
-    cluster.fetch_json(0, f"/v1/jobs?key=7&session={session}", {})
-    cluster.fetch_json(0, *make_write_request(session, 1))
-    move_cluster(cluster, 0)
-
-    job = cluster.fetch_json(0, f"/v1/jobs?key=7&session={open_session(cluster)}", {})
-    assert job["update_count"] == 1
-    check_promise(job["other_update_count"] == 0, job)
-
-
 def fetch_version(connection, method, target, body=None):
     """Returns None for an error response."""
     connection.request(method, target, body)
