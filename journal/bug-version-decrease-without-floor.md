@@ -1,18 +1,32 @@
-# A client that passes a low `min_version` can see an older version
+# A client that passed a low `min_version` saw an older version
 
 **Found by** an independent check of a record of requests (a model). A client wrote at the majority, and then read with `min_version=0` at an
-isolated node, which answered with the version before that write.
+isolated node, which answered with the version before that write. A second tester (a model) refuted the first argument for leaving it: in a
+healthy cluster, 7 of 900 such reads missed a write that the same connection had just had acknowledged.
 
-**Why it stays.** Take a second client that has seen nothing and sends the same bytes to the same node. The manual promises it an answer in a
-partition. The node receives equal input in both cases, so it answers both or neither. Refusing both removes the reads that `min_version` exists for.
-A floor per connection would not help there, since the two reads go to different nodes; a floor per session is the same parameter under another name, and a
-partitioned node does not know the session's last write.
+**Cause.** A write is acknowledged when its epoch commits, which may be before the node's own forest replica has applied it. The node kept no state per client.
 
-**The argument's limit.** An independent tester (a model) showed that it covers only a client that changes nodes in a partition. In a healthy
-cluster, 7 of 900 reads with `min_version=0` missed a write that the same connection had just had acknowledged. A floor per connection would fix that
-part, and has not been built. Refusing every such read in a partition would fix the rest, at the price of the feature.
+**Fix.** A connection remembers the highest visible version that it has returned: of a write, a read, an export, a watch line, the status or
+`/healthz`. A read with a lower `min_version` uses that floor. The version of a staged bulk request is not visible, and `from_version` is the client's
+own value, so neither raises it.
 
-**What holds.** Reads without `min_version` are linearizable, and both shipped clients always pass their highest version.
+A proxy shares a connection among clients. In a partition its floor may be above the node's replica, and a forced recovery may lose it. Such a read gets 503,
+never 410, and the connection closes. So each connection fails at most once, and the retry needs only its own `min_version`.
 
-**Test.** `test_known_issues.py::test_version_does_not_decrease_for_a_client_that_passes_no_floor` and
-`test_open_defects.py::test_version_does_not_decrease_on_one_connection`, expected to fail.
+| Rejected | Why |
+|---|---|
+| A floor per node | Every `min_version` read would wait for the node's latest write, and in a partition no new connection could escape it |
+| Answering below the floor in a partition | That is the bug |
+| Reading at the client's version first, and again if that is too old | It repeats a tolerance search or the start of an export |
+
+**What remains, and why.** A client that reads on another connection, as it may behind a proxy, with a `min_version` below what it has seen. Take a
+second client that has seen nothing and sends the same bytes on a new connection to the same isolated node. The manual promises it an answer.
+The node has equal input and equal state in both cases, so it answers both or neither. Refusing both removes the reads that `min_version` exists for.
+Any token that tells the two apart, such as a cookie or a session, must carry the version, since the isolated node cannot look it up: that is `min_version`.
+In a healthy cluster the node could ask the leader, but that is the linearizable read, which is the default. Both shipped clients pass their highest version.
+
+**Tests.** `VersionFloorTest` and `test_version_floor.py`. The remainder is the expected failure
+`test_known_issues.py::test_version_does_not_decrease_for_a_client_that_passes_no_floor`.
+
+**Cost.** Such a read may wait for its replica to apply one epoch. At the start of a partition, a connection that is ahead of its node's replica gets one 503.
+The time is not measured.

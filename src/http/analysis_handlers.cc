@@ -46,9 +46,10 @@ Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQu
 
 HandlerResult AnswerAnalysis(Connection& connection, const Request& request, AnalysisQuery query,
                              std::function<std::string(const AnalysisResult&)> format_body) {
-  const auto min_version = request.target.FindUnsigned<Version>("min_version");
+  const auto min_version = FindMinVersion(connection, request.target);
   const auto result = co_await RunAnalysis(connection, std::move(query), min_version);
   if (!result) co_return MakeErrorResponse(result.error());
+  connection.RaiseVersionFloor(result->version);
   const size_t element_count =
       result->path.links.size() + result->links.size() + result->no_op_versions.size();
   if (const auto error = connection.ReserveBytes(element_count * kBytesPerElement)) {

@@ -128,6 +128,24 @@ std::optional<Error> Connection::RecheckToken() const {
   return CheckAccess(context_.options, Access::kRead, {.authorization = authorization_});
 }
 
+std::optional<Version> Connection::ApplyVersionFloor(std::optional<Version> min_version) {
+  reads_at_version_floor_ = min_version && *min_version < version_floor_;
+  return reads_at_version_floor_ ? version_floor_ : min_version;
+}
+
+// A partition or a forced recovery can make the floor unreadable for good, and behind a proxy it
+// may be that of another client. So the retry gets a new connection, which has no floor.
+void Connection::HandleRefusalAtVersionFloor(Response& response) {
+  if (response.status == 410) {
+    response = MakeErrorResponse(
+        {wire::UNAVAILABLE,
+         fmt::format("the cluster has lost version {}, which this connection has returned; retry "
+                     "on a new connection",
+                     version_floor_)});
+  }
+  keep_alive_ = keep_alive_ && response.status != 503;
+}
+
 void Connection::SetResetOnClose(bool sends_reset) {
   error_code ignored;
   std::ignore = stream_.socket().set_option(tcp::socket::linger(sends_reset, 0), ignored);
@@ -169,6 +187,7 @@ Awaitable<> Connection::ServeRequests() {
     stream_reservation_.TryResize(0);
     active_request_.reset();
     first_call_time_.reset();
+    reads_at_version_floor_ = false;
     deadline_ = Clock::now() + context_.options.idle_timeout;
   }
   stream_.ShutDownWrites();
@@ -321,6 +340,7 @@ Awaitable<bool> Connection::FinishRequest(std::optional<Response> response) {
   }
   keep_alive_ = keep_alive_ && !context_.is_draining;
   if (!response) co_return keep_alive_;
+  if (reads_at_version_floor_) HandleRefusalAtVersionFloor(*response);
   // A write has taken effect, so it cannot be refused any more.
   if (request_class_ != RequestClass::kWrite &&
       response->body.size() >= kMinRefusableResponseBytes) {

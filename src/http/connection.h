@@ -36,6 +36,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns an error once a reload has removed the token of the current request.
   std::optional<Error> RecheckToken() const;
 
+  // The version floor is the highest visible version that a response on this connection has named.
+  void RaiseVersionFloor(Version version) { version_floor_ = std::max(version_floor_, version); }
+  // Returns the `min_version` with which the current request reads. A linearizable read needs none.
+  std::optional<Version> ApplyVersionFloor(std::optional<Version> min_version);
+
   // A streamed response. A write returns false once the peer is gone or has exceeded chunk_timeout.
   // Unless the handler calls FinishStream, the peer sees a truncated response.
   // Each of `extra_headers` ends with CRLF. A `content_length` is only for a peer without chunks.
@@ -109,6 +114,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<boost::system::error_code> ReadBody(Parser& parser);
   Error DescribeReadError(boost::system::error_code error) const;
   HandlerResult RunHandler(Parser::value_type& message, RequestTarget target);
+  void HandleRefusalAtVersionFloor(Response& response);
   Awaitable<bool> WriteResponse(const Response& response);
   Awaitable<bool> WriteLargeBody(std::string_view body);
   Awaitable<bool> WriteBuffers(std::array<std::string_view, 3> buffers);
@@ -134,8 +140,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // One timer checks the deadline, so that moving it costs nothing per request.
   boost::asio::steady_timer deadline_timer_;
   Clock::time_point deadline_ = Clock::time_point::max();
+  Version version_floor_;
 
   // Of the current request.
+  bool reads_at_version_floor_ = false;  // Instead of its own, lower min_version.
   RequestClass request_class_ = RequestClass::kQuery;
   // Above the readers' limit. It gets only a small response, after which the connection closes.
   bool is_excess_reader_ = false;

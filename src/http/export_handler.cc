@@ -92,10 +92,11 @@ Awaitable<Result<bool>> SendExport(Connection& connection, ExportPage page, bool
 
 HandlerResult HandleExport(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
-  const auto min_version = request.target.FindUnsigned<Version>("min_version");
+  const auto min_version = FindMinVersion(connection, request.target);
   const bool has_names = request.target.GetFlag("names");
   auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
   if (!page) co_return MakeErrorResponse(page.error());
+  connection.RaiseVersionFloor(page->version);
   std::optional<ExportCursor> cursor = page->next;
   const Result<bool> is_complete = co_await SendExport(connection, std::move(*page), has_names);
   if (cursor && !(is_complete && *is_complete)) {

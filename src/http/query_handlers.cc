@@ -26,13 +26,15 @@ Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, QueriesRe
 }
 
 HandlerResult AnswerSingleQuery(Connection& connection, const Request& request, Query query) {
-  const auto min_version = request.target.FindUnsigned<Version>("min_version");
+  const auto min_version = FindMinVersion(connection, request.target);
   if (const auto results = TryAnswerLocally(connection.context(), {&query, 1}, min_version)) {
+    connection.RaiseVersionFloor(results->version);
     co_return Response{FormatSingleResult(*results)};
   }
   QueriesRequest batch{min_version, {query}};
   const auto results = co_await ForwardQueries(connection, std::move(batch));
   if (!results) co_return MakeErrorResponse(results.error());
+  connection.RaiseVersionFloor(results->version);
   co_return Response{FormatSingleResult(*results)};
 }
 
@@ -72,6 +74,7 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveBytes(batch->queries.size() * kBytesPerQuery)) {
     co_return MakeErrorResponse(*error);
   }
+  batch->min_version = connection.ApplyVersionFloor(batch->min_version);
   const bool is_bulk = batch->queries.size() >= kMinBulkQueryCount;
   if (is_bulk && !batch->min_version) {
     // The gateway would answer on its own thread, for which this node's writes and probes wait. It
@@ -88,6 +91,7 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
   });
   if (!results) results = co_await ForwardQueries(connection, std::move(*batch));
   if (!results) co_return MakeErrorResponse(results.error());
+  connection.RaiseVersionFloor(results->version);
 
   auto body = co_await connection.RunWork<std::string>(
       is_bulk, [&] { return FormatBatchResults(*results); });

@@ -45,6 +45,7 @@ HandlerResult HandleStatus(Connection& connection, Request& request) {
       ParseStatusDetail(request.target.FindParameter("detail").value_or("standard"));
   const auto status = co_await connection.CallApi<ClusterStatus>(&Api::GetStatus, detail);
   if (!status) co_return MakeErrorResponse(status.error());
+  connection.RaiseVersionFloor(status->bounds.last_epoch_version);
   co_return Response{FormatStatus(*status, connection.context().options.node)};
 }
 
@@ -66,6 +67,7 @@ HandlerResult HandleClusterId(Connection& connection, Request&) {
 HandlerResult HandleHealth(Connection& connection, Request&) {
   const auto version = co_await connection.CallApi<Version>(&Api::CheckReadiness);
   if (!version) co_return MakeErrorResponse(version.error());
+  connection.RaiseVersionFloor(*version);
   co_return Response{fmt::format("{{\"ready\":true,\"version\":{}}}\n", *version)};
 }
 

@@ -46,11 +46,12 @@ Awaitable<Result<Value>> CallWithRetries(Connection& connection, Call call) {
 
 Awaitable<Result<Version>> FindStartVersion(Connection& connection, const RequestTarget& target) {
   if (const auto version = target.FindUnsigned<Version>("from_version")) co_return *version;
-  const auto min_version = target.FindUnsigned<Version>("min_version");
+  const auto min_version = FindMinVersion(connection, target);
   std::vector<Query> queries = {TotalQuery{}};
   const auto results = co_await connection.CallApi<QueryResults>(&Api::AnswerQueries,
                                                                  std::move(queries), min_version);
   if (!results) co_return results.error();
+  connection.RaiseVersionFloor(results->version);
   co_return results->version;
 }
 
@@ -144,6 +145,7 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
       }
       is_open = *outcome;
       version = changes->back()->version;
+      connection.RaiseVersionFloor(version);
       changes->clear();
     } else if (has_heartbeat) {
       is_open = co_await connection.WriteChunk("\n");

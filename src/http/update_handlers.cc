@@ -174,6 +174,7 @@ HandlerResult HandleUpdates(Connection& connection, Request& request) {
   const auto range = co_await connection.CallApi<VersionRange>(&Api::Write, std::move(*write));
   if (!range) co_return MakeWriteErrorResponse(range.error());
   connection.context().counters.acknowledged_update_count += range->last - range->first + 1;
+  if (!is_staged) connection.RaiseVersionFloor(range->last);
   co_return is_staged ? Response{FormatStagedVersionRange(*range), 202}
                       : Response{FormatVersionRange(*range)};
 }

@@ -31,7 +31,7 @@ def test_writes_continue_if_a_member_restarts_while_another_is_down(make_cluster
     check_promise(is_acknowledged, "no write was acknowledged by two of three members")
 
 
-@mark_known_issue("a node cannot know which versions a client has seen")
+@mark_known_issue("a node cannot know which versions a client has seen on other connections")
 def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluster):
     cluster = make_cluster(3)
     cluster.start_and_wait(cluster.members)

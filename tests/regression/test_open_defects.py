@@ -1,11 +1,6 @@
-"""Known issues of versions, of the node list and of node changes."""
+"""Known issues of the node list and of node changes."""
 
-import contextlib
-import http.client
-import json
-
-from cluster_processes import TIMEOUT_S
-from fault_cluster import make_put, wait_for_result
+from fault_cluster import wait_for_result
 from known_issues import check_promise, mark_known_issue
 
 
@@ -13,30 +8,6 @@ def start_cluster(make_cluster, node_count, flags=()):
     cluster = make_cluster(node_count, flags, uses_proxy=False)
     cluster.start_and_wait(cluster.members)
     return cluster
-
-
-def fetch_version(connection, method, target, body=None):
-    """Returns None for an error response."""
-    connection.request(method, target, body)
-    return json.load(connection.getresponse()).get("version")
-
-
-# Not strict: the read must arrive before the node's forest replica has applied the epoch.
-@mark_known_issue("a connection does not remember the versions that it returned", is_strict=False)
-def test_version_does_not_decrease_on_one_connection(make_cluster):
-    cluster = start_cluster(make_cluster, 3)
-    for node in cluster.members:
-        port = cluster.get_http_port(node)
-        connection = http.client.HTTPConnection("127.0.0.1", port, timeout=TIMEOUT_S)
-        with contextlib.closing(connection):
-            for cost in range(150):
-                body = json.dumps({"updates": [make_put(1, 1, 2, cost)]})
-                written_version = fetch_version(connection, "POST", "/v1/updates", body)
-                read_version = fetch_version(connection, "GET", "/v1/tree?min_version=0")
-                check_promise(
-                    None in (written_version, read_version) or read_version >= written_version,
-                    f"version {read_version} follows version {written_version}",
-                )
 
 
 # Not strict: a late report also makes the list show a node as unhealthy.

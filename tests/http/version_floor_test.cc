@@ -1,0 +1,161 @@
+// A connection returns no version below one that it has returned.
+#include <gmock/gmock.h>
+
+#include "http/fake_api.h"
+#include "http/raw_connection.h"
+
+namespace spantree {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr std::string_view kWriteBody = R"({"updates": [{"op": "delete", "link_id": 1}]})";
+
+// Its replica lags: a read gets its min_version, and a linearizable read kCommittedVersion.
+class LaggingApi : public FakeApi {
+ public:
+  static constexpr Version kCommittedVersion{1};
+
+  void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+                     Callback<QueryResults> callback) override {
+    QueryResults results{.results = std::vector<QueryResult>(queries.size(), TreeSummary())};
+    AnswerRead(std::move(results), min_version, callback);
+  }
+  void AnswerAnalysis(const AnalysisQuery&, std::optional<Version> min_version,
+                      Callback<AnalysisResult> callback) override {
+    AnswerRead(AnalysisResult{.links = {LinkDetails()}}, min_version, callback);
+  }
+  void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override {
+    AnswerRead(ExportPage(), min_version, callback);
+  }
+  void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override {
+    if (from_version >= kCommittedVersion && watch_call_count_++ % 2 == 0)
+      return callback(std::vector<TreeChange>());
+    if (from_version >= kCommittedVersion) return callback(Error{wire::HISTORY_TRUNCATED});
+    callback(std::vector{TreeChange{.version = kCommittedVersion}});
+  }
+  void GetStatus(StatusDetail, Callback<ClusterStatus> callback) override {
+    callback(ClusterStatus{.bounds = {.last_epoch_version = kCommittedVersion}});
+  }
+  void CheckReadiness(Callback<Version> callback) override { callback(kCommittedVersion); }
+
+  // The error of a read with kCommittedVersion as its min_version.
+  std::atomic<std::optional<wire::ErrorCode>> error_code;
+
+ private:
+  template <class Value>
+  void AnswerRead(Value value, std::optional<Version> min_version,
+                  const Callback<Value>& callback) {
+    const std::optional<wire::ErrorCode> code = error_code;
+    if (code && min_version == kCommittedVersion) return callback(Error{*code});
+    value.version = min_version.value_or(kCommittedVersion);
+    callback(std::move(value));
+  }
+
+  int watch_call_count_ = 0;
+};
+
+struct Read {
+  std::string_view request_line;  // Another parameter can be appended.
+  std::string_view body;
+};
+
+constexpr auto kReads =
+    std::to_array<Read>({{"GET /v1/tree?"},
+                         {"GET /v1/tree/links/1?"},
+                         {"GET /v1/tree/path-max?site_a=1&site_b=2&"},
+                         {"POST /v1/queries?", R"({"queries": [{"type": "total"}]})"},
+                         {"GET /v1/tree/links?"},
+                         {"GET /v1/watch?"},
+                         {"GET /v1/tree/path?site_a=1&site_b=2&"},
+                         {"GET /v1/links/1?"},
+                         {"GET /v1/links/1/tolerance?"},
+                         {"POST /v1/link-queries?", R"({"links": [{"link_id": 1}]})"}});
+
+// Returns the version of the response, or else its status and body.
+std::string ReadVersion(RawConnection& connection, const Read& read = kReads[0],
+                        std::string_view parameter = "min_version=0") {
+  constexpr std::string_view kPrefix = R"(200 {"version":)";
+  const std::string response =
+      connection.Call(fmt::format("{}{}", read.request_line, parameter), read.body);
+  if (response.starts_with(kPrefix)) return response.substr(kPrefix.size(), 1);
+  return response.starts_with("200") ? connection.GetHeader("Spantree-Version") : response;
+}
+
+TEST(VersionFloorTest, EveryReadIncludesTheWriteOfItsConnection) {
+  for (const Read& read : kReads) {
+    SCOPED_TRACE(read.request_line);
+    LaggingApi api;
+    const auto server = api.StartServer();
+    RawConnection writer(*server);
+    ASSERT_THAT(writer.Call("POST /v1/updates", kWriteBody), StartsWith("200"));
+    EXPECT_EQ(ReadVersion(writer, read), "1");
+    RawConnection other_connection(*server);
+    EXPECT_EQ(ReadVersion(other_connection, read), "0");
+  }
+}
+
+TEST(VersionFloorTest, EveryResponseWithAVisibleVersionRaisesIt) {
+  LaggingApi api;
+  const auto server = api.StartServer();
+  std::vector<Read> reads(kReads.begin(), kReads.end());
+  reads.insert(reads.end(),
+               {{"GET /v1/status"}, {"GET /healthz"}, {"GET /v1/watch?from_version=0"}});
+  for (const Read& read : reads) {
+    SCOPED_TRACE(read.request_line);
+    RawConnection connection(*server);
+    ASSERT_THAT(connection.Call(read.request_line, read.body), StartsWith("200"));
+    EXPECT_EQ(ReadVersion(connection), "1");
+    EXPECT_EQ(ReadVersion(connection, kReads[0], "min_version=2"), "2");
+    EXPECT_EQ(ReadVersion(connection), "2");
+  }
+}
+
+TEST(VersionFloorTest, LocalReplicaRaisesAndObeysIt) {
+  LaggingApi api;
+  std::atomic<uint64_t> local_version = 3;
+  const auto server = api.StartServer({}, [&](std::span<const Query>, Version min_version) {
+    const QueryResults results{Version(local_version), {TreeSummary()}};
+    return min_version <= results.version ? std::optional(results) : std::nullopt;
+  });
+  RawConnection connection(*server);
+  EXPECT_EQ(ReadVersion(connection), "3");
+  local_version = 2;
+  EXPECT_EQ(ReadVersion(connection), "3");
+}
+
+TEST(VersionFloorTest, StagedVersionAndStartOfAWatchDoNotRaiseIt) {
+  LaggingApi api;
+  const auto server = api.StartServer();
+  RawConnection connection(*server);
+  ASSERT_THAT(connection.Call("POST /v1/updates?bulk=stage", "id,from,to,cost\n1,2,3,4\n"),
+              StartsWith("202"));
+  ASSERT_THAT(connection.Call("GET /v1/watch?from_version=7"), StartsWith("200"));
+  EXPECT_EQ(ReadVersion(connection), "0");
+}
+
+// A partition gives the first error, and a forced recovery the second.
+TEST(VersionFloorTest, UnreadableFloorEndsTheConnectionWithARetryableError) {
+  for (const wire::ErrorCode code : {wire::UNAVAILABLE, wire::HISTORY_TRUNCATED}) {
+    LaggingApi api;
+    const auto server = api.StartServer();
+    RawConnection connection(*server);
+    ASSERT_THAT(connection.Call("POST /v1/updates", kWriteBody), StartsWith("200"));
+    api.error_code = code;
+    // The error of the client's own min_version is unchanged.
+    EXPECT_THAT(ReadVersion(connection, kReads[0], "min_version=1"),
+                StartsWith(code == wire::UNAVAILABLE ? "503" : "410"));
+    ASSERT_EQ(connection.GetHeader("Connection"), "keep-alive");
+
+    EXPECT_THAT(ReadVersion(connection),
+                testing::AllOf(StartsWith("503"), HasSubstr("unavailable")));
+    ASSERT_EQ(connection.GetHeader("Connection"), "close");
+    EXPECT_EQ(connection.Receive(), "end of stream");
+    RawConnection new_connection(*server);
+    EXPECT_EQ(ReadVersion(new_connection), "0");
+  }
+}
+
+}  // namespace
+}  // namespace spantree

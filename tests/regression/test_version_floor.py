@@ -1,0 +1,52 @@
+"""A connection returns no version below one that it has returned."""
+
+import contextlib
+import http.client
+import json
+
+from cluster_processes import TIMEOUT_S
+from fault_cluster import make_put, wait_for_result
+
+
+def open_connection(cluster, node):
+    port = cluster.get_http_port(node)
+    return contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=TIMEOUT_S))
+
+
+def fetch_version(connection, method, target, body=None):
+    """Returns None for an error response."""
+    connection.request(method, target, body)
+    return json.load(connection.getresponse()).get("version")
+
+
+def put_link(connection, cost):
+    body = json.dumps({"updates": [make_put(1, 1, 2, cost)]})
+    return fetch_version(connection, "POST", "/v1/updates", body)
+
+
+def test_version_does_not_decrease_on_one_connection(make_cluster):
+    cluster = make_cluster(3, uses_proxy=False)
+    cluster.start_and_wait(cluster.members)
+    for node in cluster.members:
+        versions = []
+        with open_connection(cluster, node) as connection:
+            for cost in range(150):
+                written_version = put_link(connection, cost)
+                read_version = fetch_version(connection, "GET", "/v1/tree?min_version=0")
+                if None not in (written_version, read_version):
+                    versions += [written_version, read_version]
+        assert versions and versions == sorted(versions)
+
+
+def test_connection_reads_in_a_partition_after_its_write(make_cluster):
+    cluster = make_cluster(3)
+    cluster.start_and_wait(cluster.members)
+    cluster.wait_until_settled()
+    with open_connection(cluster, 2) as connection:
+        wait_for_result(lambda: put_link(connection, 1), "a write is acknowledged")
+        cluster.add_partition([2], [0, 1])
+        cluster.put_link(0, 2)
+        wait_for_result(
+            lambda: fetch_version(connection, "GET", "/v1/tree?min_version=0") is not None,
+            "the isolated node answers",
+        )
