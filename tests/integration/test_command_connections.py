@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import signal
 import socket
+import socketserver
 import subprocess
 import threading
 import time
@@ -134,3 +135,24 @@ def test_watch_continues_with_the_replaced_token_file(start_cluster, tmp_path):
             cluster.run_json_command("import", path, *flags)
             assert watch.stdout.readline().startswith(f"version {version - 1} to {version}")
             assert version == 2 or watch.stdout.readline().startswith("+ ")
+
+
+def test_empty_chunked_response_that_arrives_in_pieces():
+    header = b"HTTP/1.1 413 Too Large\r\nTransfer-Encoding: chunked\r\n\r\n"
+
+    def serve_connection(connection):
+        with connection, contextlib.suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.recv(1 << 16)
+            for piece in (header, b"0\r\n", b"\r", b"\n"):
+                connection.sendall(piece)
+                time.sleep(0.02)  # The command passes whether or not it reads them separately.
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), None) as server:
+        server.finish_request = lambda connection, _: serve_connection(connection)
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            result = run_command("status", "--endpoints", f"127.0.0.1:{server.server_address[1]}")
+        finally:
+            server.shutdown()
+    assert result.returncode == 1 and "413" in result.stderr, result.stderr
