@@ -25,7 +25,7 @@ gets no replica for half of the timeout, because a replica that moved back at on
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| One 4 s sync on a log member dropped the retained third copy of every slot; acknowledged data was lost with the other two disks | `CanRetainLog` took any storage failure for a lack of space | It reads the reported free bytes | `ReplacementTest.LogIsRetainedDuringADiskStallOnALogMember` |
+| One 4 s sync on a log member dropped the retained third copy of every slot; acknowledged data was lost with the other two disks | `CanRetainLog` took any storage failure for a lack of space | It read the reported free bytes; [now](bug-slot-with-two-replicas.md) no lack of space drops the copy | `ReplacementTest.LogIsRetainedDuringADiskStallOnALogMember` |
 | Replicas stayed `stalled` after 3 s of full disks | A failed checkpoint was no longer due once the log had space | It stays due | `FullDiskTest.FailedCheckpointIsRetriedAfterTheLogHasSpaceAgain` |
 | After an outage of all disks, the first replica to recover evicted the others | The timeout had run while nothing worked | A peer counts as working only half a timeout after a failed write or a stall beyond the timeout. A stall of log members that leaves no majority starts no timeout | `FullDiskTest.NoReplicaMovesAfterAllDisksWereFull`, `StalledLogTest.NoMemberIsReplacedAfterAllLogDisksHung` |
 | A log member with a full disk lost and regained its role without end | The leader's probe checked only for a hung disk | It also checks the free space | `FullDiskTest.LogMemberWithAFullDiskIsReplacedOnce` |
@@ -33,4 +33,3 @@ gets no replica for half of the timeout, because a replica that moved back at on
 **Not covered.** A replica that makes steps more slowly than updates arrive is never replaced. The recovery of a forest replica
 is judged only by its disk calls and by the timeouts of its downloads, since it computes for long without a measurable step.
 A peer's state is that of its whole service, so a stalled slot replica stays while each of its peers has another slot that is stalled.
-The log counts as full, and is not retained, also while 128 MiB await the disks of so many followers that no majority is left.

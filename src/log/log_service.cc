@@ -125,6 +125,12 @@ void LogService::SetLogRetained(bool is_retained) {
   replica_->UseSequencer([&](Sequencer& sequencer) { sequencer.SetLogRetained(is_retained); });
 }
 
+void LogService::SetWriteRefusal(std::optional<Error> refusal) {
+  if (!replica_) return;
+  replica_->UseSequencer(
+      [&](Sequencer& sequencer) { sequencer.SetWriteRefusal(std::move(refusal)); });
+}
+
 void LogService::SetBulkVersionLimit(Version version) {
   if (!replica_) return;
   replica_->UseSequencer([&](Sequencer& sequencer) { sequencer.SetBulkVersionLimit(version); });

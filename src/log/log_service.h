@@ -81,6 +81,8 @@ class LogService {
   void SetBulkVersionLimit(Version version);
   // Says that a failed replica without a substitute prevents truncation.
   void SetLogRetained(bool is_retained);
+  // While set, new writes and sessions are refused with `refusal`. Each term starts without one.
+  void SetWriteRefusal(std::optional<Error> refusal);
   // While set, new requests that contain a put are refused with `refusal`.
   void SetPutRefusal(std::optional<Error> refusal);
 

@@ -141,6 +141,7 @@ void Sequencer::RefuseFinally(const Caller& caller, const Error& error) {
 
 // Deltas and commands are exempt: they lead to the truncation that frees space.
 std::optional<Error> Sequencer::CheckStorage() const {
+  if (write_refusal_) return write_refusal_;
   if (raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum()) {
     return Error{
         wire::DISK_FULL,

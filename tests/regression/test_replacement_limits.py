@@ -1,4 +1,4 @@
-"""Known issues of the replacement of failed replicas."""
+"""The replacement of failed replicas without a substitute, and across restarts of the log."""
 
 import shutil
 import time
@@ -7,9 +7,8 @@ from fault_cluster import poll_until, wait_for_result
 from known_issues import check_promise, mark_known_issue
 
 
-@mark_known_issue("without a substitute or room for the log, a slot continues with two copies")
 def test_slot_survives_two_lost_disks_while_the_log_has_no_room(make_cluster, tmp_path):
-    # Writes are accepted, but the log is retained only with four times this much free space.
+    # Writes are accepted, but the log has less than three times this much free space.
     min_free_bytes = shutil.disk_usage(tmp_path).free * 2 // 5
     flags = ["--checkpoint-interval", 0.5, "--replacement-timeout", 2]
     cluster = make_cluster(6, flags, uses_proxy=False)
@@ -20,17 +19,17 @@ def test_slot_survives_two_lost_disks_while_the_log_has_no_room(make_cluster, tm
     cluster.start_and_wait(range(6))
     cluster.kill_nodes([5])
     version = cluster.put_link(0, 1)
-    wait_for_result(
-        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version,
-        "the log is truncated",
+    # Three replacement timeouts, in which the log must keep what node 5 lacks.
+    assert not poll_until(
+        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version, 6
     )
 
     cluster.kill_nodes([3, 4])
     for node in (3, 4):
         cluster.replace_disk(node)
     cluster.start_nodes([3, 4, 5])
-    is_served = poll_until(lambda: cluster.send_request(0, "/v1/links/1")[0] == 200, 10)
-    check_promise(is_served, "link 1 is lost")
+    wait_for_result(lambda: cluster.send_request(0, "/v1/links/1")[0] == 200, "link 1 is served")
+    assert cluster.fetch_json(0, "/v1/links/1")["link"] is not None
 
 
 # Not strict: on a slow machine one term can outlast the timeout.

@@ -1,6 +1,8 @@
-"""A failed slot replica without a substitute retains the log, but stops nothing."""
+"""A failed slot replica without a substitute retains the log. Only a full log stops writes."""
 
-from fault_cluster import wait_for_result
+import itertools
+
+from fault_cluster import make_put, wait_for_result
 
 
 def start_without_third_shard(make_cluster, flags=(), log_flags=()):
@@ -25,14 +27,28 @@ def test_import_of_several_bulk_runs_completes(make_cluster, tmp_path):
     assert cluster.fetch_json(0)["link_count"] == link_count
 
 
-def test_log_is_truncated_before_its_entries_fill_the_memory(make_cluster):
+def test_writes_wait_for_the_replica_before_the_entries_fill_the_memory(make_cluster):
     # The limit allows about 250 entries.
     cluster = start_without_third_shard(
         make_cluster, ["--checkpoint-interval", 0.5], ["--memory-limit", "1MiB"]
     )
-    versions = [cluster.put_link(0, link_id) for link_id in range(200)]
+    link_ids = itertools.count()
+
+    def is_write_refused():
+        for link_id in itertools.islice(link_ids, 50):
+            status, body = cluster.send_updates(0, make_put(link_id, link_id, link_id + 1, 1))
+            if status == 503 and "memory limit" in str(body):
+                return True
+            versions.extend([body["version"]] if status == 200 else [])
+        return False
+
+    versions = []
+    wait_for_result(is_write_refused, "a write is refused")
+    cluster.start_nodes([5])
+    versions.append(cluster.put_link(0, next(link_ids)))
     wait_for_result(
         lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= versions[-1],
         "the log is truncated",
     )
-    assert cluster.fetch_json(0)["link_count"] == len(versions)
+    # A write whose outcome is unknown may have been applied too.
+    assert len(versions) <= cluster.fetch_json(0)["link_count"] <= next(link_ids)

@@ -1,5 +1,5 @@
 // What the controller does about failed and full nodes, also across leaders.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulator/scenario.h"
 
@@ -23,6 +23,28 @@ class ThirdCopyTest : public testing::Test {
     scenario.GetMachine(6).Crash();
     const Version version = scenario.CommitRandomRequests(10);
     scenario.world().RunFor(15s);
+    return version;
+  }
+
+  // Returns the last acknowledged version.
+  Version FillRetainedLog() {
+    scenario.GetMachine(3).SetMemoryUtilization(0.9);
+    for (const NodeId node : {0, 1, 2}) {
+      scenario.GetMachine(node).disk().options().capacity_bytes = 1 << 20;
+    }
+    Version version = FailThirdShard();
+    const auto write_updates = [&] {
+      return scenario.WriteOnce(0, scenario.generator().DrawUpdates());
+    };
+    Result<VersionRange> result = write_updates();
+    for (int count = 0; result && count < 10'000; ++count, result = write_updates()) {
+      version = result->last;
+    }
+    EXPECT_EQ(GetErrorCode(result), wire::DISK_FULL);
+    scenario.world().RunFor(15s);
+    result = write_updates();
+    EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("replica of node 6"));
+    EXPECT_EQ(scenario.ReadTree().version, version);
     return version;
   }
 
@@ -60,17 +82,22 @@ TEST_F(ThirdCopyTest, LogIsRetainedWithoutASubstitute) {
   CheckLossOfTheOtherShards();
 }
 
-TEST_F(ThirdCopyTest, RetainedLogIsTruncatedBeforeItFillsTheDisks) {
-  scenario.GetMachine(3).SetMemoryUtilization(0.9);
-  for (const NodeId node : {0, 1, 2}) {
-    scenario.GetMachine(node).disk().options().capacity_bytes = 1 << 20;
-  }
-  const Version version = FailThirdShard();
-  ASSERT_LT(scenario.monitor().status().bounds.truncated_version, version);
-  for (int count = 0; scenario.monitor().status().bounds.truncated_version < version; ++count) {
-    ASSERT_LT(count, 10'000);
-    ASSERT_TRUE(scenario.WriteOnce(0, scenario.generator().DrawUpdates()));
-  }
+TEST_F(ThirdCopyTest, FullLogRefusesWritesAndSurvivesTheLossOfTheOtherShards) {
+  FillRetainedLog();
+  CheckLossOfTheOtherShards();
+}
+
+TEST_F(ThirdCopyTest, FullLogIsTruncatedWhenANodeIsAdded) {
+  const Version version = FillRetainedLog();
+  scenario.AddNode(NodeRoles{.shard = true});
+  scenario.WaitUntilTruncated(version);
+  scenario.CheckAllLinks();
+}
+
+TEST_F(ThirdCopyTest, FullLogIsTruncatedWhenASubstituteHasMemory) {
+  const Version version = FillRetainedLog();
+  scenario.GetMachine(3).SetMemoryUtilization(0);
+  scenario.WaitUntilTruncated(version);
   scenario.CheckAllLinks();
 }
 

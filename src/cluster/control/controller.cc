@@ -10,11 +10,7 @@
 namespace spantree {
 namespace {
 
-// The log is retained for a failed replica only while that delays no write. A bulk run needs three
-// times min_free_disk_bytes, and room for the checkpoints of its puts.
-constexpr uint64_t kFreeDiskFactor = 4;
-constexpr uint64_t kFreeBytesPerRetainedByte = 8;
-// The entries stay within the memory that a node keeps free.
+// The entries of a retained log stay within the memory that a node keeps free.
 constexpr uint64_t kMemoryPerRetainedByte = 32;
 
 ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
@@ -24,12 +20,6 @@ ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
     if (metric.name() == "tree_changes_total") totals.change_count = metric.value();
   }
   return totals;
-}
-
-bool HasLowDiskSpace(const wire::ServiceReport& report, const ClusterOptions& options) {
-  return std::ranges::any_of(report.metrics(), [&](const wire::Metric& metric) {
-    return metric.name() == "free_disk_bytes" && metric.value() < GetCheckpointMarginBytes(options);
-  });
 }
 
 }  // namespace
@@ -110,10 +100,9 @@ void Controller::RunPeriodicTasks() {
   PublishOwnStatus();
   if (!RefreshLeadership()) return;
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
-  log_.SetLogRetained(CanRetainLog() && HasFailedSlotReplicaWithoutSubstitute());
   TruncateLog();
-  reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this),
-                        CanRetainLog());
+  reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this));
+  UpdateLogRetention();
   PublishOutages();
 }
 
@@ -147,37 +136,25 @@ bool Controller::IsMemoryFull(Address address, const ReportTable::ServiceState& 
          !std::ranges::all_of(state.report.replicas(), &wire::ReplicaReport::is_serving);
 }
 
-bool Controller::HasFailedSlotReplicaWithoutSubstitute() const {
-  for (int slot = 0; slot < reports_.placement().slots_size(); ++slot) {
-    const wire::ReplicaSet& replicas = reports_.placement().slots(slot);
-    if (replicas.nodes_size() <= replicas.home_nodes_size() &&
-        std::ranges::any_of(replicas.nodes(), [&](NodeId node) {
-          return GetCondition({node, ServiceKind::kShard}, slot).is_failed;
-        })) {
-      return true;
-    }
+// A truncation would leave the slot with two copies, so a full log refuses writes instead.
+void Controller::UpdateLogRetention() {
+  const std::optional<NodeId> retained_node = reconciler_.retained_node();
+  log_.SetLogRetained(retained_node.has_value());
+  const LogStatus status = log_.GetStatus();
+  const auto lacks_memory = [&](const wire::NodeInfo& node) {
+    return IsLogMember(log_.GetMembers(), node.id()) &&
+           node.memory_bytes() < status.entry_header_bytes * kMemoryPerRetainedByte;
+  };
+  if (!retained_node ||
+      !(status.is_full || std::ranges::any_of(reports_.placement().nodes(), lacks_memory))) {
+    return log_.SetWriteRefusal(std::nullopt);
   }
-  return false;
-}
-
-bool Controller::CanRetainLog() const {
-  const uint64_t required_memory_bytes =
-      log_.GetStatus().entry_header_bytes * kMemoryPerRetainedByte;
-  for (const wire::NodeInfo& node : reports_.placement().nodes()) {
-    if (IsLogMember(log_.GetMembers(), node.id()) && node.memory_bytes() < required_memory_bytes) {
-      return false;
-    }
-  }
-  const uint64_t required_bytes = context_.options.log.min_free_disk_bytes * kFreeDiskFactor +
-                                  context_.status.GetCheckpointReserve() +
-                                  log_.GetStatus().disk_bytes * kFreeBytesPerRetainedByte;
-  return !log_.GetStatus().is_full &&
-         rpc_.runtime().GetFileSystem().GetFreeBytes() > required_bytes &&
-         std::ranges::none_of(reports_.services(), [this](const auto& entry) {
-           return reports_.IsReachable(entry.second) &&
-                  HasLowDiskSpace(entry.second.report, context_.options) &&
-                  IsLogMember(log_.GetMembers(), entry.first.node);
-         });
+  log_.SetWriteRefusal(Error{
+      wire::DISK_FULL,
+      fmt::format("the log has reached its {} limit, and is not truncated because no node can "
+                  "replace a failed slot replica of node {}; start or repair that node, or add a "
+                  "shard node",
+                  status.is_full ? "disk" : "memory", *retained_node)});
 }
 
 void Controller::UpdatePutRefusal() {

@@ -42,8 +42,7 @@ class Controller {
   void UpdatePutRefusal();
   void PublishOutages();
   bool IsMemoryFull(Address address, const ReportTable::ServiceState& state) const;
-  bool CanRetainLog() const;
-  bool HasFailedSlotReplicaWithoutSubstitute() const;
+  void UpdateLogRetention();
 
   void HandleReports(const Caller& caller, wire::ReportBatch& batch);
 

@@ -40,8 +40,7 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
 
 }  // namespace
 
-void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSource& get_condition,
-                           bool can_retain_log) {
+void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSource& get_condition) {
   const LogStatus status = log_.GetStatus();
   if (std::exchange(term_, status.term) != status.term) {
     log_contacts_.clear();
@@ -54,7 +53,6 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
   }
   unchanged_interval_count_ = std::min(unchanged_interval_count_ + 1, kIntervalsBetweenMoves);
   get_condition_ = get_condition;
-  can_retain_log_ = can_retain_log;
   ProbeLogNodes(placement, status);
 
   const wire::StoredEvidence witnessed = witnesses_.ComputeMajorityEvidence(placement);
@@ -77,6 +75,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
                                    get_condition, rpc_.runtime().GetTime());
   }
   if (unchanged_interval_count_ == kIntervalsBetweenMoves) CheckMemoryBlock(placement, health);
+  retained_node_ = FindRetainedNode(next, get_condition);
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
   ProposeChange(placement, std::move(next));
@@ -194,7 +193,7 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
     if (condition.is_healthy) return NodeHealth::kHealthy;
     return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
   };
-  return {get_health, get_condition_, can_retain_log_, context_.options.max_memory_utilization};
+  return {get_health, get_condition_, context_.options.max_memory_utilization};
 }
 
 void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {

@@ -23,8 +23,7 @@ class Reconciler {
 
   // Call it once per report interval on the serving leader. `placement` is the committed one, and
   // `get_condition` stays valid. All nodes that have asked to join enter in one revision.
-  void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition,
-                 bool can_retain_log);
+  void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition);
   bool HasRunInTerm() const { return log_.GetStatus().term == term_; }
   void HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request);
   // Returns the refusal of a change that the reports already rule out. Needs HasRunInTerm.
@@ -35,6 +34,8 @@ class Reconciler {
                           const wire::HealthReply& probes);
   std::vector<NodeId> ListRespondingLogNodes() const;
   OutageTable::Outages ListLogOutages() const;
+  // FindRetainedNode of the map that the last Reconcile has planned.
+  std::optional<NodeId> retained_node() const { return retained_node_; }
   OutageTable& outages() { return outages_; }
   // True while the nodes are to release their free pages, which count as used until then.
   bool NeedsFreeMemory() const { return rpc_.runtime().GetTime() < memory_request_end_; }
@@ -62,7 +63,7 @@ class Reconciler {
   NodeContext& context_;
   uint64_t term_ = 0;  // Of the last Reconcile.
   ConditionSource get_condition_;
-  bool can_retain_log_ = false;
+  std::optional<NodeId> retained_node_;
   std::map<NodeId, LogContact> log_contacts_;
   std::map<AddressKey, wire::JoinRequest> join_requests_;
   std::set<NodeId> silent_nodes_;  // In the probes for the last AdminRequest.

@@ -82,14 +82,6 @@ bool AreSlotSizesKnown(const wire::Placement& placement, const ConditionSource& 
   return true;
 }
 
-// With only two running nodes, the loss of both disks destroys the log too.
-bool KeepsFailedSlotReplicas(const wire::Placement& placement, const ClusterHealth& health) {
-  const size_t running_count = std::ranges::count_if(placement.nodes(), [&](const auto& node) {
-    return GetRoles(node) != NodeRoles() && health.get_health(node.id()) != NodeHealth::kFailed;
-  });
-  return health.can_retain_log && running_count >= kReplicaCount;
-}
-
 }  // namespace
 
 void InitializePlacement(wire::Placement& placement) {
@@ -215,7 +207,7 @@ void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool s
                    std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
     RemoveDrainedNodes(placement);
   }
-  PlanReplicaSets(placement, health.get_condition, KeepsFailedSlotReplicas(placement, health));
+  PlanReplicaSets(placement, health.get_condition);
 }
 
 }  // namespace spantree

@@ -10,7 +10,6 @@ namespace spantree {
 struct ClusterHealth {
   HealthSource get_health;
   ConditionSource get_condition;
-  bool can_retain_log = false;        // The log's disks have ample free space.
   double max_memory_utilization = 1;  // As in ClusterOptions.
 };
 

@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <set>
 
+#include "log/members.h"
+
 namespace spantree {
 namespace {
 
-// A slot keeps a majority of three copies. The forest can be recomputed from the slots.
-constexpr int kMinSlotReplicas = 2;
+// The forest can be recomputed from the slots.
 constexpr int kMinForestReplicas = 1;
 
 // The nodes with `role` that are about as large as those with `home_role`. An import can multiply a
@@ -45,6 +46,18 @@ std::vector<NodeId> FindForestSubstitutes(const wire::Placement& placement) {
 
 int GetRequiredHomeCount(const wire::Placement& placement, bool NodeRoles::* role) {
   return static_cast<int>(std::min(kReplicaCount, FindNodes(placement, role).size()));
+}
+
+// A third copy protects against the loss of the other two disks. It adds nothing if that loss would
+// take half of the log's voters too, as in a cluster of three or four nodes.
+int GetMinSlotReplicaCount(const wire::Placement& placement, Slot slot,
+                           const ConditionSource& get_condition) {
+  const wire::LogMembers& members = placement.log_members();
+  const auto voter_count = std::ranges::count_if(placement.slots(slot).nodes(), [&](NodeId node) {
+    return IsVoter(members, node) && get_condition({node, ServiceKind::kShard}, slot).has_replica &&
+           !get_condition({node, ServiceKind::kShard}, slot).is_failed;
+  });
+  return 2 * voter_count >= members.voters_size() ? kReplicaCount - 1 : kReplicaCount;
 }
 
 }  // namespace
@@ -154,8 +167,7 @@ bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
          });
 }
 
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
-                     bool keeps_failed_slot_replicas) {
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition) {
   std::vector<size_t> replica_counts(placement.next_node_id());
   for (const NodeId node : placement.forest().nodes()) ++replica_counts[node];
   for (const wire::ReplicaSet& replicas : placement.slots()) {
@@ -163,7 +175,6 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
   }
   const std::vector<NodeId> forest_substitutes = FindForestSubstitutes(placement);
   const std::vector<NodeId> slot_substitutes = FindSlotSubstitutes(placement);
-  const int min_slot_replicas = keeps_failed_slot_replicas ? kReplicaCount : kMinSlotReplicas;
   // The memory of replicas that have been assigned, but are not in their node's report yet.
   std::vector<uint64_t> reserved_bytes(placement.next_node_id());
 
@@ -192,7 +203,9 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
     wire::ReplicaSet planned =
         service == ServiceKind::kForest
             ? PlanReplicaSet(current, forest_substitutes, kMinForestReplicas, get_node_condition)
-            : PlanReplicaSet(current, slot_substitutes, min_slot_replicas, get_node_condition);
+            : PlanReplicaSet(current, slot_substitutes,
+                             GetMinSlotReplicaCount(placement, slot, get_condition),
+                             get_node_condition);
     for (const NodeId node : planned.nodes()) {
       if (FindReplica(current, node)) continue;
       ++replica_counts[node];
@@ -204,6 +217,21 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
   for (int slot = 0; slot < placement.slots_size(); ++slot) {
     plan_set(*placement.mutable_slots(slot), ServiceKind::kShard, slot);
   }
+}
+
+std::optional<NodeId> FindRetainedNode(const wire::Placement& placement,
+                                       const ConditionSource& get_condition) {
+  for (int slot = 0; slot < placement.slots_size(); ++slot) {
+    const wire::ReplicaSet& replicas = placement.slots(slot);
+    const auto is_failed = [&](NodeId node) {
+      return get_condition({node, ServiceKind::kShard}, slot).is_failed;
+    };
+    const auto failed_count = std::ranges::count_if(replicas.nodes(), is_failed);
+    if (failed_count > 0 && replicas.nodes_size() - failed_count < replicas.home_nodes_size()) {
+      return *std::ranges::find_if(replicas.nodes(), is_failed);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace spantree

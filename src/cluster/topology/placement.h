@@ -74,9 +74,13 @@ bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition);
 
 // Applies PlanReplicaSet to the forest and to each slot. Shard nodes substitute for any replica,
-// and forest nodes for those of slots. With `keeps_failed_slot_replicas`, one without a substitute
-// stays assigned, so that the log continues its checkpoint.
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
-                     bool keeps_failed_slot_replicas = false);
+// and forest nodes for those of slots. A failed slot replica without a substitute stays assigned,
+// so that the log continues its checkpoint, unless the log depends on the other replicas' disks
+// too.
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition);
+
+// Returns the node of a failed slot replica that is assigned and has no substitute.
+std::optional<NodeId> FindRetainedNode(const wire::Placement& placement,
+                                       const ConditionSource& get_condition);
 
 }  // namespace spantree
