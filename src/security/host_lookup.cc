@@ -5,6 +5,7 @@
 
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <limits>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -25,7 +26,7 @@ constexpr auto kLookupInterval = std::chrono::seconds(1);
 struct HostState {
   std::mutex mutex;
   HostAddresses result;  // A failed lookup keeps the previous addresses.
-  // An eventfd that becomes readable when the pending lookup ends.
+  // An eventfd semaphore that every waiter can read once the pending lookup has ended.
   std::optional<FileDescriptor> completion_event;
   std::optional<Clock::time_point> change_time;  // The last start or end of a lookup.
 };
@@ -43,10 +44,12 @@ void RunLookup(const std::string& host, const std::shared_ptr<HostState>& state)
   for (const auto& entry : asio::ip::tcp::resolver(io_context).resolve(host, "", result.error)) {
     result.addresses.push_back(entry.endpoint().address());
   }
+  // Asio reports EAI_SYSTEM as success if errno is 0.
+  if (!result.error && result.addresses.empty()) result.error = asio::error::no_data;
   const std::scoped_lock lock(state->mutex);
   if (!result.error || state->result.addresses.empty()) state->result = std::move(result);
   state->change_time = Clock::now();
-  ::eventfd_write(state->completion_event->get(), 1);
+  ::eventfd_write(state->completion_event->get(), std::numeric_limits<uint32_t>::max());
   state->completion_event.reset();
 }
 
@@ -64,7 +67,7 @@ asio::awaitable<HostAddresses> HostLookup::ResolveHost(std::string host) {
     co_return state->result;
   }
   if (!state->completion_event) {
-    const int event = ::eventfd(0, EFD_CLOEXEC);
+    const int event = ::eventfd(0, EFD_CLOEXEC | EFD_SEMAPHORE);
     if (event < 0) co_return HostAddresses{error_code(errno, boost::system::system_category())};
     FileDescriptor descriptor(event);
     try {
@@ -80,8 +83,10 @@ asio::awaitable<HostAddresses> HostLookup::ResolveHost(std::string host) {
   lock.unlock();
 
   completion_event_.assign(event);
-  error = std::get<0>(co_await completion_event_.async_wait(
-      asio::posix::stream_descriptor::wait_read, asio::as_tuple(asio::use_awaitable)));
+  // async_wait could complete early, on a queued event of a closed socket whose state Asio reuses.
+  eventfd_t value = 0;
+  error = std::get<0>(co_await completion_event_.async_read_some(
+      asio::buffer(&value, sizeof(value)), asio::as_tuple(asio::use_awaitable)));
   CancelWait();
   lock.lock();
   co_return error ? HostAddresses{error} : state->result;

@@ -13,6 +13,7 @@
 
 namespace spantree {
 
+// `addresses` is not empty unless `error` is set.
 struct HostAddresses {
   boost::system::error_code error;
   std::vector<boost::asio::ip::address> addresses;
