@@ -107,9 +107,12 @@ void PeerChannel::AdoptConnection(SocketStream stream, uint64_t boot_id) {
 
 Duration PeerChannel::GetIdleDuration() const {
   Duration duration = Duration::max();
-  for (const auto& connection : {initiated_, accepted_}) {
+  const auto include_connection = [&](const std::shared_ptr<PeerConnection>& connection) {
     if (connection) duration = std::min(duration, GetSocketIdleDuration(connection->socket()));
-  }
+  };
+  include_connection(initiated_);
+  include_connection(accepted_);
+  std::ranges::for_each(retired_connections_, include_connection);
   return duration;
 }
 
@@ -172,7 +175,8 @@ void PeerChannel::CloseWhenDrained(const std::weak_ptr<PeerConnection>& weak_con
   reactor_.Schedule(kDrainTimeout, [this, weak_connection] {
     const std::shared_ptr<PeerConnection> connection = weak_connection.lock();
     if (!connection || !connection->socket().is_open()) return;
-    if (GetSocketIdleDuration(connection->socket()) < kDrainTimeout)
+    const bool is_writing = connection.get() == writer_ && is_socket_full_;
+    if (is_writing || GetSocketIdleDuration(connection->socket()) < kDrainTimeout)
       return CloseWhenDrained(connection);
     CloseConnection(connection.get());
   });
@@ -193,9 +197,12 @@ void PeerChannel::CheckCertificates(const std::shared_ptr<PeerConnection>& conne
 }
 
 PeerConnection* PeerChannel::SelectWriter() {
+  CheckCertificates(accepted_);
+  CheckCertificates(initiated_);
   if (written_bytes_ == 0 && !is_socket_full_ && !HasUnsentBytes()) {
-    CheckCertificates(accepted_);
-    CheckCertificates(initiated_);
+    if (IsWriterRetired()) {  // The backlog starts to wait for a connection only now.
+      for (QueuedFrame& queued : queue_) queued.enqueue_time = GetMonotonicTime();
+    }
     writer_ = (PrefersAcceptedConnection() && accepted_ ? accepted_ : initiated_).get();
   }
   return writer_;
@@ -204,7 +211,8 @@ PeerConnection* PeerChannel::SelectWriter() {
 void PeerChannel::WriteFrames() {
   while ((!queue_.empty() || HasUnsentBytes()) && !is_socket_full_ && SelectWriter() != nullptr) {
     boost::container::static_vector<boost::asio::const_buffer, kMaxFramesPerWrite> buffers;
-    for (size_t index = 0; index < std::min(queue_.size(), kMaxFramesPerWrite); ++index) {
+    const size_t max_frame_count = IsWriterRetired() ? 1 : kMaxFramesPerWrite;
+    for (size_t index = 0; index < std::min(queue_.size(), max_frame_count); ++index) {
       buffers.emplace_back(queue_[index].frame.bytes.get(), queue_[index].frame.byte_count);
     }
     if (!buffers.empty()) buffers.front() += written_bytes_;

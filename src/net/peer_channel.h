@@ -58,6 +58,9 @@ class PeerChannel {
   void CheckCertificates(const std::shared_ptr<PeerConnection>& connection);
   // Whether the writer holds encrypted frames that its socket has not taken.
   bool HasUnsentBytes() const { return writer_ != nullptr && writer_->stream().HasUnsentBytes(); }
+  bool IsWriterRetired() const {
+    return writer_ != nullptr && writer_ != initiated_.get() && writer_ != accepted_.get();
+  }
   // Null if there is no connection.
   PeerConnection* SelectWriter();
   void WriteFrames();

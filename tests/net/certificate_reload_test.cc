@@ -69,6 +69,40 @@ TEST_F(CertificateReloadTest, ReplacementOfTheAuthorityLosesNoMessage) {
   }
 }
 
+// The receiver refuses the new certificate, so a later message could only arrive with the old one.
+TEST_F(CertificateReloadTest, BacklogDoesNotKeepAReplacedCertificateInUse) {
+  TlsContext context = LoadContext(old_ca, {old_ca});
+  const auto sender = StartNode(1, context);
+  const auto receiver = StartNode(0, LoadContext(old_ca, {old_ca}));
+  const TlsContext next_context = LoadContext(new_ca, {old_ca, new_ca});
+  sender->Send({0}, 1);
+  ASSERT_THAT(receiver->WaitForId(1), ElementsAre(1));
+  std::promise<void> release = receiver->BlockThread();
+  sender->Send({0}, 2, 12 << 20);
+  context.SetValue(next_context.GetValue());
+  sender->Send({0}, 3);
+  release.set_value();
+  ASSERT_THAT(receiver->WaitForId(2), ElementsAre(2));
+  EXPECT_THAT(receiver->WaitForId(3, milliseconds(300)), testing::IsEmpty());
+}
+
+TEST_F(CertificateReloadTest, RetiredConnectionInUseIsNotClosedAsIdle) {
+  NodeRuntimeOptions options = GetOptions(1);
+  options.tls = LoadContext(old_ca, {old_ca, new_ca});
+  options.idle_timeout = std::chrono::seconds(10);  // Checked every 500 ms.
+  TestNode sender(options);
+  const auto receiver = StartNode(0, LoadContext(old_ca, {old_ca, new_ca}));
+  const TlsContext next_context = LoadContext(new_ca, {old_ca, new_ca});
+  sender.Send({0}, 1);
+  ASSERT_THAT(receiver->WaitForId(1), ElementsAre(1));
+  std::promise<void> release = receiver->BlockThread();
+  sender.Send({0}, 2, 12 << 20);
+  options.tls.SetValue(next_context.GetValue());
+  EXPECT_THAT(receiver->WaitForId(2, milliseconds(700)), testing::IsEmpty());
+  release.set_value();
+  EXPECT_THAT(receiver->WaitForId(2), ElementsAre(2));
+}
+
 TEST_F(CertificateReloadTest, OpenConnectionDeliversNothingFromAnUntrustedPeer) {
   TlsContext context = LoadContext(new_ca, {old_ca, new_ca});
   const auto node = StartNode(1, context);
