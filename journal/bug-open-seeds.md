@@ -4,7 +4,6 @@
 
 | Seeds | Log | Cause |
 |---|---|---|
-| 780155, 780186; `--resize` 9301273, 9309167 | One member's `log/end` is damaged before the log's first election, which then never succeeds. | From reading: a member with a damaged file does not count as a founder, the first election needs all founders, and no member is intact yet. |
 | `--bulk` 9405325 | With a history of 1,000 bytes, a node reloads its slots 248 times. | Each load ends further behind than the cell's history reaches. |
 | `--bulk` 9400235 | Bulk requests are accepted for 36 s, and no epoch commits. | Not traced. The simulated client may just never end its run. |
 | `--old-disks` 9107569, 9108638 | After a second forced recovery, no epoch commits across its version gap. | Not traced. The gap is new since d7e3101. |

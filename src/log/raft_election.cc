@@ -234,8 +234,7 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   response.set_has_lost_entries(
       hard_state_.lost_position > candidate_position ||
       (is_rejoining_ && config_.is_restored_copy && config_.is_restored_copy()));
-  response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0 &&
-                          !response.has_lost_entries());
+  response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0);
   response.set_forces_recovery(can_force_recovery_ && is_rejoining_ &&
                                uptime_ticks_ >= kForcedRecoveryDelayTicks);
   return response;
@@ -282,19 +281,22 @@ bool Raft::HasActiveMajority() const {
 bool Raft::HasRecoveryQuorum() const {
   size_t intact_count = 0;
   size_t founder_count = 0;
+  size_t undamaged_count = 0;
   for (const auto& [voter, vote] : votes_) {
     if (!vote.response.is_granted()) return false;
     if (!IsVoter(GetMembers(), voter)) continue;
     intact_count += vote.response.has_joined() && !vote.response.has_lost_entries();
     founder_count += vote.response.is_founder();
+    undamaged_count += !vote.response.has_lost_entries();
   }
   // Entries that the candidate lacks were not committed if every majority has an intact voter.
   // During a change that includes the majorities of the lists with one voter more or fewer.
   const size_t voter_count = GetMembers().voters_size();
   const size_t min_intact_count =
       GetMembers().target().empty() ? voter_count - GetQuorumSize() + 1 : GetQuorumSize();
+  // Before the first election no disk has joined.
   return std::ranges::includes(std::views::keys(votes_), ListRecoveryElectors()) &&
-         (intact_count >= min_intact_count || founder_count == voter_count);
+         (founder_count == voter_count ? undamaged_count : intact_count) >= min_intact_count;
 }
 
 bool Raft::CanRecover() const {

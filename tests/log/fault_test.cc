@@ -1,6 +1,7 @@
 // Complete LogServices under one fault at a time. Durations are simulated time.
 #include <gmock/gmock.h>
 
+#include "io/temporary_file.h"
 #include "log/log_cluster.h"
 #include "log/seeds.h"
 #include "log/segment_format.h"
@@ -189,6 +190,26 @@ TEST(CorruptionTest, TruncatedLogsOfAMajorityElectOnlyAMemberThatHasTheLostWrite
     if (!has_third_copy) continue;
     cluster.GetMachine(cluster.GetOtherMember(leader, 2)).Crash();
     EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
+  }
+}
+
+TEST(CorruptionTest, FirstElectionToleratesADamagedMinority) {
+  for (const NodeId damaged_count : {1, 2}) {
+    LogCluster cluster(3, MakeOptionsWithoutEpochs());
+    for (const NodeId member : cluster.members()) {
+      cluster.GetMachine(member).Crash();
+      sim::Disk& disk = cluster.GetMachine(member).disk();
+      disk.Erase();
+      if (member >= damaged_count) continue;
+      ReplaceFile(*disk.OpenDirectory(ServiceKind::kLog), kSyncedEndFileName, "damaged");
+    }
+    cluster.RestartAll();
+    cluster.world().RunFor(10s);
+    ASSERT_EQ(cluster.FindLeader().has_value(), damaged_count == 1);
+    if (damaged_count == 2) continue;
+    cluster.GetMachine(2).Crash();
+    cluster.WaitForLeader();
+    EXPECT_EQ(cluster.Write(MakeWrite(1)).value(), MakeRange(1, 1));
   }
 }
 

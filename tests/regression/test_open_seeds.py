@@ -15,13 +15,11 @@ from known_issues import check_promise, mark_known_issue
 @pytest.mark.parametrize(
     "flags",
     [
-        "--first-seed 780155",
         "--bulk --first-seed 9405325",
         "--bulk --first-seed 9400235",
         "--old-disks --first-seed 9107569",
     ],
     ids=[
-        "damage_before_first_election",
         "slot_behind_short_history",
         "bulk_run_without_end",
         "no_epoch_after_gap",
