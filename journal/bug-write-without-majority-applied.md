@@ -1,18 +1,28 @@
-# A write just after the loss of the majority is not refused (open)
+# A write just after the loss of the majority was not refused
 
 **Found by** an independent tester of the request record (a model).
 
-**Symptom.** Both followers are paused, and 100 ms later the leader gets a write. It answers 504, and the write applies once they resume.
-From about 0.5 s after the fault, writes get 503 and never apply. No acknowledged write is affected.
+**Symptom.** Both followers are paused, and 100 ms later the leader gets a write. It answered 504, and the write applied once they resumed.
+The same happened at any node that had just been cut off from the leader. From about 0.5 s after the fault, writes got 503.
 
-**Cause.** The leader appends until its quorum check deposes it, after 450 ms.
+**Cause.** The leader appended until its quorum check deposed it, after 450 ms, and a node sent writes to a leader that had been silent for up to 500 ms.
 
-**No complete fix exists.** A leader that has sent an entry and hears nothing cannot tell lost requests from lost replies. In the second
-case a majority holds the entry, and can commit it without that leader. So a bounded answer to a write whose majority is lost after the
-entry was sent must be "unknown". A session makes the retry of that write exact.
+**Fix.** `LeaderCaller` holds every request that changes state until the leader has answered a majority check that was sent after the request arrived.
+The leader answers after a round of heartbeats, which it shares with other checks and with linearizable reads. The requests of one turn of a service share
+one check, and several checks can be in flight, so pipelining stays. A write that is refused has never left its node. As a side effect, a write without
+a session that arrives just after the leader's crash now reaches the successor instead of getting 504.
 
-**The remainder can be fixed, but was not attempted.** The leader could hold each write until a confirmation round that starts after its
-arrival is complete. Only a fault within that round trip, or after it, would then give 504. That adds a round trip to every write, and
-changes every fault test that relies on an entry which only an isolated leader holds.
+| Rejected | Reason |
+|---|---|
+| The leader holds the write until its round completes | It saves one round trip, but a node that is cut off from the leader has sent the write by then, and must answer 504. |
+| A request for the bounds as the check | Its reply waits for a commit in the leader's term. With a full disk a write would time out instead of getting `disk_full`. |
+| Checks start a round at once | The rounds would again take all of a one-core leader's time ([leader-packets.md](leader-packets.md)). Not measured. |
 
-**Test.** `test_write_just_after_the_loss_of_the_majority_is_refused`, expected to fail.
+**What no protocol can fix.** The majority can be lost after the check. A leader that has sent an entry and hears nothing cannot tell lost requests from
+lost replies, and in the second case a majority holds the entry and can commit it. So the bounded answer to a write that is in progress at the fault must be "unknown".
+That write did arrive while a majority was reachable, and a session makes its retry exact.
+
+**Tests.** `RequestOutcomeTest.WriteDirectlyAfter*`, `test_write_just_after_the_loss_of_the_majority_is_refused`, and in every simulator seed the check
+that a write at a node in a minority has no unknown outcome.
+
+**Cost.** Two more round trips per write. While epochs are in progress, rounds are 10 ms apart, and a write needs two of them instead of one.

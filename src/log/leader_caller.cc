@@ -9,8 +9,7 @@ using std::chrono::milliseconds;
 
 constexpr Duration kTickInterval = milliseconds(50);
 constexpr Duration kQueryInterval = milliseconds(100);
-// A write that goes to an unreachable leader has an unknown outcome, and one that is not sent can
-// be refused. So writes wait for a query's answer if the leader has been silent for this long.
+// Deltas and resent writes wait for a query's answer if the leader has been silent for this long.
 constexpr Duration kMaxSilenceBeforeWrite = milliseconds(500);
 constexpr Duration kNoLeaderTimeout = milliseconds(1400);
 constexpr Duration kResendInterval = milliseconds(300);
@@ -45,9 +44,40 @@ void LeaderCaller::Call(wire::Message request, CallKind kind, Callback<wire::Mes
   }
   OpenCall& call = calls_[++last_call_id_];
   call = {std::move(request), kind, std::move(callback), GetTime(), GetTime()};
+  if (IsAwaitingMajority(last_call_id_, call)) return ScheduleMajorityCheck();
   SendIfDue(last_call_id_, call);
   if (call.sent_term == 0) QueryMembers();
   ScheduleTick();
+}
+
+// No client learns the outcome of a delta.
+bool LeaderCaller::IsAwaitingMajority(uint64_t call_id, const OpenCall& call) const {
+  return call_id > checked_call_id_ && call.kind != CallKind::kRepeatable &&
+         !call.request.log().proposal().has_delta();
+}
+
+// The calls made before the service next waits share one check.
+void LeaderCaller::ScheduleMajorityCheck() {
+  if (std::exchange(is_check_scheduled_, true)) return;
+  rpc_.runtime().Schedule(Duration(0), lifetime_.Guard([this] {
+    is_check_scheduled_ = false;
+    wire::Message request;
+    request.mutable_log()->mutable_bounds_request()->set_omits_bounds(true);
+    Call(std::move(request), CallKind::kRepeatable,
+         std::bind_front(&LeaderCaller::HandleMajorityCheck, this, last_call_id_));
+  }));
+}
+
+void LeaderCaller::HandleMajorityCheck(uint64_t last_call_id, const Result<wire::Message>& reply) {
+  std::vector<uint64_t> call_ids;
+  for (auto next = calls_.upper_bound(checked_call_id_);
+       next != calls_.end() && next->first <= last_call_id; ++next) {
+    if (IsAwaitingMajority(next->first, next->second)) call_ids.push_back(next->first);
+  }
+  if (reply) checked_call_id_ = std::max(checked_call_id_, last_call_id);
+  for (const uint64_t call_id : call_ids) {
+    reply ? SendIfDue(call_id, calls_.at(call_id)) : CompleteCall(call_id, reply.error());
+  }
 }
 
 void LeaderCaller::UpdateMembers(const wire::LogMembers& members) {
@@ -70,7 +100,7 @@ void LeaderCaller::HandleHint(NodeId sender, const wire::LeaderHint& hint) {
   const bool is_new_leader = hint.term() > term_ || (is_from_leader && (was_silent || reuses_term));
   if (is_new_leader) {
     leader_ = hint.leader();
-    term_ = hint.term();
+    if (std::exchange(term_, hint.term()) != hint.term()) leader_change_time_ = GetTime();
   } else if (leader_ == sender && hint.term() == 0) {
     leader_.reset();
   }
@@ -89,6 +119,7 @@ void LeaderCaller::ResendCalls() {
 void LeaderCaller::SendIfDue(uint64_t call_id, OpenCall& call) {
   const TimePoint now = GetTime();
   if (!leader_ || (call.sent_term == term_ && now < call.next_send_time)) return;
+  if (IsAwaitingMajority(call_id, call)) return;
   if (call.kind != CallKind::kRepeatable && now - last_contact_time_ > kMaxSilenceBeforeWrite) {
     return;
   }
@@ -124,6 +155,11 @@ void LeaderCaller::HandleReply(uint64_t call_id, NodeId member, uint64_t term,
     if (!reply || !reply->log().redirect().is_outcome_unknown()) --call.unrefused_sends;
     if (!is_redirect) return CompleteCall(call_id, std::move(reply));
     if (term == call.sent_term) call.next_send_time = GetTime();
+    if (const wire::Redirect& redirect = reply->log().redirect(); redirect.has_committed_write()) {
+      *call.request.mutable_log()->mutable_proposal()->mutable_committed_write() =
+          redirect.committed_write();
+      call.kind = CallKind::kIdempotentWrite;
+    }
   }
   if (is_redirect) HandleHint(member, reply->log().redirect().hint());
 }
@@ -170,7 +206,10 @@ void LeaderCaller::HandleTick() {
     if (!leader_ || GetTime() - last_contact_time_ >= kQueryInterval) QueryMembers();
     ScheduleTick();
   }
-  for (auto& [call_id, error] : failures) CompleteCall(call_id, std::move(error));
+  for (auto& [call_id, error] : failures) {
+    // A failed majority check completes its writes.
+    if (calls_.contains(call_id)) CompleteCall(call_id, std::move(error));
+  }
 }
 
 std::string LeaderCaller::DescribeMissingLeader(TimePoint start_time) const {
@@ -198,8 +237,9 @@ std::optional<Error> LeaderCaller::CheckDeadlines(const OpenCall& call) const {
                  fmt::format("the log leader did not complete the request within {} ms",
                              kLeaderCallTimeout.count() / 1000)};
   }
+  // The redirect of the former leader can arrive after the news of its successor.
   if (call.kind == CallKind::kAtMostOnceWrite && call.unrefused_sends > 0 &&
-      call.sent_term != term_) {
+      call.sent_term != term_ && now - leader_change_time_ >= kResendInterval) {
     return Error{wire::UNAVAILABLE, "the log leader has changed"};
   }
   return std::nullopt;

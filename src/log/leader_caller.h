@@ -1,7 +1,11 @@
 // Delivers requests to the log's leader, through changes of leader and members, and message loss.
 //
 // While calls are open and the leader is silent, it asks the members who leads. That tells a leader
-// which holds a reply back, worth waiting for, from one that is gone. Single-threaded.
+// which holds a reply back, worth waiting for, from one that is gone.
+//
+// A write that was sent and not answered has an unknown outcome, and one that was not sent can be
+// refused. So a write is sent only after the leader has answered a request that follows the call,
+// and has reached a majority for it. Single-threaded.
 #pragma once
 
 #include <map>
@@ -52,6 +56,9 @@ class LeaderCaller {
   };
 
   TimePoint GetTime() const { return rpc_.runtime().GetTime(); }
+  bool IsAwaitingMajority(uint64_t call_id, const OpenCall& call) const;
+  void ScheduleMajorityCheck();
+  void HandleMajorityCheck(uint64_t last_call_id, const Result<wire::Message>& reply);
   void SendIfDue(uint64_t call_id, OpenCall& call);
   void HandleReply(uint64_t call_id, NodeId member, uint64_t term, Result<wire::Message> reply);
   void CompleteCall(uint64_t call_id, Result<wire::Message> result);
@@ -67,6 +74,7 @@ class LeaderCaller {
   uint64_t last_send_number_ = 0;
   std::optional<NodeId> leader_;  // Elected in term_, and not known to have stepped down.
   uint64_t term_ = 0;
+  TimePoint leader_change_time_;
   TimePoint last_contact_time_;  // When a leader last answered as the leader.
   TimePoint next_query_time_;
   std::string wait_reason_;  // The last one that a member has given.
@@ -74,6 +82,8 @@ class LeaderCaller {
   TimePoint wait_reason_time_ = TimePoint::min();
   std::map<uint64_t, OpenCall> calls_;  // In call order, which resending preserves.
   uint64_t last_call_id_ = 0;
+  uint64_t checked_call_id_ = 0;  // A majority was reached after the start of this call.
+  bool is_check_scheduled_ = false;
   bool is_tick_scheduled_ = false;
   Lifetime lifetime_;
 };

@@ -145,9 +145,8 @@ void LogService::SetWitnessedIndex(uint64_t index) {
   if (replica_) replica_->UseRaft([&](Raft& raft) { raft.SetWitnessedIndex(index); });
 }
 
-void LogService::TransferLeadership(NodeId successor, bool is_urgent) {
-  if (replica_)
-    replica_->UseRaft([&](Raft& raft) { raft.TransferLeadership(successor, is_urgent); });
+void LogService::TransferLeadership(NodeId successor) {
+  if (replica_) replica_->UseRaft([&](Raft& raft) { raft.TransferLeadership(successor); });
 }
 
 void LogService::SetSubscribers(std::vector<Address> subscribers) {

@@ -74,9 +74,8 @@ class LogService {
   void ChangeMembers(const std::vector<NodeId>& target);
   // As Raft::SetWitnessedIndex. Each step of a member change waits for it.
   void SetWitnessedIndex(uint64_t index);
-  // Makes the voter `successor` the leader. Requests wait for at most 300 ms if that fails, and
-  // before that as in Raft::TransferLeadership.
-  void TransferLeadership(NodeId successor, bool is_urgent = false);
+  // Makes the voter `successor` the leader. Requests wait for at most 300 ms if that fails.
+  void TransferLeadership(NodeId successor);
   // Beyond `version`, the backlog limit applies to a bulk run too. Each term starts with 0.
   void SetBulkVersionLimit(Version version);
   // Says that a failed replica without a substitute prevents truncation.

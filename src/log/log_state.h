@@ -25,6 +25,7 @@ class LogState {
   const SessionTable& session_table() const { return session_table_; }
   const wire::Placement& placement() const { return placement_; }
   uint64_t last_delta_hash() const { return last_delta_hash_; }
+  uint64_t forced_recovery_count() const { return forced_recovery_count_; }
   Version truncated_version() const { return truncated_version_; }
   Epoch truncated_epoch() const { return truncated_epoch_; }
   // A slot below this version has to reload, because an epoch covers a later bulk run.

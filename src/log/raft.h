@@ -125,8 +125,6 @@ class Raft {
   bool IsRemovedSince(uint64_t revision) const;
   // While true, entries that are proposed delay the transfer.
   bool IsTransferringLeadership() const;
-  // True while the transfer waits for the deltas that let this leader acknowledge its writes.
-  bool IsTransferAwaitingEpoch() const;
 
   // On the leader only.
 
@@ -144,9 +142,7 @@ class Raft {
   // effect until the last list and an entry of this term are committed and witnessed.
   void ChangeMembers(const std::set<NodeId>& target);
   // It has no effect unless `successor` is a voter that keeps up, nor within 2 s of a failed one.
-  // Unless `is_urgent`, it first waits up to 1 s until no write awaits its epoch.
-  void TransferLeadership(NodeId successor, bool is_urgent = false);
-  void SetHasPendingWrites(bool has_pending_writes) { has_pending_writes_ = has_pending_writes; }
+  void TransferLeadership(NodeId successor);
 
  private:
   struct Vote {
@@ -156,8 +152,7 @@ class Raft {
   };
   struct Transfer {
     NodeId successor = 0;
-    uint64_t remaining_epoch_ticks = 0;
-    uint64_t elapsed_ticks = 0;  // Since the wait for the epoch.
+    uint64_t elapsed_ticks = 0;
     bool is_sent = false;
   };
 
@@ -290,7 +285,6 @@ class Raft {
   LogIndex member_change_index_ = 0;  // Of this term's first entry, or of a later member list.
   LogIndex witnessed_index_ = 0;
   std::optional<Transfer> transfer_;
-  bool has_pending_writes_ = false;
 };
 
 }  // namespace spantree

@@ -12,7 +12,6 @@ constexpr uint64_t kCatchUpIntervalTicks = 5;
 // at once.
 constexpr uint64_t kTransferTimeoutTicks = 6;
 constexpr uint64_t kTransferIntervalTicks = 40;
-constexpr uint64_t kTransferEpochTimeoutTicks = 20;
 
 }  // namespace
 
@@ -78,12 +77,7 @@ void Raft::AdvanceMemberChange() {
   if (uptime_ticks_ % kCatchUpIntervalTicks == 0) {
     catch_up_index_ = std::max(catch_up_index_, commit_index_);
   }
-  if (IsTransferAwaitingEpoch()) {
-    --transfer_->remaining_epoch_ticks;
-  } else if (transfer_) {
-    transfer_->remaining_epoch_ticks = 0;
-    if (++transfer_->elapsed_ticks >= kTransferIntervalTicks) transfer_.reset();
-  }
+  if (transfer_ && ++transfer_->elapsed_ticks >= kTransferIntervalTicks) transfer_.reset();
   if (GetMembers().target().empty() || !CanChangeMembers() || IsTransferringLeadership()) return;
 
   wire::LogMembers members = GetMembers();
@@ -142,9 +136,9 @@ std::optional<NodeId> Raft::FindRemovableVoter() const {
   return result;
 }
 
-void Raft::TransferLeadership(NodeId successor, bool is_urgent) {
+void Raft::TransferLeadership(NodeId successor) {
   if (!transfer_ && IsVoter(GetMembers(), successor) && IsCaughtUp(successor)) {
-    transfer_ = Transfer{successor, is_urgent ? 0 : kTransferEpochTimeoutTicks};
+    transfer_ = Transfer{successor};
   }
 }
 
@@ -152,14 +146,9 @@ bool Raft::IsTransferringLeadership() const {
   return transfer_ && transfer_->elapsed_ticks < kTransferTimeoutTicks;
 }
 
-bool Raft::IsTransferAwaitingEpoch() const {
-  return transfer_ && transfer_->remaining_epoch_ticks > 0 && has_pending_writes_;
-}
-
 // It waits for the commit of the whole log, so that no request is left with an unknown outcome.
 void Raft::ContinueTransfer(NodeId follower, Progress& progress) {
   if (!IsTransferringLeadership() || transfer_->successor != follower || transfer_->is_sent ||
-      IsTransferAwaitingEpoch() ||
       std::min(commit_index_, progress.match_index) < log_.GetLastIndex()) {
     return;
   }

@@ -69,7 +69,7 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
     if (!raft_.leader()) hint.set_wait_reason(history_guard_.DescribeWait(raft_));
     rpc_.Reply(caller, MakeHintMessage(hint));
   } else if (message.has_bounds_request() && sequencer_) {
-    sequencer_->HandleBoundsRequest(caller);
+    sequencer_->HandleBoundsRequest(caller, message.bounds_request());
     ScheduleFlush();
   } else if (message.has_bounds_request()) {
     rpc_.Reply(caller, MakeRedirect(MakeLeaderHint(raft_), /*is_outcome_unknown=*/false));
@@ -184,9 +184,7 @@ void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
 
 void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (!replay_filter_.Admit(proposal.client_id(), proposal.send_number())) return;
-  const bool is_accepted = !raft_.IsTransferringLeadership() ||
-                           (proposal.has_delta() && raft_.IsTransferAwaitingEpoch());
-  if (sequencer_ && proposal.term() == raft_.term() && is_accepted) {
+  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership()) {
     sequencer_->HandleProposal(caller, std::move(proposal));
     ScheduleFlush();
     return;
@@ -273,7 +271,6 @@ void Replica::ScheduleFlush() {
 
 void Replica::Flush() {
   if (!CheckHistory()) return;
-  raft_.SetHasPendingWrites(sequencer_ && sequencer_->HasPendingWrites());
   RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
   if (output.next_round_time) ScheduleRound(*output.next_round_time);
   for (RaftOutput::Message& message : output.messages) {

@@ -20,7 +20,8 @@ wire::Message MakeWriteReply(VersionRange versions) {
 }  // namespace
 
 bool ReplyQueue::IsFull() const {
-  return replies_.size() + writes_.size() + reads_.size() >= kMaxPendingReplies;
+  return replies_.size() + writes_.size() + reads_.size() + majority_checks_.size() >=
+         kMaxPendingReplies;
 }
 
 void ReplyQueue::ReplyAfterCommit(const Caller& caller, wire::Message reply) {
@@ -59,6 +60,12 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
   });
 }
 
+void ReplyQueue::ConfirmMajority(const Caller& caller, uint64_t round) {
+  majority_checks_.push_back({.caller = caller,
+                              .round = round,
+                              .deadline = rpc_.runtime().GetTime() + kLeaderCallTimeout});
+}
+
 // An acknowledgement promises visibility within 2 s, and one update can make an epoch take longer.
 Version ReplyQueue::GetAcknowledgedVersion(const LogState& committed) const {
   const EntryHeader& header = committed.last_header();
@@ -71,6 +78,12 @@ void ReplyQueue::RemoveFirstRead() {
 }
 
 void ReplyQueue::SendFinalReplies(const LogState& committed) {
+  const uint64_t round = reads_.empty() && majority_checks_.empty() ? 0 : raft_.GetConfirmedRound();
+  for (; !majority_checks_.empty() && majority_checks_.front().round <= round;
+       majority_checks_.pop_front()) {
+    rpc_.Reply(majority_checks_.front().caller, {});
+  }
+
   const EntryHeader& header = committed.last_header();
   if (header.term != raft_.term()) return;
   for (; !replies_.empty() && replies_.front().index <= header.index; replies_.pop_front()) {
@@ -83,7 +96,6 @@ void ReplyQueue::SendFinalReplies(const LogState& committed) {
     rpc_.Reply(write.caller, MakeWriteReply({write.first_version, last_version}));
   }
 
-  const uint64_t round = reads_.empty() ? 0 : raft_.GetConfirmedRound();
   for (; !reads_.empty() && reads_.front().round <= round; RemoveFirstRead()) {
     rpc_.Reply(reads_.front().caller, reads_.front().build_reply(committed));
   }
@@ -93,18 +105,29 @@ void ReplyQueue::DropExpiredRequests() {
   const TimePoint now = rpc_.runtime().GetTime();
   std::erase_if(writes_, [&](const auto& write) { return write.second.deadline < now; });
   while (!reads_.empty() && reads_.front().deadline < now) RemoveFirstRead();
+  std::erase_if(majority_checks_, [&](const PendingRead& check) { return check.deadline < now; });
 }
 
-void ReplyQueue::RedirectAll(const wire::LeaderHint& hint) {
+void ReplyQueue::RedirectAll(const wire::LeaderHint& hint, const LogState& committed) {
   for (const PendingReply& pending : replies_) {
     const bool is_refusal = pending.reply.has_error();
     rpc_.Reply(pending.caller, MakeRedirect(hint, /*is_outcome_unknown=*/!is_refusal));
   }
-  for (const auto& [version, write] : writes_) {
-    rpc_.Reply(write.caller, MakeRedirect(hint, /*is_outcome_unknown=*/true));
+  for (const auto& [last_version, write] : writes_) {
+    wire::Message message = MakeRedirect(hint, /*is_outcome_unknown=*/true);
+    if (last_version <= committed.last_header().version) {
+      wire::CommittedWrite& committed_write =
+          *message.mutable_log()->mutable_redirect()->mutable_committed_write();
+      committed_write.set_first_version(write.first_version.value);
+      committed_write.set_last_version(last_version.value);
+      committed_write.set_forced_recovery_count(committed.forced_recovery_count());
+    }
+    rpc_.Reply(write.caller, std::move(message));
   }
-  for (const PendingRead& pending : reads_) {
-    rpc_.Reply(pending.caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
+  for (const auto* queue : {&reads_, &majority_checks_}) {
+    for (const PendingRead& pending : *queue) {
+      rpc_.Reply(pending.caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
+    }
   }
 }
 

@@ -21,7 +21,6 @@ class ReplyQueue {
       : rpc_(rpc), raft_(raft), options_(options), inherited_version_(inherited_version) {}
 
   bool IsFull() const;
-  bool HasPendingWrites() const { return !writes_.empty(); }
   // Sends `reply` once the last entry of the log is committed. It must be small, since only the
   // number of these is limited, and a full disk delays the commit without a bound.
   void ReplyAfterCommit(const Caller& caller, wire::Message reply);
@@ -35,12 +34,14 @@ class ReplyQueue {
                               ReplyBuilder build_reply);
   // The same, for the committed bounds.
   void ReplyWithBounds(const Caller& caller, uint64_t round);
+  // Sends an empty reply once `round` is complete, even if no entry of this term can commit.
+  void ConfirmMajority(const Caller& caller, uint64_t round);
 
   void SendFinalReplies(const LogState& committed);
   // Forgets the writes and reads whose clients have stopped waiting.
   void DropExpiredRequests();
   // For the end of the term.
-  void RedirectAll(const wire::LeaderHint& hint);
+  void RedirectAll(const wire::LeaderHint& hint, const LogState& committed);
 
  private:
   struct PendingReply {
@@ -71,7 +72,8 @@ class ReplyQueue {
   std::deque<PendingReply> replies_;
   std::multimap<Version, PendingWrite> writes_;  // By last version.
   std::deque<PendingRead> reads_;
-  size_t read_bytes_ = 0;  // The sum of their request_bytes.
+  size_t read_bytes_ = 0;                    // The sum of their request_bytes.
+  std::deque<PendingRead> majority_checks_;  // Without build_reply.
 };
 
 }  // namespace spantree

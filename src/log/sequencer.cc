@@ -42,6 +42,8 @@ void Sequencer::HandleProposal(const Caller& caller, wire::Proposal proposal) {
     const SessionId session(proposal.write().session());
     HandleWrite(caller, std::move(*proposal.mutable_write()));
     ResumeEarlyWrites(session);
+  } else if (proposal.has_committed_write()) {
+    AcknowledgeCommittedWrite(caller, proposal.committed_write());
   } else if (proposal.has_restore()) {
     StartRestore(caller, proposal.restore());
   } else if (proposal.has_delta()) {
@@ -53,9 +55,11 @@ void Sequencer::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   }
 }
 
-void Sequencer::HandleBoundsRequest(const Caller& caller) {
+void Sequencer::HandleBoundsRequest(const Caller& caller, const wire::BoundsRequest& request) {
   if (replies_.IsFull()) return rpc_.ReplyWithError(caller, MakeQueueFullError());
-  replies_.ReplyWithBounds(caller, raft_.StartConfirmationRound());
+  const uint64_t round = raft_.StartConfirmationRound();
+  if (request.omits_bounds()) return replies_.ConfirmMajority(caller, round);
+  replies_.ReplyWithBounds(caller, round);
 }
 
 void Sequencer::ProposePlacement(wire::Placement placement, uint64_t base_revision) {
@@ -108,7 +112,7 @@ void Sequencer::RecordLogTime() {
 }
 
 void Sequencer::RedirectAll(const wire::LeaderHint& hint) {
-  replies_.RedirectAll(hint);
+  replies_.RedirectAll(hint, committed_);
   for (const auto& [key, early_write] : early_writes_) {
     rpc_.Reply(early_write.caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
   }

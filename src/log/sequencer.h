@@ -22,11 +22,9 @@ class Sequencer {
             const std::optional<Error>& put_refusal);
 
   Term term() const { return term_; }
-  // True while a write awaits its acknowledgement.
-  bool HasPendingWrites() const { return replies_.HasPendingWrites(); }
 
   void HandleProposal(const Caller& caller, wire::Proposal proposal);
-  void HandleBoundsRequest(const Caller& caller);
+  void HandleBoundsRequest(const Caller& caller, const wire::BoundsRequest& request);
   void ProposePlacement(wire::Placement placement, uint64_t base_revision);
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
   void SetBulkVersionLimit(Version version) { bulk_admission_.SetVersionLimit(version); }
@@ -85,6 +83,7 @@ class Sequencer {
   std::optional<Error> CheckAdmission(const wire::WriteProposal& write);
   void AppendWrite(const Caller& caller, wire::WriteProposal write);
   void ReplyToWrite(const Caller& caller, bool is_bulk_request, VersionRange versions);
+  void AcknowledgeCommittedWrite(const Caller& caller, const wire::CommittedWrite& write);
   void HoldEarlyWrite(const Caller& caller, wire::WriteProposal write);
   EarlyWrite TakeEarlyWrite(EarlyWrites::iterator position);
   void ResumeEarlyWrites(SessionId session);

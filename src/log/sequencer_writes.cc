@@ -113,6 +113,16 @@ void Sequencer::ReplyToWrite(const Caller& caller, bool is_bulk_request, Version
   }
 }
 
+void Sequencer::AcknowledgeCommittedWrite(const Caller& caller, const wire::CommittedWrite& write) {
+  const VersionRange versions = {Version(write.first_version()), Version(write.last_version())};
+  if (write.forced_recovery_count() != UpdateTailState().forced_recovery_count()) {
+    return rpc_.ReplyWithError(
+        caller, {wire::UNAVAILABLE,
+                 fmt::format("a forced log recovery may have lost version {}", versions.last)});
+  }
+  replies_.AcknowledgeWrite(caller, versions);
+}
+
 void Sequencer::HoldEarlyWrite(const Caller& caller, wire::WriteProposal write) {
   if (early_writes_.size() >= kMaxEarlyWrites || early_write_bytes_ >= kMaxEarlyWriteBytes) {
     return rpc_.ReplyWithError(

@@ -191,6 +191,7 @@ TEST_F(FreshnessTest, WriteBeyondTheBacklogLimitIsRefusedBeforeItIsStored) {
   EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(1))), wire::OVERLOADED);
   ASSERT_TRUE(cluster.CommitDelta(1, 1001));
   const Future<VersionRange> write = cluster.StartWrite(MakeWrite(1));
+  cluster.world().RunFor(100ms);
   ASSERT_TRUE(cluster.CommitDelta(2, 1002));
   EXPECT_EQ(cluster.WaitForResult(write).value(), MakeRange(1002, 1002));
 }

@@ -106,7 +106,7 @@ TEST_F(MembershipTest, TransferLeavesNoWriteWithAnUnknownOutcome) {
   EXPECT_EQ(cluster.ReadLinkIds().size(), writes.size());
 }
 
-TEST(TransferTest, WaitsForTheEpochOfAcceptedWrites) {
+TEST(TransferTest, AcknowledgesEarlierAndLaterWrites) {
   LogCluster cluster(3);
   const NodeId leader = cluster.WaitForLeader();
   const Future<VersionRange> accepted_write = cluster.StartWrite(MakeWrite(1));
@@ -123,15 +123,68 @@ TEST(TransferTest, WaitsForTheEpochOfAcceptedWrites) {
 }
 
 TEST(TransferTest, CompletesWithoutAnEpoch) {
-  for (const bool is_urgent : {false, true}) {
-    LogCluster cluster(3);
+  LogCluster cluster(3);
+  const NodeId leader = cluster.WaitForLeader();
+  cluster.StartWrite(MakeWrite(1));
+  cluster.world().RunFor(200ms);
+  cluster.GetService(leader).TransferLeadership(cluster.GetOtherMember(leader));
+  cluster.world().RunFor(100ms);
+  EXPECT_EQ(cluster.FindLeader(), cluster.GetOtherMember(leader));
+}
+
+TEST(TransferTest, LaterLeaderAcknowledgesAWriteAfterItsLongEpoch) {
+  LogCluster cluster(3);
+  const Future<VersionRange> write = cluster.StartWrite(MakeWrite(1, /*update_count=*/2));
+  for (int transfer_count = 0; transfer_count < 2; ++transfer_count) {
+    cluster.world().RunFor(1500ms);
     const NodeId leader = cluster.WaitForLeader();
-    cluster.StartWrite(MakeWrite(1));
-    cluster.world().RunFor(200ms);
-    cluster.GetService(leader).TransferLeadership(cluster.GetOtherMember(leader), is_urgent);
-    cluster.world().RunFor(is_urgent ? 100ms : 1200ms);
-    EXPECT_EQ(cluster.FindLeader(), cluster.GetOtherMember(leader));
+    cluster.GetService(leader).TransferLeadership(cluster.GetOtherMember(leader));
   }
+  cluster.world().RunFor(1200ms);
+  EXPECT_FALSE(write->has_value());
+  ASSERT_TRUE(cluster.CommitDelta(1, 2));
+  EXPECT_EQ(cluster.WaitForResult(write).value(), MakeRange(1, 2));
+  EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1, 2));
+}
+
+TEST(TransferTest, RedirectMayArriveAfterTheAnnouncementOfTheSuccessor) {
+  LogCluster cluster(3);
+  const NodeId leader = cluster.WaitForLeader();
+  const Future<VersionRange> write = cluster.StartWrite(MakeWrite(1));
+  cluster.world().RunFor(200ms);
+  cluster.network().SetFilter([](const sim::Envelope& envelope) {
+    return envelope.message.log().has_redirect() ? sim::Verdict::kHold : sim::Verdict::kDeliver;
+  });
+  cluster.GetService(leader).TransferLeadership(cluster.GetOtherMember(leader));
+  cluster.world().RunFor(200ms);
+  cluster.network().ReleaseHeldMessages();
+  ASSERT_TRUE(cluster.CommitDelta(1, 1));
+  EXPECT_EQ(cluster.WaitForResult(write).value(), MakeRange(1, 1));
+}
+
+TEST(TransferTest, WriteThatAForcedRecoveryHasLostIsNotAcknowledged) {
+  LogCluster cluster(3);
+  const NodeId leader = cluster.WaitForLeader();
+  const NodeId emptied_member = cluster.GetOtherMember(leader);
+  const NodeId outdated_member = cluster.GetOtherMember(leader, 2);
+  cluster.GetMachine(outdated_member).Crash();
+  const Future<VersionRange> write = cluster.StartWrite(MakeWrite(1));
+  cluster.world().RunFor(100ms);
+  cluster.GetMachine(emptied_member).Crash();
+  cluster.GetMachine(emptied_member).disk().Erase();
+  cluster.world().RunFor(600ms);
+  cluster.GetMachine(cluster.GetClientNode()).Pause();
+  cluster.GetMachine(cluster.GetClientNode()).SetClockRate(0.01);
+  cluster.GetMachine(leader).Crash();
+  cluster.GetMachine(emptied_member).Start();
+  cluster.options().force_recovery = true;
+  cluster.GetMachine(outdated_member).Start();
+  cluster.WaitForLeader();
+  cluster.GetMachine(cluster.GetClientNode()).SetClockRate(1);
+  cluster.GetMachine(cluster.GetClientNode()).Resume();
+  ASSERT_TRUE(cluster.CommitDelta(1, cluster.ReadBounds().value().last_version.value));
+  EXPECT_THAT(cluster.WaitForResult(write).error().message,
+              testing::HasSubstr("a forced log recovery may have lost version 1"));
 }
 
 TEST_F(MembershipTest, WritesResumeAfterAFailedTransfer) {

@@ -10,11 +10,13 @@ class RequestOutcomeTest : public testing::Test {
  protected:
   void SetUp() override { session = cluster.CreateSession().value(); }
 
-  // Requests still reach the leader, and commit.
-  void DropMessagesToClient() {
-    cluster.network().SetFilter([this](const sim::Envelope& envelope) {
-      return envelope.destination.node == cluster.GetClientNode() ? sim::Verdict::kDrop
-                                                                  : sim::Verdict::kDeliver;
+  // It starts with the next proposal. Requests still reach the leader, and commit.
+  void DropMessagesToClient(bool is_dropping = false) {
+    cluster.network().SetFilter([this, is_dropping](const sim::Envelope& envelope) mutable {
+      is_dropping |= envelope.message.log().has_proposal();
+      return is_dropping && envelope.destination.node == cluster.GetClientNode()
+                 ? sim::Verdict::kDrop
+                 : sim::Verdict::kDeliver;
     });
   }
   Result<wire::CatalogReply> CallCatalog(const wire::CatalogRequest& request) {
@@ -69,7 +71,9 @@ TEST_F(RequestOutcomeTest, OnlyAnUnansweredNodeChangeHasAnUnknownOutcome) {
     ASSERT_TRUE(cluster.ReadBounds());
     wire::Message request;
     request.mutable_cluster()->mutable_membership()->mutable_admin_request()->set_action(action);
-    cluster.network().SetFilter([](const sim::Envelope&) { return sim::Verdict::kDrop; });
+    cluster.network().SetFilter([](const sim::Envelope& envelope) {
+      return envelope.message.has_cluster() ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
+    });
     const auto call = cluster.StartCall<wire::Message>(&LogClient::CallLeader, request);
     EXPECT_EQ(GetErrorCode(cluster.WaitForResult(call)),
               action == wire::AdminRequest::LIST ? wire::UNAVAILABLE : wire::OUTCOME_UNKNOWN);
@@ -78,8 +82,35 @@ TEST_F(RequestOutcomeTest, OnlyAnUnansweredNodeChangeHasAnUnknownOutcome) {
   }
 }
 
+TEST_F(RequestOutcomeTest, WriteDirectlyAfterTheLossOfTheMajorityIsRefusedAndNeverApplied) {
+  for (const bool reaches_leader : {true, false}) {
+    for (const WriteRequest& write : {MakeWrite(1), MakeSessionWrite(session, 1)}) {
+      ASSERT_TRUE(cluster.ReadBounds());
+      const NodeId leader = cluster.WaitUntilSettled();
+      const std::set<NodeId> minority = {cluster.GetClientNode(),
+                                         reaches_leader ? leader : cluster.GetOtherMember(leader)};
+      cluster.network().SetFilter([&](const sim::Envelope& envelope) {
+        return minority.contains(envelope.sender.node) ==
+                       minority.contains(envelope.destination.node)
+                   ? sim::Verdict::kDeliver
+                   : sim::Verdict::kHold;
+      });
+      EXPECT_EQ(GetErrorCode(cluster.Write(write)), wire::UNAVAILABLE);
+      cluster.network().SetFilter(nullptr);
+      cluster.network().ReleaseHeldMessages();
+      cluster.world().RunFor(std::chrono::seconds(2));
+      EXPECT_THAT(cluster.ReadLinkIds(), testing::IsEmpty());
+    }
+  }
+}
+
+TEST_F(RequestOutcomeTest, WriteDirectlyAfterTheCrashOfTheLeaderGoesToItsSuccessor) {
+  cluster.GetMachine(cluster.WaitUntilSettled()).Crash();
+  EXPECT_EQ(cluster.Write(MakeWrite(1)).value(), MakeRange(1, 1));
+}
+
 TEST_F(RequestOutcomeTest, ChangeIsNotSentToASilentLeader) {
-  DropMessagesToClient();
+  DropMessagesToClient(/*is_dropping=*/true);
   cluster.world().RunFor(std::chrono::seconds(1));
   wire::CatalogRequest request;
   request.set_close_session(session.value);

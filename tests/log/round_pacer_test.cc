@@ -35,6 +35,8 @@ TEST(RoundPacerTest, DeltaManyBytesOrAHeartbeatStartARoundAtOnce) {
 
 TEST(RoundPacerTest, LeaderWithABacklogReplicatesOncePerIntervalAndHoldsNoEntryLonger) {
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  // The messages between a write's majority check and its entry add to the interval.
+  cluster.network().options().max_latency = cluster.network().options().min_latency;
   ASSERT_TRUE(cluster.Write(MakeWrite(0)));
   const Duration start_time = cluster.world().GetTime();
   for (uint64_t link_id = 1; link_id <= 100; ++link_id)

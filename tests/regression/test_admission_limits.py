@@ -1,4 +1,4 @@
-"""Writes that the log admits although a promise says that it refuses them."""
+"""Writes that a promise requires the log to refuse."""
 
 import re
 from pathlib import Path
@@ -10,8 +10,6 @@ from known_issues import check_promise, mark_known_issue
 MEMORY_LIMIT_MIB = 150
 
 
-# Not strict: a leader that has noticed the pause refuses the write.
-@mark_known_issue("504 instead of a refusal", is_strict=False)
 def test_write_just_after_the_loss_of_the_majority_is_refused(make_cluster):
     cluster = make_cluster(3, uses_proxy=False)
     cluster.start_and_wait(range(3))
@@ -20,8 +18,11 @@ def test_write_just_after_the_loss_of_the_majority_is_refused(make_cluster):
     for node in cluster.members - {leader}:
         cluster.pause_node(node)
     status, body = cluster.send_updates(leader, make_put(2, 2, 3, 1))
-    assert status != 200
-    check_promise(status == 503, f"status={status} body={body}")
+    assert status == 503, body
+    for node in cluster.members - {leader}:
+        cluster.resume_node(node)
+    cluster.put_link(leader, 3)
+    assert cluster.fetch_json(leader, "/v1/links/2")["link"] is None
 
 
 @mark_known_issue("the backlog is not charged", is_strict=False)

@@ -66,6 +66,11 @@ void CheckedClient::Write(NodeId node, RequestId id, Callback<VersionRange> call
           if (acknowledgement_task_) std::exchange(acknowledgement_task_, nullptr)();
         } else {
           CheckError(invocation, result.error());
+          SPANTREE_CHECK(result.error().code != wire::OUTCOME_UNKNOWN ||
+                             result.error().message == "connection reset" ||
+                             !HasBeenInMinority(invocation),
+                         "request={} at node={} in a minority was not refused: {}", id,
+                         invocation.node, result.error().message);
         }
         callback(result);
       });
@@ -279,6 +284,12 @@ CheckedClient::Invocation CheckedClient::BeginRead(std::string_view operation, N
   return invocation;
 }
 
+bool CheckedClient::HasBeenInMinority(const Invocation& invocation) const {
+  const auto entry = minority_since_.find(invocation.node);
+  return entry != minority_since_.end() && invocation.time > entry->second &&
+         cluster_.observer().log_members().revision() <= minority_revision_;
+}
+
 void CheckedClient::CheckSuccess(const Invocation& invocation, Version version) {
   const auto& [operation, node, time, needs_majority, min_version] = invocation;
   cluster_.Trace("{} at node {}: version={}", operation, node, version);
@@ -286,8 +297,7 @@ void CheckedClient::CheckSuccess(const Invocation& invocation, Version version) 
   ++cluster_.counters()[fmt::format("client.{}.ok", operation)];
   SPANTREE_CHECK(version >= min_version, "{} at node={} returned version={} below version={}",
                  operation, node, version, min_version);
-  if (minority_since_.contains(node) && time > minority_since_[node] &&
-      cluster_.observer().log_members().revision() <= minority_revision_) {
+  if (HasBeenInMinority(invocation)) {
     SPANTREE_CHECK(!needs_majority, "{} succeeded at node={} in a minority", operation, node);
     ++cluster_.counters()["check.minority_answered_locally"];
   }

@@ -74,6 +74,7 @@ class CheckedClient {
   };
 
   Invocation BeginRead(std::string_view operation, NodeId node, std::optional<Version> min_version);
+  bool HasBeenInMinority(const Invocation& invocation) const;
   void CheckSuccess(const Invocation& invocation, Version version);
   void CheckError(const Invocation& invocation, const Error& error);
   void CheckReadError(const Invocation& invocation, const Error& error);

@@ -116,8 +116,7 @@ void ConnectivityMonitor::HandleSurveyReply(NodeId voter, const wire::Connectivi
   LogWarning(rpc_.runtime(),
              "offering leadership to node {}: of {} probed nodes it reaches {}, and this node {}",
              voter, request.nodes_size(), reached.nodes_size(), own_reached.nodes_size());
-  // The nodes that this leader does not reach may be needed for the next epoch.
-  log_.TransferLeadership(voter, /*is_urgent=*/true);
+  log_.TransferLeadership(voter);
 }
 
 }  // namespace spantree
