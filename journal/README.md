@@ -156,6 +156,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
+- [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
 - [bug-export-truncated-behind-tls-proxy](bug-export-truncated-behind-tls-proxy.md): Behind a proxy, a truncated export looked complete
 - [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows
 - [bug-fixed-role-founder-keeps-one-log-member](bug-fixed-role-founder-keeps-one-log-member.md): A founder with fixed roles kept one log member for life
@@ -186,6 +187,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
 - [bug-memory-full-lapses-at-election](bug-memory-full-lapses-at-election.md): Each new leader accepted puts while a node was full
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
+- [bug-mixed-units-under-unit-name](bug-mixed-units-under-unit-name.md): Costs in mixed units were stored if the column's title was `unit_name`
 - [bug-name-lookup-ends-watch-or-delays-reply](bug-name-lookup-ends-watch-or-delays-reply.md): A name lookup ended a watch early, or delayed a reply beyond 6 s
 - [bug-name-readers-depose-leader](bug-name-readers-depose-leader.md): Readers of all site names slowed writes and deposed the leader
 - [bug-named-job-skips-next-file](bug-named-job-skips-next-file.md): A job skipped rows that it had not stored

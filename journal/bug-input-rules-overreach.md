@@ -28,9 +28,6 @@ A numeric name could be resolved by the column of the link's other site. That wa
 **Cost.** `5 6 3,5` without a header needs `--delimiter` if only the sites are mapped, and `Cost $` beside `Weight` needs `--columns`.
 The time is not measured.
 
-**Open.** Without `--literal-names`, NFC merges two spellings, also in an export of a cluster that stores both. An export has the header of
-an ordinary file, for which that is the documented rule.
-
 **A further independent tester (a model)** found that these corrections had reopened three cases. A comment that ends with `!` passed as a spreadsheet's
 error value, which now cannot contain a space. One row with another field count hid a second delimiter; one that gives only numbers now counts despite it.
-Mixed units under `unit_name` are still stored, and have an expected-failure test: telling them from names of organizations needs a list of units.
+Mixed units under `unit_name` have [their own entry](bug-mixed-units-under-unit-name.md).

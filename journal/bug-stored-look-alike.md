@@ -6,12 +6,28 @@
 
 **Cause.** Names are looked up by hash. A variant's plain spelling can be computed, but not a plain spelling's variants.
 
-**Fix.** `import` and `apply` fetch the name table once and compare each new name with the folded stored ones.
+**Fix.** A new name is compared with a `LookAlikeIndex` of all stored names. `import` and `apply` build it from one fetch of the name table.
+An HTTP server keeps one, which also serves Python. A request with a new name extends it by the pages that the list has gained, through the
+gateway's cache and on a bulk thread, so a node folds each name once. A request whose names the gateway has cached calls nothing.
 
-**Still open over HTTP**, and so in Python. Fetching up to 8 MiB for each request with a new name is quadratic for a program that adds sites one by one.
-Looking up the likely variants would cost every write with a hyphenated name a call to the leader, and miss the others. An index of folded names in the
-log would make its state depend on the version of Unicode. None of these was built.
+| Rejected | Why |
+|---|---|
+| The whole table for each request with a new name | Quadratic for a program that adds sites one by one |
+| A lookup of the likely variants | It misses the others |
+| An index in the log's state | That state would depend on the version of Unicode |
+| An index at the leader alone | A new leader would fold the table on the log's thread, for longer than an election timeout |
 
-**Test.** `test_import_refuses_the_plain_spelling_of_a_stored_variant`.
+A name is compared with those that were stored when its request arrived, so two concurrent requests can still introduce both spellings.
 
-**Cost.** One fetch of the table in each import with names. The time is not measured.
+**Tests.** `test_import_refuses_the_plain_spelling_of_a_stored_variant`, `test_every_interface_refuses_the_plain_spelling_of_a_stored_variant`, `LookAlikeCacheTest`.
+
+**Cost.** One fetch of the table in each import with names. A node that receives a new name keeps another copy of the list, and such a request makes
+two more calls to the leader. With 240,000 Cyrillic names on three nodes of one loaded machine, in three alternating runs:
+
+| Write from Python | Before | After |
+|---|---|---|
+| The first new name at a node | 8 to 10 ms | 0.7 to 0.9 s |
+| One new name, median | 5 to 6 ms | 10 to 11 ms |
+| Stored names, median | 6 to 8 ms | 7 to 8 ms |
+| 300,000 links that introduce all names (two runs) | 8.8 and 9.5 s | 9.0 and 12.1 s |
+| 1,000,000 such links (one run) | 25.9 s | 23.4 s |

@@ -19,7 +19,11 @@ The API's encoding and an export can have `950` beside `1.251`. Two first attemp
 | No exception | A program that posts single updates as CSV got 400 whenever a price had three decimals | A `text/csv` body with the API's exact header of updates is defined to hold API values, and is read as before. A file that is posted without that type is refused like any other |
 | Every export pads one cost, as `1.2510` | The API promises costs without trailing zeros | Only the command pads; over HTTP that line ends with CRLF, which the command cannot use because Python's text mode removes it. Quotes would break readers that split at commas, and `awk` reads `"1.251"` as 0 |
 
-**Tests.** `CsvNumbersTest.PointBetweenCommasIsAmbiguousBesideAnInteger`, `PointBetweenCommasIsDecimalWithoutAnInteger` and
+A review of that rule (a model) found that the placeholder `0` in the cost of a `delete` counted as an integer, so a file in `%.3f` was refused. Now `0` and `-1`
+do not count there. Any other cost of a `delete` is that of its link, and still counts.
+
+**Tests.** `CsvNumbersTest.PlaceholderCostOfADeleteDoesNotMakeThePointAmbiguous`;
+`CsvNumbersTest.PointBetweenCommasIsAmbiguousBesideAnInteger`, `PointBetweenCommasIsDecimalWithoutAnInteger` and
 `IntegerBeyondTheLookaheadMakesThePointAmbiguous`; `SiteRuleTest.EveryExportIsReadBackWithoutAnOption`.
 
 **Cost.** Any other comma-separated input with an integer, whose fractions all have exactly three digits and values from 1 to 999, needs the option.

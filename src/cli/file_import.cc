@@ -242,7 +242,7 @@ class FileImport {
   SiteNameClient site_name_client_{command_.options()};
   SiteNameCollector site_names_{
       options_.has_literal_names, [this](std::string_view name) { return IsStoredName(name); },
-      [this]() -> const SiteNameTable& { return site_name_client_.FetchAllNamesOnce(); }};
+      std::bind_front(&SiteNameClient::FindStoredVariant, &site_name_client_)};
   std::optional<RowSummary> file_rows_;  // Absent for a pipe.
   std::optional<DistinctLinkIds> pipe_link_ids_;
   std::optional<ImportSession> session_;

@@ -4,20 +4,27 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "format/unicode_text.h"
+
 namespace spantree {
 
 void SiteNameClient::CheckNewNames(const SiteNameTable& names) {
   boost::json::array sites;
+  bool has_non_nfc_name = false;
   for (const std::string_view name :
        SplitSiteNames(std::string_view(names.lines()).substr(checked_byte_count_))) {
-    sites.emplace_back(boost::json::object{{"name", name}});
+    const bool is_nfc = ConvertToNfc(name) == name;
+    if (is_nfc) sites.emplace_back(boost::json::object{{"name", name}});
+    has_non_nfc_name |= !is_nfc;
     unsent_ids_.insert(HashSiteName(name));
   }
+  // The dry run would convert such a name, which name_bytes stores as written.
+  if (has_non_nfc_name) FetchAllNamesOnce().FindNewLines(names.lines());
+  checked_byte_count_ = names.lines().size();
   if (sites.empty()) return;
   // A SiteNameCollector has already checked for suspect names.
   command_.SendRequest("POST", "/v1/sites/add?dry_run=true&literal_names=true",
                        R"({"sites":)" + serialize(sites) + "}");
-  checked_byte_count_ = names.lines().size();
 }
 
 std::string SiteNameClient::TakeUnsentNames(const SiteNameTable& names,
@@ -49,6 +56,14 @@ const SiteNameTable& SiteNameClient::FetchNames(std::vector<SiteId> ids) {
 }
 
 const SiteNameTable& SiteNameClient::FetchAllNames() { return FetchTarget("/v1/sites"); }
+
+std::string SiteNameClient::FindStoredVariant(std::string_view name, uint64_t key) {
+  const SiteNameTable& names = FetchAllNamesOnce();
+  if (names.FindName(HashSiteName(name)) == name) return {};
+  look_alike_index_.AddLines(
+      std::string_view(names.lines()).substr(look_alike_index_.lines().size()));
+  return look_alike_index_.FindVariant(key);
+}
 
 SiteId SiteNameClient::ResolveSite(std::string_view field_name, std::string_view text) {
   SiteResolver resolver;

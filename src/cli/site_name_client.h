@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "cli/client_command.h"
+#include "format/look_alike_index.h"
 #include "format/site_fields.h"
 
 namespace spantree {
@@ -28,6 +29,8 @@ class SiteNameClient {
   const SiteNameTable& FetchAllNamesOnce() {
     return std::exchange(has_fetched_all_, true) ? fetched_names_ : FetchAllNames();
   }
+  // A SiteNameCollector::StoredVariantLookup.
+  std::string FindStoredVariant(std::string_view name, uint64_t key);
   // `text` is an id or a stored name.
   SiteId ResolveSite(std::string_view field_name, std::string_view text);
   std::string InsertNames(std::string_view json) {
@@ -43,6 +46,7 @@ class SiteNameClient {
   bool fetches_names_;
   bool has_fetched_all_ = false;
   SiteNameTable fetched_names_;
+  LookAlikeIndex look_alike_index_;  // Of a prefix of `fetched_names_`.
   size_t checked_byte_count_ = 0;
   boost::unordered_flat_set<SiteId> unsent_ids_;
 };

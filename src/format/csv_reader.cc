@@ -41,6 +41,13 @@ bool HasNameMarker(const CsvTokenizer& row) {
          row.IsQuoted(0) == (NeedsQuotes(row.fields()[1]) && NeedsQuotes(row.fields()[2]));
 }
 
+// The same for its marker of exact names. A program that quotes all fields quotes the link id too.
+bool HasExactNameMarker(const CsvTokenizer& row) {
+  const CsvRecord fields = row.fields();
+  return fields.size() == 4 && row.IsQuoted(3) && !NeedsQuotes(fields[3]) &&
+         (!row.IsQuoted(0) || HasNameMarker(row));
+}
+
 // An unquoted comma in a cost passes the check of the field count if the last column is empty.
 void CheckCostIsNotSplit(const CsvHeader& header, CsvRecord record) {
   if (record.size() <= header.column_count()) return;
@@ -254,6 +261,10 @@ Update CsvReader::ParseRow() {
     fields[field] = site_names != nullptr ? RemoveFormulaGuard(fields[field])
                                           : NormalizeId(field, fields[field]);
   }
+  if (site_names != nullptr && has_export_header_ && HasExactNameMarker(tokenizer_)) {
+    for (const UpdateField field : {kSiteAField, kSiteBField})
+      site_names->MarkExactName(fields[field]);
+  }
   const size_t name_byte_count = site_names != nullptr ? site_names->table().lines().size() : 0;
   Update update = ParseUpdate(fields, site_names);
   if (site_names != nullptr && site_names->table().lines().size() > name_byte_count)
@@ -441,7 +452,12 @@ void CsvReader::CheckAssumedPoint(std::string_view cost) {
 void CsvReader::ScanNextCosts(const std::function<bool(std::string_view)>& on_cost) const {
   CsvTokenizer tokenizer(tokenizer_.GetUnreadLines(), tokenizer_.delimiter());
   while (tokenizer.TryReadRecord()) {
-    if (!on_cost(header_.GetValue(tokenizer.fields(), kCostField))) return;
+    const std::string_view cost = header_.GetValue(tokenizer.fields(), kCostField);
+    // Another cost of a delete is that of its link, and so shows the notation.
+    const bool is_placeholder =
+        IsAnyWord(cost, {"0", "-1"}) &&
+        IsAnyWord(header_.GetValue(tokenizer.fields(), kOpField), {"delete"});
+    if (!is_placeholder && !on_cost(cost)) return;
   }
 }
 

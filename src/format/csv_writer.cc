@@ -4,6 +4,7 @@
 #include "format/csv_tokenizer.h"
 #include "format/site_fields.h"
 #include "format/text_builder.h"
+#include "format/unicode_text.h"
 #include "graph/site_names.h"
 
 namespace spantree {
@@ -24,7 +25,7 @@ void AppendSite(SiteId id, std::string_view name, bool forces_quotes, std::strin
 }
 
 void AppendNamedRow(const Link& link, const SiteNameTable& names, bool forces_quotes,
-                    std::string& output) {
+                    bool quotes_cost, std::string& output) {
   const bool quotes_link_id = forces_quotes && NeedsQuotes(names.FindName(link.site_a)) &&
                               NeedsQuotes(names.FindName(link.site_b));
   if (quotes_link_id) output += '"';
@@ -33,7 +34,11 @@ void AppendNamedRow(const Link& link, const SiteNameTable& names, bool forces_qu
   for (const SiteId site : {link.site_a, link.site_b}) {
     AppendSite(site, names.FindName(site), forces_quotes, output += ',');
   }
-  AppendText(output, ",", link.cost, "\n");
+  if (quotes_cost) {
+    AppendText(output, ",\"", link.cost, "\"\n");
+  } else {
+    AppendText(output, ",", link.cost, "\n");
+  }
 }
 
 // Returns false if no cost in the rows from `offset` on has a fraction.
@@ -44,11 +49,13 @@ bool ShowDecimalPoint(std::string& text, size_t offset, char marker) {
     const size_t start = text.rfind(',', end) + 1;
     // A reader looks this far ahead.
     if (end - ambiguous_cost_end.value_or(end) > CsvTokenizer::kMaxRecordBytes / 2) break;
-    const std::string_view cost = std::string_view(text).substr(start, end - start);
+    const size_t quote_size = text[start] == '"' ? 1 : 0;
+    const std::string_view cost =
+        std::string_view(text).substr(start + quote_size, end - start - 2 * quote_size);
     offset = end;
     if (cost.find('.') == cost.npos) continue;
     if (!HasAmbiguousSeparator(cost)) return true;
-    ambiguous_cost_end = ambiguous_cost_end.value_or(end);
+    ambiguous_cost_end = ambiguous_cost_end.value_or(marker == '\r' ? end : end - quote_size);
   }
   if (ambiguous_cost_end) text.insert(*ambiguous_cost_end, 1, marker);
   return ambiguous_cost_end.has_value();
@@ -78,7 +85,8 @@ void AppendUpdatesCsvRows(std::span<const Update> updates, std::string& output) 
 void AppendNamedCsvRows(std::span<const Link> links, const SiteNameTable& names,
                         std::string& output) {
   if (names.lines().empty()) return AppendGraphCsvRows(links, output);
-  for (const Link& link : links) AppendNamedRow(link, names, /*forces_quotes=*/false, output);
+  for (const Link& link : links)
+    AppendNamedRow(link, names, /*forces_quotes=*/false, /*quotes_cost=*/false, output);
 }
 
 bool NeedsQuotes(std::string_view name) { return name.find_first_of("\",;|") != name.npos; }
@@ -90,16 +98,19 @@ std::string_view RemoveFormulaGuard(std::string_view field) {
 void GraphCsvWriter::AppendRows(std::span<const Link> links, const SiteNameTable& names,
                                 std::string& output) {
   const size_t offset = output.size();
-  for (; !links.empty() && !has_shown_names_ && !names.lines().empty(); links = links.subspan(1)) {
+  for (; !links.empty() && !names.lines().empty(); links = links.subspan(1)) {
     const std::string_view name_a = names.FindName(links[0].site_a);
     const std::string_view name_b = names.FindName(links[0].site_b);
+    const bool is_first_named_row = !has_shown_names_ && (!name_a.empty() || !name_b.empty());
     const bool is_detected =
         !std::exchange(has_rows_, true) && ResemblesSiteName(name_a) && ResemblesSiteName(name_b);
-    has_shown_names_ = !name_a.empty() || !name_b.empty();
-    AppendNamedRow(links[0], names, /*forces_quotes=*/has_shown_names_ && !is_detected, output);
+    has_shown_names_ |= is_first_named_row;
+    AppendNamedRow(links[0], names, /*forces_quotes=*/is_first_named_row && !is_detected,
+                   /*quotes_cost=*/ConvertToNfc(name_a) != name_a || ConvertToNfc(name_b) != name_b,
+                   output);
   }
   has_rows_ |= !links.empty();
-  AppendNamedCsvRows(links, names, output);
+  AppendGraphCsvRows(links, output);
   has_shown_decimal_point_ = has_shown_decimal_point_ ||
                              ShowDecimalPoint(output, offset, static_cast<char>(point_marker_));
 }

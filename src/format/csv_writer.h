@@ -26,10 +26,11 @@ std::string_view RemoveFormulaGuard(std::string_view field);
 bool NeedsQuotes(std::string_view name);
 
 // Writes the rows of one graph.csv, part by part, so that a CsvReader needs no option for them. Its
-// two markers change no value. Unless the first row shows that sites are names, the first row with
+// markers change no value. Unless the first row shows that sites are names, the first row with
 // a name has quotes that it does not need: around both sites, and around the link id too if both
 // sites need theirs. If the first cost with a fraction is ambiguous, as 1.251 is, and no cost near
-// it shows that the point is decimal, a PointMarker follows it.
+// it shows that the point is decimal, a PointMarker follows it. A row with a name that is not in
+// Unicode NFC has quotes around its cost, since the name's NFC form may be another site.
 class GraphCsvWriter {
  public:
   // A trailing zero survives a conversion of line ends, but the API's costs have none.

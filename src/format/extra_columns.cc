@@ -75,12 +75,24 @@ bool IsCostUnitTitle(std::string_view title, std::span<const std::string_view> c
       continue;
     }
     const std::string_view prefix = title.substr(0, index);
-    // A bare unit_name or unit_id is that of an organization or a device.
+    // A bare unit_name or unit_id may be that of an organization or a device.
     if (prefix.empty() && IsAnyWord(word, {"unit", "units"})) return title == word;
     if (prefix.empty() || std::ranges::count(cost_titles, prefix) > 0) return true;
     return !extra_titles.contains(prefix) && (word[0] == 'c' || cost_titles[0].starts_with(prefix));
   }
   return false;
+}
+
+// Units of length and time, and currencies.
+bool IsKnownUnit(std::string_view value) {
+  return IsAnyWord(value, {"m",   "km",     "cm",     "mm",     "mi",  "ft",      "yd",   "s",
+                           "ms",  "sec",    "min",    "h",      "eur", "usd",     "gbp",  "chf",
+                           "jpy", "cny",    "inr",    "cad",    "aud", "nzd",     "sek",  "nok",
+                           "dkk", "pln",    "czk",    "brl",    "mxn", "zar",     "keur", "kusd",
+                           "$",   "\u20ac", "\u00a3", "\u00a5", "k$",  "k\u20ac", "feet"}) ||
+         IsAnyWord(value.substr(0, value.find_last_not_of("sS") + 1),
+                   {"meter", "metre", "kilometer", "kilometre", "mile", "foot", "yard",
+                    "millisecond", "second", "minute", "hour", "euro", "dollar", "pound", "cent"});
 }
 
 bool NamesOtherOperationThanPut(std::string_view value) {
@@ -137,6 +149,8 @@ ExtraColumns::Kind ExtraColumns::ClassifyTitle(std::string_view title,
   if (std::ranges::any_of(cost_titles, is_reverse) || IsReverseTitle(cost_titles[0], title))
     return Kind::kReverseCost;
   if (IsCostUnitTitle(title, cost_titles, extra_titles)) return Kind::kUnit;
+  if (IsAnyWord(title, {"unitname", "unitcode", "unitid", "unitiso"}))
+    return Kind::kUnitOrOrganization;
   const std::string_view flag = RemoveFlagAffix(title);
   if (ContainsAnyWord(title, {"delete", "remove"}) || IsAnyWord(flag, {"disabled", "inactive"})) {
     return Kind::kDeletedFlag;
@@ -184,7 +198,8 @@ std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord re
   }
   if (column.kind == Kind::kDeletedFlag && !DeniesDeletion(value))
     return std::string(kAbsentLinkDefect);
-  if (column.kind == Kind::kUnit) {
+  if (column.kind == Kind::kUnit ||
+      (column.kind == Kind::kUnitOrOrganization && IsKnownUnit(value))) {
     if (column.first_value.empty()) column.first_value = value;
     if (value != column.first_value) {
       return fmt::format("but an earlier row has {}; convert all costs to one unit",

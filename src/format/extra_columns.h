@@ -32,13 +32,14 @@ class ExtraColumns {
     kDeletedFlag,
     kActiveFlag,
     kUnit,
+    kUnitOrOrganization,
     kReverseCost
   };
 
   struct Column {
     size_t index = 0;
     Kind kind = Kind::kOther;
-    std::string first_value;  // Of a kUnit or a kActiveFlag.
+    std::string first_value;  // Of a unit or a kActiveFlag.
     bool has_empty_value = false;
   };
 

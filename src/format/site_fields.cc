@@ -86,6 +86,13 @@ std::optional<bool> SiteResolver::LookUpName(std::string_view name) {
   return std::nullopt;
 }
 
+std::string SiteResolver::LookUpVariant(std::string_view name, uint64_t key) {
+  const SiteId id = HashSiteName(name);
+  if (stored_variants) return stored_variants->contains(id) ? stored_variants->at(id) : "";
+  keyed_names.push_back({id, key});
+  return {};
+}
+
 SiteId SiteResolver::ResolveSite(std::string_view field_name, std::string_view text) {
   if (const std::optional<SiteId> id = TryParseSiteId(text)) return *id;
   if (text.empty()) throw InputError(fmt::format("{} is missing", field_name));

@@ -29,12 +29,24 @@ SiteId ParseSite(std::string_view field_name, std::string_view text, SiteNameCol
 // Parses the sites of queries in two passes. The first collects the ids of possible names. If there
 // are any, the caller sets `stored_names` and repeats the pass, which rejects unknown names.
 struct SiteResolver {
+  struct KeyedName {
+    SiteId id;
+    uint64_t look_alike_key = 0;
+  };
+  // By the id of a new name.
+  using Variants = boost::unordered_flat_map<SiteId, std::string>;
+
   SiteId ResolveSite(std::string_view field_name, std::string_view text);
   // A SiteNameCollector::StoredNameLookup, for the sites of updates.
   std::optional<bool> LookUpName(std::string_view name);
+  // A SiteNameCollector::StoredVariantLookup. The first pass collects `keyed_names`. If any has a
+  // stored variant, the caller sets `stored_variants` and repeats the pass.
+  std::string LookUpVariant(std::string_view name, uint64_t key);
 
   std::vector<SiteId> name_ids;
   std::optional<SiteNameTable> stored_names;
+  std::vector<KeyedName> keyed_names;
+  std::optional<Variants> stored_variants;
 };
 
 // The sites of `links` that may have a name.

@@ -2,10 +2,10 @@
 
 #include "format/csv_numbers.h"
 #include "format/fields.h"
+#include "format/look_alike_index.h"
 #include "format/site_fields.h"
 #include "format/unicode_text.h"
 #include "graph/check.h"
-#include "io/checksum.h"
 
 namespace spantree {
 namespace {
@@ -45,14 +45,6 @@ std::string DescribeConflict(std::string_view name, std::string_view other_name)
                      DescribeFirstDifference(other_name, name));
 }
 
-[[noreturn]] void RejectSpelling(std::string_view field_name, std::string_view name,
-                                 std::string_view other_name) {
-  throw InputError(
-      fmt::format("{} {} {} for one site, or another name for a second site, since both are equal "
-                  "in Unicode NFC",
-                  field_name, QuoteValue(name), DescribeConflict(name, other_name)));
-}
-
 }  // namespace
 
 SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view name) {
@@ -65,7 +57,10 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
   if (const std::string composed_name = ConvertToNfc(name); composed_name != name) {
     // If `name` proves to be stored, FindConflict needs this answer in the next pass.
     lookup_(composed_name);
-    if (has_literal_names_ && IsNewName(name)) return AddSpelling(field_name, name, composed_name);
+    const bool is_exact = exact_ids_.contains(id);
+    if (has_literal_names_ && is_exact) return table_.AddName(name);
+    if ((has_literal_names_ || is_exact) && IsNewName(name))
+      return AddSpelling(field_name, name, composed_name);
     if (!IsStoredName(name)) return AddName(field_name, composed_name);
   }
   if (has_literal_names_) return table_.AddName(name);
@@ -73,17 +68,26 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
   const std::string folded_name = FoldLookAlikes(name);
   std::string defect = FindSuspectSpelling(name, folded_name);
   if (defect.empty() || !IsNewName(name)) defect = FindConflict(name, folded_name);
-  if (defect.empty() && list_stored_names_) defect = FindStoredVariant(name, folded_name);
+  if (defect.empty() && find_stored_variant_) defect = FindStoredVariant(name, folded_name);
   if (!defect.empty()) {
     throw InputError(fmt::format(
         "{} {} {}, or pass --literal-names (HTTP: literal_names=true) to store this name",
         field_name, QuoteValue(name), defect));
   }
-  if (folded_name != name) ids_by_folded_name_.emplace(ComputeChecksum(folded_name), id);
+  if (folded_name != name) ids_by_folded_name_.emplace(ComputeLookAlikeKey(folded_name), id);
   return table_.AddName(name);
 }
 
-// Literal names that differ may be different sites, as in an export, so NFC must not merge them.
+void SiteNameCollector::RejectSpelling(std::string_view field_name, std::string_view name,
+                                       std::string_view other_name) const {
+  throw InputError(fmt::format(
+      "{} {} {} for one site, or {}, since both are equal in Unicode NFC", field_name,
+      QuoteValue(name), DescribeConflict(name, other_name),
+      has_literal_names_ ? "another name for a second site"
+                         : "pass --literal-names (HTTP: literal_names=true) for two sites"));
+}
+
+// Literal or exact names that differ may be different sites, so NFC must not merge them.
 SiteId SiteNameCollector::AddSpelling(std::string_view field_name, std::string_view name,
                                       std::string_view composed_name) {
   const SiteId id = HashSiteName(composed_name);
@@ -101,7 +105,7 @@ SiteId SiteNameCollector::AddSpelling(std::string_view field_name, std::string_v
 std::string SiteNameCollector::FindConflict(std::string_view name,
                                             std::string_view folded_name) const {
   if (folded_name == name && ids_by_folded_name_.empty()) return {};
-  const auto position = ids_by_folded_name_.find(ComputeChecksum(folded_name));
+  const auto position = ids_by_folded_name_.find(ComputeLookAlikeKey(folded_name));
   const std::string_view other_name =
       position == ids_by_folded_name_.end() ? folded_name : table_.FindName(position->second);
   if (other_name == name || other_name.empty()) return {};
@@ -113,19 +117,9 @@ std::string SiteNameCollector::FindConflict(std::string_view name,
 }
 
 std::string SiteNameCollector::FindStoredVariant(std::string_view name,
-                                                 std::string_view folded_name) {
-  if (!IsNewName(name)) return {};
-  const SiteNameTable& stored_names = list_stored_names_();
-  if (!stored_ids_by_folded_name_) {
-    stored_ids_by_folded_name_.emplace();
-    for (const std::string_view stored_name : SplitSiteNames(stored_names.lines())) {
-      if (const std::string folded = FoldLookAlikes(stored_name); folded != stored_name)
-        stored_ids_by_folded_name_->emplace(ComputeChecksum(folded), HashSiteName(stored_name));
-    }
-  }
-  const auto position = stored_ids_by_folded_name_->find(ComputeChecksum(folded_name));
-  if (position == stored_ids_by_folded_name_->end()) return {};
-  return DescribeConflict(name, stored_names.FindName(position->second));
+                                                 std::string_view folded_name) const {
+  const std::string variant = find_stored_variant_(name, ComputeLookAlikeKey(folded_name));
+  return variant.empty() ? "" : DescribeConflict(name, variant);
 }
 
 }  // namespace spantree

@@ -8,6 +8,7 @@
 #include "http/change_cache.h"
 #include "http/http_counters.h"
 #include "http/http_options.h"
+#include "http/look_alike_cache.h"
 #include "http/permit_queue.h"
 
 namespace spantree {
@@ -22,6 +23,7 @@ struct ServerContext {
   // Used on the Api's thread, whose callbacks may outlive the server.
   std::shared_ptr<ChangeCache> change_cache =
       std::make_shared<ChangeCache>(options.max_change_bytes);
+  LookAlikeCache look_alike_cache;
   // Long paths wait here and not at the forest replica, which cannot tell that a client has left.
   std::shared_ptr<PermitQueue> long_path_queue =
       std::make_shared<PermitQueue>(/*permit_count=*/2, /*max_waiting_count=*/512);

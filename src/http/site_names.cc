@@ -25,10 +25,34 @@ Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& conne
       });
 }
 
+Awaitable<Result<SiteResolver::Variants>> FetchStoredVariants(
+    Connection& connection, std::vector<SiteResolver::KeyedName> names) {
+  std::vector<SiteId> ids(names.size());
+  std::ranges::transform(names, ids.begin(), &SiteResolver::KeyedName::id);
+  const auto stored_names = co_await FetchSiteNames(connection, std::move(ids));
+  if (!stored_names) co_return stored_names.error();
+  std::erase_if(names, [&](const auto& name) { return !stored_names->FindName(name.id).empty(); });
+  if (names.empty()) co_return SiteResolver::Variants();
+
+  LookAlikeCache& cache = connection.context().look_alike_cache;
+  for (;;) {
+    // Another request may hold the cache's lock while it folds a page.
+    const auto request = co_await connection.RunWork<wire::SiteIds>(
+        /*is_bulk=*/true, [&] { return cache.MakePageRequest(); });
+    wire::CatalogRequest call;
+    *call.mutable_find_site_names() = *request;
+    const auto page = co_await CallCatalog(connection, std::move(call));
+    if (!page) co_return page.error();
+    auto variants = co_await connection.RunWork<std::optional<SiteResolver::Variants>>(
+        /*is_bulk=*/true, [&] { return cache.FindVariants(*request, *page, names); });
+    if (*variants) co_return std::move(**variants);
+  }
+}
+
 SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolver& resolver) {
-  return SiteNameCollector(target.GetFlag("literal_names"), [&resolver](std::string_view name) {
-    return resolver.LookUpName(name);
-  });
+  return SiteNameCollector(target.GetFlag("literal_names"),
+                           std::bind_front(&SiteResolver::LookUpName, &resolver),
+                           std::bind_front(&SiteResolver::LookUpVariant, &resolver));
 }
 
 HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler) {

@@ -14,6 +14,10 @@ Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& conne
 // Replaces the site ids in the JSON response of `handler` by their names.
 HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler);
 
+// For those of `names` that are not stored. Without names it calls nothing.
+Awaitable<Result<SiteResolver::Variants>> FetchStoredVariants(
+    Connection& connection, std::vector<SiteResolver::KeyedName> names);
+
 // For the new names of a request, within ParseWithSiteNames.
 SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolver& resolver);
 
@@ -23,7 +27,11 @@ Awaitable<Result<Value>> ParseWithSiteNames(Connection& connection, bool is_bulk
   SiteResolver resolver;
   const auto run_pass = [&] { return parse(resolver); };
   auto value = co_await connection.RunWork<Value>(is_bulk, run_pass);
-  if (!value || resolver.name_ids.empty()) co_return value;
+  if (!value || (resolver.name_ids.empty() && resolver.keyed_names.empty())) co_return value;
+  auto variants = co_await FetchStoredVariants(connection, std::move(resolver.keyed_names));
+  if (!variants) co_return variants.error();
+  if (resolver.name_ids.empty() && variants->empty()) co_return value;
+  resolver.stored_variants = std::move(*variants);
   auto names = co_await FetchSiteNames(connection, std::move(resolver.name_ids));
   if (!names) co_return names.error();
   resolver.stored_names = std::move(*names);

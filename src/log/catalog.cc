@@ -1,5 +1,6 @@
 #include "log/catalog.h"
 
+#include "io/checksum.h"
 namespace spantree {
 
 Catalog::Catalog(const wire::CatalogSnapshot& snapshot)
@@ -36,6 +37,18 @@ SessionId Catalog::Apply(const wire::CatalogRequest& request) {
 const SiteNameTable& Catalog::GetSiteNames() const {
   site_names_.AddLines(std::exchange(unindexed_site_names_, {}));
   return site_names_;
+}
+
+void FillSiteNamePage(std::string_view lines, const wire::SiteIds& request,
+                      wire::CatalogReply& reply) {
+  // A larger reply would delay the replies to writes, and the heartbeats.
+  constexpr size_t kPageBytes = 256 << 10;
+  const std::string_view prefix = lines.substr(0, request.known_byte_count());
+  const size_t offset = ComputeChecksum(prefix) == request.known_checksum() ? prefix.size() : 0;
+  const size_t end = std::min(lines.find('\n', offset + kPageBytes), lines.size()) + 1;
+  reply.set_site_names(std::string(lines.substr(offset, end - offset)));
+  reply.set_site_name_offset(offset);
+  reply.set_has_more_site_names(end < lines.size());
 }
 
 bool AppendSiteNames(const SiteNameTable& table, const wire::SiteIds& sites, std::string& lines) {

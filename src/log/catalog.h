@@ -34,6 +34,9 @@ class Catalog {
   mutable std::string unindexed_site_names_;
 };
 
+// The page of `lines` after the prefix that `request` describes, or the first if that differs.
+void FillSiteNamePage(std::string_view lines, const wire::SiteIds& request,
+                      wire::CatalogReply& reply);
 // Appends the lines of those `sites` that have a name. Returns false unless that is all of them.
 bool AppendSiteNames(const SiteNameTable& table, const wire::SiteIds& sites, std::string& lines);
 

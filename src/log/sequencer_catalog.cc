@@ -1,7 +1,6 @@
 // Requests for site names, jobs and link id guards, and to renew or close sessions. Each is
 // idempotent, and a delayed copy undoes no later request.
 #include "graph/check.h"
-#include "io/checksum.h"
 #include "log/messages.h"
 #include "log/packed_updates.h"
 #include "log/sequencer.h"
@@ -43,18 +42,6 @@ std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest&
             job.key(), kMaxInterruptedJobCount)};
   }
   return std::nullopt;
-}
-
-void FillSiteNamePage(std::string_view lines, const wire::SiteIds& request,
-                      wire::CatalogReply& reply) {
-  // A larger reply would delay the replies to writes, and the heartbeats.
-  constexpr size_t kPageBytes = 256 << 10;
-  const std::string_view prefix = lines.substr(0, request.known_byte_count());
-  const size_t offset = ComputeChecksum(prefix) == request.known_checksum() ? prefix.size() : 0;
-  const size_t end = std::min(lines.find('\n', offset + kPageBytes), lines.size()) + 1;
-  reply.set_site_names(std::string(lines.substr(offset, end - offset)));
-  reply.set_site_name_offset(offset);
-  reply.set_has_more_site_names(end < lines.size());
 }
 
 std::optional<Error> CheckRestoreIsComplete(const LogState& state) {

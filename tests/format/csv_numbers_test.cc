@@ -79,6 +79,14 @@ TEST(CsvNumbersTest, PointBetweenCommasIsDecimalWithoutAnInteger) {
   EXPECT_THAT(ConvertCosts(';', {"12.345", "7.001"}), IsErrorWith("ambiguous"));
 }
 
+TEST(CsvNumbersTest, PlaceholderCostOfADeleteDoesNotMakeThePointAmbiguous) {
+  const std::string text = "op,id,from,to,cost\nput,1,5,6,1.251\n";
+  for (const char* row : {"delete,2,,,0\n", "DELETE,2,0,0,0\n", "delete,2,-1,-1,-1\n"})
+    EXPECT_EQ(ConvertCsv(text + row), "1,5,6,1.251\ndelete,2,,,\n") << row;
+  for (const char* row : {"delete,2,6,7,950\n", "reprice,2,,,0\n"})
+    EXPECT_THAT(ConvertCsv(text + row), IsErrorWith("ambiguous")) << row;
+}
+
 TEST(CsvNumbersTest, IntegerBeyondTheLookaheadMakesThePointAmbiguous) {
   std::string text(kGraphCsvHeader);
   for (int id = 10; text.size() < 2 * CsvTokenizer::kMaxRecordBytes; ++id)

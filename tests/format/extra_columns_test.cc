@@ -32,6 +32,17 @@ TEST(ExtraColumnsTest, RefusesACostThatAnotherColumnChanges) {
       IsErrorWith("negative cost -1"));
 }
 
+TEST(ExtraColumnsTest, ValuesTellUnitsFromOrganizations) {
+  for (const char* title : {"unit_name", "Unit code", "unit_id"}) {
+    ExpectRefusedUnlessIgnored(FormatTable(title, "6,km", "700,m"), "one unit");
+    ExpectRefusedUnlessIgnored(FormatTable(title, "6,Miles", "700,feet"), "one unit");
+    ExpectRefusedUnlessIgnored(FormatTable(title, "6,EUR", "7,USD"), "one unit");
+    for (const char* values : {"7,km", "7,North", "7,"})
+      EXPECT_EQ(ConvertCsv(FormatTable(title, "6,km", values)), "1,1,2,6\n2,2,3,7\n");
+    EXPECT_EQ(ConvertCsv(FormatTable(title, "6,North", "7,South")), "1,1,2,6\n2,2,3,7\n");
+  }
+}
+
 TEST(ExtraColumnsTest, RefusesACostThatMayContinueInAColumnOfText) {
   ExpectRefusedUnlessIgnored(FormatTable("Comments", "6,", "7,25"), "\"7,25\" is one cost");
   ExpectRefusedUnlessIgnored(FormatTable("year,remark", "6,2020,", "7,25,2021"),

@@ -1,5 +1,6 @@
 // A site's text means the same site in every format.
 #include <random>
+#include <set>
 #include <sstream>
 
 #include "format/csv_conversion.h"
@@ -7,6 +8,7 @@
 #include "format/json_requests.h"
 #include "format/random_updates.h"
 #include "format/site_fields.h"
+#include "format/unicode_text.h"
 
 namespace spantree {
 namespace {
@@ -143,6 +145,55 @@ TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
     std::string expected;
     AppendNamedCsvRows(links, collector.table(), expected);
     ASSERT_EQ(ConvertCsv(text), expected) << text;
+  }
+}
+
+TEST(SiteRuleTest, ExportKeepsSpellingsThatCompositionWouldMerge) {
+  // The names with one first letter are equal in NFC.
+  const std::vector<std::string> sites = {"Ko\u0308ln", "K\u00f6ln", "A\u030a, S", "\u00c5, S",
+                                          "=o\u0308",   "=\u00f6",   "Bonn",       "7"};
+  const std::vector<std::string> costs = {"950", "1.251", "4.5"};
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 5000; ++round) {
+    SiteNameTable names;
+    std::set<size_t> site_indices;
+    const auto draw_site = [&] {
+      const size_t index = *site_indices.insert(random() % sites.size()).first;
+      return sites[index] == "7" ? 7 : names.AddName(sites[index]).value;
+    };
+    std::vector<Link> links;
+    for (uint64_t link_count = 1 + random() % 3; link_count > 0; --link_count)
+      links.push_back(MakeLink(link_count, draw_site(), draw_site(), costs[random() % 3]));
+    std::string text(kGraphCsvHeader);
+    GraphCsvWriter(round % 2 == 0 ? GraphCsvWriter::PointMarker::kCrLf
+                                  : GraphCsvWriter::PointMarker::kTrailingZero)
+        .AppendRows(links, names, text);
+    std::string expected;
+    AppendNamedCsvRows(links, names, expected);
+    ASSERT_EQ(ConvertCsv(text, {}, MakeCollector("", true)), expected) << text;
+    const auto is_stored = [&](std::string_view name) {
+      return names.FindName(HashSiteName(name)) == name;
+    };
+    ASSERT_EQ(ConvertCsv(text, {}, SiteNameCollector(false, is_stored)), expected) << text;
+    const auto has_both_spellings = [&](size_t index) {
+      return site_indices.contains(index) && site_indices.contains(index + 1);
+    };
+    if (std::ranges::any_of(std::array{0, 2, 4}, has_both_spellings)) {
+      ASSERT_THAT(ConvertCsv(text), IsErrorWith("equal in Unicode NFC", "--literal-names")) << text;
+    } else {
+      ASSERT_EQ(ConvertCsv(text), ConvertToNfc(expected)) << text;
+    }
+  }
+}
+
+TEST(SiteRuleTest, OrdinaryFileMayMixComposedAndDecomposedNames) {
+  for (const char* rows :
+       {"1,Bonn,Ko\u0308ln,5\n2,Bonn,K\u00f6ln,7\n",
+        "1,\"Bonn\",\"Ko\u0308ln\",5\n2,\"Bonn\",\"K\u00f6ln\",7\n",
+        "\"1\",\"Bonn\",\"Ko\u0308ln\",\"5\"\n\"2\",\"Bonn\",\"K\u00f6ln\",\"7\"\n",
+        "1,Bonn,Ko\u0308ln,\"5,0\"\n2,Bonn,K\u00f6ln,\"7,0\"\n"}) {
+    EXPECT_EQ(ConvertCsv(std::string(kGraphCsvHeader) + rows),
+              "1,Bonn,K\u00f6ln,5\n2,Bonn,K\u00f6ln,7\n");
   }
 }
 

@@ -88,7 +88,11 @@ void SiteNameCache::IndexNames(std::string_view lines) {
 
 wire::CatalogReply SiteNameCache::MakeReply(const wire::SiteIds& sites) const {
   wire::CatalogReply reply;
-  if (sites.ids().empty()) reply.set_site_names(listed_lines_);
+  if (sites.known_checksum() != 0) {
+    FillSiteNamePage(listed_lines_, sites, reply);
+  } else if (sites.ids().empty()) {
+    reply.set_site_names(listed_lines_);
+  }
   AppendSiteNames(names_, sites, *reply.mutable_site_names());
   return reply;
 }

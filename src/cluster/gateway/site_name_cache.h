@@ -16,7 +16,7 @@ class SiteNameCache {
   SiteNameCache(Runtime& runtime, LogClient& log, const Witness& witness)
       : runtime_(runtime), log_(log), witness_(witness) {}
 
-  // Linearizable. Without ids, it finds all names.
+  // Linearizable. Without ids, it finds all names, or with a known_checksum their next page.
   void FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback);
 
  private:

@@ -1,0 +1,11 @@
+# Costs in mixed units were stored if the column's title was `unit_name`
+
+**Found by** an independent tester (a model). Rows with `2,km` and `500,m` under `cost,unit_name` were imported with exit status 0.
+
+**Cause.** The title may be that of an organizational unit, so the column had been [exempted](bug-input-rules-overreach.md) from the check.
+
+**Fix.** Its values decide. Two different values from a list of common units and currencies are refused; any other value is taken for an organization.
+
+**Test.** `ExtraColumnsTest.ValuesTellUnitsFromOrganizations`.
+
+**Cost.** Organizations that are named `MM` and `FT` need `--ignore-extra-columns`.

@@ -1,0 +1,59 @@
+"""Spellings of a name that look alike neither split one site nor merge two."""
+
+import json
+
+import pytest
+import spantree
+from api_client import send_request
+
+VARIANT, PLAIN = "St John\N{RIGHT SINGLE QUOTATION MARK}s", "St John's"
+
+
+def add_names(endpoint, names, parameters=""):
+    body = json.dumps({"sites": [{"name": name} for name in names]})
+    return send_request(endpoint, f"/v1/sites/add?{parameters}", body)
+
+
+def test_every_interface_refuses_the_plain_spelling_of_a_stored_variant(start_cluster):
+    cluster = start_cluster(3)
+    with spantree.Client(cluster.endpoints) as client:
+        # The variant follows several pages of names, and a node's first lookup.
+        client.put_links([(index, "Core", f"Site number {index}", 1) for index in range(40_000)])
+        version = client.put_links([(0, "Core", VARIANT, 1)]).version
+        with pytest.raises(spantree.WriteError, match="U\\+0027 where that has U\\+2019"):
+            client.put_links([(1, "Core", "Hof", 1), (2, "Core", PLAIN, 1)])
+        update = {"op": "put", "link_id": 1, "site_a": "Core", "site_b": PLAIN, "cost": 1}
+        for endpoint in cluster.endpoints:
+            for body in json.dumps({"updates": [update]}), f"id,from,to,cost\n1,Core,{PLAIN},1\n":
+                response = send_request(endpoint, "/v1/updates?names=true", body)
+                assert response.status == 400 and "row 1" in response.text
+            assert add_names(endpoint, [PLAIN], "dry_run=true").status == 400
+        assert client.get_total().version == version
+
+        assert add_names(cluster.endpoints[0], [PLAIN], "literal_names=true").status == 200
+        client.put_links([(1, "Core", PLAIN, 2), (2, "Core", VARIANT, 3), (3, "Core", "Hof", 4)])
+        assert client.get_path_max(PLAIN, VARIANT).link.link_id == 1
+
+
+def test_export_with_both_normal_forms_of_a_name_keeps_two_sites(start_cluster, tmp_path):
+    source, target = start_cluster(1), start_cluster(1)
+    names = ["Ko\u0308ln", "K\u00f6ln"]
+    lines = "".join(f"{name}\n" for name in names)
+    body = (json.dumps({"updates": [{"op": "delete", "link_id": 1}]}) + lines).encode()
+    parameter = f"name_bytes={len(lines.encode())}"
+    assert send_request(source.endpoints[0], f"/v1/updates?{parameter}", body).status == 200
+    with spantree.Client(source.endpoints) as client:
+        client.put_links([(1, "Bonn", names[0], "1.251"), (2, "Bonn", names[1], 950)])
+        links = sorted(client.export_tree().links)
+    assert [link.site_b for link in links] == names
+
+    path = tmp_path / "tree.csv"
+    path.write_text(source.run_client_command("export").stdout, encoding="utf-8")
+    assert "pass --literal-names" in target.run_client_command("import", path).stderr
+    text = send_request(source.endpoints[0], "/v1/tree/links?names=true").text.encode()
+    response = send_request(target.endpoints[0], "/v1/updates?names=true", text)
+    assert response.status == 400 and "literal_names=true" in response.text
+    assert target.run_json_command("import", path, "--literal-names")["site_count"] == 3
+    assert send_request(target.endpoints[0], "/v1/updates?names=true", text).status == 200
+    with spantree.Client(target.endpoints) as client:
+        assert sorted(client.export_tree().links) == links
