@@ -27,6 +27,5 @@ Another thread now calls `start`, and batches use `SimpleQueue`. Three runs of 6
 **Cost.** One request more after a failed write. A thread that alternates between two batch writers waits for a round trip at each change.
 
 **An independent tester of this fix (a model)** found three gaps. A request that succeeded between the copy of the list and the test of its lock
-looked abandoned, so another thread closed a live session; the entry is now checked again. A direct write in a callback skipped the wait; it now waits,
-or raises `RuntimeError` where that would deadlock. And a copy that was made before the failed call cannot know of it: copies share no state, so they
+looked abandoned, so another thread closed a live session; the entry is now checked again. A direct write in a callback skipped the wait. And a copy that was made before the failed call cannot know of it: copies share no state, so they
 are separate clients from then on, and the manual says so.

@@ -180,11 +180,21 @@ def test_widened_float32_rows_are_refused(client):
 
 def test_link_ids_without_a_title_are_not_replaced_by_numbers(client):
     frame = pandas.DataFrame({"Link ID": [7, 9], "source": 1, "target": 2, "cost": 3})
-    for source in frame.itertuples(index=False), frame.set_index("Link ID").itertuples():
-        assert_refused(client, client.put_links, source, "may be the link id")
+    for name in "Pandas", "Row":
+        for table, has_index in (frame, False), (frame.set_index("Link ID"), True):
+            source = table.itertuples(index=has_index, name=name)
+            assert_refused(client, client.put_links, source, "may be the link id")
     client.put_links(frame.drop(columns="Link ID").itertuples())
     client.put_links(frame.set_index("Link ID").itertuples(), columns={"link_id": "Index"})
     assert [link.link_id for link in get_links(client)] == [1, 2, 7, 9]
+
+
+def test_title_with_a_symbol_ranks_as_an_alias(client):
+    row = {"source": 1, "target": 2, "cost %": 43.75}
+    for create_table in list, pandas.DataFrame:
+        assert_refused(client, client.put_links, create_table([{**row, "weight": 7}]), "all name")
+    client.put_links([{**row, "Cost": 700}, {"source": 1, "target": 2, "Cost €": 900}])
+    assert [link.cost for link in get_links(client)] == [700, 900]
 
 
 def convert_column(values, conversions):

@@ -7,6 +7,7 @@ import pickle
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from queue import SimpleQueue
 
 import pytest
 import spantree
@@ -145,26 +146,76 @@ def test_write_follows_the_pending_updates_of_a_batch_writer(proxy, uses_second_
     assert (pending.result(), version) == (2, 3)
 
 
-def test_write_in_a_callback_does_not_overtake_its_submission(proxy, caplog):
+def hold_requests(proxy):
+    """Returns the event that releases them."""
+    is_released = threading.Event()
+    proxy.handle_request = lambda path, body, forward: is_released.wait(TIMEOUT_S) and forward()
+    return is_released
+
+
+@pytest.mark.parametrize("uses_second_writer", [False, True])
+def test_write_in_a_callback_does_not_overtake_its_submission(proxy, uses_second_writer):
     client = spantree.Client(proxy.url, discover_nodes=False)
-    writer, has_callback, has_run = (
-        client.create_batch_writer(),
-        threading.Event(),
-        threading.Event(),
-    )
+    writer, versions = client.create_batch_writer(), SimpleQueue()
 
     def write_twice(_):
-        writer.submit_update(Reprice(1, 2))
-        has_run.set()
-        client.apply_updates([Reprice(1, 3)])
+        pending = writer.submit_update(Reprice(1, 2))
+        if uses_second_writer:
+            version = client.create_batch_writer().submit_update(Reprice(1, 3)).result()
+        else:
+            version = client.apply_updates([Reprice(1, 3)]).version
+        versions.put((pending.result(0), version))
 
-    proxy.handle_request = lambda path, body, forward: has_callback.wait(TIMEOUT_S) and forward()
+    is_released = hold_requests(proxy)
     writer.submit_update(Put(1, 1, 2, 1)).add_done_callback(write_twice)
-    has_callback.set()
-    assert has_run.wait(TIMEOUT_S)
-    writer.flush()
-    assert client.get_total().version == 2
-    assert caplog.records[0].exc_info[0] is RuntimeError
+    is_released.set()
+    assert versions.get(timeout=TIMEOUT_S) == (2, 3)
+    assert client.get_total().total_cost == 3
+
+
+def test_callbacks_of_two_writers_may_write_through_each_other(proxy):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    writers = [client.create_batch_writer() for _ in range(2)]
+    barrier, versions = threading.Barrier(2), SimpleQueue()
+
+    def write_through_other(index):
+        barrier.wait(TIMEOUT_S)
+        pending = writers[1 - index].submit_update(Delete(1))
+        version = client.apply_updates([Delete(1)]).version
+        versions.put((pending.result(0), version))
+
+    def submit_with_callback(index):
+        pending = writers[index].submit_update(Delete(1))
+        pending.add_done_callback(lambda _: write_through_other(index))
+
+    is_released = hold_requests(proxy)
+    threads = [threading.Thread(target=submit_with_callback, args=[index]) for index in range(2)]
+    for thread in threads:
+        thread.start()
+        thread.join()
+    is_released.set()
+    pairs = [versions.get(timeout=TIMEOUT_S) for _ in writers]
+    assert sorted(itertools.chain(*pairs)) == [3, 4, 5, 6]
+    assert all(submitted < direct for submitted, direct in pairs)
+
+
+def test_direct_write_does_not_wait_for_a_callback(proxy):
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    writer, events = client.create_batch_writer(), SimpleQueue()
+    has_written = threading.Event()
+
+    def wait_for_write(_):
+        events.put("started")
+        events.put(has_written.wait(TIMEOUT_S))
+
+    is_released = hold_requests(proxy)
+    writer.submit_update(Delete(1)).add_done_callback(wait_for_write)
+    is_released.set()
+    assert events.get(timeout=TIMEOUT_S) == "started"
+    writer.submit_update(Delete(2)).add_done_callback(lambda done: events.put(done.result()))
+    assert client.apply_updates([Delete(3)]).version == 3
+    has_written.set()
+    assert [events.get(timeout=TIMEOUT_S) for _ in range(2)] == [True, 2]
 
 
 def test_session_whose_request_succeeds_during_the_listing_is_not_abandoned():

@@ -70,6 +70,12 @@ def list_edges_with_a_removed_key():
     return list(graph.edges), "100"
 
 
+def list_edges_with_keys_and_weights():
+    graph = networkx.MultiDiGraph()
+    graph.add_weighted_edges_from([(1, 3, 50), (2, 3, 40)])
+    return list(graph.edges(keys=True, data="weight")), "90"
+
+
 def list_float32_and_float64_rows():
     frame = pandas.DataFrame({"source": [1], "target": [2], "cost": [0.1]})
     rows = frame.astype({"cost": "float32"}).itertuples(index=False, name=None)
@@ -78,7 +84,12 @@ def list_float32_and_float64_rows():
 
 @mark_known_issue("the converted values equal valid rows with another meaning")
 @pytest.mark.parametrize(
-    "list_rows", [list_edges_with_a_removed_key, list_float32_and_float64_rows]
+    "list_rows",
+    [
+        list_edges_with_a_removed_key,
+        list_edges_with_keys_and_weights,
+        list_float32_and_float64_rows,
+    ],
 )
 def test_converted_rows_are_read_as_intended_or_refused(single_node, list_rows):
     rows, expected_total = list_rows()

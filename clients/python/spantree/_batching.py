@@ -26,8 +26,6 @@ BatcherType = TypeVar("BatcherType", bound="_Batcher")
 # Returns a result or an exception for each item.
 SendBatch = Callable[[list[Any]], Sequence[Any]]
 
-_THREAD_NAME = "spantree-batch"
-
 
 class _Batch:
     """Unlike a Future, it uses only locks whose state a KeyboardInterrupt cannot corrupt."""
@@ -45,6 +43,8 @@ class _Batch:
             self.outcomes = outcomes
         for waiter in self._waiters:
             waiter.put(None)
+
+    def run_callbacks(self) -> None:
         for callback in self._callbacks:
             try:
                 callback()
@@ -57,10 +57,13 @@ class _Batch:
             callback()
 
     def wait_for_outcomes(self, timeout: float | None = None) -> Sequence[Any]:
+        if self.outcomes is None and threading.current_thread() is self._thread:
+            raise RuntimeError("a callback cannot wait for its own sending thread")
+        return self.wait_for_any_sender(timeout)
+
+    def wait_for_any_sender(self, timeout: float | None = None) -> Sequence[Any]:
         while (outcomes := self.outcomes) is None:
             if self._append_if_pending(self._waiters, waiter := SimpleQueue[None]()):
-                if threading.current_thread() is self._thread:
-                    raise RuntimeError("a callback cannot wait for its own sending thread")
                 try:
                     waiter.get(timeout=None if timeout is None else max(0, timeout))
                 except Empty:
@@ -120,16 +123,18 @@ class _BatchQueue:
 
     def __init__(self, send_batch: SendBatch) -> None:
         self._send_batch = send_batch
+        self._send_lock = threading.Lock()  # Held during a request, and acquired before _lock.
         self._lock = threading.Lock()
         self._unsent_batches: collections.deque[tuple[_Batch, list[Any]]] = collections.deque()
         self._current_batch: _Batch | None = None
+        self._sent_batches: collections.deque[_Batch] = collections.deque()  # Awaiting callbacks.
         self._thread: threading.Thread | None = None
 
     def submit_item(self, item: object) -> PendingResult[Any]:
         with self._lock:
             if self._thread is None:
                 thread = threading.Thread(
-                    target=self._send_batches, name=_THREAD_NAME, daemon=False
+                    target=self._send_batches, name="spantree-batch", daemon=False
                 )
                 start_thread(thread)
                 self._thread = thread
@@ -147,18 +152,39 @@ class _BatchQueue:
         return pending
 
     def wait_until_sent(self) -> None:
-        with self._lock:
-            batch = self._unsent_batches[-1][0] if self._unsent_batches else self._current_batch
-        if batch:
+        if batch := self._get_last_batch():
             batch.wait_for_outcomes()
+
+    def send_pending_items(self) -> None:
+        """Unlike wait_until_sent, it depends on no callback, which might wait for the caller."""
+        if (batch := self._get_last_batch()) and batch.outcomes is None:
+            start_thread(threading.Thread(target=self._send_through_batch, args=[batch]))
+            batch.wait_for_any_sender()
+
+    def _send_through_batch(self, batch: _Batch) -> None:
+        while batch.outcomes is None:
+            self._send_next_batch()
+
+    def _get_last_batch(self) -> _Batch | None:
+        with self._lock:
+            return self._unsent_batches[-1][0] if self._unsent_batches else self._current_batch
 
     def _send_batches(self) -> None:
         while True:
-            with self._lock:
+            with self._send_lock, self._lock:
                 if self._thread is not threading.current_thread():
                     return  # The call that started this thread was interrupted.
-                if not self._unsent_batches:
+                if not self._unsent_batches and not self._sent_batches:
                     self._thread = self._current_batch = None
+                    return
+            self._send_next_batch()
+            while self._sent_batches:
+                self._sent_batches.popleft().run_callbacks()
+
+    def _send_next_batch(self) -> None:
+        with self._send_lock:
+            with self._lock:
+                if not self._unsent_batches:
                     return
                 batch, items = self._unsent_batches.popleft()
                 self._current_batch = batch
@@ -167,6 +193,7 @@ class _BatchQueue:
             except Exception as error:
                 outcomes = [error] * len(items)
             batch.set_outcomes(outcomes)
+            self._sent_batches.append(batch)
 
 
 class _UpdateQueue(_BatchQueue):
@@ -192,17 +219,11 @@ class _UpdateQueue(_BatchQueue):
         raise self.error
 
 
-def _create_lock() -> threading.Lock:
-    """Unlike threading.Lock, it can be pickled by name."""
-    return threading.Lock()
-
-
 class WriteOrder:
     """Orders each thread's writes across a client's batch writers and its direct calls."""
 
     def __init__(self) -> None:
         self._thread_state = ProcessLocal(threading.local)
-        self._callback_lock = ProcessLocal(_create_lock)
 
     def select_queue(self, queue: _BatchQueue | None) -> None:
         """Waits for this thread's submissions to any other queue. None is a direct write."""
@@ -210,19 +231,8 @@ class WriteOrder:
         previous_queue = getattr(state, "queue", None)
         if previous_queue is not queue:
             if previous_queue:
-                self._wait_for_queue(previous_queue)
+                previous_queue.send_pending_items()
             state.queue = queue
-
-    def _wait_for_queue(self, queue: _BatchQueue) -> None:
-        if threading.current_thread().name != _THREAD_NAME:
-            return queue.wait_until_sent()
-        lock = self._callback_lock.get_value()
-        if not lock.acquire(blocking=False):
-            raise RuntimeError("the callbacks of two batch writers would wait for each other")
-        try:
-            queue.wait_until_sent()
-        finally:
-            lock.release()
 
 
 class _Batcher(abc.ABC):

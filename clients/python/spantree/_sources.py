@@ -3,6 +3,7 @@
 import os
 import re
 import sys
+import unicodedata
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from types import NoneType
 from typing import Any
@@ -30,6 +31,10 @@ def _normalize_title(title: object) -> str:
     return re.sub(r"[\W_]", "", str(title).lower())
 
 
+def _has_symbol(title: object) -> bool:
+    return any(each == "%" or unicodedata.category(each)[0] == "S" for each in str(title))
+
+
 def _find_titles(
     titles: Sequence[Any], columns: Columns, field_names: Iterable[str] = _FIELD_ALIASES
 ) -> list[Any]:
@@ -45,10 +50,14 @@ def _find_titles(
             if not matches and columns[name] is not None:
                 raise ValueError(f"columns[{name!r}] is {columns[name]!r}, not one of {titles}")
         else:
+            # With a symbol, as in "cost %", the name may mean something else, like an alias.
+            names = _normalize_title(name), *aliases
+            matches = [title for title in titles if free_titles.get(title) in names]
             matches = [
-                title for title in titles if free_titles.get(title) == _normalize_title(name)
-            ]
-            matches = matches or [title for title in titles if free_titles.get(title) in aliases]
+                title
+                for title in matches
+                if free_titles[title] == names[0] and not _has_symbol(title)
+            ] or matches
         if len(matches) > 1:
             raise ValueError(f"{matches} all name {name}; select one by the parameter columns")
         found_titles.append(matches[0] if matches else None)
@@ -157,8 +166,8 @@ class _MappingReader:
 
 def _check_no_untitled_ids(row: Any, row_index: int, used_titles: Sequence[Any]) -> None:
     """itertuples() names the index Index, and a column whose title is no identifier _N."""
-    for title, value in zip(row._fields, row):
-        is_untitled = title[0] == "_" or (title == "Index" and str(value) != str(row_index))
+    for title, value in row._asdict().items():
+        is_untitled = title.startswith("_") or (title == "Index" and str(value) != str(row_index))
         if is_untitled and title not in used_titles:
             raise ValueError(
                 f"the field {title}, whose title itertuples() has removed, may be the link id; "
@@ -218,10 +227,9 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             fields = mappings.read_fields(row)
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
-            if type(row).__name__ == "Pandas":
-                is_from_pandas = True
-                if is_graph and fields[1] is NO_LINK_ID and "link_id" not in columns:
-                    _check_no_untitled_ids(row, row_count, titles)
+            is_from_pandas |= type(row).__name__ == "Pandas"
+            if is_graph and fields[1] is NO_LINK_ID and "link_id" not in columns:
+                _check_no_untitled_ids(row, row_count, titles)
         else:
             raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
         if float_check.is_enabled:
