@@ -314,6 +314,8 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
   const std::vector<std::vector<size_t>> matches_by_field =
       matcher.MatchColumns(std::vector<std::string_view>(titles_.begin(), titles_.end()));
   line_number_ = tokenizer.line_number();
+  if (has_titles_ && tokenizer.delimiter() == ' ')
+    indent_size_ = tokenizer.record_text().find_first_not_of(" \t");
   for (size_t field = 0; field < fields.size(); ++field) {
     const std::vector<size_t>& matches = matches_by_field[field];
     if (matches.size() > 1) {
@@ -437,11 +439,38 @@ void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer
                                                  : "quote any value that contains the delimiter"));
 }
 
+// pandas and R print row names to the left of the header. Between spaces, a title of two words
+// hides that extra field from the count.
+void CsvHeader::CheckFirstFieldHasTitle(const CsvTokenizer& tokenizer) const {
+  const std::string_view line = tokenizer.record_text();
+  const size_t field_end = line.find_first_of(" \t", line.find_first_not_of(" \t"));
+  const auto field_count =
+      std::ranges::count_if(column_indices_, [](size_t index) { return index != kNoColumn; });
+  if (field_end > indent_size_ || tokenizer.fields().size() != titles_.size() ||
+      field_count == std::ssize(titles_)) {
+    return;
+  }
+  throw InputError(fmt::format(
+      "{} starts to the left of the header, so its columns are ambiguous; if the first field is a "
+      "row name, add a title above it and quote each title that has a space, and otherwise remove "
+      "the spaces before the header",
+      QuoteLine(line)));
+}
+
 // If the last column is empty, such rows look like rows that end with a delimiter. They are
-// ambiguous if the first fields are distinct and the rows are also valid without them.
-void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const {
+// ambiguous if the first fields are distinct and the rows are also valid without them, unless only
+// the reading with them has regular ids.
+void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
+                                     const std::function<bool(CsvRecord)>& has_regular_ids) const {
+  CheckFirstFieldHasTitle(tokenizer);
   std::set<std::string> row_names;
+  bool is_regular = true;
+  bool is_regular_if_shifted = true;
   const auto may_have_name = [&](const CsvTokenizer& row) {
+    if (has_regular_ids) {
+      is_regular &= has_regular_ids(row.fields());
+      is_regular_if_shifted &= has_regular_ids(row.fields().subspan(1));
+    }
     const std::string_view line = row.record_text();
     const bool has_dropped_field =
         row.delimiter() == ' ' && line.substr(0, line.find_first_of("\r\n")).ends_with(' ');
@@ -456,6 +485,7 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const {
     if (!IsRow(next_rows.fields())) break;
     if (!may_have_name(next_rows)) return;
   }
+  if (is_regular && !is_regular_if_shifted) return;
   throw InputError(fmt::format(
       "{} has one field more than the header, so its columns are ambiguous; if the first field is "
       "a "

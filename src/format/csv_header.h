@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -66,7 +67,9 @@ class CsvHeader {
   // With a field too many or too few, the values of the last record may be in the wrong columns.
   void CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer) const;
   // The last record is the first row. R writes a name before each row, and no title for it.
-  void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const;
+  // `has_regular_ids` is false for a record whose ids suggest that its columns are shifted.
+  void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
+                            const std::function<bool(CsvRecord)>& has_regular_ids = {}) const;
   // Two literal quotes, such as ditto marks, make the rows between them one field of the last
   // record. `remedy` is for a field that really has such lines.
   void CheckQuotesHideNoRow(const CsvTokenizer& tokenizer, std::string_view remedy) const;
@@ -79,12 +82,14 @@ class CsvHeader {
   bool HasNumberField() const;
   bool HasRowValues(CsvRecord record) const;
   void CheckLineIsNoRow(std::string_view line, char delimiter) const;
+  void CheckFirstFieldHasTitle(const CsvTokenizer& tokenizer) const;
 
   std::span<const CsvField> fields_;
   bool has_titles_;
   std::vector<std::string> titles_;
   std::vector<size_t> column_indices_;
   std::vector<std::string> field_titles_;  // Normalized.
+  size_t indent_size_ = 0;                 // Of a header between spaces.
   uint64_t line_number_ = 0;
   uint64_t row_count_at_footer_ = 0;
 };

@@ -48,6 +48,16 @@ bool HasExactNameMarker(const CsvTokenizer& row) {
          (!row.IsQuoted(0) || HasNameMarker(row));
 }
 
+// True if the link id is an integer, and the sites are two integers or two words.
+bool HasRegularIds(const CsvHeader& header, CsvRecord record) {
+  const std::array sites = {header.GetValue(record, kSiteAField),
+                            header.GetValue(record, kSiteBField)};
+  return (!header.HasField(kLinkIdField) ||
+          MayBeFormattedInteger(header.GetValue(record, kLinkIdField))) &&
+         (std::ranges::all_of(sites, MayBeFormattedInteger) ||
+          std::ranges::all_of(sites, ResemblesSiteName));
+}
+
 // An unquoted comma in a cost passes the check of the field count if the last column is empty.
 void CheckCostIsNotSplit(const CsvHeader& header, CsvRecord record) {
   if (record.size() <= header.column_count()) return;
@@ -272,7 +282,8 @@ Update CsvReader::ParseRow() {
   const bool is_delete = update.operation == Operation::kDelete;
   header_.CheckFieldCount(tokenizer_, /*allows_fewer=*/is_delete);
   CheckCostIsNotSplit(header_, tokenizer_.fields());
-  if (row_count_ == 1) header_.CheckRowsHaveNoNames(tokenizer_);
+  if (row_count_ == 1)
+    header_.CheckRowsHaveNoNames(tokenizer_, std::bind_front(HasRegularIds, std::cref(header_)));
   if (extra_columns_) header_.CheckQuotesHideNoRow(tokenizer_, kExtraColumnsRemedy);
   if (extra_columns_ && !is_delete) extra_columns_->CheckRow(tokenizer_.fields(), update);
   if (!HasField(kLinkIdField)) {

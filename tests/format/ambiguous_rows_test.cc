@@ -23,6 +23,37 @@ TEST(AmbiguousRowsTest, RefusesRowsThatMayStartWithARowName) {
   }
 }
 
+TEST(AmbiguousRowsTest, ReadsRowsWithATrailingDelimiterIfAShiftWouldDamageTheirIds) {
+  EXPECT_EQ(ConvertCsv("id;from;to;cost;built\n1;11;12;3;2020;\n2;12;13;4,5;2021;\n"),
+            "1,11,12,3\n2,12,13,4.5\n");
+  for (const char* text : {"id;from;to;cost;built\n1;Aue;Hof;3;2020;\n2;Hof;Ulm;4;2021;\n",
+                           "from;to;cost;built\nAue;Hof;3;2020;\nHof;Ulm;4;2021;\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,Aue,Hof,3\n2,Hof,Ulm,4\n") << text;
+  }
+  // R's tables with mixed sites are irregular in both readings.
+  const SiteNameCollector names(false, [](std::string_view) { return true; });
+  for (const char* text : {"from;to;cost;note\n1;Aue;35;4;\n2;Hof;36;7;\n",
+                           "from;to;cost;note\n1;1;1.1;4;\n2;1.1;1.2;7;\n"}) {
+    EXPECT_THAT(ConvertCsv(text, {}, names), IsErrorWith("row name")) << text;
+  }
+}
+
+TEST(AmbiguousRowsTest, RefusesARowNameThatATitleOfTwoWordsHides) {
+  for (const char* text :
+       {"   source  target  weight cable type\n0      11      21     5.5      fiber\n",
+        "    link id  from  to  cost\n10        7    11  21     5\n",
+        "  from to cost km\n1   11 21       5\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 2", "row name")) << text;
+    EXPECT_THAT(ConvertCsv(text, {.layout = {"", ' '}}), IsErrorWith("row name")) << text;
+  }
+  for (const char* text :
+       {"  from  to  cost  type\n123456  21     5 fiber\n",
+        "  from  to  cost  type\n  123456 21 5 fiber\n", "        from to cost\n123456 21 5\n",
+        "row from to cost \"cable type\"\n0 123456 21 5 fiber\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,123456,21,5\n") << text;
+  }
+}
+
 TEST(AmbiguousRowsTest, RefusesAnyValidRowAboveTheHeader) {
   for (const char* text :
        {"Aue;Bonn;73;\nfrom;to;cost\n", "Aue;Bonn;73\nfrom;to;cost;note\n",
