@@ -245,6 +245,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
 - [bug-truncation-exhausts-descriptors](bug-truncation-exhausts-descriptors.md): A large truncation ended the node at the descriptor limit
 - [bug-unbounded-parser-work](bug-unbounded-parser-work.md): Small requests took minutes or gigabytes to parse
+- [bug-unclear-errors-at-older-nodes](bug-unclear-errors-at-older-nodes.md): The clients did not say that a node was older than they are
 - [bug-unreadable-file-at-start](bug-unreadable-file-at-start.md): One unreadable file ended a node at every start
 - [bug-upgrade-revives-discarded-history](bug-upgrade-revives-discarded-history.md): An upgrade revived checkpoints that a forced recovery had discarded
 - [bug-version-decrease-without-floor](bug-version-decrease-without-floor.md): A client that passed a low `min_version` saw an older version

@@ -151,13 +151,18 @@ boost::asio::awaitable<Result<Version>> StreamExport(
     return link_count == 0;
   };
   const auto response = co_await transport.SendWithRetries(request, kStreamTimeout, can_retry);
+  if (response && !response->link_count) {
+    co_return Error{wire::INTERNAL,
+                    "the export has no Spantree-Link-Count header, so it may be incomplete; "
+                    "upgrade the nodes first, or let the proxy forward that header"};
+  }
   if (response && response->link_count != link_count) {
     // A proxy has turned a reset into an orderly end.
     co_return Error{
         wire::UNAVAILABLE,
         fmt::format(
             "the export is incomplete: it has {} links, and its Spantree-Link-Count header is {}",
-            link_count, response->link_count ? std::to_string(*response->link_count) : "missing")};
+            link_count, *response->link_count)};
   }
   if (response) co_return GetStreamVersion(*response);
   if (link_count == 0) co_return response.error();

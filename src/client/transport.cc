@@ -52,8 +52,19 @@ std::optional<Error> ParseNodeError(const HttpResponse& response) try {
   return std::nullopt;
 }
 
+// The client, not its user, chooses paths, the names of parameters and the value of `bulk`.
+Error ExplainUnsupportedRequest(Error error) {
+  const bool is_unsupported = std::ranges::any_of(
+      std::array{"path \"", "parameter \"", "bulk \""},
+      [&](std::string_view prefix) { return error.message.starts_with(prefix); });
+  if (is_unsupported)
+    error.message.insert(0, "the node may be older than this client; upgrade the nodes first: ");
+  return error;
+}
+
 Error ConvertToError(const HttpResponse& response, const Endpoint& endpoint, size_t request_bytes) {
-  if (const std::optional<Error> error = ParseNodeError(response)) return *error;
+  if (const std::optional<Error> error = ParseNodeError(response))
+    return ExplainUnsupportedRequest(*error);
   const wire::ErrorCode code = ClassifyStatus(response.status);
   const std::string details = code == wire::TOO_LARGE
                                   ? fmt::format(

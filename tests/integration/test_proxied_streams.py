@@ -81,6 +81,25 @@ def test_truncated_export_fails_in_every_client(start_cluster, omits_whole_row):
             send_request(f"http://{address}", "/v1/tree/links")
 
 
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_older_node_is_named_as_the_cause(start_cluster, is_refused):
+    cluster = start_cluster(1)
+    put_path(cluster, 2)
+    refusal = send_request(cluster.endpoints[0], "/v1/tree?later_parameter=1").text.encode()
+
+    def edit_export(request_line, response):
+        if is_refused and b"/v1/tree/links" in request_line:
+            return b"HTTP/1.0 400 Bad Request\r\n\r\n" + refusal
+        return re.sub(rb"Spantree-Link-Count: \d+\r\n", b"", response)
+
+    with run_http10_proxy(cluster, edit_export) as address:
+        result = run_command("export", "--endpoints", address)
+        assert result.returncode == 1 and "upgrade the nodes first" in result.stderr
+        with spantree.Client(address, discover_nodes=False) as client:
+            with pytest.raises(spantree.SpantreeError, match="upgrade the nodes first"):
+                client.export_tree()
+
+
 def test_watch_resumes_after_an_end_without_an_error_line(start_cluster):
     cluster = start_cluster(1)
     client = ApiClient(cluster.endpoints)

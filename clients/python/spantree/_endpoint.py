@@ -58,6 +58,9 @@ def _read_error(response: http.client.HTTPResponse) -> SpantreeError:
         code, message = error["code"], error["message"]
     except (ValueError, LookupError, TypeError):
         code, message = "internal", f"status {status} with the body {body[:200]!r}"
+    # The client, not its user, chooses paths, the names of parameters and the value of `bulk`.
+    if str(message).startswith(('path "', 'parameter "', 'bulk "')):
+        message = f"the node may be older than this client; upgrade the nodes first: {message}"
     is_refusal = status == 503 and code in _REFUSAL_CODES
     if error_type is RetryableError and not is_refusal and code != "outcome_unknown":
         code = "internal"  # A proxy may have forwarded the request.

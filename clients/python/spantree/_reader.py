@@ -54,6 +54,12 @@ def _parse_json_response(headers: Any, body: bytes) -> tuple[Any, int, Any]:
 
 
 def _parse_export_response(headers: Any, body: bytes) -> tuple[Any, int, bytes]:
+    if "Spantree-Link-Count" not in headers:
+        raise SpantreeError(
+            "internal",
+            "the export has no Spantree-Link-Count header, so it may be incomplete; upgrade the "
+            "nodes first, or let the proxy forward that header",
+        )
     # A proxy may turn a reset into an orderly end. No name contains a line feed.
     if body.count(b"\n") != 1 + int(headers["Spantree-Link-Count"]):
         raise http.client.IncompleteRead(body)
