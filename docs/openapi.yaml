@@ -389,7 +389,7 @@ paths:
                     required: [name]
                     additionalProperties: false
                     properties:
-                      name: {type: string, minLength: 1, maxLength: 255}
+                      name: {type: string, minLength: 1, maxLength: 255, description: Up to 255 bytes of UTF-8}
             example: {sites: [{name: Aachen}]}
       responses:
         "200": {$ref: "#/components/responses/Sites"}
