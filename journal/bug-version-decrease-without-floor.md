@@ -7,7 +7,7 @@ healthy cluster, 7 of 900 such reads missed a write that the same connection had
 **Cause.** A write is acknowledged when its epoch commits, which may be before the node's own forest replica has applied it. The node kept no state per client.
 
 **Fix.** A connection remembers the highest visible version that it has returned: of a write, a read, an export, a watch line, the status or
-`/healthz`. A read with a lower `min_version` uses that floor. The version of a staged bulk request is not visible, and `from_version` is the client's
+`/healthz`. A read whose answer is below that floor is repeated at the floor. The version of a staged bulk request is not visible, and `from_version` is the client's
 own value, so neither raises it.
 
 A proxy shares a connection among clients. In a partition its floor may be above the node's replica, and a forced recovery may lose it. Such a read gets 503,
@@ -17,7 +17,9 @@ never 410, and the connection closes. So each connection fails at most once, and
 |---|---|
 | A floor per node | Every `min_version` read would wait for the node's latest write, and in a partition no new connection could escape it |
 | Answering below the floor in a partition | That is the bug |
-| Reading at the client's version first, and again if that is too old | It repeats a tolerance search or the start of an export |
+
+**Failed attempt.** The first fix raised `min_version` to the floor before the read, to save the repetition. That hid a lost `min_version`: after one read in a
+restored cluster, it got 200 instead of 410 on that connection. `test_clients_report_a_lost_version_floor` showed it. Only the client's own version is checked against the lost ranges.
 
 **What remains, and why.** A client that reads on another connection, as it may behind a proxy, with a `min_version` below what it has seen. Take a
 second client that has seen nothing and sends the same bytes on a new connection to the same isolated node. The manual promises it an answer.
@@ -28,5 +30,5 @@ In a healthy cluster the node could ask the leader, but that is the linearizable
 **Tests.** `VersionFloorTest` and `test_version_floor.py`. The remainder is the expected failure
 `test_known_issues.py::test_version_does_not_decrease_for_a_client_that_passes_no_floor`.
 
-**Cost.** Such a read may wait for its replica to apply one epoch. At the start of a partition, a connection that is ahead of its node's replica gets one 503.
+**Cost.** Such a read runs twice, and waits for its replica to apply one epoch. At the start of a partition, a connection that is ahead of its node's replica gets one 503.
 The time is not measured.

@@ -39,17 +39,21 @@ Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery que
 
 Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQuery query,
                                               std::optional<Version> min_version) {
-  if (const auto* path = std::get_if<PathQuery>(&query))
-    return FindPath(connection, *path, min_version);
-  return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, std::move(query), min_version);
+  const bool has_version = !std::holds_alternative<NoOpsQuery>(query);
+  auto read = [&connection, query = std::move(query)](std::optional<Version> version) {
+    if (const auto* path = std::get_if<PathQuery>(&query))
+      return FindPath(connection, *path, version);
+    return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, query, version);
+  };
+  if (!has_version) return read(min_version);
+  return connection.ReadAboveVersionFloor<AnalysisResult>(min_version, std::move(read));
 }
 
 HandlerResult AnswerAnalysis(Connection& connection, const Request& request, AnalysisQuery query,
                              std::function<std::string(const AnalysisResult&)> format_body) {
-  const auto min_version = FindMinVersion(connection, request.target);
+  const auto min_version = request.target.FindUnsigned<Version>("min_version");
   const auto result = co_await RunAnalysis(connection, std::move(query), min_version);
   if (!result) co_return MakeErrorResponse(result.error());
-  connection.RaiseVersionFloor(result->version);
   const size_t element_count =
       result->path.links.size() + result->links.size() + result->no_op_versions.size();
   if (const auto error = connection.ReserveBytes(element_count * kBytesPerElement)) {

@@ -128,11 +128,6 @@ std::optional<Error> Connection::RecheckToken() const {
   return CheckAccess(context_.options, Access::kRead, {.authorization = authorization_});
 }
 
-std::optional<Version> Connection::ApplyVersionFloor(std::optional<Version> min_version) {
-  reads_at_version_floor_ = min_version && *min_version < version_floor_;
-  return reads_at_version_floor_ ? version_floor_ : min_version;
-}
-
 // A partition or a forced recovery can make the floor unreadable for good, and behind a proxy it
 // may be that of another client. So the retry gets a new connection, which has no floor.
 void Connection::HandleRefusalAtVersionFloor(Response& response) {

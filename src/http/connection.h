@@ -37,9 +37,23 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<Error> RecheckToken() const;
 
   // The version floor is the highest visible version that a response on this connection has named.
-  void RaiseVersionFloor(Version version) { version_floor_ = std::max(version_floor_, version); }
-  // Returns the `min_version` with which the current request reads. A linearizable read needs none.
-  std::optional<Version> ApplyVersionFloor(std::optional<Version> min_version);
+  // Returns false if `version` is below it.
+  bool RaiseVersionFloor(Version version) {
+    version_floor_ = std::max(version_floor_, version);
+    return version == version_floor_;
+  }
+  // Returns read(min_version), an Awaitable<Result<Value>>, but repeats it at the floor if its
+  // version is below that. Only the first read can show that a restore has lost `min_version`.
+  template <class Value, class Read>
+  Awaitable<Result<Value>> ReadAboveVersionFloor(std::optional<Version> min_version, Read read) {
+    Result<Value> result = co_await read(min_version);
+    if (!result || RaiseVersionFloor(result->version)) co_return result;
+    if (!min_version || *min_version >= version_floor_) co_return result;
+    reads_at_version_floor_ = true;
+    result = co_await read(std::optional(version_floor_));
+    if (result) RaiseVersionFloor(result->version);
+    co_return result;
+  }
 
   // A streamed response. A write returns false once the peer is gone or has exceeded chunk_timeout.
   // Unless the handler calls FinishStream, the peer sees a truncated response.
@@ -143,7 +157,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Version version_floor_;
 
   // Of the current request.
-  bool reads_at_version_floor_ = false;  // Instead of its own, lower min_version.
+  bool reads_at_version_floor_ = false;  // After a read at its own, lower min_version.
   RequestClass request_class_ = RequestClass::kQuery;
   // Above the readers' limit. It gets only a small response, after which the connection closes.
   bool is_excess_reader_ = false;

@@ -88,23 +88,37 @@ Awaitable<Result<bool>> SendExport(Connection& connection, ExportPage page, bool
   co_return is_open;
 }
 
+void CancelExport(ServerContext& context, ExportCursor cursor) {
+  cursor.cancels = true;
+  context.post_to_api([&api = context.api, cursor] {
+    api.ContinueExport(cursor, [](const Result<ExportPage>&) {});
+  });
+}
+
+// Cancels the export of `cursor`, if any, and sets it to that of the new one.
+Awaitable<Result<ExportPage>> RestartExport(Connection& connection,
+                                            std::optional<Version> min_version,
+                                            std::optional<ExportCursor>& cursor) {
+  if (cursor) CancelExport(connection.context(), *cursor);
+  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
+  cursor = page ? page->next : std::nullopt;
+  co_return page;
+}
+
 }  // namespace
 
 HandlerResult HandleExport(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
-  const auto min_version = FindMinVersion(connection, request.target);
+  const auto min_version = request.target.FindUnsigned<Version>("min_version");
   const bool has_names = request.target.GetFlag("names");
-  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
+  std::optional<ExportCursor> cursor;
+  const auto start_export = [&](std::optional<Version> version) {
+    return RestartExport(connection, version, cursor);
+  };
+  auto page = co_await connection.ReadAboveVersionFloor<ExportPage>(min_version, start_export);
   if (!page) co_return MakeErrorResponse(page.error());
-  connection.RaiseVersionFloor(page->version);
-  std::optional<ExportCursor> cursor = page->next;
   const Result<bool> is_complete = co_await SendExport(connection, std::move(*page), has_names);
-  if (cursor && !(is_complete && *is_complete)) {
-    cursor->cancels = true;
-    connection.context().post_to_api([&api = connection.context().api, cancellation = *cursor] {
-      api.ContinueExport(cancellation, [](const Result<ExportPage>&) {});
-    });
-  }
+  if (cursor && !(is_complete && *is_complete)) CancelExport(connection.context(), *cursor);
   if (!is_complete) co_return MakeErrorResponse(is_complete.error());
   co_return std::nullopt;
 }

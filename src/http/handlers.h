@@ -62,10 +62,6 @@ inline auto CallCatalog(Connection& connection, wire::CatalogRequest request) {
   return connection.CallApi<wire::CatalogReply>(&Api::CallCatalog, std::move(request));
 }
 
-inline std::optional<Version> FindMinVersion(Connection& connection, const RequestTarget& target) {
-  return connection.ApplyVersionFloor(target.FindUnsigned<Version>("min_version"));
-}
-
 // Combines a field of the body with the URL parameter of the same name.
 template <class Integer>
 std::optional<Integer> MergeParameter(const RequestTarget& target, std::string_view name,

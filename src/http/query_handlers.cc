@@ -11,30 +11,33 @@ constexpr size_t kMinBulkQueryCount = 1024;
 // A query, its result and the text of that.
 constexpr size_t kBytesPerQuery = sizeof(Query) + sizeof(QueryResult) + 128;
 
-std::optional<QueryResults> TryAnswerLocally(ServerContext& context, std::span<const Query> queries,
+std::optional<QueryResults> TryAnswerLocally(Connection& connection, std::span<const Query> queries,
                                              std::optional<Version> min_version) {
+  ServerContext& context = connection.context();
   if (!min_version || !context.try_answer_locally) return std::nullopt;
   std::optional<QueryResults> results = context.try_answer_locally(queries, *min_version);
-  if (results) context.counters.local_query_count += queries.size();
+  if (!results || !connection.RaiseVersionFloor(results->version)) return std::nullopt;
+  context.counters.local_query_count += queries.size();
   return results;
 }
 
 Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, QueriesRequest batch) {
   connection.context().counters.forwarded_query_count += batch.queries.size();
-  return connection.CallApi<QueryResults>(&Api::AnswerQueries, std::move(batch.queries),
-                                          batch.min_version);
+  return connection.ReadAboveVersionFloor<QueryResults>(
+      batch.min_version,
+      [&connection, queries = std::move(batch.queries)](std::optional<Version> min_version) {
+        return connection.CallApi<QueryResults>(&Api::AnswerQueries, queries, min_version);
+      });
 }
 
 HandlerResult AnswerSingleQuery(Connection& connection, const Request& request, Query query) {
-  const auto min_version = FindMinVersion(connection, request.target);
-  if (const auto results = TryAnswerLocally(connection.context(), {&query, 1}, min_version)) {
-    connection.RaiseVersionFloor(results->version);
+  const auto min_version = request.target.FindUnsigned<Version>("min_version");
+  if (const auto results = TryAnswerLocally(connection, {&query, 1}, min_version)) {
     co_return Response{FormatSingleResult(*results)};
   }
   QueriesRequest batch{min_version, {query}};
   const auto results = co_await ForwardQueries(connection, std::move(batch));
   if (!results) co_return MakeErrorResponse(results.error());
-  connection.RaiseVersionFloor(results->version);
   co_return Response{FormatSingleResult(*results)};
 }
 
@@ -74,7 +77,6 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveBytes(batch->queries.size() * kBytesPerQuery)) {
     co_return MakeErrorResponse(*error);
   }
-  batch->min_version = connection.ApplyVersionFloor(batch->min_version);
   const bool is_bulk = batch->queries.size() >= kMinBulkQueryCount;
   if (is_bulk && !batch->min_version) {
     // The gateway would answer on its own thread, for which this node's writes and probes wait. It
@@ -85,13 +87,12 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
   }
 
   auto results = co_await connection.RunWork<QueryResults>(is_bulk, [&]() -> Result<QueryResults> {
-    auto local = TryAnswerLocally(connection.context(), batch->queries, batch->min_version);
+    auto local = TryAnswerLocally(connection, batch->queries, batch->min_version);
     if (!local) return Error{wire::UNAVAILABLE};
     return std::move(*local);
   });
   if (!results) results = co_await ForwardQueries(connection, std::move(*batch));
   if (!results) co_return MakeErrorResponse(results.error());
-  connection.RaiseVersionFloor(results->version);
 
   auto body = co_await connection.RunWork<std::string>(
       is_bulk, [&] { return FormatBatchResults(*results); });

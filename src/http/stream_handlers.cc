@@ -46,12 +46,14 @@ Awaitable<Result<Value>> CallWithRetries(Connection& connection, Call call) {
 
 Awaitable<Result<Version>> FindStartVersion(Connection& connection, const RequestTarget& target) {
   if (const auto version = target.FindUnsigned<Version>("from_version")) co_return *version;
-  const auto min_version = FindMinVersion(connection, target);
-  std::vector<Query> queries = {TotalQuery{}};
-  const auto results = co_await connection.CallApi<QueryResults>(&Api::AnswerQueries,
-                                                                 std::move(queries), min_version);
+  const auto min_version = target.FindUnsigned<Version>("min_version");
+  const auto read_total = [&](std::optional<Version> version) {
+    return connection.CallApi<QueryResults>(&Api::AnswerQueries, std::vector<Query>{TotalQuery{}},
+                                            version);
+  };
+  const auto results =
+      co_await connection.ReadAboveVersionFloor<QueryResults>(min_version, read_total);
   if (!results) co_return results.error();
-  connection.RaiseVersionFloor(results->version);
   co_return results->version;
 }
 

@@ -159,7 +159,7 @@ TEST_F(ClientTest, CoalescedReadsGetTheirOwnResults) {
   for (uint64_t id = 0; id < 60; ++id) {
     const size_t query_count = 1 + id % 2;
     client->AnswerQueries(
-        std::vector<Query>(query_count, InTreeQuery{LinkId(id)}), Version(20 + id / 30),
+        std::vector<Query>(query_count, InTreeQuery{LinkId(id)}), Version(id / 30),
         [&answered_count, id, query_count](const Result<QueryResults>& results) {
           EXPECT_EQ(GetValue(results).results,
                     std::vector<QueryResult>(query_count, InTreeResult{id % 3 == 0}));
@@ -171,7 +171,7 @@ TEST_F(ClientTest, CoalescedReadsGetTheirOwnResults) {
   io_context.restart();
   io_context.run();
   EXPECT_EQ(answered_count, 60);
-  EXPECT_EQ(api.GetState().last_min_version, Version(21));
+  EXPECT_EQ(api.GetState().last_min_version, Version(1));
   EXPECT_FALSE(Read({TotalQuery{}}));
 }
 

@@ -135,6 +135,17 @@ TEST(VersionFloorTest, StagedVersionAndStartOfAWatchDoNotRaiseIt) {
   EXPECT_EQ(ReadVersion(connection), "0");
 }
 
+TEST(VersionFloorTest, LostMinVersionBelowItIsRefused) {
+  LaggingApi api;
+  api.error_code = wire::HISTORY_TRUNCATED;
+  const auto server = api.StartServer();
+  RawConnection connection(*server);
+  ASSERT_EQ(ReadVersion(connection, kReads[0], "min_version=2"), "2");
+  for (const Read& read : kReads)
+    EXPECT_THAT(ReadVersion(connection, read, "min_version=1"), StartsWith("410"))
+        << read.request_line;
+}
+
 // A partition gives the first error, and a forced recovery the second.
 TEST(VersionFloorTest, UnreadableFloorEndsTheConnectionWithARetryableError) {
   for (const wire::ErrorCode code : {wire::UNAVAILABLE, wire::HISTORY_TRUNCATED}) {
