@@ -6,9 +6,9 @@
 
 **Cause.** The time was only in the leader's memory, and the run's entries are truncated before the next can start.
 
-**Fix.** The leader appends the end of each backoff to the log at its next tick. The 2 s after an ordinary write stay in memory: log
-time stops while a cluster is down, so they would keep the first import after a restart from the bulk path.
+**Fix.** The leader appends the end of each backoff to the log at its next tick. A new leader takes the 2 s after an ordinary write from the retained entries.
+It ignores those before the last recovery election: log time stops while a cluster is down, so they would keep the first import after a restart from the bulk path.
 
-**Test.** `BulkRunTest.OrdinaryWriteEndsItAndPreventsTheNext`.
+**Tests.** `BulkRunTest.OrdinaryWriteEndsItAndPreventsTheNext`, `LeaderChangeTest.BulkQuietTimeSurvivesAnElectionButNoRestart`.
 
 **Cost.** One log entry per interrupted run, within log format 3.

@@ -12,8 +12,8 @@
   For `SilenceDetector` and `HubSelector` a report is a message from that node, so a probe
   behind large writes no longer counts as silence.
 - **Rejected:** pages for the change of an epoch. They would move the threshold for one kind of message only.
-- **Tests:** the watch, export and shard tests of `tests/regression/test_slow_links.py`. `LeaderCaller` and the probes have no test of
-  their own, and the simulator generates no progress reports.
+- **Tests:** the watch, export and shard tests of `tests/regression/test_slow_links.py`. `SlowTransferTest` and `SilenceDetectorTest` inject the
+  progress reports, which the simulator does not generate.
 - **Cost:** a new peer message, sent only for a transfer of more than 25 ms. A peer that fails during such a transfer is noticed
   up to 600 ms later by the calls that wait for it.
 - **Remains:** a read or write whose own transfer exceeds its deadline of about 5 s is refused.

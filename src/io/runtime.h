@@ -46,14 +46,15 @@ enum class Lane : uint8_t {
   kCompute,        // Compaction, at a lower scheduling priority.
   kSecondCompute,  // Short compactions during a long one, at the same lower priority.
   kQuery,          // Large query batches, at the same lower priority.
-  kIndex,          // The path index of the last epoch, at the priority of the service.
+  kIndex,          // The last epoch's path index or the log's snapshot, at normal priority.
 };
 inline constexpr size_t kLaneCount = 6;
 
 // The units of work whose duration the simulator models.
 enum class Computation : uint8_t {
-  kCutSearch,   // The search of one slot for the replacement of one cut link.
-  kTreeChange,  // The addition or removal of one link by a forest replica.
+  kCutSearch,    // The search of one slot for the replacement of one cut link.
+  kTreeChange,   // The addition or removal of one link by a forest replica.
+  kSessionCopy,  // The decoding and encoding of one session for a snapshot of the log.
 };
 
 // The messages of one service to and from other nodes.

@@ -13,9 +13,15 @@ constexpr uint64_t kEndMarginFactor = 2;
 BulkAdmission::BulkAdmission(const RaftLog& log, const LogState& committed,
                              const LogOptions& options, FileSystem& file_system)
     : log_(log), committed_(committed), options_(options), file_system_(file_system) {
+  // Log time stands still while the log is down, so a write before a restart delays no run.
+  const LogIndex restart_index = log.GetTimeline(log.GetLastIndex()).base_position().index();
   for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
     const EntryHeader& header = log.GetHeader(index);
     RecordEntry(header, header.bulk_role);
+    if (header.kind == EntryKind::kUpdates && header.bulk_role == BulkRole::kNone &&
+        index > restart_index) {
+      quiet_end_time_ = header.log_time + options.bulk_quiet_time;
+    }
     // Its payload may be on disk only.
     if (header.kind == EntryKind::kDelta) RecordDelta(header, /*is_bulk_delta=*/true);
   }

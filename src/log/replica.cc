@@ -242,6 +242,7 @@ void Replica::RecordEpochLag(const EntryHeader& delta) {
 // The snapshot describes the start of the retained log, not its end, so that a member which
 // installs it also receives every record that readers may still need.
 void Replica::CompactLog() {
+  if (is_compacting_) return;
   const RaftLog& log = raft_.log();
   const LogIndex first_retained_index =
       std::min(log.FindFirstIndexAfter(committed_.truncated_version()),
@@ -254,11 +255,30 @@ void Replica::CompactLog() {
       last.index - base.index < kMinCompactedCommands) {
     return;
   }
-  LogState state(log.snapshot());
-  while (state.last_header().index < last.index) {
-    state.Apply(log.GetEntry(state.last_header().index + 1));
+  std::vector<Entry> entries;
+  entries.reserve(last.index - base.index);
+  for (LogIndex next = base.index + 1; next <= last.index; ++next) {
+    entries.push_back(log.GetEntry(next));
   }
-  raft_.CompactLog(state.MakeSnapshot());
+  // With a full session table this takes longer than two heartbeats.
+  const auto snapshot = std::make_shared<std::shared_ptr<const Snapshot>>();
+  auto build_snapshot = [&runtime = runtime_, snapshot, previous = log.snapshot(),
+                         entries = std::move(entries)] {
+    LogState state(previous);
+    for (const Entry& entry : entries) state.Apply(entry);
+    runtime.RecordComputation(Computation::kSessionCopy, state.sessions().size());
+    *snapshot = state.MakeSnapshot();
+  };
+  is_compacting_ = true;
+  runtime_.RunInBackground(Lane::kIndex, std::move(build_snapshot),
+                           lifetime_.Guard([this, snapshot] {
+                             is_compacting_ = false;
+                             // The leader's snapshot may have replaced the log meanwhile.
+                             if ((*snapshot)->last_header.index <= raft_.log().GetSnapshotIndex())
+                               return;
+                             raft_.CompactLog(*snapshot);
+                             Flush();
+                           }));
 }
 
 void Replica::ScheduleFlush() {

@@ -79,6 +79,7 @@ class Replica {
   std::optional<Sequencer> sequencer_;  // Present while raft_ leads.
   std::optional<Term> first_led_term_;
   bool has_caught_up_ = false;
+  bool is_compacting_ = false;
   bool is_flush_scheduled_ = false;
   bool is_disk_full_ = false;
   bool is_disk_stalled_ = false;

@@ -1,1 +1,1 @@
-spantree_add_test(cluster DEPENDS spantree_cluster)
+spantree_add_test(cluster DEPENDS spantree_cluster spantree_sim_runtime)

@@ -145,6 +145,24 @@ TEST(RejoiningTest, RestartedMemberDoesNotCountTowardItsOwnAdmission) {
   EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x"));
 }
 
+TEST(RejoiningTest, NoDiscardRemovesAnEntryThatWasReportedToTheLeader) {
+  RaftGroup group = StartGroup(3);
+  const LogIndex reported_index = group.Propose(kA, "x");
+  group.Propose(kA, "y");
+  group.Settle({kA});
+  group.Restart(kA);
+  Raft& follower = group.GetRaft(kA);
+  wire::RaftMessage message;
+  message.set_term(follower.term() + 1);
+  *message.mutable_append_request()->mutable_previous() =
+      EncodePosition(follower.log().GetHeader(reported_index).GetPosition());
+  group.Deliver({kB, kA, message});
+  for (int discard_count = 0; discard_count < 2; ++discard_count) {
+    follower.DiscardEntriesAfter(reported_index - 1);
+    EXPECT_EQ(follower.log().GetLastIndex(), reported_index);
+  }
+}
+
 TEST(RejoiningTest, DeposedLeaderCannotAdmitAnEmptiedMember) {
   RaftGroup group = StartGroup(3);
   ASSERT_TRUE(group.Elect(kC, {kB, kC}));
