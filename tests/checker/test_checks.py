@@ -36,6 +36,13 @@ def make_write(start, sequence, rows, outcome, role="update"):
     return make_operation("write", start, request, versions)
 
 
+def stage_write(write, mode="stage"):
+    first_version, version = write.get_version_range()
+    write.request["bulk"] = mode
+    write.status = 202
+    write.response = {"first_staged_version": first_version, "staged_version": version}
+
+
 def make_response(version):
     in_tree, link, total_cost = (True, LINK_2, "12.5") if version < 3 else (False, LINK_3, "10")
     totals = {"total_cost": total_cost, "link_count": 2, "site_count": 3, "component_count": 1}
@@ -196,16 +203,35 @@ def test_only_a_bulk_write_may_stay_invisible_until_the_idle_timeout(
     is_bulk, read_time, version, expected_violations
 ):
     write = make_write(1, 1, FIRST_ROWS, 1)
-    write.request.update({"bulk": "stage"} if is_bulk else {})
+    if is_bulk:
+        stage_write(write)
     request = {"queries": [["in_tree", 9]], "min_version": None, "timeout_s": 12}
     read = make_operation("read", read_time, request, {"version": version, "in_tree": False})
     report = check_operations({"write": write, "read": read})
     assert set(report.violation_counts) == expected_violations
 
 
+@pytest.mark.parametrize("mode", ["true", "last", "stage", "stage_last"])
+def test_bulk_request_with_status_200_must_be_visible(mode):
+    write = make_write(1, 1, FIRST_ROWS, 1)
+    write.request["bulk"] = mode
+    request = {"queries": [["in_tree", 9]], "min_version": None, "timeout_s": 12}
+    read = make_operation("read", 5, request, {"version": 0, "in_tree": False})
+    violations = set(check_operations({"write": write, "read": read}).violation_counts)
+    assert violations - {"response_shape"} == {"fresh", "linearizable_reads", "read_your_writes"}
+    assert ("response_shape" in violations) == mode.startswith("stage")
+
+
+@pytest.mark.parametrize("mode", [None, "true", "last"])
+def test_only_a_staged_request_may_get_status_202(mode):
+    write = make_write(1, 1, FIRST_ROWS, 1)
+    stage_write(write, mode)
+    assert set(check_operations({"write": write}).violation_counts) == {"response_shape"}
+
+
 def test_bulk_request_with_a_delete_must_be_visible():
     write = make_write(1, 1, [FIRST_ROWS[0], "delete,2,,,"], 1)
-    write.request["bulk"] = "stage"
+    stage_write(write)
     request = {"queries": [["in_tree", 9]], "min_version": None, "timeout_s": 12}
     read = make_operation("read", 5, request, {"version": 0, "in_tree": False})
     report = check_operations({"write": write, "read": read})

@@ -4,7 +4,7 @@ import pytest
 
 from history_checker.checks.suite import check_history
 from history_checker.history import Fault, History, Manifest
-from test_checks import make_error, make_operation, make_write
+from test_checks import make_error, make_operation, make_write, stage_write
 
 REFUSAL = (503, "unavailable")
 
@@ -79,7 +79,7 @@ def test_idle_session_expires_while_log_time_advances(retry_time, interval_s, co
 @pytest.mark.parametrize("mode, count", [("stage", 0), ("stage_last", 1)])
 def test_last_bulk_request_has_no_idle_timeout(mode, count):
     (write,) = make_puts([1])
-    write.request["bulk"] = mode
+    stage_write(write, mode)
     assert check_during_fault([write, make_query(4)]).violation_counts["bulk_visible"] == count
 
 

@@ -60,19 +60,30 @@ class Operation:
     request: dict[str, Any]
     response: Any
 
+    def is_success(self) -> bool:
+        return self.status == 200 or self.is_staged_write()
+
+    def is_staged_write(self) -> bool:
+        return self.kind == "write" and self.status == 202
+
     def get_version(self) -> int:
-        version: int = self.response["version"]
+        version: int = self.response["staged_version" if self.is_staged_write() else "version"]
         return version
+
+    def get_version_range(self) -> tuple[int, int]:
+        """Returns the first and the last version of a successful write."""
+        name = "first_staged_version" if self.is_staged_write() else "first_version"
+        return self.response[name], self.get_version()
 
     def get_error_code(self) -> str | None:
         error = self.response.get("error") if isinstance(self.response, dict) else None
         return error.get("code") if isinstance(error, dict) else None
 
     def is_bulk_write(self) -> bool:
-        """The success of a bulk write means that it is durable, but not that it is visible."""
-        if self.kind != "write" or "bulk" not in self.request:
-            return False
-        return all(row.startswith("put,") for row in self.request["updates"])
+        """A bulk write is durable, but need not be visible. One with status 200 must be."""
+        return self.is_staged_write() and all(
+            row.startswith("put,") for row in self.request["updates"]
+        )
 
     def is_slot_query(self) -> bool:
         """Returns whether the answer may need the shards, besides a forest replica."""
@@ -126,7 +137,7 @@ class History:
         return [operation for operation in self.operations if operation.kind in kinds]
 
     def select_successes(self, *kinds: str) -> list[Operation]:
-        return [each for each in self.operations if each.status == 200 and each.kind in kinds]
+        return [each for each in self.operations if each.is_success() and each.kind in kinds]
 
     def select_visible_successes(self, *kinds: str) -> list[Operation]:
         """Returns the successes whose versions later reads must include."""

@@ -36,7 +36,7 @@ def check_minority_refusals(
     for attempt in attempts:
         deadline = attempt.start + MINORITY_REFUSAL_LIMIT_S
         if deadline < fault.end and periods.is_responsive(attempt.node, attempt.start, deadline):
-            is_refused = attempt.status != 200 and attempt.end <= deadline
+            is_refused = not attempt.is_success() and attempt.end <= deadline
             message = f"expected a refusal within {MINORITY_REFUSAL_LIMIT_S} s"
             report.expect("minority_refuses", is_refused, message, fault, attempt)
 
@@ -47,7 +47,7 @@ def check_lost_log(fault: Fault, attempts: list[Operation], report: Report) -> N
     for attempt in attempts:
         if attempt.end < fault.end:
             message = "a log without its committed entries served a request"
-            report.expect("lost_log_refuses", attempt.status != 200, message, fault, attempt)
+            report.expect("lost_log_refuses", not attempt.is_success(), message, fault, attempt)
 
 
 def check_rollbacks(history: History, requests: list[Request], report: Report) -> None:
@@ -77,7 +77,7 @@ def check_failover(fault: Fault, attempts: list[Operation], report: Report) -> N
     for kind in ("write", "read"):
         completed = [each for each in attempts if each.kind == kind and each.end < fault.end]
         if len(completed) >= MIN_FAILOVER_ATTEMPT_COUNT:
-            has_success = any(each.status == 200 for each in completed)
+            has_success = any(each.is_success() for each in completed)
             message = f"no {kind} that needs the log succeeded while one node was faulty"
             report.expect("failover", has_success, message, fault, completed[-1])
 

@@ -13,15 +13,22 @@ VERSION_FIELDS = {
     "watch_probe": ("version",),
     "epoch": ("from_version", "version"),
 }
+STAGED_VERSION_FIELDS = ("first_staged_version", "staged_version")
+STAGING_MODES = ("stage", "stage_last")
 # These requests are always valid, and depend on no retained history.
 VALID_KINDS = ("read", "export", "session", "site_lookup", "job_start", "job_finish")
 
 
 def has_versions(operation: Operation) -> bool:
     response = operation.response
-    return isinstance(response, dict) and all(
-        type(response.get(name)) is int for name in VERSION_FIELDS[operation.kind]
-    )
+    names = STAGED_VERSION_FIELDS if operation.is_staged_write() else VERSION_FIELDS[operation.kind]
+    return isinstance(response, dict) and all(type(response.get(name)) is int for name in names)
+
+
+def check_write_status(write: Operation, report: Report) -> None:
+    expected_status = 202 if write.request.get("bulk") in STAGING_MODES else 200
+    message = f"expected status {expected_status}"
+    report.expect("response_shape", write.status == expected_status, message, write)
 
 
 def is_error_body(body: Any) -> bool:
@@ -64,10 +71,12 @@ def check_shapes(history: History, report: Report) -> None:
     """Also removes successes without valid versions, so that later checks can rely on them."""
     well_formed = []
     for operation in history.operations:
-        if operation.status == 200 and operation.kind in VERSION_FIELDS:
+        if operation.is_success() and operation.kind in VERSION_FIELDS:
             message = "malformed response, or a version is not a JSON number"
             if not report.expect("response_shape", has_versions(operation), message, operation):
                 continue
+            if operation.kind == "write":
+                check_write_status(operation, report)
         elif operation.status > 200 and operation.kind != "health":
             check_error(operation, report)
         if operation.kind == "invalid":

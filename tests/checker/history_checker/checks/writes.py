@@ -17,20 +17,16 @@ class Request:
 
     def __post_init__(self) -> None:
         self.start = min(attempt.start for attempt in self.attempts)
-        self.successes = [attempt for attempt in self.attempts if attempt.status == 200]
+        self.successes = [attempt for attempt in self.attempts if attempt.is_success()]
         self.role: str = self.attempts[0].request["role"]
         self.is_sent_once = self.role in ("sessionless", "abandoned")
         self.updates: list[str] = self.attempts[0].request["updates"]
 
     def get_range(self) -> tuple[int, int]:
-        return get_version_range(self.successes[0])
+        return self.successes[0].get_version_range()
 
     def is_unresolved(self) -> bool:
         return not self.successes and any(each.is_outcome_unknown() for each in self.attempts)
-
-
-def get_version_range(write: Operation) -> tuple[int, int]:
-    return write.response["first_version"], write.response["version"]
 
 
 def group_requests(history: History) -> list[Request]:
@@ -48,15 +44,15 @@ def select_acknowledged(requests: list[Request]) -> list[Request]:
 
 def check_retries(request: Request, report: Report) -> None:
     for retry in request.successes[1:]:
-        is_original = get_version_range(retry) == request.get_range()
+        is_original = retry.get_version_range() == request.get_range()
         message = "a retry returned other versions"
         report.expect("retry_returns_original", is_original, message, request.successes[0], retry)
     for attempt in request.attempts:
         if attempt.request["role"] != "update":
             continue
-        if attempt.status == 200 or attempt.is_session_refusal():
+        if attempt.is_success() or attempt.is_session_refusal():
             message = "a session in use was refused"
-            report.expect("session_retained", attempt.status == 200, message, attempt)
+            report.expect("session_retained", attempt.is_success(), message, attempt)
         elif attempt.is_final_refusal():
             # An earlier attempt with other rows can hold this sequence only if it was applied.
             is_retry = bool(request.successes) and request.successes[0].end < attempt.start
@@ -74,7 +70,7 @@ def check_forbidden_writes(history: History, report: Report) -> None:
     for write in history.select_operations("write"):
         if write.request["role"] == "forbidden" and write.status > 0:
             message = "accepted a reused sequence, an unknown or ended session, or an invalid row"
-            report.expect("refused_not_applied", write.status != 200, message, write)
+            report.expect("refused_not_applied", not write.is_success(), message, write)
 
 
 def check_sequence_order(acknowledged: list[Request], report: Report) -> None:

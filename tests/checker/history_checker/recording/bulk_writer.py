@@ -28,7 +28,7 @@ class BulkWriter(Writer):
             ending = self.generator.choice(("last", "own_write", "other_writes", "idle"))
             self._import_links(has_last_request=ending == "last")
             if ending == "own_write":
-                self.write_requests([None])
+                self._write_ordinary_request()
             elif ending != "other_writes":
                 self._wait_until_visible()
             writers_enabled.set()
@@ -52,6 +52,13 @@ class BulkWriter(Writer):
             self._bulk_parameter = "stage_last"
             self.write_requests([self._generate_rows(replacement_probability)])
         self._bulk_parameter = None
+
+    def _write_ordinary_request(self) -> None:
+        """The bulk modes of earlier releases get status 200, so they must end the run too."""
+        self._bulk_parameter = self.generator.choice((None, "true", "last"))
+        self.write_requests([self._generate_rows(0) if self._bulk_parameter else None])
+        self._bulk_parameter = None
+        self.send_read(self.choose_node(), [["total"]], None, MAX_IDLE_WAIT_S)
 
     def _generate_rows(self, replacement_probability: float) -> list[str]:
         generator, workload = self.generator, self.workload

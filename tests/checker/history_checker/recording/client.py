@@ -113,9 +113,8 @@ class Client:
             encoding = "csv" if self.generator.random() < 0.3 else "json"
         request = encode_write(write, encoding)
         operation = self.transport.send_request("write", node, request, write, timeout_s)
-        if operation.status == 200:
-            versions = operation.response["first_version"], operation.get_version()
-            self.context.acknowledged_ranges.append(versions)
+        if operation.is_success():
+            self.context.acknowledged_ranges.append(operation.get_version_range())
         return self._track_version(operation)
 
     def send_read(
@@ -133,7 +132,7 @@ class Client:
         )
 
     def _track_version(self, operation: Operation) -> Operation:
-        if operation.status == 200:
+        if operation.is_success():
             version = operation.get_version()
             self.context.highest_version = max(self.context.highest_version, version)
         return operation

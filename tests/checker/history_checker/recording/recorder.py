@@ -160,8 +160,8 @@ def write_acknowledged_updates(directory: Path) -> None:
         command = ["sort", "--field-separator=,", "--key=1,1n", "--unique", "--buffer-size=64M"]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, text=True) as sorter:
             for write in read_operations(directory, "writers"):
-                if write.kind == "write" and write.status == 200:
-                    rows = enumerate(write.request["updates"], write.response["first_version"])
+                if write.kind == "write" and write.is_success():
+                    rows = enumerate(write.request["updates"], write.get_version_range()[0])
                     for version, row in rows:
                         print(version, row, sep=",", file=sorter.stdin)
     if sorter.returncode != 0:

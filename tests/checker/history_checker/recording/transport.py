@@ -83,10 +83,6 @@ class Transport:
                 else:
                     self._close_connection(node)
                 status = response.status
-            # The checks treat a staged write as a success; see Operation.is_bulk_write.
-            if status == 202 and "bulk" in description:
-                status = 200
-                content = {name.replace("staged_", ""): value for name, value in content.items()}
         except NETWORK_ERRORS as error:
             content = {"exception": repr(error)}
             is_reset = isinstance(error, OSError) and error.errno == errno.ECONNRESET

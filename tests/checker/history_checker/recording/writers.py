@@ -113,7 +113,7 @@ class Writer(Client):
             timeout_s = DISCONNECT_TIMEOUT_S if disconnect else self._timeout_s
             node = sender.choose_node(excluded_node=node)
             operation = sender.send_write(node, write, timeout_s)
-            if operation.status == 200:
+            if operation.is_success():
                 if sender.generator.random() < 0.15 and not self._bulk_parameter:
                     self._read_own_write(sender, operation.get_version())
                 return write
