@@ -22,5 +22,17 @@ TEST(LargeArrayTest, StartsZeroedAndKeepsContentsWhileOtherArraysAreReplaced) {
   }
 }
 
+// The arrays are not touched, so they take no memory.
+TEST(LargeArrayPropertyTest, RetainsNoPagesWhileTheirMappingsCouldReachTheLimit) {
+  constexpr size_t kArrayBytes = 256 << 20;
+  std::vector<void*> arrays(130);
+  for (void*& array : arrays) array = AllocateBytes(kArrayBytes, Contents::kArbitrary);
+  FreeBytes(arrays.back(), kArrayBytes);
+  arrays.pop_back();
+  EXPECT_EQ(GetRetainedArrayBytes(), 0);
+  for (void* array : arrays) FreeBytes(array, kArrayBytes);
+  EXPECT_GT(GetRetainedArrayBytes(), 0);
+}
+
 }  // namespace
 }  // namespace spantree
