@@ -7,9 +7,10 @@
 **Cause.** `WriteLogLine` wrote without a timeout.
 
 **Fix.** The sink polls before each write. After 100 ms without room it drops lines without waiting, and later logs their number.
-A logging thread was rejected, because a crash would lose the last lines, which explain it. A regular file is always reported as
-writable, so a log file on a hung disk still stops the node, which the others then treat as failed.
+A regular file is always reported as writable, so a log file on a hung disk still stopped the node. The write therefore runs on a thread
+of its own, and the caller waits up to 1 s for it. A queue without that wait was rejected: a crash would lose the last lines, which explain it.
+A node's last message before an exit still waits for standard error.
 
-**Test.** `LoggingDeathTest.StalledReaderCostsLinesButBlocksNoThread`.
+**Test.** `LoggingDeathTest.StalledReaderCostsLinesButBlocksNoThread`, `test_node_serves_while_its_standard_error_hangs`.
 
-**Cost.** One more system call per line, and lost lines while the reader is stalled.
+**Cost.** Two thread switches per line (not measured), and lost lines while standard error is stalled.

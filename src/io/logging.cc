@@ -7,20 +7,56 @@
 
 #include <array>
 #include <atomic>
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/nowide/utf/convert.hpp>
 #include <climits>
+#include <csignal>
 #include <cstring>
+#include <future>
+#include <optional>
 
 namespace spantree {
 namespace {
 
 std::atomic<bool> writes_json = false;
 
-// Drops lines while the reader of standard error has stalled. Waiting would stop every service.
+// Signals must reach the threads that wait for them, so this one blocks all. It is never joined.
+boost::asio::thread_pool* StartWriterThread() {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  auto* const pool = new boost::asio::thread_pool(1);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return pool;
+}
+
+// Returns the number of bytes that standard error took, without a pause of `timeout_ms`.
+size_t WriteAvailableBytes(std::string_view bytes, int timeout_ms) {
+  // The descriptor is shared with other processes, so O_NONBLOCK cannot be set. A pipe that is
+  // ready takes PIPE_BUF bytes without blocking.
+  size_t offset = 0;
+  while (offset < bytes.size()) {
+    pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+    if (TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms)) != 1) break;
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(write(
+        STDERR_FILENO, bytes.data() + offset, std::min<size_t>(bytes.size() - offset, PIPE_BUF)));
+    if (byte_count <= 0) break;
+    offset += byte_count;
+  }
+  return offset;
+}
+
+// Drops lines while standard error has stalled. Waiting would stop every service.
 class StandardErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
  private:
-  static constexpr int kTimeoutMs = 100;
+  static constexpr int kPollTimeoutMs = 100;
+  // A file is always ready, but a write blocks if its disk hangs. So another thread writes, and the
+  // caller waits for it this long: the lines before a crash are then not lost.
+  static constexpr Duration kWriteTimeout = std::chrono::seconds(1);
 
   void sink_it_(const spdlog::details::log_msg& message) override {
     if (dropped_count_ > 0) {
@@ -35,27 +71,30 @@ class StandardErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
   void flush_() override {}
 
   bool WriteLine(const spdlog::details::log_msg& message) {
-    spdlog::memory_buf_t line;
-    if (is_line_incomplete_) line.push_back('\n');
-    formatter_->format(message, line);
-    // The descriptor is shared with other processes, so O_NONBLOCK cannot be set. A pipe that is
-    // ready takes PIPE_BUF bytes without blocking.
-    for (size_t offset = 0; offset < line.size();) {
-      pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
-      if (TEMP_FAILURE_RETRY(poll(&request, 1, dropped_count_ > 0 ? 0 : kTimeoutMs)) != 1) {
-        return false;
-      }
-      const ssize_t byte_count = TEMP_FAILURE_RETRY(write(
-          STDERR_FILENO, line.data() + offset, std::min<size_t>(line.size() - offset, PIPE_BUF)));
-      if (byte_count <= 0) return false;
-      offset += byte_count;
-      is_line_incomplete_ = line[offset - 1] != '\n';
-    }
-    return true;
+    if (written_bytes_.valid() && !AwaitWrite(Duration(0))) return false;
+    spdlog::memory_buf_t buffer;
+    if (is_line_incomplete_) buffer.push_back('\n');
+    formatter_->format(message, buffer);
+    line_ = fmt::to_string(buffer);
+    static boost::asio::thread_pool* const writer = StartWriterThread();
+    written_bytes_ = boost::asio::post(
+        *writer, std::packaged_task<size_t()>(std::bind_front(
+                     WriteAvailableBytes, line_, dropped_count_ > 0 ? 0 : kPollTimeoutMs)));
+    // A write that is still blocked will complete later.
+    return AwaitWrite(kWriteTimeout).value_or(line_.size()) == line_.size();
+  }
+
+  std::optional<size_t> AwaitWrite(Duration timeout) {
+    if (written_bytes_.wait_for(timeout) != std::future_status::ready) return std::nullopt;
+    const size_t byte_count = written_bytes_.get();
+    if (byte_count > 0) is_line_incomplete_ = line_[byte_count - 1] != '\n';
+    return byte_count;
   }
 
   uint64_t dropped_count_ = 0;
   bool is_line_incomplete_ = false;
+  std::string line_;                   // Of the last write.
+  std::future<size_t> written_bytes_;  // Valid until that write's completion has been seen.
 };
 
 spdlog::logger& GetLogger() {

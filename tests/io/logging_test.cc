@@ -33,6 +33,7 @@ void LogToUnreadPipe() {
 }
 
 TEST(LoggingDeathTest, StalledReaderCostsLinesButBlocksNoThread) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A fork would lack the writer's thread.
   EXPECT_EXIT(LogToUnreadPipe(), testing::ExitedWithCode(0),
               "dropped 9[0-9]+ lines.*the last line");
 }

@@ -58,6 +58,13 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
       descriptor, buffer, size, offset);
 }
 
+/* HANG_OUTPUT_FLAG_FILE: every write to standard error blocks while that file exists. */
+ssize_t write(int descriptor, const void* buffer, size_t size) {
+  const char* flag_file = getenv("HANG_OUTPUT_FLAG_FILE");
+  while (flag_file && descriptor == STDERR_FILENO && access(flag_file, F_OK) == 0) usleep(10000);
+  return ((ssize_t (*)(int, const void*, size_t))dlsym(RTLD_NEXT, "write"))(descriptor, buffer, size);
+}
+
 /* LOOKUP_DELAY_S: a lookup of slow.test fails after that time, and one of slowlocal returns
    127.0.0.1. No query is sent. */
 int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints,

@@ -33,6 +33,20 @@ def test_replica_whose_checkpoint_read_hangs_is_replaced(make_cluster):
     assert cluster.fetch_json(0)["total_cost"] == "2"
 
 
+def test_node_serves_while_its_standard_error_hangs(make_cluster, tmp_path):
+    flag_file = tmp_path / "hang"
+    flag_file.touch()
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.set_library_faults(0, HANG_OUTPUT_FLAG_FILE=flag_file)
+    cluster.start_and_wait([0])
+    cluster.put_link(0, 1, cost=7)
+    assert cluster.fetch_json(0)["total_cost"] == "7"
+    assert cluster.read_log(0) == ""
+
+    flag_file.unlink()
+    wait_for_result(lambda: cluster.read_log(0), "the blocked line is written")
+
+
 def test_log_member_whose_write_hangs_is_reported_until_it_returns(make_cluster, tmp_path):
     cluster = make_cluster(3, uses_proxy=False)
     for node in range(3):
