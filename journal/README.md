@@ -69,6 +69,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [competing-histories](competing-histories.md): Competing histories
 - [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 - [stall-detection](stall-detection.md): Telling a stalled replica from a slow one
+- [suspected-bugs](suspected-bugs.md): Suspected bugs that are none
 
 ## Runtime and network
 
@@ -142,6 +143,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-ca-replacement-fails-writes](bug-ca-replacement-fails-writes.md): The replacement of the CA lost messages, and an untrusted peer kept receiving
 - [bug-census-waits-for-removed-nodes](bug-census-waits-for-removed-nodes.md): A restart waited for nodes whose removal was complete
 - [bug-certificate-reload-under-backlog](bug-certificate-reload-under-backlog.md): A new certificate lost messages that were in transit
+- [bug-checker-hides-bulk-status](bug-checker-hides-bulk-status.md): The history checker could not see a wrong 200 for a bulk request
 - [bug-checkpoint-read-error](bug-checkpoint-read-error.md): One read error disabled an intact checkpoint
 - [bug-command-gives-up-before-live-endpoint](bug-command-gives-up-before-live-endpoint.md): A command failed although an endpoint could answer
 - [bug-compaction-stalls-raft](bug-compaction-stalls-raft.md): A compaction of the log stalled its Raft thread
@@ -187,6 +189,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-leader-changes-block-replacement](bug-leader-changes-block-replacement.md): Each new leader restarted the replacement timeout
 - [bug-lookups-block-member-change](bug-lookups-block-member-change.md): Frequent commands kept a dead log member from being replaced
 - [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
+- [bug-mapping-limit](bug-mapping-limit.md): A node with 128 GiB of arrays ran out of mappings
 - [bug-memory-full-lapses-at-election](bug-memory-full-lapses-at-election.md): Each new leader accepted puts while a node was full
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
 - [bug-mixed-units-under-unit-name](bug-mixed-units-under-unit-name.md): Costs in mixed units were stored if the column's title was `unit_name`
@@ -203,6 +206,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
 - [bug-planned-transfer-unknown-outcome](bug-planned-transfer-unknown-outcome.md): A transfer of the leadership gave writes an unknown outcome
 - [bug-proxy-json-error-not-retried](bug-proxy-json-error-not-retried.md): The commands took a proxy's JSON error for a node's
+- [bug-puts-outrun-memory](bug-puts-outrun-memory.md): Stored puts outran the memory, and ended a node at every start
 - [bug-python-callback-hang](bug-python-callback-hang.md): A callback could stop a batch writer for good
 - [bug-python-converted-values](bug-python-converted-values.md): Edge keys were stored as costs, and float32 costs with more digits
 - [bug-python-ignored-fields](bug-python-ignored-fields.md): The Python client ignored a field, or took another in its place
@@ -230,6 +234,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member
 - [bug-site-names-and-ids](bug-site-names-and-ids.md): Each interface had its own rule for a site's name or id
 - [bug-sixth-node-never-settles](bug-sixth-node-never-settles.md): A sixth node left the cluster unsettled for good
+- [bug-slot-behind-small-history](bug-slot-behind-small-history.md): A slot reloaded without end behind a small history
 - [bug-slot-with-two-replicas](bug-slot-with-two-replicas.md): The log was truncated behind two copies of a slot
 - [bug-slow-link-never-completes](bug-slow-link-never-completes.md): Over a slow link, a command failed at every attempt
 - [bug-slow-link-timeouts](bug-slow-link-timeouts.md): A large message on a slow link was taken for a failed peer

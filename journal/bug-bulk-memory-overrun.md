@@ -22,8 +22,7 @@ would slow every large machine.
 | Three nodes with all roles, 400 MiB, highest peak | 569 MiB | 498 and 432 MiB (two runs) |
 
 The last case still exceeds so small a limit. An import with `--no-bulk` reached 516 MiB there: the ordinary backlog of a million
-updates and the work of its epochs are bounded, but are not charged in advance. That part is open, and
-`test_ordinary_import_stays_within_a_small_memory_limit` is expected to fail.
+updates and the work of its epochs are bounded, but are not charged in advance. [A later fix](bug-puts-outrun-memory.md) covers that.
 
 **Tests.** `BulkRunTest.RunsAheadOfAPausedReplicaOnlyAsFarAsItsMemoryAllows`, `ForestReservesTheMemoryForTheSitesOfAnOpenRun`.
 

@@ -1,6 +1,6 @@
 # The history checker could not see a wrong 200 for a bulk request
 
-**Found by** an independent check of changed tests (a model).
+**Found by** a review of the changed tests (a model).
 
 **Cause.** The recorder stored a 202 as 200, and the checks exempted every bulk request from visibility. No client sent `bulk=true` any more.
 

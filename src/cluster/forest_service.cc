@@ -186,10 +186,17 @@ void ForestService::HandleRunUpdatesRequest(const Caller& caller,
 
 MemoryReserve ForestService::GetMemoryReserve() const {
   if (!components_) return {};
-  const ForestReplica& replica = components_->replica;
-  // A bulk run builds its forest only after its last put is stored.
-  return {std::max(2 * kArrayBytesPerSite * replica.view()->GetSummary().site_count,
-                   kMemoryBytesPerSite * replica.bulk_follower().GetSiteCount())};
+  // A rebuild holds two bases and the layers, and so does the replay of its epochs after a restart.
+  return {kMemoryBytesPerSite * components_->replica.CountSites()};
+}
+
+void ForestService::LimitSiteCount(wire::ServiceReport& report) const {
+  const uint64_t site_count = components_->replica.CountSites();
+  const uint64_t free_count =
+      options().max_site_count - std::min(options().max_site_count, site_count);
+  if (free_count == 0) report.set_is_memory_full(true);
+  report.set_free_memory_bytes(
+      std::min(report.free_memory_bytes(), free_count * kMemoryBytesPerSite));
 }
 
 void ForestService::FillReport(wire::ServiceReport& report) {
@@ -200,6 +207,7 @@ void ForestService::FillReport(wire::ServiceReport& report) {
   if (!components_) return;
   // Otherwise a slow or abandoned export would make the cluster refuse puts.
   if (report.is_memory_full()) components_->read_server.ExpireSupersededExports();
+  LimitSiteCount(report);
   components_->replica.FillReport(report);
   components_->cell.FillReport(report);
   components_->coordinator.FillReport(report);

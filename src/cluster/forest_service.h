@@ -37,6 +37,8 @@ class ForestService : public Member {
 
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& report) override;
+  // A forest at max_site_count is reported as full.
+  void LimitSiteCount(wire::ServiceReport& report) const;
   MemoryReserve GetMemoryReserve() const override;
   void HandleReportReply(const wire::ReportReply& reply) override;
 

@@ -1,8 +1,16 @@
 #pragma once
 
+#include "graph/ids.h"
 #include "io/runtime.h"
 
 namespace spantree {
+
+// How many puts the replicas have the memory for. A stored put can never be refused, so a replica
+// that lacks its memory would fail again at each start.
+struct PutLimit {
+  Version version;  // Puts are refused beyond it. 0 while the reports of the replicas are missing.
+  uint64_t fallback_backlog_updates = UINT64_MAX;  // The limit for puts while `version` is 0.
+};
 
 struct LogOptions {
   Duration session_timeout = std::chrono::minutes(10);  // In log time, since the last use.
@@ -30,6 +38,7 @@ struct LogOptions {
   uint64_t min_free_disk_bytes = 256 << 20;
   // Further space that must be free, for the node's next checkpoints. It changes at run time.
   uint64_t checkpoint_reserve_bytes = 0;
+  PutLimit put_limit;  // It changes at run time.
   // Lets a majority of restarted members elect a leader without the others, and although their
   // logs are damaged. Off because it loses every acknowledged write that only the absent members or
   // the damaged bytes held. Turn it on when those are gone for good. It has no effect on an empty

@@ -157,6 +157,8 @@ void LogService::SetCheckpointReserve(uint64_t byte_count) {
   context_->options.checkpoint_reserve_bytes = byte_count;
 }
 
+void LogService::SetPutLimit(PutLimit limit) { context_->options.put_limit = limit; }
+
 void LogService::SetPutRefusal(std::optional<Error> refusal) {
   context_->put_refusal = std::move(refusal);
 }

@@ -78,6 +78,7 @@ class LogService {
   void TransferLeadership(NodeId successor);
   // Beyond `version`, the backlog limit applies to a bulk run too. Each term starts with 0.
   void SetBulkVersionLimit(Version version);
+  void SetPutLimit(PutLimit limit);
   // Says that a failed replica without a substitute prevents truncation.
   void SetLogRetained(bool is_retained);
   // While set, new writes and sessions are refused with `refusal`. Each term starts without one.

@@ -77,8 +77,8 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write)
       write.session() != tail_.restore().session()) {
     return MakeRestoreError(last.version, tail_.GetRestoredVersion());
   }
-  const uint64_t backlog_updates =
-      last.version - std::max(last.epoch_version, GetGapEnd(tail_.restore().lost_versions()));
+  const Version gap_end = GetGapEnd(tail_.restore().lost_versions());
+  const uint64_t backlog_updates = last.version - std::max(last.epoch_version, gap_end);
   const uint64_t max_update_count = backlog_limit_.GetMaxUpdateCount();
   if (backlog_updates > max_update_count &&
       !bulk_admission_.IsExemptFromBacklogLimit(static_cast<BulkRole>(write.bulk_role()))) {
@@ -87,6 +87,16 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write)
                              backlog_updates, max_update_count)};
   }
   if (put_refusal_ && ContainsPut(write.encoded_updates())) return put_refusal_;
+  // A limit from before a version gap is as good as none.
+  const PutLimit& limit = options_.put_limit;
+  const bool exceeds_put_limit = limit.version > gap_end
+                                     ? last.version > limit.version
+                                     : backlog_updates > limit.fallback_backlog_updates;
+  if (exceeds_put_limit && ContainsPut(write.encoded_updates())) {
+    return Error{wire::OVERLOADED,
+                 "further puts might not fit into the memory of a replica; they are accepted once "
+                 "it has counted the earlier ones"};
+  }
   return std::nullopt;
 }
 

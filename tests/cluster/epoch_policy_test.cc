@@ -30,13 +30,15 @@ TEST(EpochHistoryTest, BacklogDisplacesAtMostOneThirdOfTheEpochs) {
   constexpr uint64_t kRecordBytes = 100'000;
   for (const auto& [backlog_count, expected_epoch_count] :
        {std::pair(0, 29), std::pair(5, 24), std::pair(20, 19), std::pair(40, 19)}) {
-    EpochHistory history(*Forest().GetView(), /*max_bytes=*/30 * kRecordBytes);
+    EpochHistory history(*Forest().GetView(),
+                         {.history_bytes = 30 * kRecordBytes, .min_history_duration = {}});
     for (uint64_t epoch = 1; epoch <= 100; ++epoch) {
       while (history.last_version() < Version(epoch + backlog_count)) {
         history.AddUpdates(
             {history.last_version(), history.last_version() + 1, std::string(kRecordBytes, '\0')});
       }
-      history.AddEpoch(*Forest::Build({}, Epoch(epoch), Version(epoch))->GetView(), nullptr, {});
+      history.AddEpoch(*Forest::Build({}, Epoch(epoch), Version(epoch))->GetView(), nullptr, {},
+                       TimePoint());
     }
     EXPECT_EQ(Version(100) - history.first_version(), expected_epoch_count)
         << "backlog_count=" << backlog_count;

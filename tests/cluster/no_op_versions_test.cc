@@ -15,7 +15,8 @@ constexpr uint64_t kSlotCount = 3;
 bool IsNoOp(uint64_t version) { return version % 7 == 0; }
 
 EpochHistory MakeHistory(uint64_t first_version, uint64_t last_version) {
-  EpochHistory history(*Forest::Build({}, Epoch(1), Version(first_version))->GetView(), 1 << 20);
+  EpochHistory history(*Forest::Build({}, Epoch(1), Version(first_version))->GetView(),
+                       {.history_bytes = 1 << 20});
   for (uint64_t version = first_version + 1; version <= last_version; ++version) {
     std::string encoded_updates;
     AppendEncodedUpdate(Update::MakeDelete(LinkId(version)), encoded_updates);

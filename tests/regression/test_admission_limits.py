@@ -25,7 +25,7 @@ def test_write_just_after_the_loss_of_the_majority_is_refused(make_cluster):
     assert cluster.fetch_json(leader, "/v1/links/2")["link"] is None
 
 
-@mark_known_issue("the backlog is not charged", is_strict=False)
+@mark_known_issue("the epoch of one request needs more than the margin", is_strict=False)
 def test_ordinary_import_stays_within_a_small_memory_limit(make_cluster, tmp_path):
     generation = run_command("generate", "random", "--sites", 150_000, "--output-dir", tmp_path)
     assert generation.returncode == 0, generation.stderr

@@ -15,13 +15,9 @@ from known_issues import check_promise, mark_known_issue
 @pytest.mark.parametrize(
     "flags",
     [
-        "--bulk --first-seed 9405325",
-        "--bulk --first-seed 9400235",
         "--old-disks --first-seed 9107569",
     ],
     ids=[
-        "slot_behind_short_history",
-        "bulk_run_without_end",
         "no_epoch_after_gap",
     ],
 )

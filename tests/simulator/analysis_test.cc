@@ -225,6 +225,7 @@ TEST(AnalysisTest, NoOpsNeedOneReplicaOfEachSlotThatHasNotRestarted) {
 TEST(AnalysisTest, RefusesNoOpsOlderThanTheForestHistory) {
   ClusterConfig config = MakeConfig();
   config.options.history_bytes = 5000;
+  config.options.min_history_duration = {};
   Scenario scenario(config);
   const Version version = scenario.CommitRandomRequests(50);
   EXPECT_EQ(GetErrorCode(AwaitAnswer(scenario, NoOpsQuery{{Version(1), version}})),

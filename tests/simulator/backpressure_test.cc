@@ -58,8 +58,7 @@ TEST(BackpressureTest, ReplicasReserveTheMemoryOfARebuild) {
     scenario.CommitUpdates({Update::MakePut({LinkId(id), SiteId(id), SiteId(id + 1), Cost()})});
   }
   scenario.world().RunFor(2s);
-  EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest),
-            2 * (kLinkCount + 1) * kArrayBytesPerSite);
+  EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest), (kLinkCount + 1) * kMemoryBytesPerSite);
   EXPECT_EQ(shard.GetPeakArrayBytes(ServiceKind::kShard),
             self_loop_bytes + 2 * kLinkCount * kArrayBytesPerLink);
 }

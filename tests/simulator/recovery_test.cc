@@ -224,6 +224,7 @@ TEST(RecoveryTest, StatusIsNotHealthyUntilInheritedBacklogIsReadable) {
 TEST(RecoveryTest, ReplicaThatKeepsReloadingStillReleasesTheLog) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 2));
   config.options.history_bytes = 1;
+  config.options.min_history_duration = {};
   config.options.checkpoint_interval = 3s;
   Scenario scenario(config);
   for (int round = 0; round < 10; ++round) {

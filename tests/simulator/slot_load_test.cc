@@ -15,6 +15,7 @@ constexpr NodeId kLoadingNode = 4;
 ClusterConfig MakeConfig() {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, kSlotCount));
   config.options.history_bytes = 1;  // The minimum of two epochs.
+  config.options.min_history_duration = {};
   return config;
 }
 
@@ -94,6 +95,30 @@ TEST_F(SlotLoadTest, WaitsForASlowLabelSourceIfNoOtherHasTheSplices) {
                envelope.destination.node == label_source;
       },
       20);
+}
+
+TEST(LaggingShardTest, ServesAlthoughItsRoundTripOutlastsASmallHistory) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, kSlotCount));
+  config.options.history_bytes = 1;
+  config.options.replacement_timeout = 600s;
+  Scenario scenario(config, 1, {.link_count = 200});
+  size_t reload_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::ClusterMessage& message = envelope.message.cluster();
+    reload_count +=
+        std::ranges::count_if(message.work_reply().slots(), &wire::WorkReply::Slot::must_reload);
+    return envelope.sender.node == kLoadingNode && message.has_work_request() ? Verdict::kHold
+                                                                              : Verdict::kDeliver;
+  });
+  // Each poll of that node takes five epochs.
+  for (int round = 0; round < 30; ++round) {
+    scenario.CommitRandomRequests(5);
+    scenario.world().network().ReleaseHeldMessages();
+  }
+  EXPECT_EQ(reload_count, 0);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.GetMachine(kLoadingNode - 1).Crash();
+  scenario.CheckAllLinks();
 }
 
 TEST(LaggingShardTest, CatchesUpInBoundedMessagesWithoutAReload) {

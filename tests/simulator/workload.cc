@@ -51,7 +51,7 @@ void Workload::RunPeriodically(Duration max_delay, void (Workload::*operation)()
 void Workload::SendWrite() {
   if (options_.bulk_probability > 0 && random_.DrawBool(options_.bulk_probability)) {
     for (uint64_t count = random_.DrawBetween(1, 3); count > 0; --count) {
-      const BulkRole role = random_.DrawBool(0.03) ? BulkRole::kEnd : BulkRole::kContinuation;
+      const BulkRole role = DrawBulkRole();
       writers_[0].TryWrite(generator_.DrawPuts(options_.replacement_probability), role);
     }
     return;
@@ -72,6 +72,16 @@ void Workload::SendWrite() {
   if (percentile < 76) return writer.ReuseSequence(std::move(updates));
   client_.Write(cluster_.DrawNode(), client_.history().AddRequest(std::move(updates)),
                 kIgnoreResponse);
+}
+
+// A run stays invisible for as long as its client continues it, so each must end well before
+// kProgressTimeout.
+BulkRole Workload::DrawBulkRole() {
+  constexpr Duration kMaxRunDuration = 20'000ms;
+  const Duration now = cluster_.world().GetTime();
+  if (std::exchange(last_floor_, client_.floor()) != client_.floor()) floor_change_time_ = now;
+  const bool is_end = random_.DrawBool(0.03) || now - floor_change_time_ > kMaxRunDuration;
+  return is_end ? BulkRole::kEnd : BulkRole::kContinuation;
 }
 
 void Workload::SendRead() {

@@ -38,6 +38,7 @@ class Workload {
  private:
   void RunPeriodically(Duration max_delay, void (Workload::*operation)());
   void SendWrite();
+  BulkRole DrawBulkRole();
   void SendRead();
   void SendAnalysisQuery();
   std::optional<Version> DrawMinVersion();
@@ -50,6 +51,8 @@ class Workload {
   std::deque<SessionWriter> writers_;
   WatchMirror mirror_;
   bool is_stopped_ = false;
+  Version last_floor_;
+  Duration floor_change_time_{};
 };
 
 }  // namespace spantree::sim

@@ -98,7 +98,11 @@ void Controller::RunPeriodicTasks() {
   rpc_.runtime().Schedule(GetReportInterval(*context_.map.GetPlacement()),
                           [this] { RunPeriodicTasks(); });
   PublishOwnStatus();
-  if (!RefreshLeadership()) return;
+  const bool is_leader = RefreshLeadership();
+  // A follower needs the fallback for the first writes after its election.
+  log_.SetPutLimit({is_leader ? ComputePutVersionLimit(reports_) : Version(0),
+                    ComputeFallbackBacklogLimit(*context_.map.GetPlacement())});
+  if (!is_leader) return;
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
   TruncateLog();
   reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this));
@@ -160,11 +164,12 @@ void Controller::UpdateLogRetention() {
 void Controller::UpdatePutRefusal() {
   const std::set<Address>& full_services = reconciler_.outages().full_services();
   if (full_services.empty()) return log_.SetPutRefusal(std::nullopt);
-  log_.SetPutRefusal(Error{
-      wire::MEMORY_FULL,
-      fmt::format("node {} uses more than {:.0f}% of its memory; only deletes and reprices "
-                  "are accepted",
-                  full_services.begin()->node, 100 * context_.options.max_memory_utilization)});
+  log_.SetPutRefusal(
+      Error{wire::MEMORY_FULL,
+            fmt::format("node {} uses more than {:.0f}% of its memory, or its forest has {} sites; "
+                        "only deletes and reprices are accepted",
+                        full_services.begin()->node, 100 * context_.options.max_memory_utilization,
+                        context_.options.max_site_count)});
 }
 
 void Controller::TruncateLog() {

@@ -12,11 +12,14 @@ constexpr uint64_t kMaxChangesReplyBytes = 1 << 20;
 // In a larger graph a shard's pauses are longer, and so is the reload of one that falls behind.
 constexpr uint64_t kSitesPerHistorySize = 13'000'000;
 constexpr uint64_t kMaxRetainedSpliceBytes = 64 << 20;
+// The limit for the epochs of min_history_duration, if history_bytes is smaller.
+constexpr uint64_t kMaxRecentEpochBytes = 32 << 20;
 
 }  // namespace
 
-EpochHistory::EpochHistory(const ForestView& view, uint64_t max_bytes)
-    : max_bytes_(max_bytes),
+EpochHistory::EpochHistory(const ForestView& view, const ClusterOptions& options)
+    : max_bytes_(options.history_bytes),
+      min_duration_(options.min_history_duration),
       first_version_(view.GetVersion()),
       last_version_(view.GetVersion()),
       epoch_(view.GetEpoch()),
@@ -45,14 +48,15 @@ void EpochHistory::AddUpdates(UpdateRecord record) {
   updates_.push_back(std::move(record));
 }
 
-void EpochHistory::AddEpoch(const ForestView& view, const Splice* splice,
-                            const TreeChange& change) {
+void EpochHistory::AddEpoch(const ForestView& view, const Splice* splice, const TreeChange& change,
+                            TimePoint now) {
   const auto backlog_begin = FindRecordAfter(view.GetVersion());
   for (auto record = FindRecordAfter(epoch_version_); record != backlog_begin; ++record) {
     backlog_bytes_ -= GetByteCount(*record);
   }
   Change& encoded = changes_.emplace_back();
   SpliceEntry& entry = splices_.emplace_back();
+  entry.time = now;
   entry.base_tour_hash = std::exchange(tour_hash_, view.GetTourHash());
   encoded.set_from_version(epoch_version_.value);
   epoch_ = view.GetEpoch();
@@ -72,16 +76,24 @@ void EpochHistory::AddEpoch(const ForestView& view, const Splice* splice,
   // The backlog of an overload can exceed max_bytes, just when shards and watches lag most.
   const uint64_t exempt_bytes = backlog_bytes_ - std::min(backlog_bytes_, max_bytes / 3);
   // Shards are normally one epoch behind, and the slower replicas of a slot two.
-  while (byte_count_ - exempt_bytes > max_bytes && changes_.size() > 2) DropOldestEpoch();
+  while (byte_count_ - exempt_bytes > max_bytes && changes_.size() > 2) {
+    const bool is_recent = now - GetSpliceOfOldestEpoch().time < min_duration_;
+    if (is_recent && byte_count_ - exempt_bytes <= kMaxRecentEpochBytes) break;
+    DropOldestEpoch();
+  }
   while (retained_splice_bytes_ > (retains_splices_ ? kMaxRetainedSpliceBytes : 0)) {
     retained_splice_bytes_ -= GetByteCount(splices_.front());
     splices_.pop_front();
   }
 }
 
+const EpochHistory::SpliceEntry& EpochHistory::GetSpliceOfOldestEpoch() const {
+  return splices_[splices_.size() - changes_.size()];
+}
+
 void EpochHistory::DropOldestEpoch() {
   first_version_ = Version(changes_.front().version());
-  const uint64_t splice_bytes = GetByteCount(splices_[splices_.size() - changes_.size()]);
+  const uint64_t splice_bytes = GetByteCount(GetSpliceOfOldestEpoch());
   retained_splice_bytes_ += splice_bytes;
   byte_count_ -= GetByteCount(changes_.front()) + splice_bytes;
   changes_.pop_front();

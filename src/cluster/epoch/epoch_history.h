@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/topology/config.h"
 #include "forest/forest_view.h"
 #include "graph/splice.h"
 #include "log/log_client.h"
@@ -18,7 +19,7 @@ namespace spantree {
 class EpochHistory {
  public:
   // Starts empty, at the state of `view`.
-  EpochHistory(const ForestView& view, uint64_t max_bytes);
+  EpochHistory(const ForestView& view, const ClusterOptions& options);
 
   // The retained updates are (first_version(), last_version()].
   Version first_retained_version() const { return first_version_; }
@@ -28,7 +29,8 @@ class EpochHistory {
 
   void AddUpdates(UpdateRecord record);
   // Records the epoch that led to `view`. `splice` is null if that epoch reset the tour.
-  void AddEpoch(const ForestView& view, const Splice* splice, const TreeChange& change);
+  void AddEpoch(const ForestView& view, const Splice* splice, const TreeChange& change,
+                TimePoint now);
   // Whether later calls of AddEpoch retain the splices of dropped epochs.
   void SetSpliceRetention(bool is_enabled) { retains_splices_ = is_enabled; }
 
@@ -51,15 +53,18 @@ class EpochHistory {
   struct SpliceEntry {
     uint64_t base_tour_hash = 0;
     std::string splice;
+    TimePoint time;
   };
 
   static uint64_t GetByteCount(const Change& change);
   static uint64_t GetByteCount(const SpliceEntry& entry);
   static uint64_t GetByteCount(const UpdateRecord& record);
   std::deque<UpdateRecord>::const_iterator FindRecordAfter(Version version) const;
+  const SpliceEntry& GetSpliceOfOldestEpoch() const;
   void DropOldestEpoch();
 
   uint64_t max_bytes_;
+  Duration min_duration_;
   uint64_t byte_count_ = 0;
   uint64_t backlog_bytes_ = 0;  // The part of `byte_count_` for updates that await their epoch.
   bool retains_splices_ = false;

@@ -34,7 +34,7 @@ ForestReplica::ForestReplica(Member& member, Checkpointer& checkpointer,
       start_bounds_(start_bounds),
       listener_(std::move(listener)),
       view_(forest->GetView()),
-      history_(*view_, member.options().history_bytes),
+      history_(*view_, member.options()),
       bulk_follower_(member) {
   ReplaceForest(std::move(forest));
   ReadLog(view_->GetEpoch());
@@ -64,16 +64,29 @@ void ForestReplica::ReadLog(Epoch after_epoch) {
                       .known_payload = expected_payload_};
   bulk_follower_.LimitRead(*view_, request);
   member_.log().Read(request, lifetime_.Guard([this](Result<ReadResult> records) {
-    if (!ContinuesReplica(records)) return Task(listener_.on_log_discontinued)();
-    if (records) {
-      HandleRecords(*records);
-    } else {
-      ReadLog(view_->GetEpoch());
-    }
-    listener_.on_progress();
-    StartCompactionIfDue();
-    WriteCheckpointIfDue();
+    HandleReadResult(std::move(records));
   }));
+}
+
+void ForestReplica::HandleReadResult(Result<ReadResult> records) {
+  if (!ContinuesReplica(records)) return Task(listener_.on_log_discontinued)();
+  // A replay is faster than the epochs were. If it outran the rebuilds, a forest that fitted into
+  // the node's memory could exceed it at every start.
+  if (!has_caught_up_ && forest_->IsRebuildOverdue()) {
+    checkpointer_.RecordProgress();
+    return member_.runtime().Schedule(
+        kDeltaRetryDelay, lifetime_.Guard([this, records = std::move(records)]() mutable {
+          HandleReadResult(std::move(records));
+        }));
+  }
+  if (records) {
+    HandleRecords(*records);
+  } else {
+    ReadLog(view_->GetEpoch());
+  }
+  listener_.on_progress();
+  StartCompactionIfDue();
+  WriteCheckpointIfDue();
 }
 
 bool ForestReplica::ContinuesReplica(const Result<ReadResult>& records) {
@@ -122,7 +135,7 @@ void ForestReplica::ApplyDelta(const DeltaRecord& delta) {
   }
   if (delta.payload == kTourResetDelta) {
     ReplaceForest(Forest::Build(GetTreeLinks(*view_), delta.epoch, delta.version));
-    return history_.AddEpoch(*view_, nullptr, {});
+    return history_.AddEpoch(*view_, nullptr, {}, member_.runtime().GetTime());
   }
   PublishEpoch(forest_->ApplyDelta(delta.payload, delta.version));
 }
@@ -133,7 +146,7 @@ void ForestReplica::PublishEpoch(const AppliedDelta& applied) {
   publication_time_ = member_.runtime().GetTime();
   history_.SetSpliceRetention(label_request_time_ &&
                               publication_time_ - *label_request_time_ < kSpliceRetentionTimeout);
-  history_.AddEpoch(*view_, &applied.splice, applied.change);
+  history_.AddEpoch(*view_, &applied.splice, applied.change, publication_time_);
   const size_t change_count = applied.change.removed.size() + applied.change.added.size();
   member_.runtime().RecordComputation(Computation::kTreeChange, change_count);
   tree_change_count_ += change_count;
@@ -183,7 +196,7 @@ void ForestReplica::ApplyBulkDelta(const DeltaRecord& delta) {
   last_coordinator_ = delta.coordinator;
   prepared_.reset();
   ReplaceForest(bulk_follower_.TakeForest(delta));
-  history_ = EpochHistory(*view_, member_.options().history_bytes);
+  history_ = EpochHistory(*view_, member_.options());
   checkpointer_.MakeDue();
   ++bulk_epoch_count_;
 }
@@ -232,13 +245,15 @@ bool ForestReplica::CanAnswerReads() const {
 
 bool ForestReplica::IsCurrent() const { return has_caught_up_ && !is_behind_ && HasLogContact(); }
 
+uint64_t ForestReplica::CountSites() const {
+  return std::max(view_->GetSummary().site_count, bulk_follower_.GetSiteCount());
+}
+
 void ForestReplica::FillReport(wire::ServiceReport& report) const {
   const uint64_t site_count = view_->GetSummary().site_count;
   wire::ReplicaReport& replica = *report.mutable_replicas(0);
   replica.set_is_serving(IsCurrent());
-  replica.set_memory_bytes(std::max(site_count, bulk_follower_.GetSiteCount()) *
-                               kMemoryBytesPerSite +
-                           member_.options().history_bytes);
+  replica.set_memory_bytes(CountSites() * kMemoryBytesPerSite + member_.options().history_bytes);
   replica.set_accounted_version(
       bulk_follower_.GetCountedVersion().value_or(view_->GetVersion()).value);
   report.set_is_coordinator(last_coordinator_ == member_.node());

@@ -57,6 +57,8 @@ class ForestReplica {
   // A slot is loading, so the history retains more splices for a while.
   void RecordLabelRequest();
 
+  // Includes the sites of an open bulk run.
+  uint64_t CountSites() const;
   void FillReport(wire::ServiceReport& report) const;
 
  private:
@@ -74,6 +76,7 @@ class ForestReplica {
   void ReplaceForest(std::unique_ptr<Forest> forest);
   bool PrefersLeader() const;
   void ReadLog(Epoch after_epoch);
+  void HandleReadResult(Result<ReadResult> records);
   static bool ContinuesReplica(const Result<ReadResult>& records);
   void HandleRecords(ReadResult& records);
   void ApplyDelta(const DeltaRecord& delta);

@@ -27,6 +27,11 @@ void MaintainedForest::StartCompactionIfDue(bool is_idle) {
   if (!is_indexing_) AdvanceCompaction(is_idle);
 }
 
+bool MaintainedForest::IsRebuildOverdue() {
+  AdvanceCompaction(/*is_idle=*/false);
+  return forest_->IsRebuildOverdue();
+}
+
 void MaintainedForest::AdvanceCompaction(bool is_idle) {
   for (const Task& finish : std::exchange(finished_jobs_, {})) {
     finish();

@@ -20,6 +20,8 @@ class MaintainedForest {
   std::shared_ptr<const ForestView> GetView() const { return forest_->GetView(); }
   AppliedDelta ApplyDelta(std::string_view encoded_delta, Version version);
   void StartCompactionIfDue(bool is_idle);
+  // Starts a due job first. Waits for the index, as the next ApplyDelta would.
+  bool IsRebuildOverdue();
 
  private:
   void StartIndexing();

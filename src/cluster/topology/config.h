@@ -35,8 +35,13 @@ struct ClusterOptions {
   Duration replacement_timeout = std::chrono::seconds(60);
   // The memory of a forest replica for recent epochs, which lagging shards and watches read.
   uint64_t history_bytes = 96 << 20;
+  // The epochs of this period may exceed a small history_bytes. A shard that finds no history after
+  // one round trip could never serve.
+  Duration min_history_duration = std::chrono::seconds(1);
   // Puts are refused while a node uses more than this fraction of its memory.
   double max_memory_utilization = 0.9;
+  // The same from this many sites on. The rest of a forest's 2^29 is for the puts in progress.
+  uint64_t max_site_count = 500'000'000;
 };
 
 }  // namespace spantree

@@ -10,8 +10,7 @@ namespace spantree {
 // What a replica reports as its memory, which a node must have free to receive it.
 inline constexpr uint64_t kMemoryBytesPerSite = 200;  // Without the history.
 inline constexpr uint64_t kMemoryBytesPerLink = 100;
-// The large arrays of a forest's base and of a link store, which a rebuild holds twice.
-inline constexpr uint64_t kArrayBytesPerSite = 67;
+// The large arrays of a link store, which a rebuild holds twice.
 inline constexpr uint64_t kArrayBytesPerLink = 64;
 inline constexpr uint64_t kCheckpointBytesPerSite = 64;
 

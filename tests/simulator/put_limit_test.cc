@@ -1,0 +1,143 @@
+// The log stores only the puts that the replicas can hold, since a stored put cannot be refused.
+#include <gmock/gmock.h>
+
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr NodeId kForest = 1;
+constexpr NodeId kShard = 2;
+
+// Each put has two sites of its own. The link ids repeat after `link_count` puts.
+std::vector<Update> MakePuts(uint64_t first_id, uint64_t put_count, uint64_t link_count) {
+  std::vector<Update> puts;
+  for (uint64_t index = 0; index < put_count; ++index) {
+    const uint64_t id = first_id + index % link_count;
+    puts.push_back(Update::MakePut({LinkId(id), SiteId(2 * id), SiteId(2 * id + 1), Cost()}));
+  }
+  return puts;
+}
+
+ClusterConfig MakeConfig(size_t forest_count = 1) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, forest_count, 1));
+  config.options.log.segment_bytes = LogOptions().segment_bytes;
+  config.options.max_epoch_updates = 1'000'000;  // The ordinary backlog limit is then 4 million.
+  config.options.checkpoint_interval = 1000s;
+  config.options.replacement_timeout = 1000s;
+  return config;
+}
+
+// Returns the error, or nullopt if the request waits for its epoch.
+std::optional<wire::ErrorCode> StartWrite(Scenario& scenario, std::vector<Update> updates) {
+  const auto error = std::make_shared<std::optional<wire::ErrorCode>>();
+  scenario.client().Write(
+      0, scenario.client().history().AddRequest(std::move(updates)),
+      [error](const Result<VersionRange>& result) { *error = GetErrorCode(result); });
+  scenario.world().RunFor(100ms);
+  return *error;
+}
+
+// Sends requests while no epoch commits. Returns the number of puts before the first refusal.
+uint64_t WriteUntilOverloaded(Scenario& scenario, uint64_t request_size) {
+  uint64_t put_count = 0;
+  for (; put_count < 20 * request_size; put_count += request_size) {
+    const auto error = StartWrite(scenario, MakePuts(1000, request_size, 10));
+    if (error == wire::OVERLOADED) break;
+    EXPECT_EQ(error, std::nullopt);
+  }
+  return put_count;
+}
+
+TEST(PutLimitTest, BacklogFitsIntoTheReportedMemory) {
+  Scenario scenario(MakeConfig());
+  scenario.GetMachine(kForest).SetMemoryUtilization(0.89999);
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.cluster().has_slot_result() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.world().RunFor(1s);
+  // 5% of 4 GiB hold 214,748 puts.
+  EXPECT_EQ(WriteUntilOverloaded(scenario, 50'000), 250'000);
+  EXPECT_EQ(StartWrite(scenario, {Update::MakeDelete(LinkId(1000))}), std::nullopt);
+
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.CommitUpdates(MakePuts(2000, 1, 1));
+  scenario.CheckAllLinks();
+}
+
+TEST(PutLimitTest, BacklogFitsIntoTheMarginWhileAReportIsMissing) {
+  Scenario scenario(MakeConfig());
+  scenario.GetMachine(kShard).Crash();
+  scenario.world().RunFor(3s);
+  // 10% of 4 GiB hold 1,073,741 puts.
+  EXPECT_EQ(WriteUntilOverloaded(scenario, 90'000), 1'080'000);
+}
+
+TEST(PutLimitTest, ReplicaThatCatchesUpDelaysNoPut) {
+  Scenario scenario(MakeConfig(/*forest_count=*/2));
+  scenario.GetMachine(kForest + 1).SetMemoryUtilization(0.89999);
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.sender == Address{kForest + 1, ServiceKind::kForest} &&
+                   envelope.message.log().has_read_request()
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
+  scenario.world().RunFor(10s);
+  for (int index = 0; index < 7; ++index) {
+    ASSERT_TRUE(scenario.WriteOnce(0, MakePuts(1000, 50'000, 10))) << index;
+    scenario.world().RunFor(500ms);
+  }
+}
+
+TEST(PutLimitTest, ForestAtItsSiteLimitRefusesPuts) {
+  ClusterConfig config = MakeConfig();
+  config.options.max_site_count = 1000;
+  Scenario scenario(config);
+  scenario.CommitUpdates(MakePuts(1000, 500, 500));
+  scenario.world().RunFor(1s);
+  const Result<VersionRange> refusal = scenario.WriteOnce(0, MakePuts(2000, 1, 1));
+  ASSERT_EQ(GetErrorCode(refusal), wire::MEMORY_FULL);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("1000 sites"));
+
+  scenario.CheckAllLinks();
+  scenario.world().RunFor(1s);
+  EXPECT_TRUE(scenario.WriteOnce(0, MakePuts(2000, 1, 1)));
+}
+
+TEST(ReplayMemoryTest, ForestWaitsForAnOverdueRebuild) {
+  Scenario scenario(MakeConfig());
+  Version version;
+  for (uint64_t index = 1; index <= 12; ++index) {
+    version = scenario.CommitUpdates(MakePuts(index * 10'000, 10'000, 10'000));
+    // Each epoch is then in another read of the log.
+    version = scenario.CommitUpdates(MakePuts(1000, 70'000, 1));
+  }
+  std::optional<Duration> start_time;
+  std::optional<Duration> end_time;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::LogMessage& message = envelope.message.log();
+    if (envelope.sender.node == kForest && message.has_read_request()) {
+      const Version after_version(message.read_request().after_version());
+      if (!start_time && after_version < version) start_time = scenario.world().GetTime();
+      if (start_time && !end_time && after_version == version)
+        end_time = scenario.world().GetTime();
+    }
+    return Verdict::kDeliver;
+  });
+  Machine& forest = scenario.GetMachine(kForest);
+  forest.Crash();
+  forest.SetMaxBackgroundDelay(2s);
+  forest.Start();
+  scenario.WaitUntil("the log is replayed", [&] { return end_time.has_value(); }, 100s);
+  EXPECT_GT(*end_time - *start_time, 2s);
+
+  forest.SetMaxBackgroundDelay(1ms);
+  scenario.WaitUntilHealthy();
+  scenario.ReadTree();
+}
+
+}  // namespace
+}  // namespace spantree::sim
