@@ -46,10 +46,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A node does not answer scrapes."}
       - alert: SpantreeMemoryHigh
-        expr: spantree_node_resident_bytes / spantree_node_memory_limit_bytes > 0.8
+        expr: >-
+          spantree_node_resident_bytes / spantree_node_memory_limit_bytes > 0.8
+          or spantree_forest_free_memory_bytes / spantree_node_memory_limit_bytes < 0.1
+          or spantree_shard_free_memory_bytes / spantree_node_memory_limit_bytes < 0.1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "A node uses over 80% of its memory; at 90% puts are refused."}
+        annotations: {summary: "A node uses or reserves over 80% of its memory; at 90% puts are refused."}
       - alert: SpantreeDiskLow
         expr: spantree_node_free_disk_bytes < 2^30
         for: 5m

@@ -33,6 +33,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"forest", "is_cell", "1 if this replica leads a cell."},
     {"forest", "has_storage_failure", "1 if this replica cannot store its checkpoint."},
     {"forest", "free_disk_bytes", "Free space for checkpoints."},
+    {"forest", "free_memory_bytes", "Memory that is left until puts are refused."},
     {"forest", "tree_changes_total", "Links that have entered or left the tree."},
     {"forest", "planned_epochs_total", "Epochs that this node has coordinated."},
     {"forest", "late_slots_total", "Slots whose first result came from a secondary replica."},
@@ -42,6 +43,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"shard", "links", "Links in this node's slot replicas."},
     {"shard", "has_storage_failure", "1 if a slot replica cannot store its checkpoint."},
     {"shard", "free_disk_bytes", "Free space for checkpoints."},
+    {"shard", "free_memory_bytes", "Memory that is left until puts are refused."},
     {"shard", "searches_total", "Searches for the links that cross an epoch's cuts."},
     {"shard", "examined_links_total", "Links that those searches have examined."},
 });

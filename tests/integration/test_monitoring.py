@@ -23,6 +23,8 @@ HEALTHY_SERIES = {
     'spantree_http_responses_total{status="503",}': "0+1x30",
     "spantree_node_resident_bytes{}": "70x30",
     "spantree_node_memory_limit_bytes{}": "100x30",
+    "spantree_forest_free_memory_bytes{}": "15x30",
+    "spantree_shard_free_memory_bytes{}": "15x30",
     "spantree_node_free_disk_bytes{}": "2000000000x30",
     "spantree_shard_has_storage_failure{}": "0x30",
     "spantree_node_certificate_remaining_seconds{}": "3000000x30",
@@ -72,6 +74,10 @@ def test_each_alert_fires_for_its_fault_and_no_other(tmp_path):
     bulk_import_series = {"spantree_cluster_epoch{}": "7x30"}
     tests = [describe_alert_test({}, []), describe_alert_test(bulk_import_series, [])]
     tests += [describe_alert_test(series, [name]) for name, series in FAULTY_SERIES.items()]
+    tests += [
+        describe_alert_test({f"spantree_{role}_free_memory_bytes{{}}": "5x30"}, ["MemoryHigh"])
+        for role in ("forest", "shard")
+    ]
     test_path = tmp_path / "tests.yml"
     test_path.write_text(yaml.dump({"rule_files": [str(ALERTS_PATH)], "tests": tests}))
     run_promtool("test", "rules", test_path)

@@ -207,6 +207,7 @@ void Member::SendReport() {
               report.has_storage_failure() ? 1 : 0);
     AddMetric(*report.mutable_metrics(), "free_disk_bytes",
               runtime().GetFileSystem().GetFreeBytes());
+    AddMetric(*report.mutable_metrics(), "free_memory_bytes", report.free_memory_bytes());
   }
   PublishStatus(report);
   if (report.replicas().empty()) report.clear_metrics();
