@@ -146,6 +146,29 @@ TEST(VersionFloorTest, LostMinVersionBelowItIsRefused) {
         << read.request_line;
 }
 
+TEST(VersionFloorTest, ExportBelowItIsCancelled) {
+  class PagedApi : public LaggingApi {
+   public:
+    void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override {
+      callback(ExportPage{.version = *min_version,
+                          .next = ExportCursor{.export_id = min_version->value}});
+    }
+    void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override {
+      if (cursor.cancels) cancelled_ids.push_back(cursor.export_id);
+      callback(ExportPage());
+    }
+
+    std::vector<uint64_t> cancelled_ids;
+  };
+  PagedApi api;
+  const auto server = api.StartServer();
+  RawConnection connection(*server);
+  ASSERT_THAT(connection.Call("POST /v1/updates", kWriteBody), StartsWith("200"));
+  EXPECT_EQ(ReadVersion(connection, {"GET /v1/tree/links?"}), "1");
+  EXPECT_THAT(api.Modify([&](FakeApi::State&) { return api.cancelled_ids; }),
+              testing::ElementsAre(0));
+}
+
 // A partition gives the first error, and a forced recovery the second.
 TEST(VersionFloorTest, UnreadableFloorEndsTheConnectionWithARetryableError) {
   for (const wire::ErrorCode code : {wire::UNAVAILABLE, wire::HISTORY_TRUNCATED}) {
