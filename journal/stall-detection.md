@@ -17,6 +17,7 @@ can take longer than the replacement timeout, and replacing a slow replica adds 
 3. The time with work but without a step, from 5 s on (`ProgressMonitor`). A step is an epoch, a batch of a load, a downloaded
    chunk or, for a forest, a reply of the log. The time in which the disk was busy is subtracted, since a load can wait behind
    another replica's checkpoint. Time without a leader or without a serving forest does not count.
+4. The time for which it has been [falling behind](bug-slow-replica-holds-log.md), or has had work while the log is full, from the replacement timeout on.
 
 The controller replaces a stalled replica only if another of its set works; otherwise the cause is not that replica. Its node then
 gets no replica for half of the timeout, because a replica that moved back at once would hold the log before any truncation.
@@ -30,6 +31,6 @@ gets no replica for half of the timeout, because a replica that moved back at on
 | After an outage of all disks, the first replica to recover evicted the others | The timeout had run while nothing worked | A peer counts as working only half a timeout after a failed write or a stall beyond the timeout. A stall of log members that leaves no majority starts no timeout | `FullDiskTest.NoReplicaMovesAfterAllDisksWereFull`, `StalledLogTest.NoMemberIsReplacedAfterAllLogDisksHung` |
 | A log member with a full disk lost and regained its role without end | The leader's probe checked only for a hung disk | It also checks the free space | `FullDiskTest.LogMemberWithAFullDiskIsReplacedOnce` |
 
-**Not covered.** A replica that makes steps more slowly than updates arrive is never replaced. The recovery of a forest replica
+**Not covered.** The recovery of a forest replica
 is judged only by its disk calls and by the timeouts of its downloads, since it computes for long without a measurable step.
-A peer's state is that of its whole service, so a stalled slot replica stays while each of its peers has another slot that is stalled.
+A peer whose disk has a failure counts as working for none of its slots.

@@ -136,6 +136,8 @@ class CheckpointDownload::Attempt {
   void RetryOffers() {
     const bool is_expired = offer_ && ++offer_intervals_ >= kOfferIntervals;
     for (auto entry = silent_intervals_.begin(); entry != silent_intervals_.end();) {
+      // The offer may be queued behind the chunks of another download.
+      if (download_.rpc_.IsTransferring(entry->first)) entry->second = 0;
       if (is_expired || ++entry->second > kMaxSilentIntervals) {
         SendClose(entry->first);
         entry = silent_intervals_.erase(entry);
@@ -196,8 +198,9 @@ class CheckpointDownload::Attempt {
   }
 
   void RetryChunks() {
-    if (requested_offsets_.empty()) {
-      // The local disk is the bottleneck.
+    if (requested_offsets_.empty() || download_.rpc_.IsTransferring(offer_->source)) {
+      // The local disk or the network is the bottleneck.
+      silent_copy_intervals_ = 0;
       progress_time_ = runtime_.GetTime();
       wire::Message request = CreateRequest();
       request.mutable_checkpoint()->mutable_renew();

@@ -56,7 +56,7 @@ bool Rpc::IsTransferring(Address peer, Duration max_age) const {
 
 void Rpc::RecordProgress(const wire::TransferProgress& progress) {
   const Address peer{progress.node(), static_cast<ServiceKind>(progress.service())};
-  progress_times_[peer] = runtime_.GetTime();
+  last_progress_time_ = progress_times_[peer] = runtime_.GetTime();
   if (progress.is_acknowledgement()) return;
   wire::Message message;
   wire::TransferProgress& acknowledgement = *message.mutable_transfer_progress();

@@ -46,6 +46,8 @@ class Rpc {
 
   // Whether a slow transfer to or from `peer` has made progress within `max_age`.
   bool IsTransferring(Address peer, Duration max_age = std::chrono::milliseconds(500)) const;
+  // When a slow transfer to or from any peer has last made progress.
+  std::optional<TimePoint> last_progress_time() const { return last_progress_time_; }
 
  private:
   void RecordProgress(const wire::TransferProgress& progress);
@@ -57,6 +59,7 @@ class Rpc {
   uint64_t next_request_id_;  // Starts at random, so that replies to a previous boot match nothing.
   boost::unordered_flat_map<uint64_t, Callback<wire::Message>> callbacks_;
   std::map<Address, TimePoint> progress_times_;
+  std::optional<TimePoint> last_progress_time_;
 };
 
 }  // namespace spantree

@@ -108,3 +108,23 @@ def test_shard_does_not_request_copies_of_an_epoch_in_transfer(make_cluster):
 
     byte_count = wait_for_result(get_received_bytes, "the shard reports the last link")
     assert byte_count < 3 * version * SHARD_BYTES_PER_PUT
+
+
+def test_checkpoint_download_completes_although_a_chunk_exceeds_the_silence_timeout(make_cluster):
+    cluster = make_cluster(3, ["--checkpoint-interval", 0.5, "--slots", 1])
+    cluster.node_flags = {node: ["--role", "shard" if node else "log+forest"] for node in range(3)}
+    cluster.start_and_wait(range(3))
+    cluster.wait_until_settled()
+    version = put_path(cluster, 0, 17_000, cost_seed=2)  # One chunk of 512 KiB, and a short one.
+    wait_for_result(
+        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version,
+        f"the log is truncated at version {version}",
+    )
+    cluster.replace_disk(2)
+    cluster.set_modes({(node, 2): [1e5, "downlink"] for node in (0, 1)})
+
+    cluster.start_and_wait([2])
+
+    cluster.kill_nodes([1])
+    assert cluster.put_link(0, 1) > version
+    assert cluster.fetch_json(0)["link_count"] == 17_001

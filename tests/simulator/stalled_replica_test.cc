@@ -108,6 +108,51 @@ TEST_F(StalledReplicaTest, LoadThatTakesLongerThanTheTimeoutIsNotReplaced) {
   EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision);
 }
 
+TEST_F(StalledReplicaTest, SlowLoadIsReplacedOnceTheLogIsFull) {
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(100));
+  scenario.GetMachine(kShard).Crash();
+  GetDisk(kShard).options().bytes_per_second = 20;
+  scenario.GetMachine(kShard).Start();
+  for (const NodeId node : {0, 1, 2}) {
+    GetDisk(node).options().capacity_bytes = GetDisk(node).GetUsedBytes() + 100'000;
+  }
+  while (scenario.WriteOnce(0, scenario.generator().DrawUpdates())) continue;
+  scenario.WaitUntilTruncated(scenario.client().floor());
+  scenario.CommitRandomRequests(1);
+}
+
+TEST_F(StalledReplicaTest, NoReplicaMovesAfterAHangOfAllDisksThatEndsAroundTheTimeout) {
+  const uint64_t revision = scenario.cluster().GetPlacement().revision();
+  for (NodeId node = 5; node <= kShard; ++node) GetDisk(node).BeginStall(ServiceKind::kShard);
+  scenario.CommitRandomRequests(1);
+  scenario.world().RunFor(kReplacementTimeout - 2s);
+  GetDisk(5).EndStalls();
+  scenario.world().RunFor(4s);
+  for (NodeId node = 6; node <= kShard; ++node) GetDisk(node).EndStalls();
+  scenario.world().RunFor(kReplacementTimeout);
+  EXPECT_TRUE(scenario.monitor().status().is_healthy);
+  EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision);
+}
+
+TEST_F(StalledReplicaTest, SlotIsReplacedAlthoughEachPeerHasAnotherStalledSlot) {
+  // Node 5 + i cannot read the log for slot i.
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const wire::LogReadRequest& request = envelope.message.log().read_request();
+    return request.slot_count() > 0 && envelope.sender.node == 5 + request.slot()
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
+  for (NodeId node = 5; node <= kShard; ++node) {
+    scenario.GetMachine(node).Crash();
+    scenario.CommitRandomRequests(1);
+    scenario.GetMachine(node).Start();
+  }
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.WaitUntilSettled();
+  scenario.CheckAllLinks();
+}
+
 TEST_F(StalledReplicaTest, LoadThatWaitsForAForestIsNotStalled) {
   for (const NodeId node : {kForest - 1, kForest}) scenario.GetMachine(node).Pause();
   scenario.GetMachine(kShard).Crash();

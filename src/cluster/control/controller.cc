@@ -213,9 +213,9 @@ bool Controller::IsStalledForTimeout(Address address, const wire::ReplicaReport&
   for (const Address peer : GetAddresses(replicas, address.service)) {
     // After an outage of all disks, the first replica to recover must wait for the others' retries.
     const ReportTable::ServiceState& state = reports_.services().at(peer);
-    has_working_peer |= reports_.IsHealthy(state) && !state.report.has_recent_stall() &&
-                        reports_.IsServing(peer, report.slot()) &&
-                        reports_.FindReport(peer, report.slot())->stall_ms() == 0;
+    const wire::ReplicaReport* peer_report = reports_.FindReport(peer, report.slot());
+    has_working_peer |= reports_.IsHealthy(state) && reports_.IsServing(peer, report.slot()) &&
+                        peer_report->stall_ms() == 0 && !peer_report->has_recent_stall();
     has_dead_peer |= HasTimedOut(peer) && !reports_.IsReachable(state);
   }
   return has_working_peer && !(has_dead_peer && report.is_serving());

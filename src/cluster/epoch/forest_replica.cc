@@ -253,6 +253,7 @@ void ForestReplica::FillReport(wire::ServiceReport& report) const {
   const uint64_t site_count = view_->GetSummary().site_count;
   wire::ReplicaReport& replica = *report.mutable_replicas(0);
   replica.set_is_serving(IsCurrent());
+  replica.set_replayed_version(view_->GetVersion().value);
   replica.set_memory_bytes(CountSites() * kMemoryBytesPerSite + member_.options().history_bytes);
   replica.set_accounted_version(
       bulk_follower_.GetCountedVersion().value_or(view_->GetVersion()).value);

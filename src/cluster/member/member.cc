@@ -174,7 +174,7 @@ void Member::FillStorageState(wire::ServiceReport& report) {
       is_disk_stalled_ || files.GetFreeBytes() < GetCheckpointMarginBytes(options()) ||
       (storage_failure_time_ && now - *storage_failure_time_ < timeout / 2));
 
-  progress_monitor_.MarkStalledReplicas(*report.mutable_replicas(), disk);
+  progress_monitor_.MarkStalledReplicas(*report.mutable_replicas(), now, disk);
   for (const wire::ReplicaReport& replica : report.replicas()) {
     if (GetStallDuration(replica) > timeout) stall_time_ = now;
   }
@@ -226,7 +226,7 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
   last_reply_stamp_ = reply.stamp();
   is_log_full_ = reply.is_log_full();
   progress_monitor_.RecordReply(replicas, reply, runtime().GetTime(),
-                                runtime().GetFileSystem().GetActivity());
+                                runtime().GetFileSystem().GetActivity(), rpc_.last_progress_time());
   if (reply.needs_free_memory() && runtime().GetAddress().service != ServiceKind::kGateway) {
     // A limit of 0 releases all free pages.
     runtime().MeasureRequiredMemory(GetMemoryReserve().peak_array_bytes, /*max_bytes=*/0);

@@ -109,7 +109,7 @@ class Member : public Service {
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
   std::optional<TimePoint> storage_failure_time_;
-  ProgressMonitor progress_monitor_;
+  ProgressMonitor progress_monitor_{context_.options.replacement_timeout};
   // When a replica had last been stalled for the replacement timeout.
   std::optional<TimePoint> stall_time_;
   bool is_disk_stalled_ = false;

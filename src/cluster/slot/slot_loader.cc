@@ -27,6 +27,7 @@ SlotLoader::SlotLoader(Member& member, CellSelector& cells, Checkpointer& checkp
       callback_(std::move(callback)),
       store_(std::move(store)) {
   if (store_) {
+    replayed_version_ = store_->version();
     LabelBatch(store_->version(), &SlotLoader::ReadLog);
   } else {
     Start();
@@ -46,6 +47,7 @@ void SlotLoader::Restart(std::string_view cause) {
   LogWarning(member_.runtime(), "loading slot {} failed and is retried: {}", slot_, cause);
   store_.reset();
   point_ = {};
+  replayed_version_.reset();
   member_.runtime().Schedule(kRestartDelay, lifetime_.Guard([this] { Start(); }));
 }
 
@@ -76,6 +78,7 @@ void SlotLoader::ReadBlock() {
 
 void SlotLoader::ReadLog() {
   const Version version = store_->version();
+  replayed_version_ = version;
   if (version >= std::max(cell_history_version_, min_version_) &&
       cell_version_ - version <= member_.options().max_epoch_updates) {
     LogInfo(member_.runtime(), "loaded slot {} at version {}", slot_, version);

@@ -24,6 +24,9 @@ class SlotLoader {
              Slot slot, Version min_version, std::unique_ptr<LabelledStore> store,
              std::function<void(std::unique_ptr<LabelledStore>)> callback);
 
+  // The version of the store, once it contains the whole checkpoint.
+  std::optional<Version> replayed_version() const { return replayed_version_; }
+
  private:
   using Step = void (SlotLoader::*)();
 
@@ -50,6 +53,7 @@ class SlotLoader {
   std::optional<Address> label_source_;  // Of the last batch.
   Version cell_version_;                 // As of the last batch.
   Version cell_history_version_;         // As of the last batch.
+  std::optional<Version> replayed_version_;
   Lifetime lifetime_;
 };
 

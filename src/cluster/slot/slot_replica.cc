@@ -119,6 +119,9 @@ void SlotReplica::FillReport(wire::ReplicaReport& report) const {
     report.set_accounted_version(
         (stager_.base_version() ? stager_.version() : store_->version()).value);
   }
+  if (const auto version = store_ ? store_->version() : loader_->replayed_version()) {
+    report.set_replayed_version(version->value);
+  }
   report.set_memory_bytes((GetLinkCount() + stager_.EstimatePutCount()) * kMemoryBytesPerLink);
 }
 
