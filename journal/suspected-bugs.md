@@ -15,6 +15,7 @@ that were real have their own entries. These are the others; each verdict is fro
 | A bad committed delta stops every forest replica | That is the intended result of a violated invariant. No cause of such a delta is known. |
 | A wrong label passes the 16-bit check of a replacement | The check is a safeguard, on which no answer depends. No instance is known. |
 | A node was found dead after a pause test | It never recurred. The kernel sends SIGHUP to an orphaned group with a stopped member, which then ended a node. That is likely, not proven. |
+| A tree differed by one link after requests of 100,000 updates | Its checker had replayed only the last requests. With a full replay, 93 exports equalled Kruskal in four runs with 906 such requests and 103 faults. |
 | `backup` starts again without end | Its attempts are bounded, and it then fails with the cause. |
 | A refused resume ends the session of a running import | A rerun is documented to fail a running copy. No row applies twice. |
 | `--replace` with a shorter file keeps the later links | An import deletes nothing, and it warns. |
@@ -34,7 +35,10 @@ These need more than the [fault model](../docs/guarantees.md#fault-model) allows
 | A slot has no usable checkpoint after a forced recovery | The loss of the log's majority. No state of the recovered history then exists. |
 | A sole member has a corrupt record | A cluster without a second copy |
 | `cluster init` founds a second cluster while the first is down | Emptied seeds and an explicit command |
+| The parent of an existing data directory is not synced | A power loss soon after the operator created it, without the `sync` that formats.md requires. Not reproduced. |
 | A restore reuses versions | A wrong clock, or a low `--base-version` |
+
+The `cpack` example of installation.md has failed twice while pages ran in parallel. Eight runs, two at a time, passed, so the cause is unknown.
 
 These are limits of speed, or missing features, and the documents state the ones that users meet:
 
