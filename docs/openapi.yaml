@@ -751,7 +751,7 @@ components:
                     roles: {type: array, items: {enum: [log, forest, shard]}}
                     fixed_roles: {type: boolean}
                     state: {enum: [active, draining, drained, removing]}
-                    healthy: {type: [boolean, "null"], description: Null for a node without roles}
+                    healthy: {type: [boolean, "null"], description: "False if it is unreachable or stalled; null without roles"}
                     log_member: {type: boolean}
                     forest_replica: {type: boolean}
                     slots: {$ref: "#/components/schemas/Count"}

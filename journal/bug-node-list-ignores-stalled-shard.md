@@ -7,6 +7,9 @@
 
 **Cause.** `Reconciler::GetHealth` derives a node's health from its log's replies or from its forest service's reports. It does not consult the shard service.
 
-**Why it is open.** There was no time for it, and no fix was attempted. The controller's decisions use the same function, so a change needs simulator runs.
+**Fix.** The list also requires that neither the forest nor the shard service reports a stall or a storage failure. The planner's view of
+a node's health is unchanged, so a stalled slot still costs the node no other role.
 
-**Test.** `test_open_defects.py::test_node_with_a_stalled_shard_service_is_listed_as_unhealthy`, expected to fail.
+**Test.** `test_stalled_disk.py::test_node_with_a_stalled_shard_service_is_listed_as_unhealthy`.
+
+**Cost.** None known.

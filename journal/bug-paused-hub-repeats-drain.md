@@ -11,11 +11,10 @@ copy of the first request, and the node was drained. An HTTP request that waits 
 revision of its last change. A copy that would change a node with a later one gets 409. `spantree nodes` sends the revision that it has
 read. For a request without one, the gateway reads the list, and goes on only if the client is still connected.
 
-`set-role` takes a revision even if it changes nothing, so that it also cancels a drain that has not arrived yet. A drain or removal
-that changes nothing takes none: every revision pauses the moves, so a script that polls with that request would stop its own drain.
-Such a request therefore does not cancel an earlier `set-role` that got 504.
+A request takes a revision even if it changes nothing, so that it also cancels an earlier one that has not arrived yet. At first only
+`set-role` did: every revision voided the claims and paused the moves, so a script that polled with a drain would have stopped it.
+A repeated drain then did not cancel a `set-role` that had got 504. Now a revision that changes only these numbers keeps the claims.
 
-**Test.** `tests/regression/test_delayed_node_changes.py`. The open case is `test_open_defects.py::test_repeated_drain_cancels_a_delayed_role_change`,
-expected to fail.
+**Test.** `tests/regression/test_delayed_node_changes.py`.
 
 **Cost.** One more round trip to the leader for a request without `revision`, and up to 11 bytes per changed node in the map. Not measured.

@@ -26,8 +26,10 @@ NodeContext CreateContext(const ClusterOptions& options, wire::JoinRequest ident
 }  // namespace
 
 Node::Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership)
-    : context_(CreateContext(options, std::move(identity), std::move(membership))),
-      published_view_(std::make_unique<PublishedView>(context_.witness)) {}
+    : context_(CreateContext(options, std::move(identity), membership)),
+      published_view_(std::make_unique<PublishedView>(context_.witness)) {
+  context_.status.SetOutages(std::move(membership.outages));
+}
 
 Node::~Node() = default;
 

@@ -69,3 +69,26 @@ def test_copy_with_an_old_revision_does_not_repeat_a_cancelled_drain(
     assert send_until_final(cluster, f"drain?nodes={node_id}&revision={2**60}")[0] == 400
     change_node(cluster, 0, f"drain?nodes={node_id}")
     assert get_state(cluster, node_id) != "active"
+
+
+def test_repeated_drain_cancels_a_delayed_role_change(cluster):
+    _, node_id = get_follower_and_spare_id(cluster)
+    change_node(cluster, 0, f"drain?nodes={node_id}")
+    cluster.wait_until_settled()
+
+    # A request that got 504 carries this revision, and can reach the leader after the next one.
+    revision = cluster.fetch_json(0, "/v1/admin/nodes")["revision"]
+    change_node(cluster, 0, f"drain?nodes={node_id}")
+    status, _ = send_until_final(cluster, f"set-role?nodes={node_id}&role=auto&revision={revision}")
+    assert status == 409
+    assert get_state(cluster, node_id) == "drained"
+
+
+def test_drain_completes_while_it_is_repeated(cluster):
+    _, node_id = get_follower_and_spare_id(cluster)
+
+    def repeat_drain():
+        nodes = change_node(cluster, 0, f"drain?nodes={node_id}")["nodes"]
+        return any(entry["id"] == node_id and entry["state"] == "drained" for entry in nodes)
+
+    wait_for_result(repeat_drain, f"node {node_id} is drained")

@@ -1,10 +1,8 @@
 """The replacement of failed replicas without a substitute, and across restarts of the log."""
 
 import shutil
-import time
 
 from fault_cluster import poll_until, wait_for_result
-from known_issues import check_promise, mark_known_issue
 
 
 def test_slot_survives_two_lost_disks_while_the_log_has_no_room(make_cluster, tmp_path):
@@ -32,8 +30,6 @@ def test_slot_survives_two_lost_disks_while_the_log_has_no_room(make_cluster, tm
     assert cluster.fetch_json(0, "/v1/links/1")["link"] is not None
 
 
-# Not strict: on a slow machine one term can outlast the timeout.
-@mark_known_issue("a restart of all log members restarts the replacement timeout", is_strict=False)
 def test_replacement_timeout_continues_across_restarts_of_the_whole_log(make_cluster):
     timeout_s = 6
     cluster = make_cluster(5, ["--replacement-timeout", timeout_s], uses_proxy=False)
@@ -45,10 +41,13 @@ def test_replacement_timeout_continues_across_restarts_of_the_whole_log(make_clu
         table = cluster.list_nodes()
         return table and table[4]["slots"] == 0
 
-    deadline = time.monotonic() + 2 * timeout_s
-    while not poll_until(is_replaced, timeout_s / 2):
-        check_promise(
-            time.monotonic() <= deadline, f"node 4 keeps its slots after {2 * timeout_s} s"
-        )
+    def restart_log_unless_replaced():
+        # No term lasts for the timeout, unless the machine is slow.
+        cluster.fetch_json(0, "/v1/admin/nodes")
+        if poll_until(is_replaced, timeout_s / 2):
+            return True
         cluster.kill_nodes([0])
         cluster.start_nodes([0])
+        return False
+
+    wait_for_result(restart_log_unless_replaced, "node 4 is replaced")

@@ -69,3 +69,26 @@ def test_log_member_whose_write_hangs_is_reported_until_it_returns(make_cluster,
         lambda: cluster.fetch_json(gateway, "/v1/status")["healthy"], "the cluster is healthy"
     )
     assert cluster.fetch_json(leader)["total_cost"] == "1"
+
+
+def test_node_with_a_stalled_shard_service_is_listed_as_unhealthy(make_cluster):
+    cluster = make_cluster(4, ["--checkpoint-interval", 0.5], uses_proxy=False)
+    cluster.node_flags = {node: ["--role", "shard" if node else "log+forest"] for node in range(4)}
+    cluster.start_and_wait(cluster.members)
+    node_id = cluster.wait_until_settled()[3]["id"]
+    version = cluster.put_link(0, 1)
+    wait_for_result(
+        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version,
+        f"the log is truncated at version {version}",
+    )
+    cluster.kill_nodes([3])
+    cluster.set_library_faults(3, HANG_READ_PATH=".checkpoint")
+    cluster.start_nodes([3])
+
+    def is_shard_stalled():
+        services = cluster.fetch_json(0, "/v1/status")["services"]
+        return any(entry["node"] == node_id and entry["state"] == "stalled" for entry in services)
+
+    wait_for_result(is_shard_stalled, "the status shows the stall")
+    entry = wait_for_result(cluster.list_nodes, "a node lists the nodes")[3]
+    assert not entry["healthy"]

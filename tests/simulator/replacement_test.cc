@@ -1,6 +1,8 @@
 // What the controller does about failed and full nodes, also across leaders.
 #include <gmock/gmock.h>
 
+#include "cluster/control/membership_file.h"
+#include "cluster/topology/placement.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -154,6 +156,78 @@ TEST(ReplacementTest, TimeoutContinuesAcrossLeaders) {
   EXPECT_EQ(has_replica(), std::pair(false, false));
   scenario.WaitUntilTruncated(version);
   scenario.CheckAllLinks();
+}
+
+// Node 6 of the shard nodes 4 to 7 is down, and `end_term` runs after each `term_duration`.
+void CheckReplacementInShortTerms(Duration term_duration,
+                                  const std::function<void(Scenario&)>& end_term) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 4));
+  config.options.replacement_timeout = 10s;
+  Scenario scenario(config);
+  scenario.GetMachine(6).Crash();
+  const Duration start_time = scenario.world().GetTime();
+  while (!FindReplica(scenario.cluster().GetPlacement().slots(0), 7)) {
+    ASSERT_LT(scenario.world().GetTime() - start_time, 60s);
+    end_term(scenario);
+    scenario.ReadTree();
+    scenario.world().RunFor(term_duration);
+  }
+  EXPECT_GT(scenario.world().GetTime() - start_time, 10s);
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
+  scenario.CheckAllLinks();
+}
+
+void RestartLogMembers(Scenario& scenario) {
+  for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).CutPower();
+  for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).Start();
+}
+
+TEST(ReplacementTest, TimeoutContinuesAcrossRestartsOfAllLogMembers) {
+  CheckReplacementInShortTerms(4s, RestartLogMembers);
+}
+
+TEST(ReplacementTest, TimeoutContinuesAcrossTermsOfOneSecond) {
+  CheckReplacementInShortTerms(std::chrono::milliseconds(800), [](Scenario& scenario) {
+    Machine& leader = scenario.GetMachine(scenario.monitor().status().leader);
+    leader.Pause();
+    scenario.world().RunFor(std::chrono::milliseconds(700));
+    leader.Resume();
+  });
+}
+
+TEST(ReplacementTest, MemberForgetsAnOutageWhoseEndItHasMissed) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 1, 4));
+  config.options.replacement_timeout = 20s;
+  Scenario scenario(config);
+  const uint64_t revision = scenario.cluster().GetPlacement().revision();
+  scenario.GetMachine(6).Crash();
+  scenario.world().RunFor(17s);
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.cluster().has_outage_notice() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.GetMachine(6).Start();
+  scenario.world().RunFor(10s);
+  for (const NodeId node : {0, 1, 2}) {
+    const auto files = scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kGateway);
+    EXPECT_EQ(ReadMembership(*files).value_or(Membership()).outages, "") << "node=" << node;
+  }
+  EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision);
+}
+
+TEST(PutRefusalTest, OutlastsARestartOfAllLogMembers) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(3, 1, 3)));
+  const Update put = Update::MakePut({LinkId(1'000'000), SiteId(1), SiteId(2), Cost()});
+  scenario.GetMachine(4).SetMemoryUtilization(0.95);
+  scenario.world().RunFor(2s);
+  scenario.GetMachine(4).Crash();
+  RestartLogMembers(scenario);
+  scenario.ReadTree();
+  EXPECT_EQ(GetErrorCode(scenario.WriteOnce(3, {put})), wire::MEMORY_FULL);
+
+  scenario.GetMachine(4).SetMemoryUtilization(0);
+  scenario.GetMachine(4).Start();
+  scenario.world().RunFor(3s);
+  EXPECT_TRUE(scenario.WriteOnce(3, {put}));
 }
 
 TEST(PutRefusalTest, OutlastsAnElectionAndARestartOfTheFullNode) {

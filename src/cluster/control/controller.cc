@@ -12,6 +12,8 @@ namespace {
 
 // The entries of a retained log stay within the memory that a node keeps free.
 constexpr uint64_t kMemoryPerRetainedByte = 32;
+// A leader with outages sends a notice in every report interval.
+constexpr int kMaxIntervalsWithoutNotice = 8;
 
 ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
   ApplyTotals totals;
@@ -31,6 +33,8 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconcil
       reconciler_(reconciler),
       map_transfer_(context.map),
       reports_(rpc.runtime(), reconciler.outages()) {
+  reconciler.outages().Restore(context.status.GetOutages());
+  UpdatePutRefusal();
   RunPeriodicTasks();
 }
 
@@ -39,7 +43,8 @@ void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& messa
     const wire::OutageNotice& notice = message.outage_notice();
     if (notice.term() != log_.GetStatus().term) return;
     reconciler_.outages().HandleNotice(notice);
-    return UpdatePutRefusal();
+    intervals_without_notice_ = 0;
+    return ApplyOutages();
   }
   if (!RefreshLeadership()) return log_.RedirectToLeader(caller);
   if (message.has_report_batch()) {
@@ -102,10 +107,11 @@ void Controller::RunPeriodicTasks() {
   // A follower needs the fallback for the first writes after its election.
   log_.SetPutLimit({is_leader ? ComputePutVersionLimit(reports_) : Version(0),
                     ComputeFallbackBacklogLimit(*context_.map.GetPlacement())});
-  if (!is_leader) return;
+  if (!is_leader) return ExpireOutages();
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
   TruncateLog();
-  reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this));
+  reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
+                        std::bind_front(&Controller::GetCondition, this));
   UpdateLogRetention();
   PublishOutages();
 }
@@ -116,17 +122,33 @@ void Controller::PublishOutages() {
   std::set<Address> full_services;
   for (const auto& [address, state] : reports_.services()) {
     if (IsMemoryFull(address, state)) full_services.insert(address);
-    if (reports_.AwaitsFirstReport(address) && table.GetDuration(address) == Duration(0)) continue;
+    if (reports_.IsFirstReportInTransit(state) && table.GetDuration(address) == Duration(0))
+      continue;
     if (!reports_.IsHealthy(state))
       outages[address] = rpc_.runtime().GetTime() - state.healthy_time;
   }
   const std::optional<wire::Message> notice =
       table.PublishOutages(reports_.stamp().term(), std::move(outages), std::move(full_services));
-  UpdatePutRefusal();
+  intervals_without_notice_ = 0;
+  ApplyOutages();
   if (!notice) return;
   for (const NodeId node : ListLogMembers(log_.GetMembers())) {
     if (node != rpc_.runtime().GetAddress().node) rpc_.Send({node, ServiceKind::kLog}, *notice);
   }
+}
+
+// A member that was down or cut off has missed the notice that ended the outages.
+void Controller::ExpireOutages() {
+  if (!context_.witness.HasLeader(rpc_.runtime().GetTime())) return;
+  if (++intervals_without_notice_ < kMaxIntervalsWithoutNotice) return;
+  intervals_without_notice_ = 0;
+  reconciler_.outages().HandleNotice({});
+  ApplyOutages();
+}
+
+void Controller::ApplyOutages() {
+  context_.status.SetOutages(reconciler_.outages().Serialize(context_.options.replacement_timeout));
+  UpdatePutRefusal();
 }
 
 // A full service that is down or loading would have to apply the puts later.
@@ -193,9 +215,8 @@ void Controller::TruncateLog() {
 }
 
 bool Controller::HasTimedOut(Address address) const {
-  return !reports_.AwaitsFirstReport(address) &&
-         rpc_.runtime().GetTime() - reports_.services().at(address).healthy_time >
-             context_.options.replacement_timeout;
+  return reports_.HasTimedOut(reports_.services().at(address),
+                              context_.options.replacement_timeout);
 }
 
 // A set whose members have all failed keeps them all, even the dead ones. So a stalled replica
@@ -232,6 +253,9 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
                        ? IsStalledForTimeout(address, *report)
                        : HasTimedOut(address),
       .is_healthy = reports_.IsHealthy(state) && !state.report.has_recent_stall(),
+      .is_stalled = reports_.IsReachable(state) &&
+                    (HasStalledReplica(state.report) || state.report.has_storage_failure() ||
+                     state.report.has_recent_stall()),
       .free_memory_bytes = state.report.free_memory_bytes(),
       .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
                      Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,

@@ -41,6 +41,9 @@ class Controller {
   void TruncateLog();
   void UpdatePutRefusal();
   void PublishOutages();
+  void ExpireOutages();
+  // Call it after each change of the OutageTable.
+  void ApplyOutages();
   bool IsMemoryFull(Address address, const ReportTable::ServiceState& state) const;
   void UpdateLogRetention();
 
@@ -71,6 +74,7 @@ class Controller {
   std::optional<Health> health_;
   std::set<Address> requested_targets_;  // Further ones, for the next round of probes.
   size_t probing_change_count_ = 0;
+  int intervals_without_notice_ = 0;  // While another member leads.
   HealthProber prober_{rpc_, [this] { return TakeProbeTargets(); }};
 };
 

@@ -12,6 +12,17 @@ namespace {
 // Two copies, since no seed can replace the file of a node that is the only seed.
 constexpr std::array kMembershipFileNames = {"membership", "membership-copy"};
 constexpr const char* kHistoryFileName = "history";
+constexpr const char* kOutageFileName = "outages";
+
+// Without the file, the replacement timeouts start again.
+std::string ReadOutageFile(FileSystem& file_system) {
+  try {
+    const auto reader = CheckpointReader::Open(file_system, kOutageFileName);
+    return reader ? reader->ReadBlock().value_or("") : "";
+  } catch (const IoError&) {
+    return "";
+  }
+}
 
 std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char* name) {
   try {
@@ -30,6 +41,7 @@ std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char
     } else if (reader->history().cluster_id() == 0) {
       membership.first_release_revision = membership.placement.revision();
     }
+    membership.outages = ReadOutageFile(file_system);
     return membership;
   } catch (const CorruptionError&) {
     return std::nullopt;
@@ -95,6 +107,10 @@ void WriteHistoryFile(FileSystem& file_system, const wire::History& history,
     if (is_restored_copy) sink("restored copy");
   };
   WriteCheckpoint(file_system, kHistoryFileName, {}, write_blocks, history);
+}
+
+void WriteOutageFile(FileSystem& file_system, const std::string& outages) {
+  WriteCheckpoint(file_system, kOutageFileName, {}, [&](const BlockSink& sink) { sink(outages); });
 }
 
 }  // namespace spantree

@@ -18,6 +18,7 @@ struct Membership {
   Version checkpoint_version;                      // The same.
   bool is_restored_copy = false;                   // The same.
   std::optional<uint64_t> first_release_revision;  // The same.
+  std::string outages;                             // As in NodeStatusStore.
 };
 
 // All of these block.
@@ -33,5 +34,6 @@ void WriteMembership(FileSystem& file_system, const Membership& membership);
 // `is_restored_copy` makes the next start treat the directory as a copy, although this file is
 // none.
 void WriteHistoryFile(FileSystem& file_system, const wire::History& history, bool is_restored_copy);
+void WriteOutageFile(FileSystem& file_system, const std::string& outages);
 
 }  // namespace spantree

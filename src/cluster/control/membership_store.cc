@@ -6,6 +6,7 @@
 namespace spantree {
 
 void MembershipStore::StoreChanges() {
+  StoreOutages();
   if (is_storing_) return;
   const Witness& witness = context_.witness;
   const auto placement = witness.is_confirmed() ? context_.map.GetPlacement() : nullptr;
@@ -36,6 +37,21 @@ void MembershipStore::StoreChanges() {
         stored_placement_ = placement;
         stored_history_ = history;
         stored_generation_ = generation;
+      });
+}
+
+void MembershipStore::StoreOutages() {
+  const std::string outages = context_.status.GetOutages();
+  if (outages == stored_outages_ || std::exchange(is_storing_outages_, true)) return;
+  RunDiskTask<std::monostate>(
+      member_.runtime(), wire::DISK_FULL,
+      [outages, &files = member_.runtime().GetFileSystem()] {
+        WriteOutageFile(files, outages);
+        return std::monostate();
+      },
+      [this, outages](const Result<std::monostate>& result) {
+        is_storing_outages_ = false;
+        if (result) stored_outages_ = outages;
       });
 }
 

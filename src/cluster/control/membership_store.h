@@ -1,4 +1,5 @@
-// Stores the node's cluster map and the history of its Witness, on the gateway's thread.
+// Stores the node's cluster map, the history of its Witness and the outages, on the gateway's
+// thread.
 //
 // A node that has started with an empty directory has its id and map from a seed, whose disk may be
 // old. It stores them only once a leader has confirmed them, so a membership file implies a
@@ -27,6 +28,8 @@ class MembershipStore {
  private:
   enum class Confirmation : uint8_t { kNotStarted, kReadingBounds, kAwaitingMap };
 
+  void StoreOutages();
+
   Member& member_;
   NodeContext& context_;
   Confirmation confirmation_ = Confirmation::kNotStarted;
@@ -35,6 +38,8 @@ class MembershipStore {
   wire::History stored_history_;
   uint64_t stored_generation_ = 0;
   bool is_storing_ = false;
+  std::string stored_outages_ = context_.status.GetOutages();
+  bool is_storing_outages_ = false;
 };
 
 }  // namespace spantree

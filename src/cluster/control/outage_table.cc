@@ -3,6 +3,8 @@
 namespace spantree {
 namespace {
 
+constexpr Duration kStoredResolution = std::chrono::milliseconds(500);
+
 void EncodeOutage(Address service, Duration duration, wire::OutageNotice::Outage& outage) {
   outage.set_node(service.node);
   outage.set_service(static_cast<uint32_t>(service.service));
@@ -43,6 +45,24 @@ void OutageTable::HandleNotice(const wire::OutageNotice& notice) {
     outages_[DecodeService(outage)] = Duration(outage.duration_us());
   }
   for (const auto& service : notice.full_services()) full_services_.insert(DecodeService(service));
+}
+
+std::string OutageTable::Serialize(Duration timeout) const {
+  wire::OutageNotice notice;
+  for (const auto& [service, duration] : outages_) {
+    if (duration < kStoredResolution) continue;
+    EncodeOutage(service,
+                 std::min(duration - duration % kStoredResolution, timeout + kStoredResolution),
+                 *notice.add_outages());
+  }
+  for (const Address service : full_services_)
+    EncodeOutage(service, {}, *notice.add_full_services());
+  return notice.SerializeAsString();
+}
+
+void OutageTable::Restore(const std::string& bytes) {
+  wire::OutageNotice notice;
+  if (notice.ParseFromString(bytes)) HandleNotice(notice);
 }
 
 }  // namespace spantree

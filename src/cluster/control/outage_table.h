@@ -2,8 +2,8 @@
 // service has been failing, and whose memory is full. It would otherwise start the replacement
 // timeout again, and accept puts.
 //
-// Durations need no common clock, and the time without a leader does not count. A member that
-// misses a notice at worst replaces a service early that is down when that member is elected.
+// Durations need no common clock, and the time without a leader does not count. Each member also
+// stores the table. A stale one at worst replaces a service early that is down at the election.
 #pragma once
 
 #include <map>
@@ -26,6 +26,10 @@ class OutageTable {
   std::optional<wire::Message> PublishOutages(uint64_t term, Outages outages,
                                               std::set<Address> full_services);
   void HandleNotice(const wire::OutageNotice& notice);
+
+  // The result changes rarely: durations are rounded down, and limited to just above `timeout`.
+  std::string Serialize(Duration timeout) const;
+  void Restore(const std::string& bytes);
 
  private:
   bool IsEmpty() const { return outages_.empty() && full_services_.empty(); }

@@ -40,7 +40,8 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
 
 }  // namespace
 
-void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSource& get_condition) {
+void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revision,
+                           const ConditionSource& get_condition) {
   const LogStatus status = log_.GetStatus();
   if (std::exchange(term_, status.term) != status.term) {
     log_contacts_.clear();
@@ -48,7 +49,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSour
     witnesses_ = {};
     unchanged_interval_count_ = 0;
   }
-  if (std::exchange(last_revision_, placement.revision()) != placement.revision()) {
+  if (std::exchange(last_revision_, claim_revision) != claim_revision) {
     unchanged_interval_count_ = 0;
   }
   unchanged_interval_count_ = std::min(unchanged_interval_count_ + 1, kIntervalsBetweenMoves);

@@ -23,7 +23,9 @@ class Reconciler {
 
   // Call it once per report interval on the serving leader. `placement` is the committed one, and
   // `get_condition` stays valid. All nodes that have asked to join enter in one revision.
-  void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition);
+  // `claim_revision` is that of the ReportTable.
+  void Reconcile(const wire::Placement& placement, uint64_t claim_revision,
+                 const ConditionSource& get_condition);
   bool HasRunInTerm() const { return log_.GetStatus().term == term_; }
   void HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request);
   // Returns the refusal of a change that the reports already rule out. Needs HasRunInTerm.

@@ -13,6 +13,12 @@ constexpr double kMinUsedFraction = 0.75;
 // The rest is for the process without replicas.
 constexpr double kMaxUsedFraction = 0.95;
 
+std::string SerializeWithoutRevisions(wire::Placement placement) {
+  placement.clear_revision();
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) node.clear_admin_revision();
+  return placement.SerializeAsString();
+}
+
 }  // namespace
 
 void ReportTable::StartTerm(uint64_t term) {
@@ -23,7 +29,13 @@ void ReportTable::StartTerm(uint64_t term) {
 }
 
 void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& placement) {
-  if (std::exchange(placement_, placement) == placement) return;
+  const auto previous = std::exchange(placement_, placement);
+  if (previous == placement) return;
+  // A script that repeats a drain must not keep the replicas from moving.
+  if (!previous || previous->revision() + 1 != placement->revision() ||
+      SerializeWithoutRevisions(*previous) != SerializeWithoutRevisions(*placement)) {
+    claim_revision_ = placement->revision();
+  }
   std::erase_if(services_,
                 [&](const auto& entry) { return !IsServiceActive(*placement, entry.first); });
   for (const wire::NodeInfo& node : placement->nodes()) {
@@ -79,7 +91,8 @@ const wire::ReplicaReport* ReportTable::FindReport(Address address, Slot slot) c
 const wire::ReplicaReport* ReportTable::FindClaim(Address address, Slot slot) const {
   const wire::ServiceReport& report = services_.at(address).report;
   const bool is_current = report.last_reply().term() == stamp_.term() &&
-                          report.placement_revision() == placement_->revision();
+                          report.placement_revision() >= claim_revision_ &&
+                          report.placement_revision() <= placement_->revision();
   return is_current ? FindReport(address, slot) : nullptr;
 }
 
@@ -111,6 +124,16 @@ bool ReportTable::IsServing(Address address, Slot slot) const {
 bool ReportTable::AwaitsFirstReport(Address address) const {
   const ServiceState& state = services_.at(address);
   return !state.report_time && runtime_.GetTime() - state.start_time < GetReportTimeout();
+}
+
+bool ReportTable::IsFirstReportInTransit(const ServiceState& state) const {
+  return !state.report_time &&
+         runtime_.GetTime() - state.start_time < 2 * GetReportInterval(*placement_);
+}
+
+bool ReportTable::HasTimedOut(const ServiceState& state, Duration timeout) const {
+  if (!state.report_time) timeout = std::max(timeout, GetReportTimeout());
+  return !IsFirstReportInTransit(state) && runtime_.GetTime() - state.healthy_time > timeout;
 }
 
 }  // namespace spantree

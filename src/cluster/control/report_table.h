@@ -31,6 +31,8 @@ class ReportTable {
 
   const std::map<Address, ServiceState>& services() const { return services_; }
   const wire::Placement& placement() const { return *placement_; }
+  // The first of the latest revisions that differ only in NodeInfo::admin_revision.
+  uint64_t claim_revision() const { return claim_revision_; }
   // For the reply to the last batch.
   const wire::ReportStamp& stamp() const { return stamp_; }
 
@@ -56,6 +58,10 @@ class ReportTable {
   bool IsServing(Address address, Slot slot) const;
   // True if the service has not had time to report to this leader.
   bool AwaitsFirstReport(Address address) const;
+  // The same, but only for the usual delay of a report, without any slack.
+  bool IsFirstReportInTransit(const ServiceState& state) const;
+  // Unreachable, or with a storage failure, for `timeout`. That may span many short terms.
+  bool HasTimedOut(const ServiceState& state, Duration timeout) const;
 
  private:
   Duration GetReportTimeout() const;
@@ -64,6 +70,7 @@ class ReportTable {
   const OutageTable& outages_;
   wire::ReportStamp stamp_;
   std::shared_ptr<const wire::Placement> placement_;
+  uint64_t claim_revision_ = 0;
   std::map<Address, ServiceState> services_;
   std::map<NodeId, TimePoint> batch_times_;  // Of each hub's last batch.
 };

@@ -98,11 +98,8 @@ Result<wire::Placement> ApplyAdminRequest(const wire::Placement& placement,
                                "list; check the list, and repeat the command if it still applies",
                                node.id(), request.base_revision())};
     }
-    // SET_ROLES also cancels a drain that is still delayed. A repeated drain takes no revision,
-    // because each one pauses the moves.
-    if (is_changed || request.action() == wire::AdminRequest::SET_ROLES) {
-      node.set_admin_revision(placement.revision() + 1);
-    }
+    // A request that changes nothing still cancels an earlier one that is delayed.
+    node.set_admin_revision(placement.revision() + 1);
   }
   if (!changes_nodes) return next;
   PlanRoles(next, health);
@@ -132,7 +129,9 @@ wire::NodeList ListNodes(const wire::Placement& placement, const ClusterHealth& 
     entry.set_primary_count(primary_counts[node.id()]);
     const NodeRoles roles = GetRoles(node);
     if (roles != NodeRoles()) {
-      entry.set_is_healthy(health.get_health(node.id()) == NodeHealth::kHealthy);
+      entry.set_is_healthy(health.get_health(node.id()) == NodeHealth::kHealthy &&
+                           !health.get_condition({node.id(), ServiceKind::kForest}, 0).is_stalled &&
+                           !health.get_condition({node.id(), ServiceKind::kShard}, 0).is_stalled);
     }
     if (roles.forest != entry.has_forest() || (!roles.shard && entry.slot_count() > 0)) {
       list.set_is_settled(false);

@@ -21,6 +21,16 @@ uint64_t NodeStatusStore::GetCheckpointReserve() const {
   return total_bytes;
 }
 
+void NodeStatusStore::SetOutages(std::string outages) {
+  const std::scoped_lock lock(mutex_);
+  outages_ = std::move(outages);
+}
+
+std::string NodeStatusStore::GetOutages() const {
+  const std::scoped_lock lock(mutex_);
+  return outages_;
+}
+
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics) {
   std::map<std::string, uint64_t> values;
   for (const wire::Metric& metric : metrics) values[metric.name()] = metric.value();

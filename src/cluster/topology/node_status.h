@@ -45,12 +45,17 @@ class NodeStatusStore {
   void SetCheckpointReserve(ServiceKind service, uint64_t byte_count);
   uint64_t GetCheckpointReserve() const;  // Of both services.
 
+  // From OutageTable::Serialize. The gateway stores it for the log service's next start.
+  void SetOutages(std::string outages);
+  std::string GetOutages() const;
+
  private:
   mutable std::mutex mutex_;
   std::map<Address, std::pair<std::string, Metrics>> services_;
   LatencyHistogram<> epoch_lag_;
   std::map<ServiceKind, std::optional<std::string>> remaining_work_;
   std::map<ServiceKind, uint64_t> checkpoint_reserves_;
+  std::string outages_;
 };
 
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics);

@@ -58,6 +58,7 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
 struct ReplicaCondition {
   bool is_failed = false;   // Unreachable or unable to checkpoint for the replacement timeout.
   bool is_healthy = false;  // Reachable now, and able to checkpoint.
+  bool is_stalled = false;  // Reachable now, but its disk or any of its replicas does not work.
   uint64_t free_memory_bytes = 0;
   bool has_replica = false;   // Serves the replica, and claims a checkpoint that the log continues.
   uint64_t memory_bytes = 0;  // Of the replica.
