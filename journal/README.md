@@ -213,6 +213,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-python-ignored-fields](bug-python-ignored-fields.md): The Python client ignored a field, or took another in its place
 - [bug-python-node-selection](bug-python-node-selection.md): The Python client failed although one of its endpoints could answer
 - [bug-python-order-waits-for-callbacks](bug-python-order-waits-for-callbacks.md): The Python client's write order depended on callbacks
+- [bug-python-read-after-forced-recovery](bug-python-read-after-forced-recovery.md): The default Python client did not notice that a forced recovery lost its write
 - [bug-python-read-after-restore](bug-python-read-after-restore.md): The default Python client did not notice that a restore lost its write
 - [bug-python-symbol-title](bug-python-symbol-title.md): Python stored the column `cost %` instead of `weight`
 - [bug-python-write-errors](bug-python-write-errors.md): Errors of Python writes misstated what was stored

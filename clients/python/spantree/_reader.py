@@ -27,6 +27,9 @@ EncodedQuery = dict[str, Any]
 # Converts the headers and the body of a response to the headers, its version and its content.
 ParseResponse = Callable[[Any, bytes], tuple[Any, int, Any]]
 
+# A forced recovery skips 4 million versions per second since the previous one.
+_MIN_VERSION_GAP = 1_000_000
+
 _ANSWER_DECODERS: dict[str, Callable[[Any], model.QueryAnswer]] = {
     "total": make_decoder(model.Total),
     "in_tree": make_decoder(model.InTree),
@@ -84,13 +87,26 @@ class Reader:
         self._floor_lock = ProcessLocal(threading.RLock)
         # Of the last cluster that is known to have every update up to the floor.
         self._floor_cluster_id: str | None = None
+        # The floor before a jump that may be the gap of a forced recovery.
+        self._unverified_floor: int | None = None
         self._transport = transport
         self._timeout_s = timeout_s
         self._is_linearizable = is_linearizable
 
     def raise_floor(self, version: int) -> None:
         with self._floor_lock.get_value():
-            self.version_floor = max(version, self.version_floor or 0)
+            floor = self.version_floor or 0
+            if floor and version >= floor + _MIN_VERSION_GAP and self._unverified_floor is None:
+                self._unverified_floor = floor
+            self.version_floor = max(version, floor)
+
+    def check_version_gap(self) -> None:
+        """Raises history_truncated if the floor has jumped out of a range of lost versions."""
+        if floor := self._unverified_floor:
+            self.fetch_json(f"/v1/tree?min_version={floor}", may_be_stale=True)
+            with self._floor_lock.get_value():
+                if self._unverified_floor == floor:
+                    self._unverified_floor = None
 
     def check_cluster(self, headers: Any) -> None:
         """Raises history_truncated if the cluster that sent `headers` has lost the version floor.
@@ -162,6 +178,7 @@ class Reader:
                         if message := _parse_watch_line(line):
                             self.check_cluster(response.headers)
                             self.raise_floor(version := message["version"])
+                            self.check_version_gap()
                             yield decode_change(message)
                         state.restart_timeout()
             except RetryableError as failure:
@@ -191,6 +208,7 @@ class Reader:
             if version >= (floor or 0):
                 self.check_cluster(headers)
                 self.raise_floor(version)
+                self.check_version_gap()
                 return version, content
             if may_be_stale:
                 message = f"the answer has version {version}, below min_version {floor}"

@@ -107,6 +107,7 @@ class Writer:
         if session:
             send_write = functools.partial(pool.send_write_in_session, session)
         try:
+            self._reader.check_version_gap()
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
                 self._validate_site_names(site_texts)

@@ -1,0 +1,37 @@
+"""The Python client reports a version floor that a forced recovery has lost."""
+
+import pytest
+import spantree
+from spantree import Put
+
+
+def test_client_reports_its_lost_floor_and_keeps_a_covered_one(make_cluster):
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+    covered_client, reading_client, writing_client = clients = [
+        spantree.Client(cluster.get_endpoints()) for _ in range(3)
+    ]
+    for client in writing_client, covered_client:
+        client.apply_updates([Put(1, 1, 2, 1)])
+    cluster.kill_nodes([0])
+    old_disk = cluster.copy_disk(0, "copy")
+    cluster.start_and_wait([0])
+    lost_version = reading_client.apply_updates([Put(2, 2, 3, 1)]).version
+    assert writing_client.get_total().version == lost_version
+    cluster.kill_nodes([0])
+    cluster.replace_disk(0, old_disk)
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.put_link(0, 3)
+
+    # Its session has survived, so only the reply's version shows the gap.
+    writing_client.apply_updates([Put(4, 8, 9, 1)])
+    version = covered_client.apply_updates([Put(5, 7, 8, 1)]).version
+    for client in reading_client, writing_client:
+        for _ in range(2):
+            with pytest.raises(spantree.SpantreeError, match="history_truncated"):
+                client.is_in_tree(2)
+        with pytest.raises(spantree.WriteError, match="history_truncated.*unknown_count=0"):
+            client.apply_updates([Put(6, 6, 7, 1)])
+    assert covered_client.get_total().version == version
+    for client in clients:
+        client.close()
