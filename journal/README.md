@@ -229,6 +229,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
 - [bug-resumed-restore-hangs](bug-resumed-restore-hangs.md): A resumed restore took quadratic time
 - [bug-retained-log-stalls-import](bug-retained-log-stalls-import.md): The retained log stalled imports and grew in memory
+- [bug-role-exchange-deadlock](bug-role-exchange-deadlock.md): Two nodes that exchanged roles waited for each other's memory
 - [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node

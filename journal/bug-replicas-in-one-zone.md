@@ -8,3 +8,7 @@
 | Fix | Up to three zones keep a shard node. Substitutes rank by zone first. So does the forest, among the nodes with at least 3/4 of the memory of the third largest; into a smaller one it may not fit. The log keeps three members if only that survives the loss of a zone. |
 | Test | `ZonePlacementTest` |
 | Cost | The only node of a zone has all roles. With such zones the log survives the loss of one zone instead of any two nodes. Replicas of an existing cluster may move after the upgrade. |
+
+**What remains.** If one zone has three nodes with over 4/3 of the other zones' memory, it gets all forest replicas, and its loss stops the
+service until it returns; `nodes set-role` beforehand avoids that. No data is lost. No fix was attempted: the roles are chosen before the graph's size is known, and a
+replica on a smaller node would lower the number of sites at which puts get `memory_full`. `test_replacement_limits.py` has the expected failure.

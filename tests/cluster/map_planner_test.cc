@@ -88,6 +88,7 @@ class ClusterModel {
   wire::Placement placement;
   std::set<NodeId> failed_nodes;
   uint64_t slot_bytes = 0;
+  uint64_t forest_bytes = 0;  // Unless it is 0, the free memory follows the assigned replicas.
   size_t slot_load_count = 0;
 
  private:
@@ -105,6 +106,15 @@ class ClusterModel {
     return zones.size();
   }
 
+  uint64_t GetFreeBytes(NodeId node) const {
+    if (forest_bytes == 0) return 4 * kGibibyte - 3 * slot_bytes;
+    uint64_t used_bytes = FindReplica(placement.forest(), node) ? forest_bytes : 0;
+    for (const wire::ReplicaSet& replicas : placement.slots()) {
+      used_bytes += FindReplica(replicas, node) ? slot_bytes : 0;
+    }
+    return 4 * kGibibyte - std::min(used_bytes, 4 * kGibibyte);
+  }
+
   ClusterHealth GetHealth() {
     return {[this](NodeId node) {
               return failed_nodes.contains(node) ? NodeHealth::kFailed : NodeHealth::kHealthy;
@@ -112,9 +122,10 @@ class ClusterModel {
             [this](Address address, Slot slot) -> ReplicaCondition {
               if (failed_nodes.contains(address.node)) return {.is_failed = true};
               return {.is_healthy = true,
-                      .free_memory_bytes = 4 * kGibibyte - 3 * slot_bytes,
+                      .free_memory_bytes = GetFreeBytes(address.node),
                       .has_replica = loaded_nodes_[{address.service, slot}].contains(address.node),
-                      .memory_bytes = address.service == ServiceKind::kShard ? slot_bytes : 0};
+                      .memory_bytes =
+                          address.service == ServiceKind::kShard ? slot_bytes : forest_bytes};
             }};
   }
 
@@ -240,6 +251,25 @@ TEST(MapPlannerTest, LargeNodesGetTheForestAndNoOtherRole) {
   EXPECT_EQ(placement.slots_size(), 55);
   EXPECT_EQ(std::ranges::count(ChooseRoles(64, 1), true, &NodeRoles::forest), 16);
   EXPECT_EQ(std::ranges::count(ChooseRoles(64, 32), true, &NodeRoles::forest), 8);
+}
+
+TEST(MapPlannerTest, NodesExchangeRolesAlthoughNeitherHasTheMemoryForBoth) {
+  ClusterModel model(1, 6);
+  model.slot_bytes = kGibibyte;
+  model.forest_bytes = 7 * kGibibyte / 2;
+  const NodeId forest_node = FindNodes(model.placement, &NodeRoles::forest).front();
+  const NodeId shard_node = FindNodes(model.placement, &NodeRoles::shard).front();
+  for (wire::NodeInfo& node : *model.placement.mutable_nodes()) {
+    node.set_has_fixed_roles(true);
+    if (node.id() != forest_node && node.id() != shard_node) continue;
+    NodeRoles roles = GetRoles(node);
+    std::swap(roles.forest, roles.shard);
+    SetRoles(node, roles);
+  }
+  model.RunUntilSettled();
+  EXPECT_EQ(model.placement.forest().nodes_size(), 3);
+  EXPECT_TRUE(FindReplica(model.placement.forest(), shard_node));
+  EXPECT_TRUE(FindReplica(model.placement.slots(0), forest_node));
 }
 
 TEST(MapPlannerTest, RefusesADrainWithItsCause) {

@@ -294,5 +294,24 @@ TEST(ReplacementTest, SubstituteReleasesItsFreePagesForAReplica) {
   scenario.CheckAllLinks();
 }
 
+TEST(ReplacementTest, RoleChangeIsNotRefusedForFreePages) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 2)));
+  scenario.GetMachine(2).SetFreePageUtilization(0.79);
+  scenario.GetMachine(3).SetMemoryUtilization(0.89);
+  scenario.world().RunFor(10s);
+  const auto add_forest_role = [&](NodeId node) {
+    wire::NodeInfo roles;
+    SetRoles(roles, {.forest = true, .shard = true});
+    wire::AdminRequest request;
+    request.set_action(wire::AdminRequest::SET_ROLES);
+    request.add_nodes(node);
+    request.set_role_mask(roles.role_mask());
+    return GetErrorCode(scenario.Administer(request));
+  };
+  EXPECT_EQ(add_forest_role(2), std::nullopt);
+  EXPECT_TRUE(scenario.WaitUntilSettled().entries(2).has_forest());
+  EXPECT_EQ(add_forest_role(3), wire::INVALID_ARGUMENT);
+}
+
 }  // namespace
 }  // namespace spantree::sim

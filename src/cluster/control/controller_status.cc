@@ -67,7 +67,8 @@ void Controller::HandleAdminRequest(const Caller& caller, const wire::AdminReque
       return log_.RedirectToLeader(caller);
     }
     if (const std::optional<Error> refusal = reconciler_.CheckAdminRequest(request)) {
-      if (probing_change_count_ > 0) return log_.RedirectToLeader(caller);
+      if (probing_change_count_ > 0 || reconciler_.AwaitFreeMemory(request))
+        return log_.RedirectToLeader(caller);
       return rpc_.ReplyWithError(caller, *refusal);
     }
   }

@@ -229,6 +229,18 @@ std::optional<Error> Reconciler::CheckAdminRequest(const wire::AdminRequest& req
   return next ? std::nullopt : std::optional(next.error());
 }
 
+bool Reconciler::AwaitFreeMemory(const wire::AdminRequest& request) {
+  const auto placement = context_.map.GetPlacement();
+  const ClusterHealth health = GetHealth(*placement, request, /*trusts_reports=*/true);
+  if (!ApplyAdminRequest(*placement, request, AssumeUnlimitedMemory(health))) return false;
+  const TimePoint now = rpc_.runtime().GetTime();
+  if (now > admin_memory_end_ + kMemoryCheckInterval) {
+    admin_memory_end_ = now + kIntervalsBetweenMoves * GetReportInterval(*placement);
+    memory_request_end_ = admin_memory_end_;
+  }
+  return now < admin_memory_end_;
+}
+
 void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request,
                                     const wire::HealthReply& probes) {
   if (!HasRunInTerm()) return log_.RedirectToLeader(caller);

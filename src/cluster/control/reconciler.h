@@ -30,6 +30,8 @@ class Reconciler {
   void HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request);
   // Returns the refusal of a change that the reports already rule out. Needs HasRunInTerm.
   std::optional<Error> CheckAdminRequest(const wire::AdminRequest& request) const;
+  // For a refused request. Returns true while the nodes release free pages that may be its cause.
+  bool AwaitFreeMemory(const wire::AdminRequest& request);
   // On the serving leader. `probes` is the result of a round that began after `request` arrived,
   // and that included the nodes to which it gives roles. A refused request is redirected.
   void HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request,
@@ -76,7 +78,8 @@ class Reconciler {
   TimePoint next_blocked_check_time_ = TimePoint::min();
   TimePoint next_memory_check_time_ = TimePoint::min();
   TimePoint memory_request_end_ = TimePoint::min();
-  uint64_t memory_block_count_ = 0;  // Consecutive checks that have found a block.
+  TimePoint admin_memory_end_ = TimePoint::min();  // Of the last release for an AdminRequest.
+  uint64_t memory_block_count_ = 0;                // Consecutive checks that have found a block.
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };

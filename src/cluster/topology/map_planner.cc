@@ -184,19 +184,22 @@ void PlanRoles(wire::Placement& placement, const ClusterHealth& health) {
   }
 }
 
-bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& health) {
-  ClusterHealth unlimited = health;
-  unlimited.get_condition = [&](Address address, Slot slot) {
-    ReplicaCondition condition = health.get_condition(address, slot);
+ClusterHealth AssumeUnlimitedMemory(ClusterHealth health) {
+  health.get_condition = [get_condition = health.get_condition](Address address, Slot slot) {
+    ReplicaCondition condition = get_condition(address, slot);
     condition.free_memory_bytes = UINT64_MAX / 2;
     return condition;
   };
+  return health;
+}
+
+bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& health) {
   const auto plan_map = [&](const ClusterHealth& assumed_health) {
     wire::Placement next = placement;
     PlanNextMap(next, assumed_health, /*starts_moves=*/true);
     return next.SerializeAsString();
   };
-  return plan_map(health) != plan_map(unlimited);
+  return plan_map(health) != plan_map(AssumeUnlimitedMemory(health));
 }
 
 void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
@@ -205,6 +208,7 @@ void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool s
     RebalanceForest(placement, health.get_condition);
     RebalanceSlots(placement, health.get_condition,
                    std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
+    UnblockRoleExchange(placement, health.get_condition);
     RemoveDrainedNodes(placement);
   }
   PlanReplicaSets(placement, health.get_condition);

@@ -30,6 +30,8 @@ std::optional<std::string> CheckMemory(const wire::Placement& next, const Cluste
 // AssignRoles, but automatic nodes keep the shard role while the others cannot hold the slots.
 void PlanRoles(wire::Placement& placement, const ClusterHealth& health);
 
+ClusterHealth AssumeUnlimitedMemory(ClusterHealth health);
+
 // True if the next step would differ with unlimited free memory.
 bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& health);
 

@@ -254,4 +254,37 @@ void RebalanceSlots(wire::Placement& placement, const ConditionSource& get_condi
   }
 }
 
+void UnblockRoleExchange(wire::Placement& placement, const ConditionSource& get_condition) {
+  auto& homes = *placement.mutable_forest()->mutable_home_nodes();
+  const auto leaving_node = std::ranges::find_if(homes, [&](NodeId node) {
+    const NodeRoles roles = GetRoles(*FindNode(placement, node));
+    return roles.shard && !roles.forest;
+  });
+  // Only one leaves at a time, and at least two replicas remain.
+  if (leaving_node == homes.end() || std::cmp_less(homes.size(), kReplicaCount) ||
+      std::cmp_less(homes.size(), FindNodes(placement, &NodeRoles::forest).size())) {
+    return;
+  }
+  bool is_settled = true;
+  std::vector<uint64_t> slot_bytes(placement.next_node_id());
+  VisitReplicaSets(
+      placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+        is_settled &= IsSettled(replicas, service, slot, get_condition);
+        if (service != ServiceKind::kShard) return;
+        const uint64_t byte_count = GetReplicaBytes(replicas, service, slot, get_condition);
+        for (const NodeId node : replicas.nodes()) slot_bytes[node] += byte_count;
+      });
+  const uint64_t forest_bytes =
+      GetReplicaBytes(placement.forest(), ServiceKind::kForest, 0, get_condition);
+  const auto waits_for_own_slots = [&](const wire::NodeInfo& node) {
+    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, 0);
+    return GetRoles(node).forest && !GetRoles(node).shard && slot_bytes[node.id()] > 0 &&
+           !FindReplica(placement.forest(), node.id()) && condition.is_healthy &&
+           condition.free_memory_bytes + slot_bytes[node.id()] >= forest_bytes;
+  };
+  if (!is_settled || std::ranges::none_of(placement.nodes(), waits_for_own_slots)) return;
+  *leaving_node = *homes.rbegin();
+  homes.RemoveLast();
+}
+
 }  // namespace spantree

@@ -16,4 +16,9 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
 void RebalanceSlots(wire::Placement& placement, const ConditionSource& get_condition,
                     size_t max_loading_count);
 
+// A node that becomes a shard node and one that becomes a forest node can each wait for the other's
+// memory. If nothing else moves, the first then leaves the forest, which can be recomputed, early.
+// Call it after the other two.
+void UnblockRoleExchange(wire::Placement& placement, const ConditionSource& get_condition);
+
 }  // namespace spantree
