@@ -63,10 +63,13 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   const uint64_t generation = witness_.generation();
   const bool is_new_generation = std::exchange(generation_, generation) != generation;
   if (!is_new_generation && !raft.is_rejoining()) return LogValidity::kValid;
+  const wire::History witnessed = witness_.GetHistory();
+  must_abstain_ = false;
   if (witness_.GetRefusal()) {
+    must_abstain_ =
+        FindLastCompatibleIndex(log.GetHistory(log.GetLastIndex()), witnessed) < log.GetLastIndex();
     return is_new_generation ? LogValidity::kMustRejoin : LogValidity::kValid;
   }
-  const wire::History witnessed = witness_.GetHistory();
   const wire::Timeline& timeline = GetLastTimeline(witnessed);
   // A voter hears of the forced timeline before it gets the first entry, and must keep its boot.
   if (timeline.id() == raft.voted_timeline_id()) return LogValidity::kValid;
@@ -117,7 +120,10 @@ void HistoryGuard::CompleteTimeline(const RaftLog& log, bool is_forced,
 }
 
 std::string HistoryGuard::DescribeWait(const Raft& raft) const {
-  if (const std::optional<Error> refusal = witness_.GetRefusal()) return refusal->message;
+  if (const std::optional<Error> refusal = witness_.GetRefusal()) {
+    return refusal->message +
+           (must_abstain_ ? ". That must be another member: this log is of another history" : "");
+  }
   const auto describe_obstacle = [&](std::string_view obstacle) {
     return fmt::format("the log on {} cannot restart, because {}",
                        authority_.DescribeNodes(ListLogMembers(raft.GetMembers())), obstacle);

@@ -22,6 +22,9 @@ class HistoryGuard {
   // log's own. Discards the uncommitted entries that the Witness contradicts. Throws IoError for
   // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
+  // True if this node is superseded and retains a log that its history contradicts. Raft must then
+  // get no input, or a forced recovery of that history could elect this log.
+  bool must_abstain() const { return must_abstain_; }
   // As in RaftConfig.
   bool PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
   void CompleteTimeline(const RaftLog& log, bool is_forced, wire::Timeline& timeline) const;
@@ -36,6 +39,7 @@ class HistoryGuard {
   RecoveryAuthority& authority_;
   uint64_t generation_ = witness_.generation();
   std::optional<std::string> obstacle_;  // Of the last PermitsRecovery.
+  bool must_abstain_ = false;
 };
 
 }  // namespace spantree

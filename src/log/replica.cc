@@ -120,7 +120,7 @@ void Replica::HandleTick() {
       rpc_.IsTransferring({*leader, ServiceKind::kLog}, kRaftTickInterval)) {
     raft_.HandleMessage(*leader, MakeHeartbeat(raft_.term()));
   }
-  raft_.HandleTick();
+  if (!history_guard_.must_abstain()) raft_.HandleTick();
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();
   if (++tick_count_ % kRejoiningWarningIntervalTicks == 0 && raft_.is_rejoining() &&
@@ -175,6 +175,7 @@ void Replica::ReportForceFlag() const {
 }
 
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
+  if (history_guard_.must_abstain()) return;
   raft_.HandleMessage(sender, std::move(message));
   if (!CheckHistory()) return;
   TrackLeadership();

@@ -40,6 +40,14 @@ class ReturningDiskScenario : public Scenario {
     GetMachine(node).disk().Restore(image);
   }
 
+  // `node` must be down.
+  Membership ReadStoredMembership(NodeId node) {
+    const auto files = GetMachine(node).disk().OpenDirectory(ServiceKind::kGateway);
+    Membership membership = ReadMembership(*files).value();
+    MergeStoredHistories(*files, membership);
+    return membership;
+  }
+
   void WaitUntilVotersAre(const NodeList& voters) {
     WaitUntil("the member change is complete", [&] {
       return GetVoters() == voters && cluster().GetPlacement().log_members().target().empty();
@@ -429,6 +437,33 @@ TEST(ForcedRecoveryTest, EmptyReplacementOfARunningVoterDoesNotReplaceTheRunning
   scenario.ReplaceDisk(0, {});
   scenario.cluster().SetUncheckedNodes({});
   scenario.StartNodes({0});
+  scenario.CheckFinalState();
+}
+
+// Node 2 took the forced history, which was superseded before that node had renamed its log.
+TEST(ForcedRecoveryTest, RetainedLogOfTheOtherHistoryIsNotElected) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({0});
+  scenario.cluster().SetUncheckedNodes({1, 2});
+  for (int write_count = 0; write_count < 50; ++write_count) scenario.WriteUnchecked(1);
+  scenario.ForceRecoveryThatLosesAWrite();
+  scenario.CommitRandomRequests(2);
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({0, 1});
+
+  wire::History history = scenario.ReadStoredMembership(0).history;
+  *history.mutable_superseded_by() = scenario.ReadStoredMembership(2).history;
+  history.mutable_superseded_by()->set_members_revision(1000);
+  for (const NodeId node : {0, 1, 2}) {
+    Membership membership = scenario.ReadStoredMembership(node);
+    membership.history = history;
+    const auto files = scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kGateway);
+    WriteMembership(*files, membership);
+    WriteHistoryFile(*files, history, /*is_restored_copy=*/false);
+  }
+  scenario.StartNodes({0, 2});
+  scenario.cluster().StartWithForcedRecovery(1);
   scenario.CheckFinalState();
 }
 
