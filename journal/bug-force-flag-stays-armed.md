@@ -10,9 +10,20 @@ again, and nine acknowledged writes were gone.
 **Fix.** A member that has a leader while the flag is set records that in `log/term`, before it stores an entry. The flag then has no effect until the node has started without
 it. An empty log has no record, so the flag has no effect there either; it had nothing to contribute. The node logs why it ignores the flag.
 
-A token from the error message was the alternative. It would also cover the remaining case, a disk that is rolled back to before the flag was set while the flag stays,
-but it would break every documented command line.
+A token from the error message was the alternative. It would break every documented command line.
 
 **Tests.** `ForcedRecoveryTest.FlagThatStaysSetDoesNotForceAgain`, and three `RejoiningTest.ForceFlag` schedules.
 
 **Cost.** One field in `log/term`. A second forced recovery on the same member needs a start without the flag in between. A log that is empty on every member can no longer be forced into an empty graph.
+
+## After a rollback of the disk
+
+A disk from before the flag was set has no record of its use, so the flag forced again and lost a write.
+
+**Fix.** The cluster map says which nodes run with the flag. A candidate ignores a voter's flag if its own log has that record and the voter's log does not, and logs that.
+The member with the record can still force. The node's newest map was rejected as the evidence: a shard's map would then disarm the only member that has a log, for good.
+If no running member has the record, the inputs equal those of the documented move to another disk, which must force.
+
+**Tests.** `ForcedRecoveryTest.FlagThatStaysSetDoesNotForceAfterARollback`, and `test_flag_that_stays_set_does_not_force_after_a_rollback`.
+
+**Cost.** One field in the map and one in a vote, and a map revision whenever a node's flag changes.

@@ -38,6 +38,17 @@ Not counting empty voters as proof was rejected: almost every legitimate forced 
 **Cost.** A node counts as having a leader for three report intervals after the last answer: 0.75 s in a small cluster, 3 s at 500 nodes. A recovery that is forced
 within that time is superseded, and must be forced again.
 
-**Open.** If that majority has stopped before the meeting, it is replaced, with the writes that it acknowledged after the force; they stay in `*.diverged`. Its files do not differ from those of a majority that
-stopped before the force, since commits have no time. `test_write_after_the_force_survives_if_its_log_has_stopped` is the expected failure, and the model's assertion
-`replaced_entries_precede_force` exempts a duplicate voter.
+## The same, if that majority has stopped before the meeting
+
+Without a leader it was replaced, with the writes that it had acknowledged after the force. Its files did not differ from those of a majority that stopped before the force.
+
+**Fix.** A history has the wall-clock time of its last commit. A node sets it at a leader's answer if its position has advanced since the previous answer, and uses the time of that previous one,
+because a paused process handles an answer late. An idle node therefore stores nothing. A history with a commit after the forced election is not replaced.
+
+**Tests.** `ForcedRecoveryTest.StoppedLogThatHasCommittedAfterTheForceIsNotReplaced`, `test_write_after_the_force_survives_if_its_log_has_stopped`, and `COMPARES_COMMIT_TIME` in `histories.pml`, which no longer exempts a duplicate voter.
+
+**Cost.** One field in a history. A returning node whose clock was ahead by more than the time from its last commit to the force makes a second forced recovery necessary.
+
+**Open.** The time is stored up to a second late, so a side that crashes within a second of its first commit after the force is still replaced; the writes stay in `*.diverged`.
+A time in each delta's header was considered, and not built. A restart forgets the commit index and opens the log only after the gateway has begun to exchange histories, so
+the node would take the forced history first, and its log would then stop both sides. `test_only_write_after_the_force_survives_a_crash_of_its_log` is the expected failure.

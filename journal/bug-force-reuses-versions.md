@@ -12,7 +12,7 @@
   the attempt, the shard feed, the numbering of no-ops and the backup's `updates` file. The backlog limit excludes the gap.
 - The lost range starts after the log's last *epoch*, not its last update. Later updates may never have been committed, and the lost history may have others at their versions.
   No read is answered below the end of the gap.
-- A restore counts its progress in versions, so the gap would have completed an unfinished one. It now stays incomplete.
+- A restore counts its progress in versions, so the gap would have completed an unfinished one. It now stays incomplete until it is resumed.
 
 Delaying a backup until the log is truncated beyond the gap would have needed no new block. But a forced recovery leaves a dead node that holds the truncation, and that is when a backup is most needed.
 
@@ -32,5 +32,4 @@ and a page that continues the cleared list is fetched again. `ForcedRecoveryTest
 The same tester moved a cluster with a forced recovery, and `POST /v1/jobs` returned an `other_update_count` of 1.3e14: a fifth place that took a difference of versions
 for a count. A gap now advances each job's base version. `test_job_does_not_count_the_version_gap_as_other_updates` shows it.
 
-**Open.** A session's retry of a write after the last epoch returns its original version, which is in the lost range, so a read with it gets `410` although the write is applied.
-No fix was attempted. `test_version_of_a_retry_after_a_forced_recovery_is_readable` is the expected failure.
+A retry of a write after the last epoch returned a version in the lost range; see [bug-version-gap-covers-applied-writes](bug-version-gap-covers-applied-writes.md).

@@ -25,12 +25,12 @@ One copy among three voters therefore recovers without an operator. If the copie
 |---|---|
 | Compare only the inode number | ext4 reuses the numbers of removed files, so removing a directory and copying it back can give the same. |
 | Compare the change time | `chown` and `chmod` change it. |
-| Compare the identity of the directory | A copy into the existing directory keeps it. |
+| Compare only the identity of the directory | A copy into the existing directory keeps it. |
 | Wait for every configured seed that the map lacks | A seed that was removed or never joined would block an ordinary restart. It helps only if the flags changed with the growth. |
 | A file outside the data directory | The service may write nowhere else, and containers lose such a file at each start. |
 | Require confirmed answers of half of the nodes always | A power loss, together with disk losses that the fault model allows, would need an operator. |
 
-**What remains.** A block-level image of the disk or of the machine keeps the birth times, and so do hard links and a directory that was only
+**What remains.** A block-level image of the disk or of the machine keeps the birth times, and so do hard links in the original directories and a directory that was only
 renamed. The restored node then has the same inputs as in an ordinary restart: files, metadata, flags and silence. A clock does not
 tell them apart, since a cluster may be stopped for any time. So a program that restarts a one-node cluster without an operator must
 also start that image. Only giving up the unattended restart would close this. The same holds for copies of directories that an
@@ -44,3 +44,16 @@ let a forgotten flag force a recovery after a rollback.
 
 **Cost.** A cluster whose log is mostly on copied directories needs one `--force-log-recovery`: every moved one-node cluster, for
 example. One optional block in `gateway/history`, and one field in the census reply. Speed was not measured; it adds one `statx` per checkpoint file.
+
+## Hard links
+
+An independent tester of the log (a model) saw that `cp -al` and `rsync --link-dest` keep the files' identities, but create new directories. The origin now has the identity of the directory too.
+The link count would not do, since a snapshot raises that of the running node's files as well. The tests' disk image was such a copy; it now links the files back into the original directories.
+
+**Tests.** `test_hard_links_from_before_the_growth_wait_for_the_cluster`, and `test_snapshot_by_hard_links_leaves_the_original_directory_valid`. **Cost.** 20 bytes per checkpoint file.
+
+## Copies of most nodes without a log
+
+If more than *F* nodes (see the census) run from copies, and fewer than half are on their own directories, a restart waits for `--force-log-recovery` although every log member is intact.
+It cannot do otherwise: the same answers come from former members, one of them on an image, and copies of the nodes that replaced them, whose originals have later writes (`RestoredCopyTest.CopiesDoNotCompleteTheCensus`).
+Moving nodes one at a time while the cluster runs avoids it. `test_restart_needs_no_operator_if_only_nodes_without_a_log_are_copies` is the expected failure.

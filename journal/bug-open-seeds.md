@@ -1,12 +1,18 @@
-# Simulator seeds in which the cluster does not recover
+# Simulator seeds in which the cluster did not recover from a second forced recovery
 
-**Found by** runs of fresh seeds. No answer is wrong in any of them, and none is fixed.
+**Found by** runs of fresh seeds: 3 of 10,000 with `--old-disks` on d160195. The version gap was suspected, and is not involved.
 
-| Seeds | Log | Cause |
+| Seeds | Symptom | Cause |
 |---|---|---|
-| `--old-disks` 9107569, 9108638 | After a second forced recovery, no epoch commits across its version gap. | Not traced. The gap is new since d7e3101. |
-| `--old-disks` 9108733 | In the same incident, the log waits for a member. | Not traced, and without a test. |
+| 9107569, 9108638 | No epoch commits. | The incident cuts all links between the former nodes, so that their log gets no leader, and kept them cut for its next write. The forest had by then moved back to those nodes, and no cell reached another. |
+| 9108733 | The log waits for a member. | [A forced recovery elected the log of the other history.](bug-force-elects-other-history.md) |
 
-Of 10,000 seeds per mode on d160195, 0 failed without a flag, 2 with `--resize`, 2 with `--bulk` ([fixed](bug-slot-behind-small-history.md)) and 3 with `--old-disks`.
+With that fix, and with the links restored 10 s after the second force, all three seeds passed. The stall under such a partition is [a bug of its own](bug-separated-cells.md).
 
-**Test.** `tests/regression/test_open_seeds.py`, expected to fail.
+**The incident is now stricter.** An independent tester (a model) had judged it weaker than before. If a later member list was only in a log, it accepted both a serving and
+a superseded forced history. It now computes from the disks whether any former node knows of that list's commit, and requires the one outcome. The power losses fall into the renames again.
+
+That check failed in 2 of 2,000 seeds (9107352, 9107599), through a further bug. A witness learned a member revision only from a leader's answer, and not from its own log. The node
+therefore gave up its history and its replicas, and its log then superseded the forced one, which stopped both sides. `Witness::RecordCommit` now takes the revision. Seeds 9107000 to 9107999 then passed.
+
+**Cost.** None measured.

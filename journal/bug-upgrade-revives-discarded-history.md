@@ -9,15 +9,18 @@ history, and the committed tree became wrong on all nodes.
 
 **Fix.** Every forced recovery raises the high half of the map's revision. The membership file keeps the last revision that 0.1.0
 stored. If the log counts more recoveries without a timeline than that revision shows, the node offers no checkpoint without a history, and replaces its
-own by a download. It uses its own only if every other replica has answered that it has none.
+own by a download. It uses its own only if that is from before the recovery: the log records the last epoch before the entry of 0.1.0. It then rewrites the file with a history, so that it can offer it.
 
 **Failed attempt.** The first version renamed the file to `*.diverged` at once. An independent tester (a model) upgraded a cluster whose shard nodes
 had all been down during a recovery that lost nothing: all 12 checkpoints were renamed, and the graph was inaccessible.
 
-**What remains.** A node that returned while it still ran 0.1.0, or the release after it, has stored the newer map. Nothing on its disk then shows
-which history its checkpoints are from.
+The second version used the file if every other replica had none. Another tester (a model) emptied those replicas, and got the wrong tree again.
 
-**Test.** `FirstReleaseCheckpointTest`, and the archive `release-1-forced.tar.xz` in `test_stored_formats.py`. Both testers' scripts, which need the 0.1.0
+**What remains.** A node that returned while it still ran 0.1.0, or the release after it, has stored the newer map. Nothing on its disk then shows
+which history its checkpoints are from. 0.1.0 has also loaded them, so its later checkpoints and the committed tree can contain the discarded links. Comparing the replicas would show a difference, but not
+which is right, since two of three can have missed the recovery. `test_node_that_returned_before_the_upgrade_has_no_discarded_link` is the expected failure.
+
+**Test.** `FirstReleaseCheckpointTest`, and the archive `release-1-forced.tar.xz` in `test_stored_formats.py`. `test_first_release_recovery.py` covers the emptied replicas. The testers' scripts, which need the 0.1.0
 program, pass too.
 
 **Cost.** Eight bytes in the membership file. Such a node downloads its replicas again, also if they were valid.

@@ -9,10 +9,14 @@ gets 200 with version 2, but a read with `min_version=2` gets 410 and the advice
 **Cause.** `RecordVersionGap` starts the lost range after the last epoch, while the session table still returns versions inside that range.
 A job's count of other updates is a difference of versions, which includes the gap.
 
-**Why it is open.** It was found too late for a tested fix, and none was attempted. No data is lost. The tester suggested recording no loss beyond
-the gap if all voters took part with intact logs, answering such a retry with 410 otherwise, and subtracting the gap from the job's count.
+**Fix.** The writes after the last epoch take the last versions of the gap: the session table adds the gap's size to their results, and the lost range ends before them. No read sees a version between
+the last epoch and the end of the gap, so the order and the count of versions stay exact. The job's count is in [bug-force-reuses-versions](bug-force-reuses-versions.md).
 
-**Since fixed:** the job's count, as [bug-force-reuses-versions](bug-force-reuses-versions.md) describes. The 410 remains.
+Starting the lost range after the last known commit was rejected. After a crash that position is up to 500 ms old, and the retries of the later writes would have to be refused.
 
-**Tests.** In `test_forced_recovery.py`: `test_job_does_not_count_the_version_gap_as_other_updates`, and, expected to fail,
-`test_version_of_a_retry_after_a_forced_recovery_is_readable`.
+An unfinished restore could not be resumed either, since it counts its progress in versions. The log now subtracts the skipped ones.
+
+**Tests.** `test_version_of_a_retry_after_a_forced_recovery_is_readable`, `VersionGapTest.WritesAfterTheLastEpochGetDistinctVersionsThatAreNotLost` and
+`test_unfinished_restore_resumes_after_a_forced_recovery`. The simulator accepts the shifted versions only for a request that was unacknowledged at the gap.
+
+**Cost.** One field in the restore's record. A bulk request that had got `202` before the recovery reports other versions when it is retried.

@@ -12,6 +12,7 @@ namespace {
 NodeContext CreateContext(const ClusterOptions& options, wire::JoinRequest identity,
                           Membership membership) {
   membership.history.set_cluster_id(membership.placement.cluster_id());
+  identity.mutable_node()->set_has_force_flag(options.log.force_recovery);
   return {options,
           std::move(identity),
           membership.is_founder,

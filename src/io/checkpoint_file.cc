@@ -44,8 +44,10 @@ std::string GetStem(const std::string& name) { return std::filesystem::path(name
 std::string EncodeOrigin(const std::string& name, const FileIdentity& identity) {
   wire::CheckpointOrigin origin;
   origin.set_stem(GetStem(name));
-  origin.set_inode_number(identity.inode_number);
-  origin.set_birth_time_ns(identity.birth_time_ns);
+  origin.set_inode_number(identity.file.inode_number);
+  origin.set_birth_time_ns(identity.file.birth_time_ns);
+  origin.set_directory_inode_number(identity.directory.inode_number);
+  origin.set_directory_birth_time_ns(identity.directory.birth_time_ns);
   return origin.SerializeAsString();
 }
 
@@ -130,9 +132,16 @@ size_t CheckpointReader::CheckOrigin(const std::string& first_block) {
   if (origin.stem() != GetStem(name_)) {
     ThrowCorruptionError(fmt::format("it was written as {}", origin.stem()));
   }
-  const FileIdentity identity{origin.inode_number(), origin.birth_time_ns()};
-  is_copy_ = !file_->GetIdentity().Matches(identity);
+  const FileIdentity identity{{origin.inode_number(), origin.birth_time_ns()},
+                              {origin.directory_inode_number(), origin.directory_birth_time_ns()}};
+  const auto [file, directory] = file_->GetIdentity();
+  is_copy_ = !file.Matches(identity.file) || !directory.Matches(identity.directory);
+  has_origin_ = true;
   return EncodeOrigin(name_, identity).size();
+}
+
+bool CheckpointReader::IsUnnamedAndEmpty() const {
+  return !has_origin_ && file_bytes_ - offset_ == sizeof(BlockHeader);
 }
 
 std::optional<std::string> CheckpointReader::ReadBlock() {

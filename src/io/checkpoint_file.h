@@ -44,6 +44,9 @@ class CheckpointReader {
   const wire::History& history() const { return history_; }
   // True if this is not the file that was written, but a copy. False if it records no origin.
   bool is_copy() const { return is_copy_; }
+  // True if nothing shows what it is the checkpoint of: it records no origin and has no block.
+  // Call it before ReadBlock.
+  bool IsUnnamedAndEmpty() const;
   uint64_t file_bytes() const { return file_bytes_; }
   // Of everything read so far.
   uint64_t checksum() const { return checksum_; }
@@ -62,6 +65,7 @@ class CheckpointReader {
   uint64_t offset_ = 0;
   uint64_t checksum_ = 0;  // Of the previous block, or of the header.
   bool is_at_end_ = false;
+  bool has_origin_ = false;
   bool is_copy_ = false;
   CheckpointHeader header_;
   wire::History history_;

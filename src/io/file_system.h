@@ -25,16 +25,22 @@ class CorruptionError : public IoError {
   using IoError::IoError;
 };
 
-// A file keeps it through renames and restarts, but a copy of the file has another.
-struct FileIdentity {
+struct InodeIdentity {
   uint64_t inode_number = 0;
   uint64_t birth_time_ns = 0;  // 0 if the file system does not report it.
 
   // The birth time has precedence, because file systems reuse inode numbers.
-  bool Matches(const FileIdentity& other) const {
+  bool Matches(const InodeIdentity& other) const {
     return birth_time_ns != 0 && other.birth_time_ns != 0 ? birth_time_ns == other.birth_time_ns
                                                           : inode_number == other.inode_number;
   }
+};
+
+// A file keeps it through renames and restarts. A copy has another inode, and a hard link in a copy
+// of the directory has another directory.
+struct FileIdentity {
+  InodeIdentity file;
+  InodeIdentity directory;
 };
 
 // An open file stays readable after it is removed or replaced.

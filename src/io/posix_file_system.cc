@@ -43,10 +43,23 @@ void CreateDirectories(const path& directory) {
   CheckResult(fsync(OpenDirectory(parent).get()), "sync", parent);
 }
 
+InodeIdentity GetInodeIdentity(int descriptor, const path& file_path) {
+  struct statx status = {};
+  CheckResult(statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),
+              "get the status of", file_path);
+  const statx_timestamp birth_time =
+      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp();
+  return {status.stx_ino, birth_time.tv_sec * uint64_t{1'000'000'000} + birth_time.tv_nsec};
+}
+
 class PosixFile final : public File {
  public:
-  PosixFile(int descriptor, path file_path, std::shared_ptr<DiskCallTimer> timer)
-      : descriptor_(descriptor), path_(std::move(file_path)), timer_(std::move(timer)) {}
+  PosixFile(int descriptor, path file_path, std::shared_ptr<DiskCallTimer> timer,
+            InodeIdentity directory_identity = {})
+      : descriptor_(descriptor),
+        path_(std::move(file_path)),
+        timer_(std::move(timer)),
+        directory_identity_(directory_identity) {}
 
   std::string Read(uint64_t offset, size_t byte_count) override {
     const DiskCallTimer::Call call(*timer_);
@@ -86,12 +99,7 @@ class PosixFile final : public File {
   }
 
   FileIdentity GetIdentity() override {
-    struct statx status = {};
-    CheckResult(statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),
-                "get the status of", path_);
-    const statx_timestamp birth_time =
-        (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp();
-    return {status.stx_ino, birth_time.tv_sec * uint64_t{1'000'000'000} + birth_time.tv_nsec};
+    return {GetInodeIdentity(descriptor_.get(), path_), directory_identity_};
   }
 
   // fdatasync also flushes the file size.
@@ -107,6 +115,7 @@ class PosixFile final : public File {
   FileDescriptor descriptor_;
   path path_;
   std::shared_ptr<DiskCallTimer> timer_;
+  InodeIdentity directory_identity_;
 };
 
 class PosixFileSystem final : public FileSystem {
@@ -122,7 +131,7 @@ class PosixFileSystem final : public FileSystem {
     const int descriptor =
         openat(descriptor_.get(), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
     return std::make_shared<PosixFile>(CheckResult(descriptor, "create", file_path), file_path,
-                                       timer_);
+                                       timer_, identity_);
   }
 
   std::shared_ptr<File> OpenFile(const std::string& name) override {
@@ -131,7 +140,7 @@ class PosixFileSystem final : public FileSystem {
     const int descriptor = openat(descriptor_.get(), name.c_str(), O_RDWR | O_CLOEXEC);
     if (descriptor < 0 && errno == ENOENT) return nullptr;
     return std::make_shared<PosixFile>(CheckResult(descriptor, "open", file_path), file_path,
-                                       timer_);
+                                       timer_, identity_);
   }
 
   void RenameFile(const std::string& from, const std::string& to) override {
@@ -188,6 +197,7 @@ class PosixFileSystem final : public FileSystem {
 
   path directory_;
   FileDescriptor descriptor_;
+  const InodeIdentity identity_ = GetInodeIdentity(descriptor_.get(), directory_);
   const std::shared_ptr<DiskCallTimer> timer_ = std::make_shared<DiskCallTimer>();
 };
 

@@ -69,10 +69,12 @@ bool ReplacesHistory(const wire::History& forced, const wire::History& other) {
     }
     if (timeline.forced_count() <= other.rejected_forced_count()) continue;
     // The election has taken a majority of the list under which `other` would commit, unless an
-    // elector was an empty replacement of a voter that still runs. Only a leader shows that.
+    // elector was an empty replacement of a voter that still ran. A leader or a later commit shows
+    // that.
     const bool has_lost_majority =
         timeline.number() == common + 1 && other_last.forced_count() == base_count &&
         other.members_revision() <= timeline.base_members_revision() &&
+        other.commit_unix_time_ms() <= timeline.start_unix_time_ms() &&
         (other_last.number() == common ||
          (other_last.start_unix_time_ms() < timeline.start_unix_time_ms() &&
           !HasOwnCommits(forced, other, common)));
@@ -101,7 +103,10 @@ void MergePrefix(wire::History& history, const wire::History& other, bool has_le
     history.set_rejected_forced_count(GetLastTimeline(other).forced_count());
   }
   const bool is_replaced = !is_extended && ReplacesHistory(other, history);
-  if (is_replaced) history.clear_members_revision();
+  if (is_replaced) {
+    history.clear_members_revision();
+    history.clear_commit_unix_time_ms();
+  }
   if (is_replaced || is_extended) {
     *history.mutable_timelines() = other.timelines();
     *history.mutable_last_position() = other.last_position();
@@ -109,6 +114,8 @@ void MergePrefix(wire::History& history, const wire::History& other, bool has_le
   const bool has_diverged = !ContainsHistory(history, other);
   if (!has_diverged) {
     history.set_members_revision(std::max(history.members_revision(), other.members_revision()));
+    history.set_commit_unix_time_ms(
+        std::max(history.commit_unix_time_ms(), other.commit_unix_time_ms()));
     history.set_rejected_forced_count(
         std::max(history.rejected_forced_count(), other.rejected_forced_count()));
   }

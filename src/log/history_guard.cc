@@ -9,6 +9,20 @@ constexpr std::string_view kSilentMembersRemedy =
     "start them, with an empty data directory if the disk is lost. If they run, check the network "
     "and their /healthz. Only if a minority is gone for good, see --force-log-recovery";
 
+// Omits the timelines after the snapshot.
+uint64_t CountRecoveries(const RaftLog& log) {
+  wire::LogSnapshot state;
+  uint64_t count =
+      state.ParseFromString(log.snapshot().encoded) ? state.forced_recovery_count() : 0;
+  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
+    const Entry& entry = log.GetEntry(index);
+    if (entry.header.kind != EntryKind::kCommand) continue;
+    wire::LogCommand command;
+    count += command.ParseFromString(*entry.payload) && command.has_forced_recovery();
+  }
+  return count;
+}
+
 std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::History& evidence) {
   if (ContainsHistory(log.GetHistory(log.GetLastIndex()), evidence)) return std::nullopt;
   return fmt::format("a node has seen log index {} committed, but the members' log lacks it: {}",
@@ -48,9 +62,10 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
         placement.cluster_id(), witness_.cluster_id()));
   }
   const RaftLog& log = raft.log();
+  if (!initial_recovery_count_) initial_recovery_count_ = CountRecoveries(log);
   const LogPosition committed = log.GetHeader(GetDecidedIndex(raft)).GetPosition();
   const uint64_t timeline_id = log.GetTimeline(committed.index).id();
-  if (!witness_.RecordCommit(timeline_id, committed)) {
+  if (!witness_.RecordCommit(timeline_id, committed, log.GetMembers(committed.index).revision())) {
     wire::History history = log.GetHistory(committed.index);
     history.set_cluster_id(witness_.cluster_id());
     witness_.RecordHistory(history);
@@ -73,6 +88,9 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   const wire::Timeline& timeline = GetLastTimeline(witnessed);
   // A voter hears of the forced timeline before it gets the first entry, and must keep its boot.
   if (timeline.id() == raft.voted_timeline_id()) return LogValidity::kValid;
+  // A leader's snapshot and first entries can be older than the recovery too.
+  has_had_leader_ |= raft.leader().has_value();
+  if (!has_had_leader_ && MayBeDiscarded(log)) return LogValidity::kDiverged;
   if (is_new_generation && timeline.id() != log.GetTimeline(log.GetLastIndex()).id()) {
     return LogValidity::kMustRejoin;
   }
@@ -84,6 +102,13 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
     raft.DiscardEntriesAfter(compatible_index);
   }
   return LogValidity::kValid;
+}
+
+// A forced recovery of release 0.1.0 left no timeline, so a log that has missed it can have a
+// higher term, and other entries at equal positions.
+bool HistoryGuard::MayBeDiscarded(const RaftLog& log) const {
+  return log.GetLastIndex() > 0 && log.GetTimeline(log.GetLastIndex()).number() == 0 &&
+         peer_recovery_count_ > initial_recovery_count();
 }
 
 std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers& members) const {
@@ -120,6 +145,16 @@ void HistoryGuard::CompleteTimeline(const RaftLog& log, bool is_forced,
 }
 
 std::string HistoryGuard::DescribeWait(const Raft& raft) const {
+  const std::vector<NodeId>& voters = raft.failed_pre_vote().stale_flag_voters;
+  if (voters.empty()) return DescribeObstacle(raft);
+  return fmt::format(
+      "{}. The --force-log-recovery of {} has no effect, since it was already used and the disk is "
+      "from before that; remove it. To force again, use {}",
+      DescribeObstacle(raft), authority_.DescribeNodes(voters),
+      authority_.DescribeNodes(std::array{runtime_.GetAddress().node}));
+}
+
+std::string HistoryGuard::DescribeObstacle(const Raft& raft) const {
   if (const std::optional<Error> refusal = witness_.GetRefusal()) {
     return refusal->message +
            (must_abstain_ ? ". That must be another member: this log is of another history" : "");

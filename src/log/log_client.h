@@ -57,6 +57,9 @@ struct LogBounds {
   Version base_version;
   Version restored_version;
   LostVersions lost_versions;
+  // As in wire::FirstReleaseRecovery.
+  Epoch first_release_recovery_epoch;
+  Version first_release_recovery_version;
 };
 
 struct SlotFilter {

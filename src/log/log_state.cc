@@ -17,18 +17,6 @@ wire::LostVersions GetLostVersions(const wire::Restore& restore) {
   return lost_versions;
 }
 
-// Updates after the last epoch may have been uncommitted, and replaced in the lost history.
-void RecordVersionGap(const EntryHeader& header, wire::Restore& restore) {
-  wire::LostVersions lost_versions = GetLostVersions(restore);
-  AddLostVersions(lost_versions, header.epoch_version, header.version);
-  *restore.mutable_lost_versions() = std::move(lost_versions);
-  // An unfinished restore counts its updates by their versions, so it cannot be resumed.
-  if (GetPreviousVersion(header).value < restore.base_version() + restore.update_count()) {
-    restore.set_update_count(restore.update_count() + CountSkippedVersions(header));
-    restore.clear_backup_checksum();
-  }
-}
-
 }  // namespace
 
 LogState::LogState(const Snapshot& snapshot)
@@ -53,6 +41,7 @@ LogState::LogState(const Snapshot& snapshot)
   restore_ = state.restore();
   last_delta_hash_ = state.last_delta_hash();
   forced_recovery_count_ = state.forced_recovery_count();
+  if (state.has_first_release_recovery()) first_release_recovery_ = state.first_release_recovery();
 }
 
 std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
@@ -72,6 +61,7 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   *state.mutable_restore() = restore_;
   state.set_last_delta_hash(last_delta_hash_);
   state.set_forced_recovery_count(forced_recovery_count_);
+  if (first_release_recovery_) *state.mutable_first_release_recovery() = *first_release_recovery_;
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
   return std::make_shared<const Snapshot>(
       Snapshot{last_header_, state.SerializeAsString(), members_, history_});
@@ -85,6 +75,7 @@ wire::LogBounds LogState::GetBounds() const {
   bounds.set_last_epoch(last_header_.epoch.value);
   bounds.set_last_epoch_version(last_header_.epoch_version.value);
   bounds.set_forced_recovery_count(forced_recovery_count_);
+  if (first_release_recovery_) *bounds.mutable_first_release_recovery() = *first_release_recovery_;
   bounds.set_base_version(restore_.base_version());
   const wire::LostVersions lost_versions = GetLostVersions(restore_);
   if (!lost_versions.ranges().empty()) *bounds.mutable_lost_versions() = lost_versions;
@@ -99,10 +90,7 @@ void LogState::Apply(const Entry& entry) {
       header.index == last_header_.index + 1 && GetPreviousVersion(header) == last_header_.version,
       "index={} version={} follows index={} version={}", header.index, header.version,
       last_header_.index, last_header_.version);
-  if (CountSkippedVersions(header) > 0) {
-    RecordVersionGap(header, restore_);
-    catalog_.job_table().SkipVersions(CountSkippedVersions(header));
-  }
+  if (CountSkippedVersions(header) > 0) RecordVersionGap(header);
   if (header.bulk_role == BulkRole::kStart) first_bulk_version_ = last_header_.version + 1;
   if (header.kind == EntryKind::kDelta) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
@@ -111,6 +99,22 @@ void LogState::Apply(const Entry& entry) {
     RecordWrite(header);
   }
   last_header_ = header;
+}
+
+// The lost history may have other updates at the versions after the last epoch. No read sees this
+// log's updates at those versions, so a retry reports them with the last versions of the gap.
+void LogState::RecordVersionGap(const EntryHeader& header) {
+  const uint64_t skipped_count = CountSkippedVersions(header);
+  wire::LostVersions lost_versions = GetLostVersions(restore_);
+  const Version last_visible_version = std::max(header.epoch_version, GetGapEnd(lost_versions));
+  AddLostVersions(lost_versions, header.epoch_version, last_visible_version + skipped_count);
+  *restore_.mutable_lost_versions() = std::move(lost_versions);
+  session_table_.ShiftVersionsAfter(last_visible_version, skipped_count);
+  catalog_.job_table().SkipVersions(skipped_count);
+  if (restore_.base_version() > 0 && last_header_.version <= GetRestoredVersion()) {
+    restore_.set_update_count(restore_.update_count() + skipped_count);
+    restore_.set_skipped_version_count(restore_.skipped_version_count() + skipped_count);
+  }
 }
 
 void LogState::RecordWrite(const EntryHeader& header) {
@@ -177,6 +181,8 @@ void LogState::ApplyCommand(const Entry& entry) {
     }
   } else if (command.has_forced_recovery()) {
     ++forced_recovery_count_;
+    first_release_recovery_.emplace().set_epoch(entry.header.epoch.value);
+    first_release_recovery_->set_version(entry.header.epoch_version.value);
   } else if (command.has_restore()) {
     ApplyRestore(command.restore());
   } else if (command.has_placement()) {

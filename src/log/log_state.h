@@ -37,6 +37,7 @@ class LogState {
   wire::LogBounds GetBounds() const;
 
  private:
+  void RecordVersionGap(const EntryHeader& header);
   void RecordWrite(const EntryHeader& header);
   void EndSession(SessionId id);
   void ExpireSessions(Duration min_last_use);
@@ -52,6 +53,7 @@ class LogState {
   wire::Restore restore_;
   uint64_t last_delta_hash_ = 0;
   uint64_t forced_recovery_count_ = 0;
+  std::optional<wire::FirstReleaseRecovery> first_release_recovery_;
   // A snapshot implies its own truncation point, and the entry that allowed it comes after it.
   Version truncated_version_;
   Epoch truncated_epoch_;

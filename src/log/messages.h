@@ -6,11 +6,18 @@
 namespace spantree {
 
 inline LogBounds DecodeBounds(const wire::LogBounds& bounds) {
-  return {Version(bounds.truncated_version()),  Epoch(bounds.truncated_epoch()),
-          Version(bounds.last_version()),       Epoch(bounds.last_epoch()),
-          Version(bounds.last_epoch_version()), Version(bounds.observable_version()),
-          bounds.forced_recovery_count(),       Version(bounds.base_version()),
-          Version(bounds.restored_version()),   LostVersions(bounds.lost_versions())};
+  return {Version(bounds.truncated_version()),
+          Epoch(bounds.truncated_epoch()),
+          Version(bounds.last_version()),
+          Epoch(bounds.last_epoch()),
+          Version(bounds.last_epoch_version()),
+          Version(bounds.observable_version()),
+          bounds.forced_recovery_count(),
+          Version(bounds.base_version()),
+          Version(bounds.restored_version()),
+          LostVersions(bounds.lost_versions()),
+          Epoch(bounds.first_release_recovery().epoch()),
+          Version(bounds.first_release_recovery().version())};
 }
 
 inline wire::Message MakeHintMessage(const wire::LeaderHint& hint) {

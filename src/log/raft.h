@@ -30,6 +30,7 @@ struct FailedPreVote {
   std::vector<NodeId> silent_voters;  // Of a recovery election.
   bool is_unanimous = false;
   bool has_recovery_quorum = false;
+  std::vector<NodeId> stale_flag_voters;  // See Raft::IsForceFlagStale.
 };
 
 // LogOptions::force_recovery. It applies to the first boot of a process only.
@@ -192,6 +193,7 @@ class Raft {
   bool HasActiveMajority() const;
   bool HasRecoveryQuorum() const;
   bool CanRecover() const;
+  bool IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const;
   bool CanForceRecovery() const;
   void RecordFailedPreVote();
 

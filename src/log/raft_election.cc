@@ -64,6 +64,9 @@ void Raft::RecordFailedPreVote() {
   failed_pre_vote_ = {.is_unanimous = role_ == RaftRole::kPreCandidate};
   if (role_ != RaftRole::kPreCandidate) return;
   failed_pre_vote_.has_recovery_quorum = HasRecoveryQuorum();
+  for (const auto& [voter, vote] : votes_) {
+    if (IsForceFlagStale(voter, vote.response)) failed_pre_vote_.stale_flag_voters.push_back(voter);
+  }
   for (const NodeId voter : ListRecoveryElectors()) {
     const auto vote = votes_.find(voter);
     if (vote == votes_.end()) failed_pre_vote_.silent_voters.push_back(voter);
@@ -237,6 +240,7 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0);
   response.set_forces_recovery(can_force_recovery_ && is_rejoining_ &&
                                uptime_ticks_ >= kForcedRecoveryDelayTicks);
+  response.set_is_force_flag_logged(response.forces_recovery() && log_.HasForceFlag(config_.self));
   return response;
 }
 
@@ -308,12 +312,18 @@ bool Raft::CanRecover() const {
   return config_.permits_recovery(log_, attempt);
 }
 
+// The voter has had a leader with its flag, and a rollback of its disk has removed that record.
+bool Raft::IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const {
+  return response.is_granted() && response.forces_recovery() && !response.is_force_flag_logged() &&
+         log_.HasForceFlag(voter);
+}
+
 bool Raft::CanForceRecovery() const {
   bool is_forced = false;
   size_t voter_count = 0;
   for (const auto& [voter, vote] : votes_) {
     if (!vote.response.is_granted()) return false;
-    is_forced |= vote.response.forces_recovery();
+    is_forced |= vote.response.forces_recovery() && !IsForceFlagStale(voter, vote.response);
     voter_count += IsVoter(GetMembers(), voter);
   }
   return is_forced && voter_count >= GetQuorumSize();

@@ -1,5 +1,7 @@
 #include "log/raft_log.h"
 
+#include <ranges>
+
 #include "graph/check.h"
 #include "log/history.h"
 
@@ -46,6 +48,23 @@ wire::History RaftLog::GetHistory(LogIndex index) const {
   *history.mutable_last_position() = EncodePosition(GetHeader(index).GetPosition());
   history.set_members_revision(GetMembers(index).revision());
   return history;
+}
+
+bool RaftLog::HasForceFlag(NodeId node) const {
+  const auto has_flag = [node](const wire::Placement& placement) {
+    return std::ranges::any_of(placement.nodes(), [node](const wire::NodeInfo& each) {
+      return each.id() == node && each.has_force_flag();
+    });
+  };
+  for (const Entry& entry : std::views::reverse(entries_)) {
+    wire::LogCommand command;
+    if (entry.header.kind == EntryKind::kCommand && command.ParseFromString(*entry.payload) &&
+        command.has_placement()) {
+      return has_flag(command.placement());
+    }
+  }
+  wire::LogSnapshot state;
+  return state.ParseFromString(snapshot_->encoded) && has_flag(state.placement());
 }
 
 const EntryHeader& RaftLog::GetHeader(LogIndex index) const {

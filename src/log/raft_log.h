@@ -74,6 +74,8 @@ class RaftLog {
   // These need an `index` from the snapshot's on. The history has no cluster id.
   const wire::Timeline& GetTimeline(LogIndex index) const;
   wire::History GetHistory(LogIndex index) const;
+  // True if `node` has --force-log-recovery in the last cluster map. Takes linear time.
+  bool HasForceFlag(NodeId node) const;
 
   // Returns the first index after the snapshot whose header satisfies the monotonic `predicate`, or
   // the last index plus 1.

@@ -48,6 +48,7 @@ void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore)
   if (error) return RefuseFinally(caller, *error);
   wire::LogCommand command;
   *command.mutable_restore() = restore;
+  command.mutable_restore()->clear_skipped_version_count();
   Entry entry = MakeEntry(tail_.last_header(), EntryKind::kCommand, command.SerializeAsString());
   if (entry.header.version == Version(0)) {
     entry.header.version = entry.header.epoch_version = Version(restore.base_version());
@@ -56,7 +57,8 @@ void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore)
 
   wire::Message message;
   wire::Restore& reply = *message.mutable_log()->mutable_restore() = tail_.restore();
-  reply.set_stored_update_count(tail_.last_header().version.value - reply.base_version());
+  reply.set_stored_update_count(tail_.last_header().version.value - reply.base_version() -
+                                reply.skipped_version_count());
   replies_.ReplyAfterCommit(caller, std::move(message));
 }
 

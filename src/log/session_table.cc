@@ -45,6 +45,14 @@ void SessionTable::RecordWrite(SessionId id, uint64_t sequence, Duration log_tim
   byte_count_ += session.GetByteCount();
 }
 
+void SessionTable::ShiftVersionsAfter(Version version, uint64_t count) {
+  for (auto& [id, session] : sessions_) {
+    for (auto& [versions, payload_hash] : session.recent_writes) {
+      if (versions.last > version) versions = {versions.first + count, versions.last + count};
+    }
+  }
+}
+
 std::vector<SessionId> SessionTable::ChooseEvictions(uint64_t max_bytes, Duration log_time) const {
   if (byte_count_ <= max_bytes) return {};
   struct Candidate {

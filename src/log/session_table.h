@@ -40,6 +40,8 @@ class SessionTable {
   void RenewSession(SessionId id, Duration log_time) { sessions_.at(id).last_use = log_time; }
   // `sequence` follows the last one of the session `id`.
   void RecordWrite(SessionId id, uint64_t sequence, Duration log_time, const AppliedWrite& write);
+  // Adds `count` to the versions of the retained results above `version`.
+  void ShiftVersionsAfter(Version version, uint64_t count);
 
   // Returns nothing if the table fits into `max_bytes`, and otherwise the sessions whose removal
   // frees 1/64 of that, which amortizes the scan. They have the longest idle time per retained

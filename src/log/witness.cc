@@ -81,9 +81,11 @@ StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
   return is_current ? StampMatch::kCurrent : StampMatch::kEarlier;
 }
 
-bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position) {
+bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision) {
   const std::scoped_lock lock(mutex_);
-  return ExtendTimeline(timeline_id, position) != nullptr;
+  if (ExtendTimeline(timeline_id, position) == nullptr) return false;
+  history_.set_members_revision(std::max(history_.members_revision(), members_revision));
+  return true;
 }
 
 void Witness::RecordHistory(const wire::History& other, bool has_leader) {
@@ -97,8 +99,16 @@ void Witness::RecordHistory(const wire::History& other, bool has_leader) {
   if (get_state() != previous_state) ++generation_;
 }
 
-void Witness::RecordLeaderContact(uint64_t members_revision, TimePoint expiry_time) {
+void Witness::RecordLeaderContact(uint64_t members_revision, int64_t unix_time_ms,
+                                  TimePoint expiry_time) {
   const std::scoped_lock lock(mutex_);
+  // The previous contact counts, because a process that was paused handles this one late. Without a
+  // commit the history stays unchanged, so an idle node stores nothing.
+  const LogIndex index = history_.last_position().index();
+  const int64_t previous_time_ms = std::exchange(contact_unix_time_ms_, unix_time_ms);
+  if (std::exchange(contact_index_, index) != index) {
+    history_.set_commit_unix_time_ms(std::max(history_.commit_unix_time_ms(), previous_time_ms));
+  }
   history_.set_members_revision(std::max(history_.members_revision(), members_revision));
   leader_expiry_time_ = expiry_time;
 }

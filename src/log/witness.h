@@ -56,12 +56,12 @@ class Witness {
   // Extends the history if `stamp` is current.
   StampMatch RecordStamp(const wire::HistoryStamp& stamp);
   // The same for the node's own log. Returns true if the history then contains `position`, and
-  // false if it does not, or omits the timeline.
-  bool RecordCommit(uint64_t timeline_id, LogPosition position);
+  // false if it does not, or omits the timeline. `members_revision` is that at `position`.
+  bool RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision);
   // As MergeHistory. Ignores a history of another cluster.
   void RecordHistory(const wire::History& other, bool has_leader = false);
   // A leader of this history has answered. HasLeader is true until `expiry_time`.
-  void RecordLeaderContact(uint64_t members_revision, TimePoint expiry_time);
+  void RecordLeaderContact(uint64_t members_revision, int64_t unix_time_ms, TimePoint expiry_time);
   void RecordForeignClaim(ForeignClaim claim);
 
  private:
@@ -71,6 +71,9 @@ class Witness {
   const uint64_t cluster_id_;
   mutable std::mutex mutex_;
   wire::History history_;
+  // At the last RecordLeaderContact.
+  LogIndex contact_index_ = 0;
+  int64_t contact_unix_time_ms_ = 0;
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
   std::atomic<bool> is_confirmed_;

@@ -67,7 +67,7 @@ def is_process_running(pid: int) -> bool:
 
 
 def copy_as_disk_image(source: Path, destination: Path) -> Path:
-    """Copies a data directory so that the node cannot detect it, as with a block-level image."""
+    """Copies a data directory for restore_disk_image."""
 
     def copy_file(source_file: str, destination_file: str) -> None:
         # A hard link keeps the file's identity. The files of gateway/ never change in place.
@@ -76,8 +76,16 @@ def copy_as_disk_image(source: Path, destination: Path) -> Path:
         else:
             shutil.copy2(source_file, destination_file)
 
-    shutil.copytree(source, destination, copy_function=copy_file)
+    shutil.copytree(source, destination, copy_function=copy_file, dirs_exist_ok=True)
     return destination
+
+
+def restore_disk_image(image: Path, data_directory: Path) -> None:
+    """The directories keep their inodes too, as with a block-level image."""
+    for path in list(data_directory.rglob("*")):
+        if not path.is_dir():
+            path.unlink()
+    copy_as_disk_image(image, data_directory)
 
 
 class Cluster:

@@ -6,7 +6,13 @@ import shutil
 import pytest
 
 from api_client import ApiClient, send_request
-from cluster_processes import TIMEOUT_S, copy_as_disk_image, run_command, wait_until
+from cluster_processes import (
+    TIMEOUT_S,
+    copy_as_disk_image,
+    restore_disk_image,
+    run_command,
+    wait_until,
+)
 
 FOUNDING_FLAGS = ("--founding-delay", "0.001")
 
@@ -45,10 +51,9 @@ def test_isolated_old_disk_stops_at_the_first_contact_and_keeps_the_evidence(nod
     nodes.administer_nodes(0, "list", "--wait", "--expect-nodes", 3)
     assert put_link(nodes.get_url(1), "2") == 2
 
-    for index in (1, 2):
+    for index in (1, 2, 0):
         nodes.kill_node(index)
-    nodes.erase_node(0)
-    old_disk.rename(nodes.directory / "0")
+    restore_disk_image(old_disk, nodes.directory / "0")
     nodes.start_node(0, [0])
     # No protocol can prevent this: the node hears no one, and its disk knows no one.
     assert put_link(nodes.get_url(0), "9") == 2

@@ -82,8 +82,8 @@ TEST_F(CheckpointFileTest, TellsACopyFromTheOriginal) {
   // Birth times have the granularity of the kernel's clock tick.
   do {
     ReplaceFile(*files, kCheckpointName, original->Read(0, original->GetSize()));
-  } while (files->OpenFile(kCheckpointName)->GetIdentity().birth_time_ns ==
-           std::max<uint64_t>(original->GetIdentity().birth_time_ns, 1));
+  } while (files->OpenFile(kCheckpointName)->GetIdentity().file.birth_time_ns ==
+           std::max<uint64_t>(original->GetIdentity().file.birth_time_ns, 1));
   EXPECT_TRUE(CheckpointReader::Open(*files, kCheckpointName)->is_copy());
 }
 

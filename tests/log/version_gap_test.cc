@@ -50,5 +50,40 @@ TEST(VersionGapTest, GapDoesNotCompleteAnUnfinishedRestore) {
   EXPECT_EQ(Version(state.GetBounds().restored_version()), gap_end + 7);
 }
 
+TEST(VersionGapTest, WritesAfterTheLastEpochGetDistinctVersionsThatAreNotLost) {
+  LogState state{Snapshot()};
+  const SessionId session(5);
+  wire::LogCommand command;
+  command.set_create_session(session.value);
+  state.Apply(MakeEntry(state.last_header(), EntryKind::kCommand, command.SerializeAsString()));
+  const auto apply_write = [&](uint64_t sequence) {
+    Entry entry = MakeEntry(state.last_header(), EntryKind::kUpdates, "");
+    entry.header.session = session;
+    entry.header.sequence = sequence;
+    entry.header.update_count = 3;
+    entry.header.version = entry.header.version + 3;
+    state.Apply(entry);
+  };
+  apply_write(1);
+  Entry delta = MakeEntry(state.last_header(), EntryKind::kDelta, "");
+  delta.header.epoch_version = delta.header.version;
+  state.Apply(delta);
+  apply_write(2);
+  ApplyGap(state, kUnixTimeMs);
+  apply_write(3);
+  const Version end = ApplyGap(state, kUnixTimeMs + 5000);
+
+  const auto get_versions = [&](uint64_t sequence) {
+    return state.sessions().at(session).FindWrite(sequence)->versions;
+  };
+  EXPECT_EQ(get_versions(1), (VersionRange{Version(1), Version(3)}));
+  EXPECT_EQ(get_versions(2), (VersionRange{Version(end.value - 5), Version(end.value - 3)}));
+  EXPECT_EQ(get_versions(3), (VersionRange{Version(end.value - 2), end}));
+  const LostVersions lost_versions(state.GetBounds().lost_versions());
+  EXPECT_FALSE(lost_versions.CheckVersion(Version(3)));
+  EXPECT_TRUE(lost_versions.CheckVersion(Version(4)));
+  EXPECT_FALSE(lost_versions.CheckVersion(get_versions(2).first));
+}
+
 }  // namespace
 }  // namespace spantree

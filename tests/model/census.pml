@@ -7,8 +7,12 @@ hidden byte covered_nodes;  /* The candidate's log really contains their evidenc
 hidden byte is_census_complete, log_contains_evidence;
 
 #define ESTABLISHED_NODES GET_ESTABLISHED_NODES(COMMITTED_ENTRY)
+#define UNSTORED_REMOVALS (COMMITTED_ENTRY.removed_nodes & ~stored_removed_nodes)
+#define MAJORITY_SIZE \
+  (set_size[ESTABLISHED_NODES | (GATE_COUNTS_REMOVED_NODES -> UNSTORED_REMOVALS : 0)] / 2 + 1)
 #define IS_WITNESS_SET(nodes) \
-  ((nodes & ~ESTABLISHED_NODES) == 0 && set_size[nodes] == set_size[ESTABLISHED_NODES] / 2 + 1)
+  ((nodes & ~ESTABLISHED_NODES) == 0 && \
+   (set_size[nodes] == MAJORITY_SIZE || (nodes == ESTABLISHED_NODES && set_size[nodes] < MAJORITY_SIZE)))
 /* The range ends at a witness set, so that the choice never blocks. */
 #define CHOOSE_WITNESSES \
   do :: IS_WITNESS_SET(first_witnesses) -> break :: else -> first_witnesses++ od; \
@@ -49,6 +53,7 @@ inline store_record_on_majority(witnesses) {
 
 inline store_map_on_majority(witnesses) {
   stored_node_count = COMMITTED_ENTRY.node_count;
+  stored_removed_nodes = COMMITTED_ENTRY.removed_nodes;
   for (peer : 0 .. NODE_COUNT - 1) {
     if
     :: GATES_ESTABLISHMENT && KEEPS_EVIDENCE(witnesses, peer) ->
@@ -66,7 +71,7 @@ inline confirm_node() {
   ADVANCE_STORED_ID(maps[self], COMMITTED_ENTRY.map_id);
 #endif
   INSERT(confirmed_nodes, self);
-  REMOVE(old_copy_nodes, self)
+  old_copy_nodes = old_copy_nodes & (~BIT(self) | (REMOVES_HALF -> entries[newest_id].removed_nodes : 0))
 }
 
 /* A node's evidence is its record, or the commit index in the last list of its log. */

@@ -1,6 +1,7 @@
 /* Diverged histories: which one is superseded, and which one a forced recovery replaces, as in
  * src/log/history.cc. log.pml shows when they cannot arise; here disk images and forced recoveries
- * create them freely. All committed entries form one tree, and their ids rise with time.
+ * create them freely. All committed entries form one tree, and their ids rise with time, so the
+ * clocks agree and the time of a commit is stored at once.
  *
  * Assertions: one_history_continues, original_history_continues, replaced_entries_precede_force and
  * replaced_history_has_no_leader. */
@@ -23,7 +24,6 @@ typedef Entry {
   byte timeline_id; /* Its first entry, and so its start time. */
   byte forced_count;
   byte members_revision;
-  bool has_duplicate_voter; /* A voter of one of its forced elections has a second process. */
   bool is_continued; /* Its timeline has a later entry, or can commit none. */
   /* Of the first entry of a timeline. */
   bool is_forced;
@@ -61,7 +61,6 @@ inline append_entry(parent) {
   entries[newest_id].log_index = entries[parent].log_index + 1;
   entries[newest_id].timeline_id = entries[parent].timeline_id;
   entries[newest_id].forced_count = entries[parent].forced_count;
-  entries[newest_id].has_duplicate_voter = entries[parent].has_duplicate_voter;
   entries[newest_id].members_revision = entries[parent].members_revision
 }
 
@@ -116,7 +115,8 @@ inline compute_rank(entry_id, other_id, other_rejected_count, rank) {
   find_next_timeline(entry_id, other_id, next_id);
   is_replacing =
       !CHECKS_REPLACED_HISTORY ||
-      (entries[next_id].is_forced && !HAS_OWN_COMMITS(next_id) && entries[other_id].timeline_id < next_id &&
+      (entries[next_id].is_forced && !HAS_OWN_COMMITS(next_id) &&
+       (COMPARES_COMMIT_TIME -> other_id : entries[other_id].timeline_id) < next_id &&
        entries[other_id].forced_count == entries[common_id].forced_count &&
        (entries[next_id].forced_count > other_rejected_count || !REJECTION_COVERS_ELECTING_LIST) &&
        entries[other_id].members_revision <= entries[entries[next_id].parent_id].members_revision);
@@ -159,9 +159,7 @@ inline merge_prefix(node, other_id, other_rejected_count, has_leader) {
       :: entries[cursor_id].is_forced -> break
       :: else -> cursor_id = entries[cursor_id].parent_id
       od;
-      /* Without a leader, nothing shows that a duplicate voter has committed after the force. */
-      replaced_entries_precede_force =
-          witnesses[node].last_id < cursor_id || entries[cursor_id].has_duplicate_voter;
+      replaced_entries_precede_force = witnesses[node].last_id < cursor_id;
       assert(replaced_entries_precede_force);
       replaced_history_has_no_leader = !has_leader;
       assert(replaced_history_has_no_leader);
@@ -210,7 +208,6 @@ inline force_recovery(is_duplicate) {
   }
   start_timeline(choice, 0);
   entries[newest_id].is_forced = true;
-  entries[newest_id].has_duplicate_voter = entries[newest_id].has_duplicate_voter || is_duplicate;
   entries[newest_id].abandoned_ids =
       entries[OWN_ID].prefix_ids | entries[superseding[self].last_id].prefix_ids;
   cursor_id = (entries[OWN_ID].forced_count > entries[superseding[self].last_id].forced_count

@@ -42,6 +42,8 @@ inline run_any_step() {
 #if MAX_REMOVALS > 0
   :: NODE_STEP(IS_LEADER && removal_count < MAX_REMOVALS, CAN_REMOVE_NODE,
                propose_node_removal(choice))
+  :: CHOICE_STEP(IS_LEADER && UNSTORED_REMOVALS != 0, CHOOSE_WITNESSES,
+                 store_map_on_majority(choice))
 #endif
 #if MAX_WRITES > 0
   :: STEP(IS_LEADER && write_count < MAX_WRITES, propose_write())

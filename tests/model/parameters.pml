@@ -131,6 +131,9 @@
 #ifndef LIMITS_REMOVED_NODES
 #define LIMITS_REMOVED_NODES 1
 #endif
+#ifndef GATE_COUNTS_REMOVED_NODES
+#define GATE_COUNTS_REMOVED_NODES 1
+#endif
 
 /* 0 disables an assertion on the winner of an election, so that a later assertion can fail. */
 #ifndef ASSERTS_LEADER_LOG
@@ -166,6 +169,9 @@
 #endif
 #ifndef ABANDONS_ONLY_KNOWN_ENTRIES
 #define ABANDONS_ONLY_KNOWN_ENTRIES 1
+#endif
+#ifndef COMPARES_COMMIT_TIME
+#define COMPARES_COMMIT_TIME 1
 #endif
 #ifndef REJECTION_COVERS_ELECTING_LIST
 #define REJECTION_COVERS_ELECTING_LIST 1

@@ -170,11 +170,11 @@ inline propose_establishment() {
 #define CAN_REMOVE_NODE(node) \
   (HAS(GET_NODES(LAST_ENTRY(self)) & ~(OWN_VOTERS | LAST_ENTRY(self).learners), node) && \
    IS_PREFIX(LAST_ENTRY(self).list_id, committed_id) && \
-   (!LIMITS_REMOVED_NODES || !HAS(confirmed_nodes, node) || TOLERATES_IMAGE(node)))
+   (!REMOVES_HALF || !HAS(confirmed_nodes, node) || TOLERATES_IMAGE(node)))
 inline propose_node_removal(node) {
   removal_count++;
   append_entry();
   entries[newest_id].map_id = newest_id;
   INSERT(entries[newest_id].removed_nodes, node);
-  old_copy_nodes = old_copy_nodes | (LIMITS_REMOVED_NODES -> confirmed_nodes & BIT(node) : 0)
+  old_copy_nodes = old_copy_nodes | (REMOVES_HALF -> confirmed_nodes & BIT(node) : 0)
 }

@@ -88,6 +88,7 @@ byte census_holder = NO_NODE;        /* It has completed a census, and has not u
 /* What the gates have seen a majority store. Keeping it across leaders only adds executions. */
 byte stored_gate_id = FOUNDING_ENTRY;
 byte stored_node_count = INITIAL_NODE_COUNT;
+byte stored_removed_nodes;
 
 /* The one election that is not atomic. */
 byte candidate = NO_NODE;

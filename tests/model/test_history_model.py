@@ -31,6 +31,7 @@ def test_exhaustive_search_finds_no_violation(configuration):
             "replaced_entries_precede_force replaced_history_has_no_leader",
         ),
         (FORCED_RECOVERIES, "ABANDONS_ONLY_KNOWN_ENTRIES", "replaced_entries_precede_force"),
+        (FORCED_RECOVERIES, "COMPARES_COMMIT_TIME", "replaced_entries_precede_force"),
         (FORCED_RECOVERIES, "LEADER_REJECTS_REPLACEMENT", "replaced_history_has_no_leader"),
         (FORCED_RECOVERIES, "REJECTION_COVERS_ELECTING_LIST", "replaced_history_has_no_leader"),
     ],

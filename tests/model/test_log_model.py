@@ -10,6 +10,10 @@ EVIDENCE_ASSERTION = "log_contains_evidence"
 LATE_FAULTS = "HAS_FAULTS_DURING_CHANGES=0"
 ONE_REPLACEMENT = "NODE_COUNT=4 MAX_LISTS=2"
 UNLIMITED_FAULTS = "LIMITS_FAULTS=0 NODE_COUNT=2 FOUNDER_COUNT=1 MAX_LISTS=0 MAX_ELECTIONS=2"
+MOVED_VOTER = (
+    f"{LATE_FAULTS} NODE_COUNT=4 FOUNDER_COUNT=1 MAX_LISTS=2 MAX_ELECTIONS=1 MAX_DISK_FAULTS=1 "
+    "MINIMIZES_RECORDS=1"
+)
 FORMER_MEMBERS = f"{LATE_FAULTS} MAX_DISK_FAULTS=2 HAS_LOG_ERASURE=0 HAS_RECOVERY_OF_LATER_LISTS=0"
 
 
@@ -64,6 +68,8 @@ SAFE_CONFIGURATIONS = {
     "detected_copy_of_one_node": "NODE_COUNT=3 INITIAL_NODE_COUNT=1 FOUNDER_COUNT=1 MAX_VOTERS=3 "
     "MAX_LISTS=3 HAS_DISK_IMAGES=0",
     "removed_node": f"{ONE_REPLACEMENT} MAX_REMOVALS=1 MINIMIZES_RECORDS=1",
+    "removed_node_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1 LIMITS_REMOVED_NODES=0",
+    "half_of_the_nodes_removed": f"{MOVED_VOTER} MAX_REMOVALS=2",
     "unlimited_faults": f"{UNLIMITED_FAULTS} MAX_WRITES=1 HAS_EARLY_STORES=1",
 }
 
@@ -91,11 +97,11 @@ CONFIGURATIONS_BY_RULE = {
     "GATES_ESTABLISHMENT": f"{LATE_FAULTS} MAX_DISK_FAULTS=1 MAX_LISTS=2 INITIAL_NODE_COUNT=3",
     "POLLS_LEARNERS": SAFE_CONFIGURATIONS["two_to_three_voters"],
     "POLLS_PREVIOUS_VOTERS": SAFE_CONFIGURATIONS["overwritten_list"],
+    "GATE_COUNTS_REMOVED_NODES": SAFE_CONFIGURATIONS["removed_node_and_image"],
     # Clauses of the fault model.
     "EXCLUDES_IMAGE_OF_FORMER_MAP": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_DISK_FAULTS=2 "
     "INITIAL_NODE_COUNT=3",
-    "LIMITS_REMOVED_NODES": f"{LATE_FAULTS} NODE_COUNT=6 MAX_REMOVALS=1 MAX_DISK_FAULTS=1 "
-    "MINIMIZES_RECORDS=1",
+    "LIMITS_REMOVED_NODES": SAFE_CONFIGURATIONS["half_of_the_nodes_removed"],
 }
 
 
@@ -105,7 +111,9 @@ def test_acknowledged_entry_is_lost_without_rule(rule):
     assert result.violated_assertion == LOST_ENTRY_ASSERTION
 
 
-@mark_known_issue("the disk of a removed node can pass a census together with one image")
+@mark_known_issue(
+    "the disks of half of the nodes, removed while down, pass a census with one image"
+)
 def test_disks_of_removed_nodes_need_not_count_as_images():
     rule = "LIMITS_REMOVED_NODES"
     result = find_violation(f"{CONFIGURATIONS_BY_RULE[rule]} {rule}=0")

@@ -5,14 +5,16 @@ import http.client
 import json
 import subprocess
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from fault_cluster import make_put
+from fault_cluster import make_put, wait_for_result
 
 # BackupReply.Layout.lost_versions with the range 2 to 99, and the same under an unknown number.
 LOST_VERSIONS_FIELD = bytes.fromhex("52 06 0a04 0802 1063")
 UNKNOWN_FIELD = bytes.fromhex("7a 06 0a04 0802 1063")
 UPDATES_REQUEST_TAG = b"\x10"  # BackupRequest.updates_after_version.
+RESTORE_REQUEST_TAGS = (b"\x22", b"\x2a")  # BackupRequest.catalog and restore.
 
 
 @contextlib.contextmanager
@@ -93,3 +95,63 @@ def test_repeated_restore_refuses_a_higher_base_version(make_cluster, tmp_path):
     assert [result.returncode for result in results] == [0, 1, 0]
     assert "began with base_version=100" in results[1].stderr
     assert target.fetch_json(0)["total_cost"] == "5"
+
+
+def is_update_request(body):
+    return len(body) > 0 and not body.startswith(RESTORE_REQUEST_TAGS)
+
+
+def test_restore_renews_its_session_while_it_waits(make_cluster, tmp_path):
+    source = start_with_link(make_cluster, 5)
+    assert source.run_command("backup", tmp_path / "backup").returncode == 0
+    session_timeout_s = 8
+    target = make_cluster(1, ["--session-timeout", session_timeout_s])
+    target.start_and_wait([0])
+    release_times = []
+
+    def delay_write(body):
+        if is_update_request(body):
+            release_times.append(time.monotonic() + 1.25 * session_timeout_s)
+            time.sleep(max(0, release_times[0] - time.monotonic()))
+        return target.get_http_port(0)
+
+    with run_proxy(delay_write) as endpoint:
+        command = [target.binary, "restore", tmp_path / "backup", "--endpoints", endpoint]
+        result = subprocess.run(command, capture_output=True, text=True)
+    assert release_times and result.returncode == 0, result.stderr
+    assert target.fetch_json(0)["total_cost"] == "5"
+
+
+def test_unfinished_restore_resumes_after_a_forced_recovery(make_cluster, tmp_path):
+    link_count = 100_000  # Several requests.
+    source = make_cluster(1)
+    source.start_and_wait([0])
+    rows = "".join(f"{index},{index},{index + 1},1\n" for index in range(1, link_count + 1))
+    (tmp_path / "links.csv").write_text(f"link_id,site_a,site_b,cost\n{rows}")
+    assert source.run_command("import", tmp_path / "links.csv").returncode == 0
+    assert source.run_command("backup", tmp_path / "backup").returncode == 0
+
+    target = make_cluster(1)
+    target.start_and_wait([0])
+    first_bodies = []
+
+    def pass_first_write(body):
+        """Port 0 refuses connections."""
+        if is_update_request(body) and len(body) > 100_000:
+            first_bodies.append(body)
+            return target.get_http_port(0) if body == first_bodies[0] else 0
+        return target.get_http_port(0)
+
+    with run_proxy(pass_first_write) as endpoint:
+        command = [target.binary, "restore", tmp_path / "backup", "--endpoints", endpoint]
+        with subprocess.Popen([*command, "--base-version", "1000000"]) as restore:
+            wait_for_result(lambda: len(set(first_bodies)) > 1, "the second write is sent")
+            restore.kill()
+    target.replace_disk(0, target.copy_disk(0, "copy"))
+    target.start_nodes([0], ["--force-log-recovery"])
+
+    result = target.run_command("restore", tmp_path / "backup")
+    assert result.returncode == 0, result.stderr
+    tree = target.fetch_json(0)
+    assert (tree["link_count"], tree["total_cost"]) == (link_count, str(link_count))
+    assert target.put_link(0, link_count + 1) == tree["version"] + 1

@@ -3,6 +3,7 @@
 import pytest
 
 import fault_cluster
+from cluster_processes import copy_as_disk_image, restore_disk_image
 from fault_cluster import make_put, wait_for_result
 from fault_proxy import get_route_host
 
@@ -79,11 +80,11 @@ def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
     fail_if_link_is_lost(cluster, 1, 3)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the disk records that the flag was used, and a rollback removes the record",
-)
+def has_stored_force_flag(cluster, node):
+    """Looks for the encoding of NodeInfo.has_force_flag in the stored cluster map."""
+    return b"\xa0\x01\x01" in (cluster.get_data_directory(node) / "gateway/membership").read_bytes()
+
+
 def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster):
     cluster = make_cluster(3, ["--checkpoint-interval", 600], uses_proxy=False)
     cluster.start_and_wait(range(3))
@@ -92,23 +93,30 @@ def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster):
     old_disk = cluster.copy_disk(0, "copy")
     cluster.node_flags[0] = ["--force-log-recovery"]
     cluster.start_and_wait(range(3))
+    wait_for_result(lambda: has_stored_force_flag(cluster, 1), "node 1 has stored the flag")
+    cluster.kill_nodes([2])  # So the log of node 1 has that map.
+    cluster.put_link(0, 4)
+    cluster.start_and_wait(range(3))
     cluster.kill_nodes([1])
     cluster.put_link(0, 2)
 
     cluster.kill_nodes([2])
     cluster.replace_disk(0, old_disk)
     cluster.start_nodes([0, 1])
-    cluster.put_link(0, 3)
+    wait_for_result(lambda: "has no effect" in cluster.read_log(1), "node 1 reports the flag")
     cluster.start_and_wait(range(3))
+    cluster.put_link(0, 3)
     fail_if_link_is_lost(cluster, 2, 2)
 
 
-def force_beside_running_majority(make_cluster, monkeypatch):
+def force_beside_running_majority(make_cluster, monkeypatch, hides_commit_time=False):
     """Node 0 forces a recovery with node 3, an empty node with the advertised address of node 1.
 
     Nodes 1 and 2 are cut off from both, and acknowledge link 2 before and link 3 after that.
+    With `hides_commit_time` they then crash, as if before their next store of gateway/history.
     """
-    cluster = make_cluster(3, max_node_count=4)
+    flags = ["--checkpoint-interval", 600] if hides_commit_time else []
+    cluster = make_cluster(3, flags, max_node_count=4)
     get_address = cluster.get_address
     monkeypatch.setattr(cluster, "get_address", lambda node: get_address(1 if node == 3 else node))
 
@@ -126,11 +134,15 @@ def force_beside_running_majority(make_cluster, monkeypatch):
     cluster.kill_nodes([0])
     cluster.add_partition([0, 3], [1, 2])
     cluster.put_link(2, 2)
+    image = cluster.copy_disk(2, "image", copy_as_disk_image) if hides_commit_time else None
     resolve_shared_address(3)
     cluster.start_nodes([0], ["--force-log-recovery"])
     cluster.start_nodes([3])
     cluster.fetch_json(0)
     cluster.put_link(2, 3)
+    if image:
+        cluster.kill_nodes([1, 2])
+        restore_disk_image(image / "gateway", cluster.get_data_directory(2) / "gateway")
     return cluster
 
 
@@ -153,14 +165,29 @@ def test_empty_replacement_of_a_running_voter_does_not_replace_the_log(make_clus
     assert "is superseded" in str(cluster.send_request(0, "/v1/tree"))
 
 
+def test_write_after_the_force_survives_if_its_log_has_stopped(make_cluster, monkeypatch):
+    cluster = force_beside_running_majority(make_cluster, monkeypatch)
+    history_file = cluster.get_data_directory(2) / "gateway/history"
+    # Each store follows the previous one by 500 ms, so the last has the time of a commit after 3.
+    for link_id in range(4, 8):
+        stored_bytes = history_file.read_bytes()
+        cluster.put_link(2, link_id)
+        wait_for_result(lambda: history_file.read_bytes() != stored_bytes, "node 2 has stored")
+    cluster.kill_nodes([1, 2])
+    cluster.set_modes({})
+    cluster.start_nodes([2])
+    wait_for_history_exchange(cluster)
+    assert "history has been replaced" not in cluster.read_log(2)
+    assert not list(cluster.get_data_directory(2).rglob("*.diverged"))
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="without a leader, nothing shows that the absent voters have committed after the force",
+    reason="the time of a commit is stored up to a second later",
 )
-def test_write_after_the_force_survives_if_its_log_has_stopped(make_cluster, monkeypatch):
-    cluster = force_beside_running_majority(make_cluster, monkeypatch)
-    cluster.kill_nodes([1, 2])
+def test_only_write_after_the_force_survives_a_crash_of_its_log(make_cluster, monkeypatch):
+    cluster = force_beside_running_majority(make_cluster, monkeypatch, hides_commit_time=True)
     cluster.set_modes({})
     cluster.start_nodes([2])
     wait_for_history_exchange(cluster)
@@ -193,11 +220,6 @@ def test_job_does_not_count_the_version_gap_as_other_updates(make_cluster):
     assert start_job()[1]["other_update_count"] == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the lost range starts after the last epoch, and so includes writes that survive",
-)
 def test_version_of_a_retry_after_a_forced_recovery_is_readable(make_cluster):
     cluster = make_cluster(3, uses_proxy=False)
     # Without a forest node no epoch covers the write.
@@ -209,7 +231,7 @@ def test_version_of_a_retry_after_a_forced_recovery_is_readable(make_cluster):
     wait_for_result(lambda: cluster.send_request(0, *request)[0] == 504, "the write times out")
     move_directories(cluster)
 
-    target = f"/v1/links/1?min_version={cluster.fetch_json(0, *request)['version']}"
-    assert cluster.fetch_json(0, "/v1/links/1")["link"] is not None
-    if cluster.send_request(0, target)[0] == 410:
-        pytest.fail(f"{target} is refused as lost")
+    reply = cluster.fetch_json(0, *request)
+    assert cluster.fetch_json(0, f"/v1/links/1?min_version={reply['version']}")["link"] is not None
+    assert cluster.fetch_json(0, *request) == reply
+    assert cluster.put_link(0, 2) == reply["version"] + 1

@@ -1,11 +1,13 @@
 """Data directories that were copied file by file."""
 
+import os
 import shutil
 
 import pytest
 from api_client import ApiClient
-from cluster_processes import Cluster, copy_as_disk_image
+from cluster_processes import Cluster, copy_as_disk_image, restore_disk_image
 from fault_cluster import make_put, wait_for_result
+from known_issues import check_promise, mark_known_issue
 
 
 def wait_until_copy_is_refused(cluster, node, text="is a copy"):
@@ -18,7 +20,7 @@ def wait_until_copy_is_refused(cluster, node, text="is a copy"):
     assert cluster.send_updates(node, make_put(100, 100, 101, 1))[0] == 503
 
 
-def check_old_disk_waits_for_the_cluster(make_cluster, copy_directory):
+def check_old_disk_waits_for_the_cluster(make_cluster, copy_directory, is_image=False):
     cluster = make_cluster(3)
     cluster.seeds, cluster.founding_flags = [0], ["--founding-delay", 0.01]
     cluster.start_and_wait([0])
@@ -28,7 +30,11 @@ def check_old_disk_waits_for_the_cluster(make_cluster, copy_directory):
     cluster.wait_until_settled()
     cluster.put_link(1, 2)
 
-    cluster.replace_disk(0, old_copy, copy_directory)
+    if is_image:
+        cluster.kill_nodes([0])
+        restore_disk_image(old_copy, cluster.get_data_directory(0))
+    else:
+        cluster.replace_disk(0, old_copy, copy_directory)
     cluster.add_partition([0], [1, 2])
     cluster.start_nodes([0])
     wait_until_copy_is_refused(cluster, 0)
@@ -38,6 +44,22 @@ def check_old_disk_waits_for_the_cluster(make_cluster, copy_directory):
 
 def test_copy_from_before_the_growth_waits_for_the_cluster(make_cluster):
     check_old_disk_waits_for_the_cluster(make_cluster, shutil.copytree)
+
+
+def test_hard_links_from_before_the_growth_wait_for_the_cluster(make_cluster):
+    check_old_disk_waits_for_the_cluster(make_cluster, copy_as_disk_image)
+
+
+def test_snapshot_by_hard_links_leaves_the_original_directory_valid(make_cluster):
+    cluster = make_cluster(1)
+    cluster.start_and_wait([0])
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([0])
+    directory = cluster.get_data_directory(0)
+    shutil.copytree(directory, cluster.directory / "snapshot", copy_function=os.link)
+    directory.rename(cluster.directory / "renamed").rename(directory)
+    cluster.start_nodes([0])
+    assert cluster.fetch_json(0)["link_count"] == 1
 
 
 def test_moved_one_node_cluster_needs_one_forced_recovery(make_cluster):
@@ -98,4 +120,24 @@ def test_copy_of_a_local_cluster_reopens(tmp_path):
     reason="a block-level image of a former one-node cluster cannot be told from a restart",
 )
 def test_disk_image_from_before_the_growth_waits_for_the_cluster(make_cluster):
-    check_old_disk_waits_for_the_cluster(make_cluster, copy_as_disk_image)
+    check_old_disk_waits_for_the_cluster(make_cluster, copy_as_disk_image, is_image=True)
+
+
+@mark_known_issue("the copied nodes could have been the majority that stored a later member list")
+def test_restart_needs_no_operator_if_only_nodes_without_a_log_are_copies(make_cluster):
+    cluster = make_cluster(3, uses_proxy=False)
+    cluster.node_flags = {0: ["--role", "log+forest+shard"], 1: ["--role", "gateway"]}
+    cluster.node_flags[2] = cluster.node_flags[1]
+    cluster.start_and_wait(range(3))
+    cluster.put_link(0, 1)
+    cluster.kill_nodes(range(3))
+    for node in (1, 2):
+        cluster.replace_disk(node, cluster.copy_disk(node, f"copy-{node}"))
+    cluster.start_nodes(range(3))
+
+    def get_final_response():
+        status, body = cluster.send_request(0, "/v1/tree")
+        return (status == 200 or "is a copy" in str(body)) and (status, body)
+
+    status, body = wait_for_result(get_final_response, "the census has ended")
+    check_promise(status == 200, body)

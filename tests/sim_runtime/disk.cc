@@ -34,7 +34,7 @@ class Disk::OpenInode final : public File {
   uint64_t GetSize() override { return inode_->content().size(); }
 
   // Only the comparison of a file with its own earlier identity is modelled.
-  FileIdentity GetIdentity() override { return {.inode_number = inode_->is_copy() ? 2U : 1U}; }
+  FileIdentity GetIdentity() override { return {.file = {inode_->is_copy() ? 2U : 1U}}; }
 
   void Sync() override {
     disk_.BeginOperation(generation_);

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "cluster/member/checkpointer.h"
+#include "io/checksum.h"
+#include "io/struct_codec.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -36,6 +38,52 @@ TEST(ForeignFileTest, CheckpointOfAnotherSlotIsReplaced) {
     copy_checkpoint(*scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kShard),
                     GetSlotCheckpointName(1), GetSlotCheckpointName(0));
     scenario.GetMachine(node).Start();
+    CheckFinalState(scenario);
+  }
+}
+
+// Rewrites the file `name` without its origin and its blocks, as an earlier release for no links.
+void WriteUnnamedEmptyCheckpoint(FileSystem& files, const std::string& name) {
+  const std::string history = CheckpointReader::Open(files, name)->history().SerializeAsString();
+  constexpr size_t kChecksumOffset = 32;
+  std::string bytes = files.OpenFile(name)->Read(0, kChecksumOffset + sizeof(uint64_t));
+  uint64_t checksum = DecodeStruct<uint64_t>(bytes.substr(kChecksumOffset));
+  const auto append_block = [&](uint64_t byte_count, std::string_view block) {
+    checksum = ComputeChecksum(block, checksum ^ byte_count);
+    bytes += GetStructBytes(std::array{byte_count, checksum});
+    bytes += block;
+  };
+  append_block(history.size(), history);
+  append_block(UINT64_MAX, "");
+  files.CreateFile(name)->Write(0, bytes);
+}
+
+TEST(ForeignFileTest, EmptyCheckpointWithoutANameIsReplaced) {
+  Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
+  const NodeId node = scenario.cluster().GetPlacement().slots(0).nodes(0);
+  scenario.GetMachine(node).Crash();
+  const auto files = scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kShard);
+  WriteUnnamedEmptyCheckpoint(*files, GetSlotCheckpointName(0));
+  ASSERT_FALSE(CheckpointReader::Open(*files, GetSlotCheckpointName(0))->ReadBlock());
+  scenario.GetMachine(node).Start();
+  CheckFinalState(scenario);
+}
+
+TEST(ForeignFileTest, EmptyCheckpointsWithoutANameLoadOnAllReplicas) {
+  for (const size_t node_count : {1, 3}) {
+    Scenario scenario(MakeScenarioConfig(ChooseRoles(node_count)));
+    scenario.CheckAllLinks();
+    const auto request = Update::MakeDelete(LinkId(1));
+    scenario.WaitUntilTruncated(scenario.CommitUpdates({request}));
+    for (NodeId node = 0; node < node_count; ++node) {
+      scenario.GetMachine(node).Crash();
+      WriteUnnamedEmptyCheckpoint(
+          *scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kShard),
+          GetSlotCheckpointName(0));
+    }
+    scenario.cluster().StartAllNodes();
+    scenario.CommitRandomRequests(2);
     CheckFinalState(scenario);
   }
 }

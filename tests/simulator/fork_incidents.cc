@@ -13,22 +13,37 @@ using Request = wire::AdminRequest;
 // From the end of a partition until every node has stored the other side's evidence.
 constexpr Duration kMaxDetectionDelay = 3000ms;
 
-uint64_t ReadWitnessedMembersRevision(Disk& disk) {
+struct MembersRevisions {
+  uint64_t committed = 0;  // As far as the node knows after a restart.
+  uint64_t last = 0;
+};
+
+MembersRevisions ReadMembersRevisions(const DiskImage& image) {
+  Disk disk(/*seed=*/0);
+  disk.Restore(image);
   Membership membership = ReadMembership(*disk.OpenDirectory(ServiceKind::kGateway)).value();
   for (const ServiceKind kind :
        {ServiceKind::kGateway, ServiceKind::kForest, ServiceKind::kShard}) {
     MergeStoredHistories(*disk.OpenDirectory(kind), membership);
   }
-  return membership.history.members_revision();
-}
-
-// The list may be uncommitted.
-uint64_t ReadLoggedMembersRevision(Disk& disk) {
   StoredLog stored =
       ReplayLog(*disk.OpenDirectory(ServiceKind::kLog), kSnapshotFileName, /*owner=*/std::nullopt)
           .log;
   const RaftLog log(std::move(stored.snapshot), std::move(stored.entries));
-  return log.GetMembers(log.GetLastIndex()).revision();
+  const wire::LogMembers& last = log.GetMembers(log.GetLastIndex());
+  const uint64_t committed = std::max(membership.history.members_revision(),
+                                      log.GetMembers(last.commit_index()).revision());
+  return {committed, std::max(committed, last.revision())};
+}
+
+MembersRevisions ReadMaxMembersRevisions(SimulatedCluster& cluster, const std::set<NodeId>& nodes) {
+  MembersRevisions result;
+  for (const NodeId node : nodes) {
+    const auto [committed, last] =
+        ReadMembersRevisions(cluster.GetMachine(node).disk().TakeSnapshot());
+    result = {std::max(result.committed, committed), std::max(result.last, last)};
+  }
+  return result;
 }
 
 }  // namespace
@@ -155,32 +170,30 @@ void OldDiskSimulation::RunForcedRecovery() {
   NodeSet former_nodes = absent_nodes;
   former_nodes.insert(stopped_nodes.begin(), stopped_nodes.end());
   world_.RunFor(700ms);
-  uint64_t witnessed_revision = 0;
-  uint64_t logged_revision = 0;
-  for (const NodeId node : former_nodes) {
-    Disk disk(/*seed=*/0);
-    disk.Restore(cluster_.GetMachine(node).disk().TakeSnapshot());
-    witnessed_revision = std::max(witnessed_revision, ReadWitnessedMembersRevision(disk));
-    logged_revision = std::max(logged_revision, ReadLoggedMembersRevision(disk));
+  if (ReadMaxMembersRevisions(cluster_, former_nodes).last > members_revision) {
+    ForceAgainstLaterList(former_nodes, members_revision);
+  } else {
+    bed_.client().HealNetwork();
+    RunWithPowerLosses(absent_nodes, kMaxDetectionDelay);
   }
-  if (std::max(witnessed_revision, logged_revision) > members_revision) {
-    ForceAgainstLaterList(former_nodes, witnessed_revision > members_revision);
-    absent_nodes = former_nodes;
-  }
-  bed_.client().HealNetwork();
-  // Some nodes lose power while they rename their files.
-  for (const NodeId node : DrawSubset(absent_nodes, 0.3)) {
-    cluster_.GetMachine(node).disk().LosePowerAfter(random_.DrawBelow(40));
-  }
-  world_.RunFor(kMaxDetectionDelay);
-  for (const NodeId node : absent_nodes) cluster_.GetMachine(node).disk().CancelScheduledFaults();
   cluster_.SetUncheckedNodes({});
   StartInRandomOrder(GetListedNodes());
 }
 
-// The `former_nodes` have changed the log members since the forcing node last heard of them, so
-// their log may be running. Their history stops the forced one, until that is forced again.
-void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes, bool is_list_witnessed) {
+// Some of `nodes` lose power while they rename their files.
+void OldDiskSimulation::RunWithPowerLosses(const NodeSet& nodes, Duration duration) {
+  for (const NodeId node : DrawSubset(nodes, 0.3)) {
+    cluster_.GetMachine(node).disk().LosePowerAfter(random_.DrawBelow(40));
+  }
+  world_.RunFor(duration);
+  for (const NodeId node : nodes) cluster_.GetMachine(node).disk().CancelScheduledFaults();
+}
+
+// The `former_nodes` have a later member list than `members_revision`, so their log may be running.
+// If one knows that it is committed, their history stops the forced one, until that is forced
+// again. Otherwise the forced one replaces it.
+void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes,
+                                              uint64_t members_revision) {
   BeginIncident("forced_recovery.later_list");
   NodeSet forced_voters = GetVoters();
   const NodeSet running_nodes = GetRunningNodes();
@@ -188,24 +201,36 @@ void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes, bool 
     return former_nodes.contains(node) || !running_nodes.contains(node);
   });
   const NodeId forcing_node = random_.DrawElement(forced_voters);
+  // Without a leader, their history does not grow beyond what the forcing node hears.
+  const auto separate_former_nodes = [&] {
+    for (const NodeId sender : former_nodes) {
+      for (const NodeId destination : former_nodes) {
+        if (sender != destination) world_.network().Block(sender, destination);
+      }
+    }
+  };
+  separate_former_nodes();
+  world_.RunFor(kMaxDetectionDelay);
+  const bool is_list_committed =
+      ReadMaxMembersRevisions(cluster_, former_nodes).committed > members_revision;
   bed_.client().HealNetwork();
   cluster_.SetUncheckedNodes(former_nodes);
-  // Without a leader, their history does not grow beyond what the forcing node hears.
-  for (const NodeId sender : former_nodes) {
-    for (const NodeId destination : former_nodes) {
-      if (sender != destination) world_.network().Block(sender, destination);
-    }
-  }
+  separate_former_nodes();
   StartInRandomOrder(former_nodes);
-  world_.RunFor(3 * kMaxDetectionDelay);
-  if (!is_list_witnessed && bed_.Export(forcing_node)) return;
-  CheckRefusalAsSuperseded(forcing_node);
-
-  StopNodes({forcing_node});
-  StartInRandomOrder({forcing_node});
-  world_.RunFor(1000ms);
-  StopNodes({forcing_node});
-  cluster_.StartWithForcedRecovery(forcing_node);
+  if (is_list_committed) {
+    world_.RunFor(3 * kMaxDetectionDelay);
+    CheckRefusalAsSuperseded(forcing_node);
+    StopNodes({forcing_node});
+    StartInRandomOrder({forcing_node});
+    world_.RunFor(1000ms);
+    StopNodes({forcing_node});
+    cluster_.StartWithForcedRecovery(forcing_node);
+  }
+  RunWithPowerLosses(former_nodes, 3 * kMaxDetectionDelay);
+  StartInRandomOrder(former_nodes);
+  world_.RunFor(kMaxDetectionDelay);
+  // The former nodes get replicas again, and epochs need the links between forest replicas.
+  bed_.client().HealNetwork();
   CommitRandomRequests();
 }
 

@@ -61,7 +61,8 @@ class OldDiskSimulation {
   void CheckFileCopiesWait(const NodeSet& nodes);
   void ForceSupersededHistory(const NodeSet& nodes);
   void RunForcedRecovery();
-  void ForceAgainstLaterList(const NodeSet& former_nodes, bool is_list_witnessed);
+  void RunWithPowerLosses(const NodeSet& nodes, Duration duration);
+  void ForceAgainstLaterList(const NodeSet& former_nodes, uint64_t members_revision);
   void IsolateUncheckedNodes(const NodeSet& nodes);
   // These bypass the model.
   Result<VersionRange> WriteUnchecked(NodeId node);

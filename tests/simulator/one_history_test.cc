@@ -268,6 +268,45 @@ TEST(OneHistoryTest, DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved) {
   scenario.CheckFinalState();
 }
 
+// Nodes 0, 4 and 5 would complete a census of the six nodes, together with an image of a fourth.
+TEST(OneHistoryTest, NodeThatIsRemovedWhileDownCountsUntilAMajorityHasStoredThat) {
+  for (const bool removes_all : {false, true}) {
+    SCOPED_TRACE(removes_all);
+    ReturningDiskScenario scenario(MakeAutomaticConfig(3));
+    NodeList gateways(3);
+    for (NodeId& node : gateways) node = scenario.AddNode(NodeRoles());
+    scenario.world().RunFor(3s);
+    scenario.StopNodes({0, 4, 5});
+    const NodeId substitute = scenario.AddNode();
+    scenario.world().RunFor(2s);
+    ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({5}), /*gateway=*/1));
+    scenario.world().RunFor(20s);
+    EXPECT_THAT(scenario.GetVoters(), ElementsAre(0, 1, 2));
+
+    if (removes_all) {
+      ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({0, 4}), /*gateway=*/1));
+    } else {
+      scenario.StartNodes({4});
+    }
+    scenario.WaitUntilVotersAre({1, 2, substitute});
+    scenario.CommitRandomRequests(2);
+    scenario.CheckAllLinks();
+  }
+}
+
+TEST(OneHistoryTest, NodesThatAreRemovedWhileRunningDoNotDelayAReplacement) {
+  ReturningDiskScenario scenario(MakeAutomaticConfig(3));
+  NodeList gateways(3);
+  for (NodeId& node : gateways) node = scenario.AddNode(NodeRoles());
+  scenario.world().RunFor(3s);
+  scenario.StopNodes({0});
+  scenario.world().RunFor(2s);
+  ASSERT_TRUE(scenario.Administer(MakeRemoveRequest(gateways), /*gateway=*/1));
+  scenario.world().RunFor(3s);
+  const NodeId substitute = scenario.AddNode();
+  scenario.WaitUntilVotersAre({1, 2, substitute});
+}
+
 TEST(OneHistoryTest, RestartDoesNotWaitForNodesThatTheListHasOmitted) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
@@ -375,6 +414,36 @@ TEST(ForcedRecoveryTest, RunningGatewayForgetsALostSiteName) {
   EXPECT_EQ(call_catalog(find_all), "Oslo\n");
 }
 
+TEST(ForcedRecoveryTest, ReplyThatWaitedForAPausedNodeShowsNoLeader) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  const NodeId gateway = scenario.AddNode(NodeRoles());
+  scenario.WaitUntilSettled();
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({0});
+  wire::AdminRequest drain;  // The gateway sees a commit that the recovery loses.
+  drain.set_action(wire::AdminRequest::DRAIN);
+  drain.add_nodes(gateway);
+  scenario.world().RunFor(1s);
+  ASSERT_TRUE(scenario.Administer(drain, gateway));
+  bool is_reply_sent = false;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    is_reply_sent |= envelope.destination.node == gateway && envelope.sender.node != gateway &&
+                     envelope.message.cluster().has_report_reply();
+    return Verdict::kDeliver;
+  });
+  for (const Duration deadline = scenario.world().GetTime() + 2s; !is_reply_sent;) {
+    ASSERT_LT(scenario.world().GetTime(), deadline);
+    scenario.world().RunFor(std::chrono::microseconds(5));
+  }
+  scenario.GetMachine(gateway).Pause();
+  scenario.ForceRecoveryThatLosesAWrite();
+  scenario.CommitUpdates(scenario.generator().DrawUpdates());
+  scenario.GetMachine(gateway).Resume();
+  scenario.world().RunFor(3s);
+  scenario.StartNodes({2});
+  scenario.CheckFinalState();
+}
+
 TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAgain) {
   ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
   scenario.ForceRecoveryThatLosesAWrite();
@@ -391,6 +460,31 @@ TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAgain) {
   scenario.ExpectRefusals({0}, HasSubstr("waits for its members node 2"));
   scenario.StartNodes({2});
   scenario.CheckFinalState();
+}
+
+TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAfterARollback) {
+  for (const bool is_truncated : {false, true}) {
+    SCOPED_TRACE(is_truncated);
+    ReturningDiskScenario scenario(is_truncated ? MakeAutomaticConfig(3)
+                                                : MakeConfigWithoutCheckpoints(3));
+    scenario.StopNodes({0});
+    const DiskImage old_disk = scenario.CopyDisk(0);
+    scenario.cluster().StartWithForcedRecovery(0);
+    scenario.world().RunFor(3s);
+    const Version version = scenario.CommitRandomRequests(1);
+    if (is_truncated) scenario.WaitUntilTruncated(version);
+    scenario.world().RunFor(1s);
+    scenario.StopNodes({1});
+    scenario.CommitRandomRequests(3);
+
+    scenario.StopNodes({2});
+    scenario.ReplaceDisk(0, old_disk);
+    scenario.cluster().StartWithForcedRecovery(0);
+    scenario.StartNodes({1});
+    scenario.ExpectRefusals({0, 1}, HasSubstr("node 2"));
+    scenario.StartNodes({2});
+    scenario.CheckFinalState();
+  }
 }
 
 TEST(ForcedRecoveryTest, FormerMembersDoNotReplaceTheRunningLog) {
@@ -440,13 +534,43 @@ TEST(ForcedRecoveryTest, EmptyReplacementOfARunningVoterDoesNotReplaceTheRunning
   scenario.CheckFinalState();
 }
 
+// As above, but the log has no leader when it meets the forced history.
+TEST(ForcedRecoveryTest, StoppedLogThatHasCommittedAfterTheForceIsNotReplaced) {
+  const DiskImage forced_disk = [] {
+    ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+    scenario.ForceRecoveryThatLosesAWrite();
+    scenario.CommitRandomRequests(1);
+    return scenario.CopyDisk(0);
+  }();
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  scenario.world().RunFor(1s);
+  scenario.ReplaceDisk(0, forced_disk);
+  scenario.world().RunFor(10s);
+  scenario.CommitRandomRequests(3);
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({1, 2});
+
+  scenario.cluster().SetUncheckedNodes({0});
+  scenario.StartNodes({0, 2});
+  scenario.ExpectRefusals({0}, HasSubstr("is superseded"));
+  scenario.ReplaceDisk(0, {});
+  scenario.cluster().SetUncheckedNodes({});
+  scenario.StartNodes({0, 1});
+  scenario.CheckFinalState();
+}
+
 // Node 2 took the forced history, which was superseded before that node had renamed its log.
 TEST(ForcedRecoveryTest, RetainedLogOfTheOtherHistoryIsNotElected) {
   ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
   scenario.world().RunFor(1s);
   scenario.StopNodes({0});
   scenario.cluster().SetUncheckedNodes({1, 2});
-  for (int write_count = 0; write_count < 50; ++write_count) scenario.WriteUnchecked(1);
+  for (const NodeId node : {1, 2, 1, 2}) {  // Raises their term above that of the forced log.
+    scenario.GetMachine(node).Pause();
+    scenario.world().RunFor(1s);
+    scenario.GetMachine(node).Resume();
+    scenario.WriteUnchecked(1);
+  }
   scenario.ForceRecoveryThatLosesAWrite();
   scenario.CommitRandomRequests(2);
   scenario.world().RunFor(1s);

@@ -1,5 +1,7 @@
 #include "simulator/write_history.h"
 
+#include <algorithm>
+
 #include "graph/check.h"
 
 namespace spantree::sim {
@@ -48,6 +50,12 @@ void WriteHistory::RecordCommit(const UpdateRecord& record) {
     SPANTREE_CHECK(record.from_version == model_.GetLastVersion(),
                    "a gap after version={} follows version={}", record.from_version,
                    model_.GetLastVersion());
+    const uint64_t skipped_count = record.version - record.from_version;
+    for (Entry& entry : entries_) {
+      if (!entry.committed || entry.acknowledged) continue;
+      const VersionRange range = entry.shifted.empty() ? *entry.committed : entry.shifted.back();
+      entry.shifted.push_back({range.first + skipped_count, range.last + skipped_count});
+    }
     return model_.SkipVersions(record.version);
   }
   const auto match = ids_by_encoding_.find(record.encoded_updates);
@@ -94,7 +102,8 @@ void WriteHistory::CheckEntry(RequestId id) const {
   SPANTREE_CHECK(entry.committed->first > *entry.floor,
                  "request={} takes version={} although version={} was seen before it was sent", id,
                  entry.committed->first, *entry.floor);
-  SPANTREE_CHECK(!entry.acknowledged || entry.acknowledged == entry.committed,
+  SPANTREE_CHECK(!entry.acknowledged || entry.acknowledged == entry.committed ||
+                     std::ranges::count(entry.shifted, *entry.acknowledged) > 0,
                  "request={} was acknowledged with version={} and is applied at version={}", id,
                  entry.acknowledged->last, entry.committed->last);
 }

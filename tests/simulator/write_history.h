@@ -39,6 +39,8 @@ class WriteHistory {
     size_t unrefused_attempt_count = 0;  // Pending, successful or of unknown outcome.
     std::optional<VersionRange> acknowledged;
     std::optional<VersionRange> committed;
+    // Of a request that was unacknowledged at version gaps: `committed` after each of them.
+    std::vector<VersionRange> shifted;
   };
 
   void CheckEntry(RequestId id) const;

@@ -46,10 +46,14 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
 
 void MembershipAgent::RecordReportReply() {
   map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
+  // The relays delay a report by less than this. A later reply may have waited for a paused
+  // process.
+  const Duration timeout = 3 * GetReportInterval(member_.placement());
+  const TimePoint contact_time =
+      std::min(member_.runtime().GetTime(), member_.report_send_time() + timeout);
   // Without a leader of this history, the map could be from the files of another.
-  context_.witness.RecordLeaderContact(
-      member_.placement().log_members().revision(),
-      member_.runtime().GetTime() + 3 * GetReportInterval(member_.placement()));
+  context_.witness.RecordLeaderContact(member_.placement().log_members().revision(),
+                                       member_.runtime().GetUnixTimeMs(), contact_time + timeout);
   store_.ConfirmWitness();
 }
 

@@ -61,6 +61,8 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   wire::Placement next = placement;
   // Only all new nodes together: a census considers no set between the established nodes and all.
   if (witnessed.next_node_id() == next.next_node_id()) next.clear_established_id_limit();
+  if (witnessed.placement_revision() >= next.last_removal_revision())
+    next.clear_silent_removal_count();
   RecordLogMembers(next, log_.GetMembers());
   for (const auto& [address, request] : std::exchange(join_requests_, {})) {
     // A delayed request may be that of a node which has joined and left since.
@@ -273,6 +275,8 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
   if (std::ranges::any_of(placement.nodes(),
                           [&](const auto& node) { return !FindNode(next, node.id()); })) {
     next.set_last_removal_revision(next.revision());
+    next.set_silent_removal_count(next.silent_removal_count() +
+                                  witnesses_.CountSilentRemovals(placement, next));
   }
   log_.ProposePlacement(std::move(next), log_revision);
   return true;

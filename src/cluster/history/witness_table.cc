@@ -3,23 +3,47 @@
 #include <algorithm>
 
 namespace spantree {
+namespace {
+
+constexpr uint64_t kMaxSilentIntervalCount = 3;
+
+}  // namespace
 
 wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement& placement) {
-  std::erase_if(evidence_, [&](const auto& entry) { return !FindNode(placement, entry.first); });
+  ++interval_count_;
+  const auto is_removed = [&](const auto& entry) { return !FindNode(placement, entry.first); };
+  std::erase_if(evidence_, is_removed);
+  std::erase_if(report_intervals_, is_removed);
   std::vector<const wire::StoredEvidence*> reports;
+  size_t remaining_count = 0;
   for (const wire::NodeInfo& node : placement.nodes()) {
     // If all established nodes have been removed, the oldest other node replaces them.
     if (node.id() >= GetEstablishedIdLimit(placement) && !reports.empty()) break;
     reports.push_back(&evidence_[node.id()]);
+    remaining_count += node.state() != wire::NodeInfo::REMOVING;
   }
+  const size_t majority_size = std::max(
+      reports.size() / 2 + 1,
+      std::min((reports.size() + placement.silent_removal_count()) / 2 + 1, remaining_count));
   const auto get_majority_value = [&](auto field) {
     std::ranges::sort(reports, std::greater(), field);
-    return std::invoke(field, reports[reports.size() / 2]);
+    return std::invoke(field, reports[majority_size - 1]);
   };
   wire::StoredEvidence result;
   result.set_commit_index(get_majority_value(&wire::StoredEvidence::commit_index));
   result.set_next_node_id(get_majority_value(&wire::StoredEvidence::next_node_id));
+  result.set_placement_revision(get_majority_value(&wire::StoredEvidence::placement_revision));
   return result;
+}
+
+uint32_t WitnessTable::CountSilentRemovals(const wire::Placement& placement,
+                                           const wire::Placement& next) const {
+  return std::ranges::count_if(placement.nodes(), [&](const wire::NodeInfo& node) {
+    if (node.id() >= GetEstablishedIdLimit(placement) || FindNode(next, node.id())) return false;
+    const auto entry = report_intervals_.find(node.id());
+    return entry == report_intervals_.end() ||
+           interval_count_ - entry->second > kMaxSilentIntervalCount;
+  });
 }
 
 bool WitnessTable::IsRemovalUnstored(const wire::Placement& placement) const {

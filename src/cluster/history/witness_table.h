@@ -3,6 +3,10 @@
 // Nodes that have joined become *established* once a majority of the established nodes has stored a
 // map that lists all of them. Until then a census from an older map need not learn of them, so
 // their evidence does not count.
+//
+// A node that is removed while it is silent can return with its directory, and answer a census from
+// an older map. So it still counts toward the size of a majority (Placement.silent_removal_count),
+// until such a majority has stored the map without it. All remaining nodes always suffice.
 #pragma once
 
 #include <map>
@@ -15,9 +19,13 @@ class WitnessTable {
  public:
   void RecordEvidence(NodeId node, const wire::StoredEvidence& evidence) {
     evidence_[node] = evidence;
+    report_intervals_[node] = interval_count_;
   }
   // Returns what a majority of the established nodes has stored. Forgets the removed nodes.
+  // Call it once per report interval.
   wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement);
+  // Returns how many established nodes of `placement` are silent and absent from `next`.
+  uint32_t CountSilentRemovals(const wire::Placement& placement, const wire::Placement& next) const;
   // True if the voters that have reported would all restart with a map that lists a removed node,
   // so that their census could wait for it.
   bool IsRemovalUnstored(const wire::Placement& placement) const;
@@ -27,6 +35,8 @@ class WitnessTable {
 
  private:
   std::map<NodeId, wire::StoredEvidence> evidence_;
+  uint64_t interval_count_ = 0;
+  std::map<NodeId, uint64_t> report_intervals_;  // The interval_count_ at the last report.
 };
 
 }  // namespace spantree

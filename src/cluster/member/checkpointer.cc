@@ -32,20 +32,31 @@ bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
 
 // A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history. Only
 // the revision of the map that it stored shows whether the node followed that recovery.
+uint64_t CountMissedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint,
+                               uint64_t forced_recovery_count) {
+  if (!checkpoint.history().timelines().empty() || !context.first_release_revision) return 0;
+  const uint64_t known_count = (*context.first_release_revision >> kRevisionBitsPerRecovery) +
+                               GetLastTimeline(context.witness.GetHistory()).forced_count();
+  return forced_recovery_count - std::min(forced_recovery_count, known_count);
+}
+
 bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoint,
-                    uint64_t forced_recovery_count) {
-  if (!checkpoint.history().timelines().empty() || !context.first_release_revision) return false;
-  const uint64_t followed_count = *context.first_release_revision >> kRevisionBitsPerRecovery;
-  return forced_recovery_count >
-         followed_count + GetLastTimeline(context.witness.GetHistory()).forced_count();
+                    const LogBounds& bounds) {
+  const uint64_t missed_count =
+      CountMissedRecoveries(context, checkpoint, bounds.forced_recovery_count);
+  const bool is_before_recovery =
+      checkpoint.header().epoch <= bounds.first_release_recovery_epoch &&
+      checkpoint.header().version <= bounds.first_release_recovery_version;
+  return missed_count > (is_before_recovery ? 1 : 0);
 }
 
 }  // namespace
 
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint) {
   return IsInHistory(context.witness, checkpoint) &&
-         !MayBeDiscarded(context, checkpoint,
-                         context.map.GetPlacement()->revision() >> kRevisionBitsPerRecovery);
+         CountMissedRecoveries(
+             context, checkpoint,
+             context.map.GetPlacement()->revision() >> kRevisionBitsPerRecovery) == 0;
 }
 
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
@@ -132,12 +143,15 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
         if (!reader) RejectRecoveryPoint(reader.error().message);
         const CheckpointHeader minimum = GetMinimumHeader(bounds);
         if (!reader || !*reader || (*reader)->header().version < minimum.version ||
-            (*reader)->header().epoch < minimum.epoch) {
+            (*reader)->header().epoch < minimum.epoch ||
+            (!trusts_local_file_ && MayBeDiscarded(member_.context(), **reader, bounds))) {
           Download(bounds, callback);
-        } else if (!trusts_local_file_ &&
-                   MayBeDiscarded(member_.context(), **reader, bounds.forced_recovery_count)) {
+        } else if (!trusts_local_file_ && (*reader)->IsUnnamedAndEmpty()) {
           Download(bounds, callback, /*has_unverified_file=*/true);
         } else {
+          must_rewrite_ =
+              (*reader)->IsUnnamedAndEmpty() ||
+              CountMissedRecoveries(member_.context(), **reader, bounds.forced_recovery_count) > 0;
           callback(RecoveryPoint{*reader, bounds});
         }
       }));
@@ -175,8 +189,6 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }
-        // No replica has followed that recovery, so the file is the only state that the log
-        // continues.
         if (has_unverified_file && download_->HasEverySourceRefused()) {
           trusts_local_file_ = true;
           return FindRecoveryPoint(callback);
@@ -230,8 +242,8 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
   Runtime& runtime = member_.runtime();
   const TimePoint now = runtime.GetTime();
   estimated_bytes_ = estimated_bytes;
-  if (is_writing_ || state == claim_ || now < retry_time_) return;
-  if (!IsDue(state.version, estimated_bytes)) return;
+  if (is_writing_ || now < retry_time_) return;
+  if (!must_rewrite_ && (state == claim_ || !IsDue(state.version, estimated_bytes))) return;
 
   FileSystem& files = runtime.GetFileSystem();
   const uint64_t required_bytes = estimated_bytes + GetCheckpointMarginBytes(member_.options());
@@ -262,6 +274,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
         if (!header) return HandleWriteFailure(header.error().message);
         local_retry_time_.reset();
         failure_time_.reset();
+        must_rewrite_ = false;
         stored_bytes_ = *written_bytes_;
         Claim(*header);
         RestartInterval();

@@ -89,7 +89,8 @@ class Checkpointer {
   TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
-  bool trusts_local_file_ = false;         // Although MayBeDiscarded may hold for it.
+  bool trusts_local_file_ = false;  // Although MayBeDiscarded may hold for it.
+  bool must_rewrite_ = false;  // It is of an earlier release, and not offered or not verifiable.
   std::optional<TimePoint> failure_time_;  // Of the first failure to store since the last success.
   uint64_t progress_count_ = 0;            // Without the chunks of `download_`.
   uint64_t estimated_bytes_ = 0;           // Of the next checkpoint.

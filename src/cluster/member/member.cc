@@ -213,6 +213,7 @@ void Member::SendReport() {
   if (report.replicas().empty()) report.clear_metrics();
   batch.set_is_idle(has_reported_ && report.replicas().empty());
 
+  report_send_time_ = runtime().GetTime();
   auto complete_report = std::bind_front(&Member::CompleteReport, this, report.replicas());
   rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * kLeaderCallTimeout,
             std::move(complete_report));

@@ -58,6 +58,7 @@ class Member : public Service {
 
   // As of the controller's last reply.
   bool is_log_full() const { return is_log_full_; }
+  TimePoint report_send_time() const { return report_send_time_; }
   bool IsForestServing(NodeId node) const;
   // The same, for CellRanking::GetApplyDuration.
   double GetApplyDuration(NodeId node) const;
@@ -106,6 +107,7 @@ class Member : public Service {
   wire::ReportStamp last_reply_stamp_;
   bool has_reported_ = false;
   bool is_log_full_ = false;
+  TimePoint report_send_time_;
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
   std::optional<TimePoint> storage_failure_time_;

@@ -63,6 +63,7 @@ void CopyNodeProperties(const wire::NodeInfo& source, wire::NodeInfo& target) {
   target.set_zone(source.zone());
   target.set_core_count(source.core_count());
   target.set_memory_bytes(source.memory_bytes());
+  target.set_has_force_flag(source.has_force_flag());
 }
 
 const wire::NodeInfo* FindNodeByAddress(const wire::Placement& placement,
