@@ -14,7 +14,8 @@ own by a download. It uses its own only if that is from before the recovery: the
 **Failed attempt.** The first version renamed the file to `*.diverged` at once. An independent tester (a model) upgraded a cluster whose shard nodes
 had all been down during a recovery that lost nothing: all 12 checkpoints were renamed, and the graph was inaccessible.
 
-The second version used the file if every other replica had none. Another tester (a model) emptied those replicas, and got the wrong tree again.
+The second version used the file if every other replica had none. Another tester (a model) emptied those replicas, and got the wrong tree again. The offer also relied on the node's map, which is outdated just after its
+start: in 17 of 20 runs of a new test, another replica downloaded the discarded file. A node now offers no such file until a leader has told it the count.
 
 **What remains.** A node that returned while it still ran 0.1.0, or the release after it, has stored the newer map. Nothing on its disk then shows
 which history its checkpoints are from. 0.1.0 has also loaded them, so its later checkpoints and the committed tree can contain the discarded links. Comparing the replicas would show a difference, but not

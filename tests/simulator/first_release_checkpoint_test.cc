@@ -32,7 +32,10 @@ bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_coun
   const NodeContext context{.first_release_revision = membership.first_release_revision,
                             .map = ClusterMap(membership.placement),
                             .witness = Witness(membership.history, /*is_confirmed=*/true)};
-  return CanOfferCheckpoint(context, *CheckpointReader::Open(*files, "slot-0.checkpoint"));
+  const auto checkpoint = CheckpointReader::Open(*files, "slot-0.checkpoint");
+  EXPECT_FALSE(CanOfferCheckpoint(context, *checkpoint)) << "before a leader has answered";
+  context.first_release_recovery_count = 1 - timeline_forced_count;
+  return CanOfferCheckpoint(context, *checkpoint);
 }
 
 TEST(FirstReleaseCheckpointTest, OnlyANodeThatMissedAForcedRecoveryDistrustsIt) {

@@ -32,18 +32,15 @@ bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
 
 // A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history. Only
 // the revision of the map that it stored shows whether the node followed that recovery.
-uint64_t CountMissedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint,
-                               uint64_t forced_recovery_count) {
+uint64_t CountMissedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint) {
   if (!checkpoint.history().timelines().empty() || !context.first_release_revision) return 0;
-  const uint64_t known_count = (*context.first_release_revision >> kRevisionBitsPerRecovery) +
-                               GetLastTimeline(context.witness.GetHistory()).forced_count();
-  return forced_recovery_count - std::min(forced_recovery_count, known_count);
+  const uint64_t count = context.first_release_recovery_count;
+  return count - std::min(count, *context.first_release_revision >> kRevisionBitsPerRecovery);
 }
 
 bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoint,
                     const LogBounds& bounds) {
-  const uint64_t missed_count =
-      CountMissedRecoveries(context, checkpoint, bounds.forced_recovery_count);
+  const uint64_t missed_count = CountMissedRecoveries(context, checkpoint);
   const bool is_before_recovery =
       checkpoint.header().epoch <= bounds.first_release_recovery_epoch &&
       checkpoint.header().version <= bounds.first_release_recovery_version;
@@ -54,9 +51,7 @@ bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoi
 
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint) {
   return IsInHistory(context.witness, checkpoint) &&
-         CountMissedRecoveries(
-             context, checkpoint,
-             context.map.GetPlacement()->revision() >> kRevisionBitsPerRecovery) == 0;
+         CountMissedRecoveries(context, checkpoint) == 0;
 }
 
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
@@ -112,7 +107,12 @@ void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
     if (!bounds) {
       member_.runtime().Schedule(
           50ms, lifetime_.Guard([this, callback] { FindRecoveryPoint(callback); }));
-    } else if (local_retry_time_ && member_.runtime().GetTime() < *local_retry_time_) {
+      return;
+    }
+    const uint64_t count = bounds->forced_recovery_count;
+    member_.context().first_release_recovery_count =
+        count - std::min(count, GetLastTimeline(member_.witness().GetHistory()).forced_count());
+    if (local_retry_time_ && member_.runtime().GetTime() < *local_retry_time_) {
       Download(*bounds, callback);
     } else {
       OpenLocalFile(*bounds, callback);
@@ -149,9 +149,8 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
         } else if (!trusts_local_file_ && (*reader)->IsUnnamedAndEmpty()) {
           Download(bounds, callback, /*has_unverified_file=*/true);
         } else {
-          must_rewrite_ =
-              (*reader)->IsUnnamedAndEmpty() ||
-              CountMissedRecoveries(member_.context(), **reader, bounds.forced_recovery_count) > 0;
+          must_rewrite_ = (*reader)->IsUnnamedAndEmpty() ||
+                          CountMissedRecoveries(member_.context(), **reader) > 0;
           callback(RecoveryPoint{*reader, bounds});
         }
       }));
