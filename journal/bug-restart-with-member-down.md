@@ -26,4 +26,19 @@ A member that stops cleanly could tell the leader that its boot will never vote 
 **Cost.** Availability, until the operator starts C or an empty node at its address; the error says so. Five members tolerate one that is down and one that restarts.
 
 **The argument's limit.** An independent tester (a model) agrees for two members that fall silent together. If C is down first, A and B could commit
-that C's boot is inactive, after which A could admit B's new boot alone. That has not been modelled or built.
+that C's boot is inactive, after which A could admit B's new boot alone.
+
+**Failed attempt: pinned voters.** That idea was built and then dropped. While C is down, A and B agree, in memory, to form no majority with C. Whichever of them stays up then has
+every committed entry, so the two can hold a recovery election alone. The agreement ends when C answers the leader.
+
+It was safe in the Spin model, where any leader may pin any bare majority at any time: exhaustive searches covered 3 voters with delayed votes (10.8M states), 5 voters (1.0M) and a member change (4.2M).
+But it costs availability unless C's process has really ended, because B then refuses a running C after A fails. Silence cannot show that, so the trigger was
+450 ms of silence and refused connections. Real processes, three runs each:
+
+| Case | Without pins | With pins |
+|---|---|---|
+| The tester's script: C is killed, one write, B restarts | No write | No write in 70 s, 3 of 3. B stops before a pin exists. |
+| Proxies refuse the connections of a running C for 3 s, as a rejecting firewall does. A is killed, and the partition ends. | A write after 0.2 s, 3 of 3 | No write in 20 s, 3 of 3, although B and C are an active majority |
+
+So it helped only if C's host is up, where C can simply be started, and it added an unbounded outage without any restart. An earlier trigger makes that outage more likely.
+B cannot leave the pin by itself: A would not know, and B's disk can be rolled back, which is the second execution above. A fix needs proof that C's boot has ended, which the network does not give.
