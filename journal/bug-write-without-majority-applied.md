@@ -23,6 +23,6 @@ lost replies, and in the second case a majority holds the entry and can commit i
 That write did arrive while a majority was reachable, and a session makes its retry exact.
 
 **Tests.** `RequestOutcomeTest.WriteDirectlyAfter*`, `test_write_just_after_the_loss_of_the_majority_is_refused`, and in every simulator seed the check
-that a write at a node in a minority has no unknown outcome.
+that a write at a node in a minority has no unknown outcome. `test_write_in_progress_at_the_loss_of_the_majority_is_refused` shows the remainder, and is expected to fail.
 
 **Cost.** Two more round trips per write. While epochs are in progress, rounds are 10 ms apart, and a write needs two of them instead of one.
