@@ -153,6 +153,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-cpp-client-write-after-restore](bug-cpp-client-write-after-restore.md): The C++ client continued after a restore had lost its writes
 - [bug-cpp-client-write-order](bug-cpp-client-write-order.md): The C++ client's failed write could apply after its next write
 - [bug-crash-after-forced-recovery](bug-crash-after-forced-recovery.md): A crash after a forced recovery brought the former history back
+- [bug-damaged-log-passes-as-new](bug-damaged-log-passes-as-new.md): A log with a damaged first entry passed for that of a new cluster
 - [bug-damage-before-first-election](bug-damage-before-first-election.md): A new cluster never elected a leader after damage to one member's `log/end`
 - [bug-damaged-gzip-pipe](bug-damaged-gzip-pipe.md): A damaged gzip pipe stored altered rows
 - [bug-damaged-input-equals-valid-input](bug-damaged-input-equals-valid-input.md): Some damaged input equals valid input, and is stored
@@ -250,6 +251,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-stale-read-on-slow-link](bug-stale-read-on-slow-link.md): A read behind a slow link was stale in a healthy cluster
 - [bug-stalled-leader-disk-blocks-writes](bug-stalled-leader-disk-blocks-writes.md): A leader whose disk hung stopped all writes
 - [bug-stalled-log-reader](bug-stalled-log-reader.md): A stalled reader of standard error stopped the node
+- [bug-stalled-majority-accepts-writes](bug-stalled-majority-accepts-writes.md): A log whose majority had hung disks still accepted writes
 - [bug-stalled-pipe-signal](bug-stalled-pipe-signal.md): An import ignored signals
 - [bug-stalled-replica-not-replaced](bug-stalled-replica-not-replaced.md): A replica that answered but made no progress held the log for good
 - [bug-stalled-source-blocks-download](bug-stalled-source-blocks-download.md): A download waited forever for a stalled disk
@@ -257,6 +259,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site
 - [bug-test-ports-overlap](bug-test-ports-overlap.md): Two clusters of one test could get the same ports
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
+- [bug-transfer-on-slow-disks](bug-transfer-on-slow-disks.md): A leadership transfer never completed under load on slow disks
 - [bug-truncation-exhausts-descriptors](bug-truncation-exhausts-descriptors.md): A large truncation ended the node at the descriptor limit
 - [bug-unbounded-parser-work](bug-unbounded-parser-work.md): Small requests took minutes or gigabytes to parse
 - [bug-unclear-errors-at-older-nodes](bug-unclear-errors-at-older-nodes.md): The clients did not say that a node was older than they are

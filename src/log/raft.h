@@ -139,10 +139,12 @@ class Raft {
   std::vector<NodeId> ListStalledMembers() const;
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
+  // True if every majority of responsive voters includes one whose disk is stalled.
+  bool IsQuorumStalled() const;
   // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
   // effect until the last list and an entry of this term are committed and witnessed.
   void ChangeMembers(const std::set<NodeId>& target);
-  // It has no effect unless `successor` is a voter that keeps up, nor within 2 s of a failed one.
+  // It has no effect unless `successor` is a voter that keeps up, nor for 1.7 s after a failure.
   void TransferLeadership(NodeId successor);
 
  private:
@@ -154,6 +156,7 @@ class Raft {
   struct Transfer {
     NodeId successor = 0;
     uint64_t elapsed_ticks = 0;
+    uint64_t timeout_ticks = 0;
     bool is_sent = false;
   };
 
@@ -215,6 +218,7 @@ class Raft {
   bool IsAdmitted(const Progress& progress) const;
   uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const;
   void AdvanceCommitIndex();
+  bool HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const;
   void ReleaseEntries(TimePoint now);
   void Replicate(NodeId follower, Progress& progress);
   wire::AppendRequest& AddAppendRequest(NodeId follower, Progress& progress);
@@ -228,6 +232,7 @@ class Raft {
   bool IsCaughtUp(NodeId node) const;
   std::optional<NodeId> FindCaughtUpTarget(bool is_voter) const;
   std::optional<NodeId> FindRemovableVoter() const;
+  void AdvanceTransferTimer();
   void ContinueTransfer(NodeId follower, Progress& progress);
 
   RaftConfig config_;

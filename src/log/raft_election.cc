@@ -237,7 +237,10 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   response.set_has_lost_entries(
       hard_state_.lost_position > candidate_position ||
       (is_rejoining_ && config_.is_restored_copy && config_.is_restored_copy()));
-  response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0);
+  const LogIndex lost_index = hard_state_.lost_position.index;
+  const bool has_had_entries =
+      log_.GetLastIndex() > 0 || (lost_index > 0 && lost_index != kUnknownLostIndex);
+  response.set_is_founder(!has_had_entries && config_.known_members.revision() == 0);
   response.set_forces_recovery(can_force_recovery_ && is_rejoining_ &&
                                uptime_ticks_ >= kForcedRecoveryDelayTicks);
   response.set_is_force_flag_logged(response.forces_recovery() && log_.HasForceFlag(config_.self));

@@ -188,14 +188,23 @@ std::vector<NodeId> Raft::ListStalledMembers() const {
   return members;
 }
 
-bool Raft::HasStorageQuorum() const {
-  size_t healthy_count = 1;
-  size_t degraded_count = 0;
+// False if every majority of responsive voters includes one with the fault.
+bool Raft::HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const {
+  size_t healthy_count = !has_own_fault;
+  size_t faulty_count = has_own_fault;
   for (const auto& [follower, progress] : followers_) {
     if (!progress.IsResponsive() || !IsVoter(GetMembers(), follower)) continue;
-    ++(progress.is_storage_degraded ? degraded_count : healthy_count);
+    ++(progress.*has_fault ? faulty_count : healthy_count);
   }
-  return degraded_count == 0 || healthy_count >= GetQuorumSize();
+  return faulty_count == 0 || healthy_count >= GetQuorumSize();
+}
+
+bool Raft::HasStorageQuorum() const {
+  return HasQuorumWithoutFault(/*has_own_fault=*/false, &Progress::is_storage_degraded);
+}
+
+bool Raft::IsQuorumStalled() const {
+  return !HasQuorumWithoutFault(is_storage_stalled_, &Progress::is_storage_stalled);
 }
 
 void Raft::ReleaseEntries(TimePoint now) {

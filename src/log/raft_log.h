@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <limits>
 #include <map>
 #include <optional>
 #include <vector>
@@ -12,6 +13,9 @@
 #include "log/entry.h"
 
 namespace spantree {
+
+// The index of a HardState::lost_position that can be anywhere in its term.
+inline constexpr LogIndex kUnknownLostIndex = std::numeric_limits<LogIndex>::max();
 
 // The vote is not stored: a restarted member never votes again in a term that it has seen.
 struct HardState {

@@ -10,8 +10,9 @@ namespace {
 constexpr uint64_t kCatchUpIntervalTicks = 5;
 // The leader accepts no requests during a transfer, so a failed one is short and is not repeated
 // at once.
-constexpr uint64_t kTransferTimeoutTicks = 6;
-constexpr uint64_t kTransferIntervalTicks = 40;
+constexpr uint64_t kMinTransferTimeoutTicks = 6;
+constexpr uint64_t kMaxTransferTimeoutTicks = 60;
+constexpr uint64_t kTransferBackoffTicks = 34;
 
 }  // namespace
 
@@ -77,7 +78,7 @@ void Raft::AdvanceMemberChange() {
   if (uptime_ticks_ % kCatchUpIntervalTicks == 0) {
     catch_up_index_ = std::max(catch_up_index_, commit_index_);
   }
-  if (transfer_ && ++transfer_->elapsed_ticks >= kTransferIntervalTicks) transfer_.reset();
+  if (transfer_) AdvanceTransferTimer();
   if (GetMembers().target().empty() || !CanChangeMembers() || IsTransferringLeadership()) return;
 
   wire::LogMembers members = GetMembers();
@@ -138,12 +139,24 @@ std::optional<NodeId> Raft::FindRemovableVoter() const {
 
 void Raft::TransferLeadership(NodeId successor) {
   if (!transfer_ && IsVoter(GetMembers(), successor) && IsCaughtUp(successor)) {
-    transfer_ = Transfer{successor};
+    transfer_ = Transfer{.successor = successor, .timeout_ticks = kMinTransferTimeoutTicks};
+  }
+}
+
+// The timeout follows the duration of the commit, or no transfer would complete on slow disks. The
+// successor gets that duration again, since its syncs are not in phase with the majority's.
+void Raft::AdvanceTransferTimer() {
+  if (IsTransferringLeadership() && !transfer_->is_sent && commit_index_ < log_.GetLastIndex()) {
+    transfer_->timeout_ticks =
+        std::min(kMinTransferTimeoutTicks + 2 * transfer_->elapsed_ticks, kMaxTransferTimeoutTicks);
+  }
+  if (++transfer_->elapsed_ticks >= transfer_->timeout_ticks + kTransferBackoffTicks) {
+    transfer_.reset();
   }
 }
 
 bool Raft::IsTransferringLeadership() const {
-  return transfer_ && transfer_->elapsed_ticks < kTransferTimeoutTicks;
+  return transfer_ && transfer_->elapsed_ticks < transfer_->timeout_ticks;
 }
 
 // It waits for the commit of the whole log, so that no request is left with an unknown outcome.
@@ -154,6 +167,8 @@ void Raft::ContinueTransfer(NodeId follower, Progress& progress) {
   }
   AddAppendRequest(follower, progress).set_starts_election(true);
   transfer_->is_sent = true;
+  transfer_->timeout_ticks =
+      std::max(transfer_->timeout_ticks, transfer_->elapsed_ticks + kMinTransferTimeoutTicks);
 }
 
 }  // namespace spantree

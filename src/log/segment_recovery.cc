@@ -109,8 +109,7 @@ SyncedEnd SegmentStore::FindLostEnd(const std::optional<SyncedEnd>& synced_end) 
       last_position_, FindLastReadablePosition(file_system_, segment_list_.first_unsealed_number));
   // Without a record of its end, the log can have ended anywhere in the current term.
   const Term term = std::max(stored_hard_state_.term, readable_position.term);
-  const SyncedEnd end =
-      synced_end.value_or(SyncedEnd{.position = {term, std::numeric_limits<LogIndex>::max()}});
+  const SyncedEnd end = synced_end.value_or(SyncedEnd{.position = {term, kUnknownLostIndex}});
   return {std::max({end.location, synced_location_, EntryLocation{last_number, 0}}),
           std::max(end.position, readable_position)};
 }

@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration kLockTimeout = std::chrono::seconds(3);
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
-constexpr Duration kExitStepTimeout = std::chrono::seconds(1);
+constexpr Duration kExitStepTimeout = std::chrono::seconds(2);
 constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
 // The successor may need this node's vote, and clients its redirects.
 constexpr Duration kElectionTime = std::chrono::milliseconds(100);
@@ -42,8 +42,7 @@ PollResult PollWhilePending(NodeRuntime& runtime, ServiceKind kind,
   PollResult result = PollResult::kNotPending;
   while (std::chrono::steady_clock::now() < deadline) {
     std::future<bool> future = CallOnServiceThread(runtime, kind, is_pending);
-    if (future.wait_for(kExitStepTimeout) == std::future_status::ready && !future.get())
-      return result;
+    if (future.wait_until(deadline) == std::future_status::ready && !future.get()) return result;
     result = PollResult::kCompleted;
     std::this_thread::sleep_for(kExitPollInterval);
   }

@@ -213,6 +213,24 @@ TEST(CorruptionTest, FirstElectionToleratesADamagedMinority) {
   }
 }
 
+TEST(CorruptionTest, LogWithADamagedFirstEntryPreventsAnotherFirstElection) {
+  LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  cluster.WaitUntilSettled();
+  for (const NodeId member : cluster.members()) cluster.GetMachine(member).Crash();
+  for (const NodeId member : {1, 2}) cluster.GetMachine(member).disk().Erase();
+  cluster.GetMachine(0).disk().FlipBit(ServiceKind::kLog, GetSegmentName(1), 30);
+  cluster.RestartAll();
+  cluster.world().RunFor(10s);
+  ASSERT_FALSE(cluster.FindLeader());
+
+  cluster.GetMachine(0).disk().FlipBit(ServiceKind::kLog, GetSegmentName(1), 30);
+  cluster.options().force_recovery = true;
+  cluster.RestartAll();
+  cluster.WaitForLeader();
+  EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
+}
+
 TEST(CorruptionTest, RestoringTheFlippedBitOfEveryMemberRecoversAllWrites) {
   for (const size_t member_count : {1, 3}) {
     LogCluster cluster(member_count, MakeOptionsWithoutEpochs());

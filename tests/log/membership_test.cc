@@ -106,6 +106,38 @@ TEST_F(MembershipTest, TransferLeavesNoWriteWithAnUnknownOutcome) {
   EXPECT_EQ(cluster.ReadLinkIds().size(), writes.size());
 }
 
+TEST(TransferTest, CompletesUnderLoadOnSlowDisks) {
+  for (const Duration sync_latency : {100ms, 200ms, 300ms, 400ms}) {
+    SCOPED_TRACE(sync_latency.count());
+    LogCluster cluster(3, MakeOptionsWithoutEpochs());
+    const NodeId leader = cluster.WaitForLeader();
+    const NodeId successor = cluster.GetOtherMember(leader);
+    for (const NodeId member : cluster.members()) {
+      cluster.GetMachine(member).disk().options().sync_latency = sync_latency;
+    }
+    std::vector<Future<VersionRange>> writes;
+    for (uint64_t link_id = 1; link_id <= 250; ++link_id) {
+      if (link_id == 100) cluster.GetService(leader).TransferLeadership(successor);
+      writes.push_back(cluster.StartWrite(MakeWrite(link_id)));
+      cluster.world().RunFor(20ms);
+    }
+    for (const Future<VersionRange>& write : writes) cluster.WaitForResult(write).value();
+    EXPECT_EQ(cluster.FindLeader(), successor);
+    EXPECT_EQ(cluster.ReadLinkIds().size(), writes.size());
+  }
+}
+
+TEST_F(MembershipTest, WritesResumeIfTheSuccessorsDiskHangs) {
+  cluster.GetMachine(follower).disk().BeginStall(ServiceKind::kLog);
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  cluster.GetService(leader).TransferLeadership(follower);
+  const Duration start_time = cluster.world().GetTime();
+  EXPECT_TRUE(cluster.Write(MakeWrite(2)));
+  EXPECT_THAT(cluster.world().GetTime() - start_time,
+              testing::AllOf(testing::Gt(200ms), testing::Lt(400ms)));
+  EXPECT_EQ(cluster.FindLeader(), leader);
+}
+
 TEST(TransferTest, AcknowledgesEarlierAndLaterWrites) {
   LogCluster cluster(3);
   const NodeId leader = cluster.WaitForLeader();

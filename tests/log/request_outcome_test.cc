@@ -104,6 +104,29 @@ TEST_F(RequestOutcomeTest, WriteDirectlyAfterTheLossOfTheMajorityIsRefusedAndNev
   }
 }
 
+TEST_F(RequestOutcomeTest, WriteIsRefusedWhileTheDisksOfAMajorityAreStalled) {
+  std::vector<uint64_t> link_ids;
+  for (const size_t leader_distance : {2, 0}) {
+    const NodeId leader = cluster.WaitUntilSettled();
+    const auto stall_disk = [&](size_t distance) {
+      sim::Machine& machine = cluster.GetMachine(cluster.GetOtherMember(leader, distance));
+      machine.disk().BeginStall(ServiceKind::kLog);
+    };
+    stall_disk(1);
+    ASSERT_TRUE(cluster.Write(MakeWrite(link_ids.emplace_back(1))));
+    cluster.world().RunFor(std::chrono::seconds(4));
+    ASSERT_TRUE(cluster.Write(MakeWrite(link_ids.emplace_back(2))));
+    stall_disk(leader_distance);
+    // This write reveals the stall.
+    EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(link_ids.emplace_back(3)))),
+              wire::OUTCOME_UNKNOWN);
+    EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(4))), wire::UNAVAILABLE);
+    for (const NodeId member : cluster.members()) cluster.GetMachine(member).disk().EndStalls();
+    cluster.world().RunFor(std::chrono::seconds(2));
+    EXPECT_EQ(cluster.ReadLinkIds(), link_ids);
+  }
+}
+
 TEST_F(RequestOutcomeTest, WriteDirectlyAfterTheCrashOfTheLeaderGoesToItsSuccessor) {
   cluster.GetMachine(cluster.WaitUntilSettled()).Crash();
   EXPECT_EQ(cluster.Write(MakeWrite(1)).value(), MakeRange(1, 1));
