@@ -236,7 +236,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
-- [bug-separated-cells](bug-separated-cells.md): No epoch commits while the forest nodes cannot reach each other
+- [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
+- [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member
 - [bug-site-names-and-ids](bug-site-names-and-ids.md): Each interface had its own rule for a site's name or id

@@ -23,7 +23,16 @@ void Rpc::Send(Address destination, wire::Message request) {
       request.set_forward_to(std::exchange(destination, *forwarder).node);
     }
   }
-  runtime_.Send(destination, std::move(request));
+  RouteMessage(destination, std::move(request));
+}
+
+void Rpc::RouteMessage(Address destination, wire::Message message) {
+  if (choose_relay_) {
+    if (const std::optional<NodeId> relay = choose_relay_(destination, message)) {
+      message.set_relay_to(std::exchange(destination.node, *relay));
+    }
+  }
+  runtime_.Send(destination, std::move(message));
 }
 
 void Rpc::Call(Address destination, wire::Message request, Duration timeout,
@@ -68,7 +77,7 @@ void Rpc::RecordProgress(const wire::TransferProgress& progress) {
 
 void Rpc::Reply(const Caller& caller, wire::Message reply) {
   reply.set_reply_to(caller.request_id);
-  runtime_.Send(caller.address, std::move(reply));
+  RouteMessage(caller.address, std::move(reply));
 }
 
 void Rpc::ReplyWithError(const Caller& caller, const Error& error) {

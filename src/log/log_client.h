@@ -102,6 +102,7 @@ class LogClient {
   // Passes on a committed list from another source. An older one is ignored.
   void UpdateMembers(const wire::LogMembers& members) { leader_caller_.UpdateMembers(members); }
   const wire::LogMembers& members() const { return leader_caller_.members(); }
+  std::optional<NodeId> leader() const { return leader_caller_.leader(); }
 
   // Handles a message with a `log` body that is not a reply.
   void HandleMessage(Address sender, const wire::LogMessage& message);

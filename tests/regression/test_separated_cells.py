@@ -3,12 +3,10 @@
 import itertools
 
 from fault_cluster import make_put, poll_until
-from known_issues import check_promise, mark_known_issue
 
 ROLES = ["log"] + ["forest"] * 3 + ["shard"] * 4
 
 
-@mark_known_issue("no cell gets every slot, and a shard leaves only a cell that is silent", False)
 def test_write_commits_while_the_forest_nodes_are_separated(make_cluster):
     cluster = make_cluster(len(ROLES))
     cluster.node_flags = {node: ["--role", role] for node, role in enumerate(ROLES)}
@@ -20,4 +18,4 @@ def test_write_commits_while_the_forest_nodes_are_separated(make_cluster):
     is_acknowledged = poll_until(
         lambda: cluster.send_updates(0, make_put(2, 2, 3, 1))[0] == 200, 15
     )
-    check_promise(is_acknowledged, "no epoch commits for 15 s")
+    assert is_acknowledged, "no epoch commits for 15 s"

@@ -42,10 +42,10 @@ void MergeSlotQueryResults(const wire::SlotQueryResult& source, wire::SlotQueryR
   target.set_foreground_microseconds(microseconds);
 }
 
-void SendSlotQueryResult(Runtime& runtime, NodeId forest, wire::SlotQueryResult result) {
+wire::Message MakeSlotQueryResultMessage(wire::SlotQueryResult result) {
   wire::Message message;
   *message.mutable_cluster()->mutable_slot_query_result() = std::move(result);
-  runtime.Send({forest, ServiceKind::kForest}, std::move(message));
+  return message;
 }
 
 }  // namespace spantree

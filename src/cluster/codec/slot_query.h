@@ -38,6 +38,6 @@ struct SlotQueryPlan {
 
 // Both results must be of one query and epoch.
 void MergeSlotQueryResults(const wire::SlotQueryResult& source, wire::SlotQueryResult& target);
-void SendSlotQueryResult(Runtime& runtime, NodeId forest, wire::SlotQueryResult result);
+wire::Message MakeSlotQueryResultMessage(wire::SlotQueryResult result);
 
 }  // namespace spantree

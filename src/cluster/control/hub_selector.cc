@@ -90,9 +90,12 @@ void HubSelector::RecordOutcome(std::optional<Address> hub, bool has_reached_lea
     return ProbeHomeHub();
   }
   if (hub != GetHub() || (hub && !has_answered_)) return;
-  const bool returns_home = !hub || std::exchange(has_skipped_live_hub_, true);
-  if (returns_home) fallback_.RecordFailure(member_.runtime().GetTime());
-  SelectHub(returns_home ? 0 : index_ + 1 + fallback_.GetIndex(kMaxHubCount));
+  if (!hub) {
+    fallback_.RecordFailure(member_.runtime().GetTime());
+    return SelectHub(0);
+  }
+  if (std::exchange(has_skipped_live_hub_, true)) return SelectHub(kMaxHubCount);
+  SelectHub(index_ + 1 + fallback_.GetIndex(kMaxHubCount));
 }
 
 void HubSelector::SelectHub(size_t index) {

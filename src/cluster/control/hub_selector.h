@@ -2,12 +2,13 @@
 // works. It runs in the gateway, through which the node's other services send.
 //
 // A silent hub is left for the next one. If that is silent too, the others are probed together. A
-// hub that answers but reaches no leader is left only for one other at a time, so that an outage of
-// the log does not connect every node to every hub.
+// hub that answers but reaches no leader is left for one other and then for the log itself, so
+// that an outage of the log does not connect every node to every hub.
 #pragma once
 
 #include <set>
 
+#include "cluster/member/fallback_cursor.h"
 #include "cluster/member/member.h"
 
 namespace spantree {

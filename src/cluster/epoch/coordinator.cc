@@ -171,7 +171,7 @@ void Coordinator::RequestResults(const std::vector<Slot>& hedged_slots, bool is_
   const bool is_broadcast = is_retry || GetIncumbent() != member_.node();
   for (const NodeId node : member_.placement().forest().nodes()) {
     if (node != member_.node() && (is_broadcast || directory_.NeedsRequest(node, epoch_))) {
-      member_.runtime().Send({node, ServiceKind::kForest}, message);
+      member_.rpc().Send({node, ServiceKind::kForest}, message);
     }
   }
   cell_.RequestOwnAttempt(request);

@@ -38,7 +38,7 @@ void ResultForwarder::ForwardResults(const Attempt& attempt, CriticalPath path) 
     path.Encode(*message.mutable_cluster()->mutable_cell_result()->mutable_path());
     ++message_count_;
     byte_count_ += message.ByteSizeLong();
-    member_.runtime().Send({node, ServiceKind::kForest}, std::move(message));
+    member_.rpc().Send({node, ServiceKind::kForest}, std::move(message));
   }
 }
 

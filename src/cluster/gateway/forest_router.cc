@@ -81,6 +81,7 @@ std::optional<NodeId> ForestRouter::ChooseForest(const std::vector<NodeId>& excl
   const auto get_penalty = [&](NodeId node) {
     const auto failure = failure_times_.find(node);
     return std::tuple((node == member_.node()) != has_serving_replica,
+                      member_.IsForestUnreachable(node),
                       failure != failure_times_.end() && now - failure->second < kFailurePenalty,
                       !member_.IsForestServing(node));
   };
@@ -151,7 +152,6 @@ void ForestRouter::HandleReply(const std::shared_ptr<PendingRead>& read, Attempt
   const bool is_latest_attempt = open_attempts_.erase(attempt) > 0;
   if (!read->callback) return;
   if (reply || reply.error().code == wire::TOO_LARGE) {
-    member_.RecordForestOutcome(attempt.first, /*has_answered=*/true);
     return std::exchange(read->callback, nullptr)(std::move(reply));
   }
   if (!is_latest_attempt) return;
@@ -167,7 +167,7 @@ void ForestRouter::HandleReply(const std::shared_ptr<PendingRead>& read, Attempt
 
 void ForestRouter::RecordFailure(NodeId node) {
   failure_times_[node] = member_.runtime().GetTime();
-  member_.RecordForestOutcome(node, /*has_answered=*/false);
+  member_.ProbeNearbyForests();
 }
 
 void ForestRouter::RerouteReads(NodeId node) {

@@ -109,6 +109,7 @@ void Gateway::HandleSilentNode(NodeId silent_node) {
 
 void Gateway::HandleSilentHub() {
   report_relay_.FailOpenBatches();
+  ProbeNearbyForests();
   if (layout().is_large() && HasRecentClientCall()) log().ResendCalls();
 }
 

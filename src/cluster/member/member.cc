@@ -34,12 +34,6 @@ void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metric
   AddMetric(metrics, "network_sent_messages_total", usage.network.sent_messages);
 }
 
-wire::Message MakeBootProbe() {
-  wire::Message probe;
-  probe.mutable_cluster()->mutable_boot_probe();
-  return probe;
-}
-
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
   if (is_known_to_leader) return rpc.Reply(caller, {});
   rpc.ReplyWithError(caller, {wire::UNAVAILABLE, "the service is starting"});
@@ -72,10 +66,18 @@ Member::Member(Runtime& runtime, NodeContext& context)
         },
         [this](const Result<size_t>& count) { has_started_with_files_ = count && *count > 0; });
   }
+  if (runtime.GetAddress().service == ServiceKind::kForest) {
+    rpc_.SetRelayChooser(std::bind_front(&Member::ChooseRelay, this));
+  }
   runtime.Schedule(0ms, [this] { SendReport(); });
 }
 
 void Member::HandleMessage(Address sender, wire::Message message) {
+  if (message.has_relay_to()) return RelayMessage(sender.node, std::move(message));
+  if (message.has_relayed_from()) {
+    sender.node = message.relayed_from();
+    prober_.MarkUnreachable(sender.node);  // The response then takes the same route.
+  }
   if (rpc_.HandleReply(message)) return;
   const Caller caller{sender, message.request_id()};
   if (message.has_log()) {
@@ -111,23 +113,54 @@ double Member::GetApplyDuration(NodeId node) const {
 std::vector<NodeId> Member::ListNearbyForests(size_t count) const {
   std::vector<NodeId> forests = layout_.preferred_forests();
   const auto further = std::span(forests).subspan(std::min<size_t>(2, forests.size()));
-  const auto others =
-      std::ranges::stable_partition(further, std::bind_front(&Member::IsForestServing, this));
-  if (const auto serving = further.first(further.size() - others.size()); !serving.empty()) {
-    std::ranges::rotate(serving,
-                        serving.subspan(forest_fallback_.GetIndex(serving.size())).begin());
-  }
+  std::ranges::stable_partition(further, [this](NodeId forest) {
+    return IsForestServing(forest) && !IsForestUnreachable(forest);
+  });
   forests.resize(std::min(count, forests.size()));
   return forests;
 }
 
-void Member::RecordForestOutcome(NodeId node, bool has_answered) {
-  if (!layout_.is_large()) return;
-  if (has_answered) {
-    if (node == layout_.preferred_forests().front()) forest_fallback_ = {};
-  } else if (const auto forests = ListNearbyForests(3); forests.size() == 3 && forests[2] == node) {
-    forest_fallback_.RecordFailure(runtime().GetTime());
+// In a large cluster the probed replicas double in each probe interval until one answers, so the
+// node contacts at most twice as many as it must.
+void Member::ProbeNearbyForests() {
+  std::vector<NodeId> forests = layout_.preferred_forests();
+  std::erase_if(forests, [this](NodeId forest) { return !IsForestServing(forest); });
+  if (layout_.is_large()) {
+    const size_t unreachable_count =
+        std::ranges::find_if_not(forests, std::bind_front(&Member::IsForestUnreachable, this)) -
+        forests.begin();
+    forests.resize(std::min(std::max<size_t>(2 * unreachable_count, 1), forests.size()));
   }
+  for (const NodeId forest : forests) prober_.ProbeNode(forest);
+}
+
+void Member::HandleUnreachableForest(NodeId forest) {
+  if (IsForestServing(forest)) prober_.ProbeNode(forest);
+  // A forest replica needs the peer itself, and no substitute for it.
+  if (runtime().GetAddress().service != ServiceKind::kForest) ProbeNearbyForests();
+}
+
+// Every serving forest replica reaches the log leader, since it reports to it. A checkpoint is not
+// relayed, because its size would delay the log.
+std::optional<NodeId> Member::ChooseRelay(Address destination, const wire::Message& message) {
+  if (destination.service != ServiceKind::kForest || !message.has_cluster() ||
+      !IsForestServing(destination.node)) {
+    return std::nullopt;
+  }
+  prober_.ProbeNode(destination.node);
+  const std::optional<NodeId> leader = log_.leader();
+  if (!IsForestUnreachable(destination.node) || leader == node() || leader == destination.node) {
+    return std::nullopt;
+  }
+  return leader;
+}
+
+// A forest service relays, and not a gateway, because FencedService lets it send no message of a
+// replaced history under the stamp of the current one.
+void Member::RelayMessage(NodeId sender, wire::Message message) {
+  const Address destination{message.relay_to(), runtime().GetAddress().service};
+  message.set_relayed_from(sender);
+  runtime().Send(destination, std::move(message));
 }
 
 void Member::RefreshPlacement() {

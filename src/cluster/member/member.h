@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/member/fallback_cursor.h"
 #include "cluster/member/progress_monitor.h"
+#include "cluster/member/reachability_prober.h"
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/cluster_map.h"
 #include "io/checkpoint_transfer.h"
@@ -25,7 +25,6 @@ void AddMetric(google::protobuf::RepeatedPtrField<wire::Metric>& metrics, std::s
 void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metrics,
                         const ResourceUsage& usage);
 
-wire::Message MakeBootProbe();
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader);
 
 // `replicas` is in ascending order of slot. Returns null if it lacks `slot`.
@@ -62,10 +61,14 @@ class Member : public Service {
   bool IsForestServing(NodeId node) const;
   // The same, for CellRanking::GetApplyDuration.
   double GetApplyDuration(NodeId node) const;
-  // Up to `count` forests: the two most preferred, then the serving ones, then the others. While
-  // the first three fail, RecordForestOutcome rotates the serving ones.
+  // True for a serving replica that has not answered this service's last probe.
+  bool IsForestUnreachable(NodeId node) const { return prober_.IsUnreachable(node); }
+  // Up to `count` forests: the two most preferred, then those that serve and are not unreachable,
+  // then the others.
   std::vector<NodeId> ListNearbyForests(size_t count) const;
-  void RecordForestOutcome(NodeId node, bool has_answered);
+  // Call it when a forest node has failed a request. The probes continue while a serving replica is
+  // unreachable.
+  void ProbeNearbyForests();
 
   // When this forest service last received a staging request of a bulk run.
   std::optional<TimePoint> staging_request_time() const { return staging_request_time_; }
@@ -84,6 +87,9 @@ class Member : public Service {
   virtual void HandleReportReply(const wire::ReportReply& reply) = 0;
 
  private:
+  void HandleUnreachableForest(NodeId forest);
+  std::optional<NodeId> ChooseRelay(Address destination, const wire::Message& message);
+  void RelayMessage(NodeId sender, wire::Message message);
   void RefreshPlacement();
   void PublishStatus(const wire::ServiceReport& report);
   void FillResourceState(wire::ServiceReport& report) const;
@@ -102,7 +108,7 @@ class Member : public Service {
   std::shared_ptr<const wire::Placement> placement_;
   CellLayout layout_;
   std::map<NodeId, double> serving_forests_;  // With their apply durations.
-  FallbackCursor forest_fallback_;
+  ReachabilityProber prober_{rpc_, [this](NodeId forest) { HandleUnreachableForest(forest); }};
   Version truncated_version_;
   wire::ReportStamp last_reply_stamp_;
   bool has_reported_ = false;

@@ -127,7 +127,7 @@ void SlotQueryRelay::ForwardResult(NodeId origin) {
   result.set_foreground_microseconds(
       (result.foreground_microseconds() + entry->second.planning_duration.count()) *
       query_times_.size());
-  SendSlotQueryResult(member_.runtime(), origin, std::move(result));
+  member_.rpc().Send({origin, ServiceKind::kForest}, MakeSlotQueryResultMessage(std::move(result)));
 }
 
 }  // namespace spantree

@@ -42,7 +42,7 @@ void SlotQueryRound::SendQuery(const wire::SlotQuery& query) {
   wire::Message message;
   *message.mutable_cluster()->mutable_slot_query() = query;
   for (const NodeId node : recipients_) {
-    member_.runtime().Send({node, ServiceKind::kForest}, message);
+    member_.rpc().Send({node, ServiceKind::kForest}, message);
   }
 }
 

@@ -84,7 +84,6 @@ void CellSelector::SendCopy(const std::shared_ptr<PendingCall>& call) {
                        if (reply) {
                          first_failure_time_.reset();
                          refusal_count_ = 0;
-                         member_.RecordForestOutcome(cell.node, /*has_answered=*/true);
                          return call->DeliverResult(CellReply{cell, std::move(*reply)});
                        }
                        if (reply.error().code == wire::TIMEOUT)
@@ -132,10 +131,14 @@ void CellSelector::LeaveCell(Address cell) {
   if (cell != GetCell()) return;
   if (!first_failure_time_) first_failure_time_ = member_.runtime().GetTime();
   refusal_count_ = 0;
-  const std::vector<NodeId> cells = ListCells();
-  const size_t next_index = std::ranges::find(cells, cell.node) - cells.begin() + 1;
-  cell_ = cells[next_index < cells.size() ? next_index : 0];
-  member_.RecordForestOutcome(cell.node, /*has_answered=*/false);
+  std::vector<NodeId> cells = ListCells();
+  if (const auto current = std::ranges::find(cells, cell.node); current != cells.end()) {
+    std::ranges::rotate(cells, current + 1);
+  }
+  const auto next =
+      std::ranges::find_if_not(cells, std::bind_front(&Member::IsForestUnreachable, &member_));
+  cell_ = next == cells.end() ? cells.front() : *next;
+  member_.ProbeNearbyForests();
 }
 
 void CellSelector::ProbeHomeCell() {

@@ -152,7 +152,7 @@ void SlotQueryWorker::SendResult(const ActiveQuery& query, wire::SlotQueryResult
   result.set_query_id(query.task.query_id());
   result.set_epoch_id(query.task.epoch_id());
   result.set_foreground_microseconds(query.foreground_duration.count());
-  SendSlotQueryResult(runtime_, query.cell, std::move(result));
+  runtime_.Send({query.cell, ServiceKind::kForest}, MakeSlotQueryResultMessage(std::move(result)));
 }
 
 }  // namespace spantree
