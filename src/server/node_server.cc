@@ -9,6 +9,7 @@
 #include "graph/parallel_for.h"
 #include "io/logging.h"
 #include "io/posix_file_system.h"
+#include "log/raft.h"
 #include "net/memory_usage.h"
 #include "net/reactor.h"
 #include "server/data_directory.h"
@@ -20,8 +21,9 @@ constexpr Duration kLockTimeout = std::chrono::seconds(3);
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr Duration kExitStepTimeout = std::chrono::seconds(2);
 constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
-// The successor may need this node's vote, and clients its redirects.
-constexpr Duration kElectionTime = std::chrono::milliseconds(100);
+// The successor may need this node's vote. Writes arrive for one more round trip, and have an
+// unknown outcome without a redirect. This is the longest round trip that the log tolerates.
+constexpr Duration kElectionTime = Progress::kMaxSilentTicks * kRaftTickInterval;
 constexpr size_t kMaxHttpThreadCount = 8;
 
 // Not a std::packaged_task, which would let the service continue after an exception.

@@ -5,11 +5,17 @@ import os
 import re
 import signal
 import socket
+from datetime import datetime
 from pathlib import Path
 
 import pytest
 from api_client import iterate_changes, open_connection
 from cluster_processes import TIMEOUT_S, is_process_running, wait_until
+
+
+def find_last_log_time(node, text):
+    lines = [line for line in Path(node["log"]).read_text().splitlines() if text in line]
+    return datetime.fromisoformat(re.match(r"\[(.*?)\]", lines[-1])[1]).timestamp()
 
 
 def test_leader_finishes_its_requests_and_hands_over_the_log(start_cluster, capfd):
@@ -35,6 +41,9 @@ def test_leader_finishes_its_requests_and_hands_over_the_log(start_cluster, capf
     assert re.search(
         "stopping on signal(.|\n)*handed over the log", Path(leader["log"]).read_text()
     )
+    # Until it exits, the node redirects the writes that are still in transit.
+    exit_time = find_last_log_time(leader, "handed over the log")
+    assert exit_time - find_last_log_time(leader, "stopped leading the log") > 0.4
     cluster.write_random_updates()
     cluster.verify_state()
     assert "exited with status 0" in capfd.readouterr().err
