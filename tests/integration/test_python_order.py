@@ -218,6 +218,31 @@ def test_direct_write_does_not_wait_for_a_callback(proxy):
     assert [events.get(timeout=TIMEOUT_S) for _ in range(2)] == [True, 2]
 
 
+def test_callbacks_of_two_queues_may_fill_each_other(proxy, monkeypatch):
+    monkeypatch.setattr("spantree._batching.MAX_ROWS_PER_REQUEST", 2)
+    client = spantree.Client(proxy.url, discover_nodes=False)
+    reader, writer = client.create_batch_reader(), client.create_batch_writer()
+    barrier, last_results = threading.Barrier(2), SimpleQueue()
+
+    def submit_query():
+        return reader.submit_query(spantree.TotalQuery())
+
+    def submit_update():
+        return writer.submit_update(Delete(1))
+
+    def fill_queue(submit_item):
+        barrier.wait(TIMEOUT_S)
+        last_results.put([submit_item() for _ in range(5)][-1])
+
+    is_released = hold_requests(proxy)
+    submit_query().add_done_callback(lambda _: fill_queue(submit_update))
+    submit_update().add_done_callback(lambda _: fill_queue(submit_query))
+    is_released.set()
+    for _ in range(2):
+        assert last_results.get(timeout=TIMEOUT_S).exception(TIMEOUT_S) is None
+    assert client.get_total().version == 6
+
+
 def test_session_whose_request_succeeds_during_the_listing_is_not_abandoned():
     class LockThatIsReleasedAtItsCheck:
         def locked(self):

@@ -18,10 +18,7 @@ def test_client_reports_its_lost_floor_and_keeps_a_covered_one(make_cluster):
     cluster.start_and_wait([0])
     lost_version = reading_client.apply_updates([Put(2, 2, 3, 1)]).version
     assert writing_client.get_total().version == lost_version
-    cluster.kill_nodes([0])
-    cluster.replace_disk(0, old_disk)
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.put_link(0, 3)
+    lose_later_writes(cluster, old_disk)
 
     # Its session has survived, so only the reply's version shows the gap.
     writing_client.apply_updates([Put(4, 8, 9, 1)])
@@ -35,3 +32,32 @@ def test_client_reports_its_lost_floor_and_keeps_a_covered_one(make_cluster):
     assert covered_client.get_total().version == version
     for client in clients:
         client.close()
+
+
+def lose_later_writes(cluster, old_disk):
+    cluster.kill_nodes([0])
+    cluster.replace_disk(0, old_disk)
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.put_link(0, 3)
+
+
+def test_client_reports_a_lost_version_below_or_between_its_floors(make_cluster, monkeypatch):
+    monkeypatch.setattr("spantree._reader._MIN_VERSION_GAP", 100)
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+    endpoints = cluster.get_endpoints()
+    with spantree.Client(endpoints) as writing_client, spantree.Client(endpoints) as other_client:
+        covered_version = writing_client.apply_updates([Put(1, 1, 2, 1)]).version
+        cluster.kill_nodes([0])
+        old_disk = cluster.copy_disk(0, "copy")
+        cluster.start_and_wait([0])
+        # This write is a jump of the floor too.
+        lost_version = writing_client.apply_updates([Put(2, 2, 3, 1)] * 100).version
+        lose_later_writes(cluster, old_disk)
+
+        floor = other_client.get_total().version
+        assert other_client.get_total(min_version=covered_version).version == floor
+        with pytest.raises(spantree.SpantreeError, match="history_truncated"):
+            other_client.is_in_tree(2, min_version=lost_version)
+        with pytest.raises(spantree.SpantreeError, match="history_truncated"):
+            writing_client.is_in_tree(2)

@@ -27,6 +27,10 @@ BatcherType = TypeVar("BatcherType", bound="_Batcher")
 SendBatch = Callable[[list[Any]], Sequence[Any]]
 
 
+class _SendingThread(threading.Thread):
+    """Sends the batches of one queue, and runs their callbacks."""
+
+
 class _Batch:
     """Unlike a Future, it uses only locks whose state a KeyboardInterrupt cannot corrupt."""
 
@@ -133,7 +137,7 @@ class _BatchQueue:
     def submit_item(self, item: object) -> PendingResult[Any]:
         with self._lock:
             if self._thread is None:
-                thread = threading.Thread(
+                thread = _SendingThread(
                     target=self._send_batches, name="spantree-batch", daemon=False
                 )
                 start_thread(thread)
@@ -148,7 +152,10 @@ class _BatchQueue:
             if len(unsent) == 1 or threading.current_thread() is self._thread:
                 return pending
             full_batch = unsent[-2][0]
-        full_batch.wait_for_outcomes()  # Backpressure.
+        # Backpressure. A callback must not wait for this queue's callbacks, which may wait for it.
+        if isinstance(threading.current_thread(), _SendingThread):
+            self._send_without_callbacks(full_batch)
+        full_batch.wait_for_outcomes()
         return pending
 
     def wait_until_sent(self) -> None:
@@ -157,7 +164,11 @@ class _BatchQueue:
 
     def send_pending_items(self) -> None:
         """Unlike wait_until_sent, it depends on no callback, which might wait for the caller."""
-        if (batch := self._get_last_batch()) and batch.outcomes is None:
+        if batch := self._get_last_batch():
+            self._send_without_callbacks(batch)
+
+    def _send_without_callbacks(self, batch: _Batch) -> None:
+        if batch.outcomes is None:
             start_thread(threading.Thread(target=self._send_through_batch, args=[batch]))
             batch.wait_for_any_sender()
 

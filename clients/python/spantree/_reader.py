@@ -87,8 +87,8 @@ class Reader:
         self._floor_lock = ProcessLocal(threading.RLock)
         # Of the last cluster that is known to have every update up to the floor.
         self._floor_cluster_id: str | None = None
-        # The floor before a jump that may be the gap of a forced recovery.
-        self._unverified_floor: int | None = None
+        # The floor before each jump that may be the gap of a forced recovery.
+        self._unverified_floors: set[int] = set()
         self._transport = transport
         self._timeout_s = timeout_s
         self._is_linearizable = is_linearizable
@@ -96,17 +96,15 @@ class Reader:
     def raise_floor(self, version: int) -> None:
         with self._floor_lock.get_value():
             floor = self.version_floor or 0
-            if floor and version >= floor + _MIN_VERSION_GAP and self._unverified_floor is None:
-                self._unverified_floor = floor
+            if floor and version >= floor + _MIN_VERSION_GAP:
+                self._unverified_floors.add(floor)
             self.version_floor = max(version, floor)
 
     def check_version_gap(self) -> None:
         """Raises history_truncated if the floor has jumped out of a range of lost versions."""
-        if floor := self._unverified_floor:
+        for floor in self._unverified_floors.copy():
             self.fetch_json(f"/v1/tree?min_version={floor}", may_be_stale=True)
-            with self._floor_lock.get_value():
-                if self._unverified_floor == floor:
-                    self._unverified_floor = None
+            self._unverified_floors.discard(floor)
 
     def check_cluster(self, headers: Any) -> None:
         """Raises history_truncated if the cluster that sent `headers` has lost the version floor.
@@ -194,8 +192,10 @@ class Reader:
     ) -> tuple[int, Any]:
         floor = self.version_floor
         if min_version is not None:
-            floor = max(convert_id("min_version", min_version), floor or 0)
-        if floor is not None and (min_version is not None or not self._is_linearizable):
+            # The node must see the caller's value, which may be lost although the floor is not.
+            parameters["min_version"] = min_version = convert_id("min_version", min_version)
+            floor = max(min_version, floor or 0)
+        elif floor is not None and not self._is_linearizable:
             parameters["min_version"] = floor
         state = RetryState(self._timeout_s)
         while True:
@@ -210,8 +210,8 @@ class Reader:
                 self.raise_floor(version)
                 self.check_version_gap()
                 return version, content
-            if may_be_stale:
+            if parameters.get("min_version") == floor:
                 message = f"the answer has version {version}, below min_version {floor}"
                 raise SpantreeError("internal", message)
-            # A linearizable read omits the stored rows of an open bulk run.
+            # min_version was lower, or a linearizable read omits the rows of an open bulk run.
             parameters["min_version"] = floor
