@@ -47,6 +47,15 @@ TEST_F(SlowTransferTest, WriteIsNeitherResentNorFailed) {
   EXPECT_EQ(cluster.WaitForResult(write).value(), MakeRange(1, 1));
 }
 
+TEST_F(SlowTransferTest, WriteIsNotResentToALeaderThatAnswersQueries) {
+  cluster.network().SetFilter([this](const sim::Envelope& envelope) {
+    proposal_count += envelope.message.log().has_proposal();
+    return envelope.message.log().has_proposal() ? sim::Verdict::kHold : sim::Verdict::kDeliver;
+  });
+  ReportProgress(4s);
+  EXPECT_EQ(proposal_count, 1);
+}
+
 TEST_F(SlowTransferTest, WriteFailsAtItsDeadline) {
   ReportProgress(4600ms);
   ASSERT_TRUE(write->has_value());
