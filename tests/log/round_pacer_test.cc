@@ -46,5 +46,34 @@ TEST(RoundPacerTest, LeaderWithABacklogReplicatesOncePerIntervalAndHoldsNoEntryL
   EXPECT_LT(cluster.world().GetTime() - start_time, 1100ms);
 }
 
+TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostOneIntervalDespiteJitter) {
+  LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  ASSERT_TRUE(cluster.Write(MakeWrite(0)));
+  const NodeId follower = cluster.GetOtherMember(cluster.WaitUntilSettled());
+  std::deque<Duration> proposal_times;
+  Duration max_delay{};
+  size_t round_count = 0;
+  size_t entry_count = 0;
+  cluster.network().SetFilter([&](const sim::Envelope& envelope) {
+    const wire::LogMessage& message = envelope.message.log();
+    if (message.has_proposal()) proposal_times.push_back(cluster.world().GetTime());
+    const auto& entries = message.raft().append_request().entries();
+    if (envelope.destination.node == follower && !entries.empty()) {
+      max_delay = std::max(max_delay, cluster.world().GetTime() - proposal_times.at(entry_count));
+      entry_count += entries.size();
+      ++round_count;
+    }
+    return sim::Verdict::kDeliver;
+  });
+  for (uint64_t link_id = 1; link_id <= 1000; ++link_id) {
+    cluster.StartWrite(MakeWrite(link_id));
+    cluster.world().RunFor(1ms);
+  }
+  cluster.world().RunFor(50ms);
+  EXPECT_EQ(entry_count, 1000);
+  EXPECT_LE(round_count, 125);  // One per interval, and one per heartbeat.
+  EXPECT_LE(max_delay, RoundPacer::kMinRoundInterval + cluster.network().options().max_latency);
+}
+
 }  // namespace
 }  // namespace spantree

@@ -180,11 +180,19 @@ TEST_F(HubTest, NodeLeavesHubThatCannotReachTheLog) {
 }
 
 TEST_F(HubTest, ReadIndexRequestsOfOneCellAreShared) {
+  size_t sent_count = 0;
+  size_t received_count = 0;
   size_t reply_count = 0;
   // A hub passes one reply of the leader to all its callers at once. Its own requests vary.
   std::set<std::pair<NodeId, Duration>> leader_replies;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-    if (envelope.message.log().has_bounds() && envelope.destination.node >= kFirstShard) {
+    // The leader confirms each status with a request to itself. A write's check omits the bounds.
+    const wire::LogMessage& message = envelope.message.log();
+    if (message.has_bounds_request() && !message.bounds_request().omits_bounds() &&
+        envelope.sender != envelope.destination) {
+      ++(envelope.destination.service == ServiceKind::kLog ? received_count : sent_count);
+    }
+    if (message.has_bounds() && envelope.destination.node >= kFirstShard) {
       ++reply_count;
       leader_replies.emplace(envelope.sender.node, scenario.world().GetTime());
     }
@@ -199,6 +207,8 @@ TEST_F(HubTest, ReadIndexRequestsOfOneCellAreShared) {
     scenario.world().RunFor(2ms);
   }
   scenario.world().RunFor(1s);
+  EXPECT_GT(received_count, 0);
+  EXPECT_LT(4 * received_count, sent_count);
   // Each of three hubs forwards once in 4 ms, so about 78 times.
   EXPECT_GE(reply_count, 50 * (kNodeCount - kFirstShard));
   EXPECT_LT(6 * leader_replies.size(), reply_count);
