@@ -250,6 +250,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-slow-replica-holds-log](bug-slow-replica-holds-log.md): A slow replica held the log, and a slow link never finished a load
 - [bug-stale-history-supersedes-real](bug-stale-history-supersedes-real.md): A stale history stopped the real one, or both stopped
 - [bug-stale-read-on-slow-link](bug-stale-read-on-slow-link.md): A read behind a slow link was stale in a healthy cluster
+- [bug-slow-vote-blocks-election](bug-slow-vote-blocks-election.md): No election completed if it needed a voter with a very slow disk
 - [bug-stalled-leader-disk-blocks-writes](bug-stalled-leader-disk-blocks-writes.md): A leader whose disk hung stopped all writes
 - [bug-stalled-log-reader](bug-stalled-log-reader.md): A stalled reader of standard error stopped the node
 - [bug-stalled-majority-accepts-writes](bug-stalled-majority-accepts-writes.md): A log whose majority had hung disks still accepted writes

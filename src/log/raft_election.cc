@@ -19,7 +19,8 @@ constexpr int kYieldTicks = 2;
 constexpr int kLiveLeaderTicks = 4;
 constexpr int kSplitVoteRetryTicks = 2;
 constexpr int kDegradedStorageDelayTicks = 10;
-constexpr int kMaxBackoffExponent = 3;
+// The longest timeouts must exceed a vote's two syncs, each of up to DiskActivity::kStallTimeout.
+constexpr int kMaxBackoffExponent = 5;
 // Members that are started together with the forcing one get this long to take part.
 constexpr uint64_t kForcedRecoveryDelayTicks = 40;
 

@@ -321,6 +321,12 @@ TEST_F(FaultTest, SlowDisksOnAllMembersStillElectALeader) {
   EXPECT_NE(cluster.WaitForLeader(), node_a);
 }
 
+TEST_F(FaultTest, ElectionWaitsForAVoterWhoseDiskIsSlowButNotStalled) {
+  GetDisk(node_b).options().sync_latency = DiskActivity::kStallTimeout - 100ms;
+  cluster.GetMachine(node_a).Crash();
+  EXPECT_NE(cluster.WaitForLeader(), node_a);
+}
+
 TEST_F(FaultTest, MinoritySideRefusesWithinTwoSeconds) {
   cluster.world().RunFor(1s);
   cluster.world().Isolate({node_b, cluster.GetClientNode()});
