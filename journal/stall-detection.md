@@ -29,6 +29,7 @@ gets no replica for half of the timeout, because a replica that moved back at on
 | One 4 s sync on a log member dropped the retained third copy of every slot; acknowledged data was lost with the other two disks | `CanRetainLog` took any storage failure for a lack of space | It read the reported free bytes; [now](bug-slot-with-two-replicas.md) no lack of space drops the copy | `ReplacementTest.LogIsRetainedDuringADiskStallOnALogMember` |
 | Replicas stayed `stalled` after 3 s of full disks | A failed checkpoint was no longer due once the log had space | It stays due | `FullDiskTest.FailedCheckpointIsRetriedAfterTheLogHasSpaceAgain` |
 | After an outage of all disks, the first replica to recover evicted the others | The timeout had run while nothing worked | A peer counts as working only half a timeout after a failed write or a stall beyond the timeout. A stall of log members that leaves no majority starts no timeout | `FullDiskTest.NoReplicaMovesAfterAllDisksWereFull`, `StalledLogTest.NoMemberIsReplacedAfterAllLogDisksHung` |
+| A replica whose syncs kept failing moved back after half of the timeout, again and again | A service without replicas writes nothing, so its failure lapsed | While it has a recent failure, it writes and syncs a small file eight times per timeout | `StalledReplicaTest.SlotMovesBackOnlyOnceItsSyncsSucceed` |
 | A log member with a full disk lost and regained its role without end | The leader's probe checked only for a hung disk | It also checks the free space | `FullDiskTest.LogMemberWithAFullDiskIsReplacedOnce` |
 
 **Not covered.** The recovery of a forest replica

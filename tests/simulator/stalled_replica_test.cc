@@ -74,6 +74,26 @@ TEST_F(StalledReplicaTest, SlotWhoseCheckpointReadHangsIsReplaced) {
   ExpectReplacementAndReturn(kShard, "shard");
 }
 
+TEST_F(StalledReplicaTest, SlotMovesBackOnlyOnceItsSyncsSucceed) {
+  const auto fail_syncs = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += Duration(100)) {
+      GetDisk(kShard).FailNextSync();
+      scenario.world().RunFor(Duration(100));
+    }
+  };
+  GetDisk(kShard).FailNextSync();
+  scenario.StartWrites(0, 1);
+  fail_syncs(2 * kReplacementTimeout);
+  const uint64_t revision = scenario.cluster().GetPlacement().revision();
+  fail_syncs(2 * kReplacementTimeout);
+  EXPECT_EQ(scenario.monitor().GetServiceState(kShard, "shard"), "replaced");
+  EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision);
+
+  GetDisk(kShard).CancelScheduledFaults();
+  EXPECT_EQ(scenario.WaitUntilSettled().entries(kShard).slot_count(), 3);
+  scenario.CheckAllLinks();
+}
+
 TEST_F(StalledReplicaTest, SlotThatStaysBehindIsReplaced) {
   CutOffFromForests(kShard);
   ExpectReplacementAndReturn(kShard, "shard");

@@ -7,6 +7,7 @@
 #include "cluster/topology/placement.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
+#include "io/temporary_file.h"
 
 namespace spantree {
 
@@ -203,9 +204,11 @@ void Member::FillStorageState(wire::ServiceReport& report) {
                DiskActivity::kStallTimeout.count());
   }
   // One failure is reported for less than the replacement timeout, so it replaces nothing.
-  report.set_has_storage_failure(
-      is_disk_stalled_ || files.GetFreeBytes() < GetCheckpointMarginBytes(options()) ||
-      (storage_failure_time_ && now - *storage_failure_time_ < timeout / 2));
+  const bool has_recent_failure =
+      storage_failure_time_ && now - *storage_failure_time_ < timeout / 2;
+  report.set_has_storage_failure(is_disk_stalled_ || has_recent_failure ||
+                                 files.GetFreeBytes() < GetCheckpointMarginBytes(options()));
+  if (has_recent_failure && now >= next_probe_time_) ProbeStorage();
 
   progress_monitor_.MarkStalledReplicas(*report.mutable_replicas(), now, disk);
   for (const wire::ReplicaReport& replica : report.replicas()) {
@@ -215,6 +218,30 @@ void Member::FillStorageState(wire::ServiceReport& report) {
   report.set_has_recent_stall(stall_time_ && now - *stall_time_ < timeout / 2);
   context_.status.SetCheckpointReserve(runtime().GetAddress().service,
                                        ComputeCheckpointReserve(report.replicas()));
+}
+
+// A service whose replicas have been replaced writes no checkpoint. Its failure would then lapse,
+// and the replicas would move back to a disk that still fails.
+void Member::ProbeStorage() {
+  next_probe_time_ = TimePoint::max();
+  RunDiskTask<std::monostate>(
+      runtime(), wire::INTERNAL,
+      [&files = runtime().GetFileSystem()] {
+        TemporaryFile file(files, "probe.checkpoint");
+        try {
+          file.Write(0, "probe");
+          file.file()->Sync();
+        } catch (const IoError&) {
+          file.Discard();
+          throw;
+        }
+        file.Discard();
+        return std::monostate();
+      },
+      [this](const Result<std::monostate>& result) {
+        next_probe_time_ = runtime().GetTime() + options().replacement_timeout / 8;
+        if (!result) storage_failure_time_ = runtime().GetTime();
+      });
 }
 
 void Member::SendReport() {

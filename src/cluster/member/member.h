@@ -94,6 +94,7 @@ class Member : public Service {
   void PublishStatus(const wire::ServiceReport& report);
   void FillResourceState(wire::ServiceReport& report) const;
   void FillStorageState(wire::ServiceReport& report);
+  void ProbeStorage();
   void SendReport();
   void CompleteReport(const ReplicaReports& replicas, const Result<wire::Message>& result);
   // `replicas` are those of a report that the leader has answered.
@@ -117,6 +118,7 @@ class Member : public Service {
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
   std::optional<TimePoint> storage_failure_time_;
+  TimePoint next_probe_time_ = TimePoint::min();
   ProgressMonitor progress_monitor_{context_.options.replacement_timeout};
   // When a replica had last been stalled for the replacement timeout.
   std::optional<TimePoint> stall_time_;
