@@ -157,6 +157,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-damage-before-first-election](bug-damage-before-first-election.md): A new cluster never elected a leader after damage to one member's `log/end`
 - [bug-damaged-gzip-pipe](bug-damaged-gzip-pipe.md): A damaged gzip pipe stored altered rows
 - [bug-damaged-input-equals-valid-input](bug-damaged-input-equals-valid-input.md): Some damaged input equals valid input, and is stored
+- [bug-data-directory-entry-not-synced](bug-data-directory-entry-not-synced.md): The entry of an existing data directory was never synced
 - [bug-dead-learner-cannot-be-removed](bug-dead-learner-cannot-be-removed.md): A dead learner blocked every later member change
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept

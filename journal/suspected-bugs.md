@@ -35,7 +35,6 @@ These need more than the [fault model](../docs/guarantees.md#fault-model) allows
 | A slot has no usable checkpoint after a forced recovery | The loss of the log's majority. No state of the recovered history then exists. |
 | A sole member has a corrupt record | A cluster without a second copy |
 | `cluster init` founds a second cluster while the first is down | Emptied seeds and an explicit command |
-| The parent of an existing data directory is not synced | A power loss soon after the operator created it, without the `sync` that formats.md requires. Not reproduced. |
 | A restore reuses versions | A wrong clock, or a low `--base-version` |
 
 The `cpack` example of installation.md has failed twice while pages ran in parallel. Eight runs, two at a time, passed, so the cause is unknown.

@@ -218,6 +218,7 @@ BackupManifest CreateBackup(const ClientOptions& options, const std::filesystem:
   if (!files->ListFiles().empty()) {
     throw IoError(fmt::format("directory {} is not empty", directory.native()));
   }
+  SyncDirectoryPath(directory);
   for (int attempt = 1;; ++attempt) {
     try {
       return BackupAttempt(options, directory, *files, on_progress).Run();

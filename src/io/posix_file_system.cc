@@ -33,14 +33,29 @@ FileDescriptor OpenDirectory(const path& directory) {
                                     "open directory", directory));
 }
 
-void CreateDirectories(const path& directory) {
+// fsync needs permission to read the parent. Without it, the whole file system of
+// `file_system_descriptor` is synced.
+void SyncParent(const path& directory, const FileDescriptor& file_system_descriptor) {
   const path parent = directory.parent_path();
+  const FileDescriptor descriptor(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  CheckResult(
+      descriptor.get() >= 0 ? fsync(descriptor.get()) : syncfs(file_system_descriptor.get()),
+      "sync", parent);
+}
+
+void CreateDirectories(const path& directory) {
   if (access(directory.c_str(), F_OK) == 0) return;
-  CreateDirectories(parent);
+  CreateDirectories(directory.parent_path());
   if (mkdir(directory.c_str(), 0755) < 0 && errno != EEXIST) {
     ThrowIoError("create directory", directory, errno);
   }
-  CheckResult(fsync(OpenDirectory(parent).get()), "sync", parent);
+  SyncParent(directory, OpenDirectory(directory));
+}
+
+dev_t GetDevice(const path& file_path) {
+  struct stat status = {};
+  CheckResult(stat(file_path.c_str(), &status), "get the status of", file_path);
+  return status.st_dev;
 }
 
 InodeIdentity GetInodeIdentity(int descriptor, const path& file_path) {
@@ -207,6 +222,19 @@ std::unique_ptr<FileSystem> OpenPosixFileSystem(const path& directory) {
   const path absolute_directory = std::filesystem::absolute(directory);
   CreateDirectories(absolute_directory);
   return std::make_unique<PosixFileSystem>(absolute_directory);
+}
+
+void SyncDirectoryPath(const path& directory) {
+  const FileDescriptor descriptor = OpenDirectory(directory);
+  std::error_code error;
+  path ancestor = std::filesystem::canonical(directory, error);
+  if (error) ThrowIoError("resolve", directory, error.value());
+  // The file systems above its mount point hold none of its data, and may not support fsync.
+  const dev_t device = GetDevice(ancestor);
+  while (ancestor.has_relative_path() && GetDevice(ancestor.parent_path()) == device) {
+    SyncParent(ancestor, descriptor);
+    ancestor = ancestor.parent_path();
+  }
 }
 
 std::shared_ptr<File> OpenReadOnlyFile(const path& file_path) {

@@ -37,6 +37,7 @@ class PrivateUmask {
 
 void WriteFile(const path& file_path, std::string_view text) {
   ReplaceFile(*OpenPosixFileSystem(file_path.parent_path()), file_path.filename(), text);
+  SyncDirectoryPath(file_path.parent_path());
 }
 
 std::vector<std::string> ParseHostNames(const std::string& list) {

@@ -52,7 +52,8 @@ void CheckStoredAddress(const std::filesystem::path& directory, const std::strin
 }  // namespace
 
 FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration timeout) {
-  OpenPosixFileSystem(directory);  // Creates it durably.
+  OpenPosixFileSystem(directory);  // Creates it.
+  SyncDirectoryPath(directory);
   FileDescriptor lock(
       open((directory / kLockFileName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   const auto deadline = std::chrono::steady_clock::now() + timeout;

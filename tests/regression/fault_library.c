@@ -65,6 +65,27 @@ ssize_t write(int descriptor, const void* buffer, size_t size) {
   return ((ssize_t (*)(int, const void*, size_t))dlsym(RTLD_NEXT, "write"))(descriptor, buffer, size);
 }
 
+/* FAIL_FSYNC_PATH: fsync of exactly that file or directory fails with EIO. */
+int fsync(int descriptor) {
+  const char* path = getenv("FAIL_FSYNC_PATH");
+  struct stat expected, actual;
+  if (path && stat(path, &expected) == 0 && fstat(descriptor, &actual) == 0 &&
+      expected.st_dev == actual.st_dev && expected.st_ino == actual.st_ino) {
+    errno = EIO;
+    return -1;
+  }
+  return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(descriptor);
+}
+
+/* FAIL_SYNCFS: every syncfs fails with EIO. */
+int syncfs(int descriptor) {
+  if (getenv("FAIL_SYNCFS")) {
+    errno = EIO;
+    return -1;
+  }
+  return ((int (*)(int))dlsym(RTLD_NEXT, "syncfs"))(descriptor);
+}
+
 /* LOOKUP_DELAY_S: a lookup of slow.test fails after that time, and one of slowlocal returns
    127.0.0.1. No query is sent. */
 int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints,
