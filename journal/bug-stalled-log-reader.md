@@ -9,7 +9,7 @@
 **Fix.** The sink polls before each write. After 100 ms without room it drops lines without waiting, and later logs their number.
 A regular file is always reported as writable, so a log file on a hung disk still stopped the node. The write therefore runs on a thread
 of its own, and the caller waits up to 1 s for it. A queue without that wait was rejected: a crash would lose the last lines, which explain it.
-A node's last message before an exit still waits for standard error.
+A node's [last message before an exit](bug-blocked-exit-message.md) has its own timeout.
 
 **Test.** `LoggingDeathTest.StalledReaderCostsLinesButBlocksNoThread`, `test_node_serves_while_its_standard_error_hangs`.
 

@@ -6,6 +6,8 @@
 #include <csignal>
 #include <tuple>
 
+#include "server/signals.h"
+
 namespace spantree {
 namespace {
 
@@ -41,6 +43,7 @@ void ImportSignals::HandleSignal(int /*signal_number*/) {
   const ImportSignals* const signals = current_signals;
   if (signals == nullptr) return;
   if (signals->input_ != nullptr) return signals->input_->InterruptPipe();
+  ScheduleExit(1);
   std::ignore = write(STDERR_FILENO, signals->report_.data(), signals->report_.size());
   _exit(1);
 }

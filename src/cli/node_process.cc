@@ -12,14 +12,19 @@ namespace {
 
 constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(250);
 
+[[noreturn]] void ExitWithMessage(int exit_status, std::string_view label, std::string_view text) {
+  ScheduleExit(exit_status);
+  WriteExitMessage(label, text);
+  std::_Exit(exit_status);
+}
+
 // After a failed sync or a violated invariant nothing more may be acknowledged, so no destructor
 // runs and no other thread is awaited.
 [[noreturn]] void ExitAfterUncaughtException() {
   try {
     if (const std::exception_ptr error = std::current_exception()) std::rethrow_exception(error);
   } catch (const std::exception& error) {
-    WriteExitMessage("error", error.what());
-    std::_Exit(EXIT_FAILURE);
+    ExitWithMessage(EXIT_FAILURE, "error", error.what());
   }
   std::abort();
 }
@@ -39,8 +44,7 @@ void ConfigureProcess() {
 }
 
 [[noreturn]] void ExitAfterRemoval(const RemovedError& error) {
-  WriteExitMessage("exiting", error.what());
-  std::_Exit(kRemovedExitStatus);
+  ExitWithMessage(kRemovedExitStatus, "exiting", error.what());
 }
 
 // Handles a node's signals on the main thread, while the node joins and while it serves.
@@ -137,6 +141,8 @@ void RunNode(const NodeServerOptions& options) try {
   }
 } catch (const RemovedError& error) {
   ExitAfterRemoval(error);
+} catch (const std::exception& error) {
+  ExitWithMessage(EXIT_FAILURE, "error", error.what());
 }
 
 }  // namespace spantree

@@ -2,12 +2,34 @@
 
 #include <unistd.h>
 
+#include <atomic>
+
 #include "io/logging.h"
 
 namespace spantree {
 namespace {
 
+constexpr unsigned kLastMessageTimeoutSeconds = 1;
+
+std::atomic<int> fatal_signal_number = 0;
+std::atomic<int> scheduled_exit_status = 0;
+
+void InstallOneShotHandler(int signal_number, void (*handler)(int)) {
+  struct sigaction action = {};
+  action.sa_handler = handler;
+  // With SA_NODEFER the signal can end the process while its handler is blocked in a write.
+  action.sa_flags = SA_RESETHAND | SA_NODEFER;
+  sigaction(signal_number, &action, nullptr);
+}
+
+void StartLastMessageTimer(void (*handle_timeout)(int)) {
+  InstallOneShotHandler(SIGALRM, handle_timeout);
+  alarm(kLastMessageTimeoutSeconds);
+}
+
 void HandleFatalSignal(int signal_number) {
+  fatal_signal_number = signal_number;
+  StartLastMessageTimer([](int) { raise(fatal_signal_number); });
   WriteFatalSignalMessage(signal_number);
   raise(signal_number);  // SA_RESETHAND has restored the default action.
 }
@@ -15,9 +37,7 @@ void HandleFatalSignal(int signal_number) {
 void InstallFatalSignalHandler(int signal_number) {
   struct sigaction action = {};
   if (sigaction(signal_number, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) return;
-  action.sa_handler = HandleFatalSignal;
-  action.sa_flags = SA_RESETHAND;
-  sigaction(signal_number, &action, nullptr);
+  InstallOneShotHandler(signal_number, HandleFatalSignal);
 }
 
 }  // namespace
@@ -58,6 +78,11 @@ void LogFatalSignals() {
   for (int signal_number = SIGRTMIN; signal_number <= SIGRTMAX; ++signal_number) {
     InstallFatalSignalHandler(signal_number);
   }
+}
+
+void ScheduleExit(int exit_status) {
+  scheduled_exit_status = exit_status;
+  StartLastMessageTimer([](int) { _exit(scheduled_exit_status); });
 }
 
 }  // namespace spantree

@@ -30,7 +30,11 @@ class SignalWaiter {
 
 // From now on, a signal whose default action ends the process first writes a line to standard
 // error. The wait status and the core dump do not change. Ignored signals and existing handlers,
-// such as a sanitizer's, are kept.
+// such as a sanitizer's, are kept. A write that blocks delays the end by 1 s.
 void LogFatalSignals();
+
+// Ends the process with `exit_status` in 1 s. Call it before writing the last message, which can
+// block on a full pipe or a hung disk. Async-signal-safe.
+void ScheduleExit(int exit_status);
 
 }  // namespace spantree
