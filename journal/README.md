@@ -173,6 +173,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-force-reuses-versions](bug-force-reuses-versions.md): One version named two graphs after a forced recovery
 - [bug-foreign-log-segment](bug-foreign-log-segment.md): The log accepted a segment of another member
 - [bug-foreign-slot-checkpoint](bug-foreign-slot-checkpoint.md): The checkpoint of another slot made the committed tree wrong
+- [bug-forest-in-the-largest-zone](bug-forest-in-the-largest-zone.md): A zone with three larger nodes got every forest replica
 - [bug-forest-replica-never-returns](bug-forest-replica-never-returns.md): A returning node never got its forest replica back
 - [bug-free-pages-block-repair](bug-free-pages-block-repair.md): Free pages blocked a repair
 - [bug-full-disk-reply-queue-memory](bug-full-disk-reply-queue-memory.md): Name lookups exhausted the leader's memory while its disk was full

@@ -9,6 +9,4 @@
 | Test | `ZonePlacementTest` |
 | Cost | The only node of a zone has all roles. With such zones the log survives the loss of one zone instead of any two nodes. Replicas of an existing cluster may move after the upgrade. |
 
-**What remains.** If one zone has three nodes with over 4/3 of the other zones' memory, it gets all forest replicas, and its loss stops the
-service until it returns; `nodes set-role` beforehand avoids that. No data is lost. No fix was attempted: the roles are chosen before the graph's size is known, and a
-replica on a smaller node would lower the number of sites at which puts get `memory_full`. `test_replacement_limits.py` has the expected failure.
+A zone with much larger nodes [still got all forest replicas](bug-forest-in-the-largest-zone.md).

@@ -94,6 +94,72 @@ TEST(ZonePlacementTest, SubstitutesComeFromTheZoneOfTheFailedNode) {
   }
 }
 
+// The nodes of zone a have 64 GiB, and the others 12 GiB.
+class SmallZoneTest : public testing::Test {
+ protected:
+  void FoundCluster(std::string_view zones) {
+    placement = MakeFounders(zones);
+    for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+      if (node.zone() != "a") node.set_memory_bytes(uint64_t{12} << 30);
+    }
+    InitializePlacement(placement);
+  }
+
+  // Returns the zones of the forest replicas once the map is stable.
+  std::string PlanForestZones(uint64_t forest_gibibytes, uint64_t slot_gibibytes = 0) {
+    const auto get_condition = [&](Address address, Slot) -> ReplicaCondition {
+      const uint64_t gibibytes =
+          address.service == ServiceKind::kForest ? forest_gibibytes : slot_gibibytes;
+      return {.is_healthy = true,
+              .free_memory_bytes = FindNode(placement, address.node)->memory_bytes(),
+              .has_replica = are_replicas_loaded,
+              .memory_bytes = address.node == lagging_node ? 0 : gibibytes << 30};
+    };
+    const ClusterHealth health{[](NodeId) { return NodeHealth::kHealthy; }, get_condition};
+    for (int step = 0; step < 100; ++step) PlanNextMap(placement, health, /*starts_moves=*/true);
+    const std::string stable_map = placement.SerializeAsString();
+    PlanNextMap(placement, health, /*starts_moves=*/true);
+    EXPECT_EQ(placement.SerializeAsString(), stable_map);
+    return ListZones(placement, placement.forest().nodes());
+  }
+
+  wire::Placement placement;
+  bool are_replicas_loaded = true;
+  std::optional<NodeId> lagging_node;
+};
+
+TEST_F(SmallZoneTest, ForestLeavesSmallNodesBeforeTheyAreFullAndReturnsWithAMargin) {
+  FoundCluster("aaabbcc");
+  EXPECT_EQ(ListZones(placement, placement.forest().nodes()), "abc");
+  EXPECT_EQ(PlanForestZones(7), "abc");
+  EXPECT_EQ(PlanForestZones(9), "aaa");
+  EXPECT_EQ(PlanForestZones(7), "aaa");
+  EXPECT_EQ(PlanForestZones(5), "abc");
+  ExpectEachSetInAllZones(placement);
+}
+
+TEST_F(SmallZoneTest, SlotsOfAZonesOnlyNodeCountTowardItsMemory) {
+  FoundCluster("aaaabbc");
+  ASSERT_EQ(placement.slots_size(), 5);
+  EXPECT_EQ(PlanForestZones(2, /*slot_gibibytes=*/1), "abc");
+  EXPECT_EQ(PlanForestZones(4, /*slot_gibibytes=*/1), "aab");
+}
+
+TEST_F(SmallZoneTest, FurtherReplicasGoToLargeNodes) {
+  FoundCluster("aaaaaaaabbbbbbbbcccccccc");
+  EXPECT_EQ(PlanForestZones(1), "aaaabc");
+}
+
+TEST_F(SmallZoneTest, IncompleteReportsDoNotBringTheForestBack) {
+  FoundCluster("aaabbcc");
+  ASSERT_EQ(PlanForestZones(20), "aaa");
+  lagging_node = 0;
+  EXPECT_EQ(PlanForestZones(20), "aaa");
+  are_replicas_loaded = false;
+  PlanForestZones(0);
+  EXPECT_EQ(ListZones(placement, FindNodes(placement, &NodeRoles::forest)), "aaa");
+}
+
 TEST(LogMemberCountTest, ClusterOfOneFounderWithFixedRolesGrowsToThreeMembers) {
   wire::Placement placement = MakeFounders("a");
   const wire::NodeInfo automatic_node = placement.nodes(0);

@@ -3,7 +3,6 @@
 import shutil
 
 from fault_cluster import poll_until, wait_for_result
-from known_issues import check_promise, mark_known_issue
 
 
 def test_slot_survives_two_lost_disks_while_the_log_has_no_room(make_cluster, tmp_path):
@@ -54,7 +53,6 @@ def test_replacement_timeout_continues_across_restarts_of_the_whole_log(make_clu
     wait_for_result(restart_log_unless_replaced, "node 4 is replaced")
 
 
-@mark_known_issue("the forest goes only to the nodes with the most memory")
 def test_forest_is_in_several_zones_although_one_zone_has_larger_nodes(make_cluster):
     zones = "aaabbcc"
     cluster = make_cluster(len(zones), uses_proxy=False)
@@ -65,4 +63,9 @@ def test_forest_is_in_several_zones_although_one_zone_has_larger_nodes(make_clus
     cluster.start_and_wait(cluster.members)
     table = cluster.wait_until_settled()
     forest_zones = {zones[node] for node, entry in table.items() if entry["forest_replica"]}
-    check_promise(len(forest_zones) > 1, f"all forest replicas are in {forest_zones}")
+    assert forest_zones == set("abc")
+
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([0, 1, 2])
+    cluster.put_link(3, 2)
+    assert cluster.fetch_json(3)["total_cost"] == "2"

@@ -16,6 +16,14 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
 
+size_t CountForestZones(const wire::Placement& placement) {
+  std::set<std::string_view> zones;
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (GetRoles(node).forest) zones.insert(node.zone());
+  }
+  return zones.size();
+}
+
 void LogChanges(const Runtime& runtime, const wire::Placement& current,
                 const wire::Placement& next) {
   for (const wire::NodeInfo& node : next.nodes()) {
@@ -26,6 +34,11 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
   }
   for (const wire::NodeInfo& node : current.nodes()) {
     if (!FindNode(next, node.id())) LogInfo(runtime, "removing node {}", node.id());
+  }
+  if (CountForestZones(current) > 1 && CountForestZones(next) == 1) {
+    LogWarning(runtime,
+               "all forest nodes are now in one zone, whose loss would stop the service; add a "
+               "node with the memory for the forest in another zone");
   }
   const auto log_move = [&](std::string_view name, const auto& from, const auto& to) {
     if (std::ranges::equal(from.nodes(), to.nodes())) return;

@@ -16,6 +16,10 @@ constexpr int kMinConcurrentMoves = 2;
 constexpr int kSlotsPerConcurrentMove = 8;
 constexpr int kMaxLogMemberAddressCount = 32;
 constexpr int kMaxRemovedNodeCount = 128;
+// The fractions of a small node's usable memory that the forest and its slots may need. The gap
+// keeps the role from alternating, and the rest is for the puts while the replica moves away.
+constexpr double kMaxUtilizationToGainForest = 1.0 / 2;
+constexpr double kMaxUtilizationToKeepForest = 2.0 / 3;
 
 void AssignHomeNodes(wire::Placement& placement) {
   *placement.mutable_forest()->mutable_nodes() = placement.forest().home_nodes();
@@ -80,6 +84,29 @@ bool AreSlotSizesKnown(const wire::Placement& placement, const ConditionSource& 
     }
   }
   return true;
+}
+
+// Uses the replicas' estimates, because the free memory varies with the load.
+ForestCapacityCheck MakeForestCapacityCheck(const wire::Placement& placement,
+                                            const ClusterHealth& health) {
+  const ConditionSource& get_condition = health.get_condition;
+  // The largest estimate, since a replica that is behind in a bulk run has counted fewer sites.
+  uint64_t forest_bytes = 0;
+  bool is_forest_size_known = false;
+  for (const NodeId node : placement.forest().nodes()) {
+    const ReplicaCondition condition = get_condition({node, ServiceKind::kForest}, 0);
+    forest_bytes = std::max(forest_bytes, condition.memory_bytes);
+    is_forest_size_known |= condition.has_replica;
+  }
+  // Otherwise the sizes are lower bounds, as after an election.
+  const bool are_sizes_known = is_forest_size_known && AreSlotSizesKnown(placement, get_condition);
+  return [are_sizes_known, forest_bytes, max_memory_utilization = health.max_memory_utilization,
+          slot_bytes = SumSlotBytesByNode(placement, get_condition)](const wire::NodeInfo& node) {
+    const double usable_bytes = max_memory_utilization * node.memory_bytes();
+    const double required_bytes = forest_bytes + slot_bytes[node.id()];
+    if (GetRoles(node).forest) return required_bytes <= kMaxUtilizationToKeepForest * usable_bytes;
+    return are_sizes_known && required_bytes <= kMaxUtilizationToGainForest * usable_bytes;
+  };
 }
 
 }  // namespace
@@ -167,7 +194,7 @@ std::optional<std::string> CheckMemory(const wire::Placement& next, const Cluste
 
 void PlanRoles(wire::Placement& placement, const ClusterHealth& health) {
   std::vector<NodeId> leaving_shards = FindNodes(placement, &NodeRoles::shard);
-  AssignRoles(placement, health.get_health);
+  AssignRoles(placement, health.get_health, MakeForestCapacityCheck(placement, health));
   std::erase_if(leaving_shards, [&](NodeId id) {
     const wire::NodeInfo& node = *FindNode(placement, id);
     return GetRoles(node).shard || node.has_fixed_roles() || node.state() != wire::NodeInfo::ACTIVE;

@@ -159,6 +159,17 @@ uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, 
   return std::min(max_bytes, min_loaded_bytes);
 }
 
+std::vector<uint64_t> SumSlotBytesByNode(const wire::Placement& placement,
+                                         const ConditionSource& get_condition) {
+  std::vector<uint64_t> slot_bytes(placement.next_node_id());
+  for (int slot = 0; slot < placement.slots_size(); ++slot) {
+    const wire::ReplicaSet& replicas = placement.slots(slot);
+    const uint64_t byte_count = GetReplicaBytes(replicas, ServiceKind::kShard, slot, get_condition);
+    for (const NodeId node : replicas.nodes()) slot_bytes[node] += byte_count;
+  }
+  return slot_bytes;
+}
+
 bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition) {
   return std::ranges::equal(replicas.nodes(), replicas.home_nodes()) &&

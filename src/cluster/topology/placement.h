@@ -70,6 +70,9 @@ using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
 // The memory that another replica would need: the least with which a node holds it.
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                          const ConditionSource& get_condition);
+// The sum of GetReplicaBytes over the slots that are assigned to each node, indexed by NodeId.
+std::vector<uint64_t> SumSlotBytesByNode(const wire::Placement& placement,
+                                         const ConditionSource& get_condition);
 // True if exactly the home nodes are assigned, and all of them have the replica.
 bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition);

@@ -266,14 +266,11 @@ void UnblockRoleExchange(wire::Placement& placement, const ConditionSource& get_
     return;
   }
   bool is_settled = true;
-  std::vector<uint64_t> slot_bytes(placement.next_node_id());
-  VisitReplicaSets(
-      placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
-        is_settled &= IsSettled(replicas, service, slot, get_condition);
-        if (service != ServiceKind::kShard) return;
-        const uint64_t byte_count = GetReplicaBytes(replicas, service, slot, get_condition);
-        for (const NodeId node : replicas.nodes()) slot_bytes[node] += byte_count;
-      });
+  VisitReplicaSets(placement,
+                   [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+                     is_settled &= IsSettled(replicas, service, slot, get_condition);
+                   });
+  const std::vector<uint64_t> slot_bytes = SumSlotBytesByNode(placement, get_condition);
   const uint64_t forest_bytes =
       GetReplicaBytes(placement.forest(), ServiceKind::kForest, 0, get_condition);
   const auto waits_for_own_slots = [&](const wire::NodeInfo& node) {

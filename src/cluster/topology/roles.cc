@@ -96,7 +96,7 @@ void SelectNodes(std::vector<Candidate>& candidates, bool NodeRoles::* role, siz
   }
 }
 
-// Among nodes with this much memory the zones decide. The forest may not fit into a smaller one.
+// The forest may outgrow a node with less memory long before it fills the others.
 uint64_t GetMinForestNodeBytes(const std::vector<Candidate>& candidates) {
   std::vector<uint64_t> sizes;
   for (const Candidate& each : candidates) {
@@ -108,20 +108,36 @@ uint64_t GetMinForestNodeBytes(const std::vector<Candidate>& candidates) {
 }
 
 // A failed replica keeps the role, since a shard node substitutes for it until it returns.
-void SelectForests(std::vector<Candidate>& candidates, const wire::Placement& placement) {
+// A small node gets it only as one of the first three zones, and while it can hold the forest.
+void SelectForests(std::vector<Candidate>& candidates, const wire::Placement& placement,
+                   const ForestCapacityCheck& can_hold_forest) {
   const size_t count = GetForestCount(candidates, placement.settings().cell_count());
   const uint64_t min_bytes = GetMinForestNodeBytes(candidates);
-  SelectNodes(candidates, &NodeRoles::forest, count, [&](const Candidate& each) {
+  const auto get_rank = [&](bool prefers_new_zone, const Candidate& each) {
     const bool is_usable =
         each.health == NodeHealth::kHealthy ||
         (each.previous_roles.forest &&
          (each.health == NodeHealth::kUnknown ||
           std::ranges::count(placement.forest().home_nodes(), each.node->id()) > 0));
-    const int small_node_rank = each.node->memory_bytes() >= min_bytes ? INT_MIN : -each.size.first;
-    return std::tuple(!is_usable, small_node_rank, each.zone->selected_count, -each.size.first,
-                      -each.size.second, !each.previous_roles.forest, -each.zone->unused_count,
+    const bool is_large_enough =
+        each.node->memory_bytes() >= min_bytes ||
+        (prefers_new_zone && each.zone->selected_count == 0 && can_hold_forest(*each.node));
+    const int small_node_rank = is_large_enough ? INT_MIN : -each.size.first;
+    return std::tuple(!is_usable, small_node_rank, each.zone->selected_count,
+                      each.node->memory_bytes() < min_bytes, -each.size.first, -each.size.second,
+                      !each.previous_roles.forest, -each.zone->unused_count,
                       each.previous_roles.log, ~each.node->id());
-  });
+  };
+  // Fixed replicas that share a zone count as one.
+  size_t spread_count = kReplicaCount;
+  std::set<const Zone*> fixed_zones;
+  for (const Candidate& each : candidates) {
+    if (each.roles.forest && !fixed_zones.insert(each.zone).second) ++spread_count;
+  }
+  SelectNodes(candidates, &NodeRoles::forest, std::min(count, spread_count),
+              [&](const Candidate& each) { return get_rank(/*prefers_new_zone=*/true, each); });
+  SelectNodes(candidates, &NodeRoles::forest, count,
+              [&](const Candidate& each) { return get_rank(/*prefers_new_zone=*/false, each); });
 }
 
 void SelectLogNodes(std::vector<Candidate>& candidates, size_t count) {
@@ -176,7 +192,8 @@ void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
 
 }  // namespace
 
-void AssignRoles(wire::Placement& placement, const HealthSource& get_health) {
+void AssignRoles(wire::Placement& placement, const HealthSource& get_health,
+                 const ForestCapacityCheck& can_hold_forest) {
   std::map<std::string_view, Zone> zones;
   std::vector<Candidate> candidates;
   for (wire::NodeInfo& node : *placement.mutable_nodes()) {
@@ -191,7 +208,7 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health) {
                                    node.core_count());
     candidates.push_back({&node, &zone, get_health(node.id()), size, GetRoles(node), roles});
   }
-  SelectForests(candidates, placement);
+  SelectForests(candidates, placement, can_hold_forest);
   SelectLogNodes(candidates, GetLogMemberCount(placement));
   SelectShards(candidates, placement.slots_size());
   for (const Candidate& candidate : candidates) SetRoles(*candidate.node, candidate.roles);

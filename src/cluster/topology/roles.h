@@ -14,9 +14,13 @@ enum class NodeHealth : uint8_t {
   kFailed,   // For at least the replacement timeout.
 };
 using HealthSource = std::function<NodeHealth(NodeId)>;
+// Whether a node has the memory for a replica of the forest at its present size.
+using ForestCapacityCheck = std::function<bool(const wire::NodeInfo&)>;
 
-// O(nodes * (forest replicas + log members)).
-void AssignRoles(wire::Placement& placement, const HealthSource& get_health);
+// O(nodes * (forest replicas + log members)). The default is for an empty graph.
+void AssignRoles(
+    wire::Placement& placement, const HealthSource& get_health,
+    const ForestCapacityCheck& can_hold_forest = [](const wire::NodeInfo&) { return true; });
 
 // The nodes with the log role, without the failed ones that have a substitute. In ascending order.
 std::vector<NodeId> ChooseLogMembers(const wire::Placement& placement,
