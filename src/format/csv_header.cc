@@ -474,8 +474,11 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
     const std::string_view line = row.record_text();
     const bool has_dropped_field =
         row.delimiter() == ' ' && line.substr(0, line.find_first_of("\r\n")).ends_with(' ');
+    // After the first row, a missing value does not rule out a quoted row name.
+    const bool is_plausible_if_shifted =
+        HasRowValues(row.fields().subspan(1)) || (!row_names.empty() && row.IsQuoted(0));
     return row.fields().size() + (has_dropped_field ? 1 : 0) == titles_.size() + 1 &&
-           HasRowValues(row.fields().subspan(1)) && row_names.emplace(row.fields()[0]).second;
+           is_plausible_if_shifted && row_names.emplace(row.fields()[0]).second;
   };
   if (!has_titles_ || !may_have_name(tokenizer)) return;
   CsvTokenizer next_rows(tokenizer.GetUnreadLines(), tokenizer.delimiter());

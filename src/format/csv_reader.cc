@@ -58,6 +58,18 @@ bool HasRegularIds(const CsvHeader& header, CsvRecord record) {
           std::ranges::all_of(sites, ResemblesSiteName));
 }
 
+// R's row names are quoted or integers, so such a first field is no evidence of regular ids, except
+// for an unquoted integer under the title of the link id.
+void CheckRowsHaveNoNames(const CsvHeader& header, const CsvTokenizer& first_row) {
+  const CsvRecord record = first_row.fields();
+  const bool starts_with_link_id = header.GetColumnIndex(kLinkIdField) == 0;
+  if (first_row.IsQuoted(0) || (!starts_with_link_id && MayBeFormattedInteger(record[0]))) {
+    header.CheckRowsHaveNoNames(first_row);
+  } else {
+    header.CheckRowsHaveNoNames(first_row, std::bind_front(HasRegularIds, std::cref(header)));
+  }
+}
+
 // An unquoted comma in a cost passes the check of the field count if the last column is empty.
 void CheckCostIsNotSplit(const CsvHeader& header, CsvRecord record) {
   if (record.size() <= header.column_count()) return;
@@ -282,8 +294,7 @@ Update CsvReader::ParseRow() {
   const bool is_delete = update.operation == Operation::kDelete;
   header_.CheckFieldCount(tokenizer_, /*allows_fewer=*/is_delete);
   CheckCostIsNotSplit(header_, tokenizer_.fields());
-  if (row_count_ == 1)
-    header_.CheckRowsHaveNoNames(tokenizer_, std::bind_front(HasRegularIds, std::cref(header_)));
+  if (row_count_ == 1) CheckRowsHaveNoNames(header_, tokenizer_);
   if (extra_columns_) header_.CheckQuotesHideNoRow(tokenizer_, kExtraColumnsRemedy);
   if (extra_columns_ && !is_delete) extra_columns_->CheckRow(tokenizer_.fields(), update);
   if (!HasField(kLinkIdField)) {

@@ -38,6 +38,17 @@ TEST(AmbiguousRowsTest, ReadsRowsWithATrailingDelimiterIfAShiftWouldDamageTheirI
   }
 }
 
+TEST(AmbiguousRowsTest, RefusesRowNamesBeforeIrregularIds) {
+  const SiteNameCollector names(false, [](std::string_view) { return true; });
+  for (const char* text :
+       {"from;to;capacity;cost;note\n1;101;201;48;5;\n2;102;202a;96;7;\n",
+        "from;to;capacity;cost;note\n\"1\";101;201;48;5;\n\"2\";102;;96;7;\n",
+        "from;to;cost;id;note\n4;101;201;5;L1;\n9;102;202;7;L2;\n",
+        "from;to;capacity;cost;note\n\"a\";Aue;201;48;5;\n\"b\";Hof;202;96;7;\n"}) {
+    EXPECT_THAT(ConvertCsv(text, {}, names), IsErrorWith("row name")) << text;
+  }
+}
+
 TEST(AmbiguousRowsTest, RefusesARowNameThatATitleOfTwoWordsHides) {
   for (const char* text :
        {"   source  target  weight cable type\n0      11      21     5.5      fiber\n",
