@@ -163,6 +163,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
+- [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of 0.1.0 waits for its other replicas
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
 - [bug-export-truncated-behind-tls-proxy](bug-export-truncated-behind-tls-proxy.md): Behind a proxy, a truncated export looked complete
 - [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows
@@ -231,8 +232,11 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
 - [bug-repeated-remove-by-address-fails](bug-repeated-remove-by-address-fails.md): A repeated removal by address failed
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
+- [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignore two kinds of outage
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
+- [bug-restore-after-force-refused](bug-restore-after-force-refused.md): A cluster without writes refuses a restore after a forced recovery
+- [bug-resumed-leader-supersedes-recovery](bug-resumed-leader-supersedes-recovery.md): A resumed leader supersedes a recovered cluster
 - [bug-resumed-restore-hangs](bug-resumed-restore-hangs.md): A resumed restore took quadratic time
 - [bug-retained-log-stalls-import](bug-retained-log-stalls-import.md): The retained log stalled imports and grew in memory
 - [bug-role-exchange-deadlock](bug-role-exchange-deadlock.md): Two nodes that exchanged roles waited for each other's memory
@@ -240,6 +244,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
+- [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocks the replacement of a log member
 - [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member

@@ -10,4 +10,14 @@
 | CPU time of the whole run, s | 368, 369, 372 | 371, 369, 367 |
 
 The lag and the CPU time show no difference. The import's median is 19% higher, but within the range of d7e3101, so three runs do not decide that.
+
+The [majority check before each write](bug-write-without-majority-applied.md) came later, among other corrections. The same method gave:
+
+| | d7e3101 | 539d0ee |
+|---|---|---|
+| Median lag, ms | 14.7, 14.6, 16.4 | 19.7, 21.4, 22.3 |
+| p99.9 lag, ms | 31.6, 33.0, 35.3 | 39.9, 42.0, 44.0 |
+| CPU time of the whole run, s | 368, 365, 365 | 358, 358, 356 |
+
+That check is the probable cause of the higher lag; it was not measured alone.
 Overload, failover times and larger graphs were not measured. Each bug's entry has its cost in availability, format and protocol.

@@ -1,5 +1,8 @@
 """Each test shows a known issue of the README. A fix removes its mark and its line there."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import networkx
 import pandas
 import pytest
@@ -53,8 +56,10 @@ def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluste
         ("id,from,to,cost,capacity\n1,1,2,2,5\n", "2.5"),
         # The point groups thousands in every cost.
         ("id,from,to,cost\n1,1,2,1.251\n2,2,3,2.304\n", "3555"),
+        # The rows have names, and the first has no second site.
+        ("from;to;capacity;cost;note\n1;101;;48;5;\n2;102;202;96;7;\n", "7"),
     ],
-    ids=["rounded_ids", "unquoted_decimal_comma", "thousands_point"],
+    ids=["rounded_ids", "unquoted_decimal_comma", "thousands_point", "row_names_and_missing_site"],
 )
 def test_damaged_file_is_read_as_intended_or_refused(single_node, tmp_path, text, expected_total):
     (tmp_path / "graph.csv").write_text(text, encoding="utf-8")
@@ -100,3 +105,53 @@ def test_converted_rows_are_read_as_intended_or_refused(single_node, list_rows):
             return
     total = single_node.fetch_json(0)["total_cost"]
     check_promise(total == expected_total, f"the total is {total}")
+
+
+@mark_known_issue("the log stores a write without asking for a forest replica", is_strict=False)
+def test_write_is_refused_without_a_forest_replica(make_cluster):
+    cluster = make_cluster(4, uses_proxy=False)
+    cluster.node_flags = {n: ["--role", "forest+shard" if n else "log"] for n in range(4)}
+    cluster.start_and_wait(range(4))
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([1, 2, 3])
+    time.sleep(3)
+    status, reply = cluster.send_updates(0, make_put(2, 2, 3, 1))
+    check_promise(status == 503, f"the write got status {status}: {reply}")
+
+
+@mark_known_issue("availability ignores stalled log members", is_strict=False)
+def test_status_is_unavailable_while_the_disks_of_the_majority_hang(make_cluster, tmp_path):
+    cluster = make_cluster(3, uses_proxy=False)
+    for node in range(3):
+        cluster.set_library_faults(node, HANG_WRITE_FLAG_FILE=tmp_path / f"hang-{node}")
+    cluster.start_and_wait(range(3))
+    cluster.wait_until_settled()
+    leader = cluster.find_leader(0)
+    for node in cluster.members - {leader}:
+        (tmp_path / f"hang-{node}").touch()
+    poll_until(lambda: cluster.send_updates(leader, make_put(1, 1, 2, 1))[0] == 503, 20)
+    status, reply = cluster.send_request(leader, "/v1/status")
+    check_promise(status != 200 or not reply["available"], "the status says available")
+
+
+@mark_known_issue("a new name is compared only with the stored names", is_strict=False)
+def test_concurrent_writes_store_one_of_two_look_alike_names(single_node):
+    def put_link(name):
+        body = {"updates": [make_put(1, "Bonn", name, 1)]}
+        return single_node.send_request(0, "/v1/updates?names=true", body)[0]
+
+    with ThreadPoolExecutor(2) as executor:
+        for index in range(20):
+            statuses = list(executor.map(put_link, [f"J{index}'s", f"J{index}\u2019s"]))
+            check_promise(statuses != [200, 200], "both spellings were stored")
+
+
+@mark_known_issue("quoted costs pass for the marker of an export with exact names")
+def test_literal_name_beside_a_quoted_cost_matches_its_normal_form(single_node, tmp_path):
+    body = {"updates": [make_put(1, "Bonn", "K\u00f6ln", 1)]}
+    single_node.fetch_json(0, "/v1/updates?names=true", body)
+    path = tmp_path / "graph.csv"
+    path.write_text('link_id,site_a,site_b,cost\n2,"Ko\u0308ln","NA","2.5"\n', encoding="utf-8")
+    assert single_node.run_command("import", path, "--literal-names").returncode == 0
+    site_count = single_node.fetch_json(0)["site_count"]
+    check_promise(site_count == 3, f"site_count is {site_count}")

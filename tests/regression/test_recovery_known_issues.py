@@ -1,0 +1,67 @@
+"""Known issues of recoveries and removals. A fix removes its mark and its line in the README."""
+
+import time
+
+from fault_cluster import poll_until, wait_for_result
+from known_issues import check_promise, mark_known_issue
+
+FORCE_FLAGS = ["--force-log-recovery"]
+
+
+@mark_known_issue("a leader without a majority counts as a running one", is_strict=False)
+def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
+    cluster = make_cluster(3, uses_proxy=False)
+    cluster.start_and_wait(range(3))
+    cluster.put_link(0, 1)
+    cluster.wait_until_settled()
+    leader = cluster.find_leader(0)
+    forced, emptied = followers = sorted(cluster.members - {leader})
+    cluster.kill_nodes([forced])
+    cluster.put_link(leader, 2)
+    cluster.pause_node(leader)
+    cluster.kill_nodes([emptied])
+    cluster.replace_disk(emptied)
+    cluster.start_nodes([forced], FORCE_FLAGS)
+    cluster.start_and_wait(followers)
+    cluster.put_link(forced, 3)
+
+    for node in followers:
+        cluster.pause_node(node)
+    cluster.resume_node(leader)
+    time.sleep(0.1)
+    for node in followers:
+        cluster.resume_node(node)
+    time.sleep(3)
+    check_promise(poll_until(lambda: cluster.are_nodes_ready(followers), 5), "no node serves")
+
+
+@mark_known_issue("the removed node still counts toward the majority of nodes", is_strict=False)
+def test_dead_member_is_replaced_after_the_removal_of_another_dead_node(make_cluster):
+    cluster = make_cluster(4, ["--replacement-timeout", 5], 5, uses_proxy=False)
+    cluster.start_and_wait(range(4))
+    table = cluster.wait_until_settled()
+    other, *_, member = sorted(table, key=lambda node: table[node]["log_member"])
+    cluster.kill_nodes([other, member])
+    time.sleep(3)
+    result = cluster.run_command("nodes", "remove", table[other]["id"], nodes=cluster.processes)
+    check_promise(result.returncode == 0, result.stderr)
+    time.sleep(8)
+    cluster.start_nodes([4])
+    is_replaced = poll_until(lambda: not (cluster.list_nodes() or table)[member]["log_member"], 12)
+    check_promise(is_replaced, f"node {member} was not replaced: {cluster.list_nodes()}")
+
+
+@mark_known_issue("a restore requires version 0, and a forced recovery skips versions")
+def test_cluster_without_writes_accepts_a_restore_after_a_forced_recovery(make_cluster, tmp_path):
+    source, target = [make_cluster(1, uses_proxy=False) for _ in range(2)]
+    source.start_and_wait([0])
+    source.put_link(0, 1)
+    assert source.run_command("backup", tmp_path / "backup").returncode == 0
+    source.kill_nodes([0])
+    target.start_and_wait([0])
+    target.kill_nodes([0])
+    target.replace_disk(0, target.copy_disk(0, "copy"))
+    target.start_nodes([0], FORCE_FLAGS)
+    wait_for_result(lambda: target.fetch_json(0)["version"], "the recovery has skipped versions")
+    result = target.run_command("restore", tmp_path / "backup")
+    check_promise(result.returncode == 0, result.stderr)
