@@ -8,7 +8,8 @@ into another cluster with exit status 0, as one site and another tree.
 **Cause.** An export had the bytes of an ordinary file that mixes both forms, for which conversion to NFC is the documented rule.
 
 **Fix.** An export quotes the cost of each row with a name that is not in NFC. The reader then refuses to merge that name with another spelling, and
-with `--literal-names` stores it as written. A file that has such quotes by chance is thus at worst refused.
+with `--literal-names` stores both. A file that has such quotes by chance was meant to be at worst refused, except that with that flag a name in NFD became a
+second site beside a stored one in NFC. That has [its own entry](bug-quoted-cost-splits-site.md).
 
 | Rejected | Why |
 |---|---|

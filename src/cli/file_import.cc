@@ -135,6 +135,13 @@ class FileImport {
   // This and PrepareRows also run on the parser's thread.
   std::vector<Update> ReadRows(CsvReader& reader, size_t max_count) {
     std::vector<Update> rows = reader.ReadUpdates(max_count);
+    // The validation of a file has preceded these rows, so their ids are final.
+    if (const std::string name = site_names_.TakeRevisedName(); !name.empty() && !file_rows_) {
+      throw InputError(fmt::format(
+          "the site {} precedes another site whose name is equal in Unicode NFC; they can be kept "
+          "apart only in a file, so save the pipe as one",
+          QuoteValue(name)));
+    }
     if (!pipe_link_ids_) return rows;
     std::vector<LinkId> ids(rows.size());
     std::ranges::transform(rows, ids.begin(), [](const Update& row) { return row.link.id; });

@@ -4,6 +4,7 @@
 
 #include "format/distinct_link_ids.h"
 #include "format/duplicate_finder.h"
+#include "format/site_name_collector.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
 
@@ -53,6 +54,8 @@ std::vector<Update> ReadValidatedCsv(std::string_view text, const CsvOptions& op
                                      size_t max_count) {
   CsvReader reader(text, options);
   std::vector<Update> updates = reader.ReadUpdates(max_count);
+  if (options.site_names != nullptr && !options.site_names->TakeRevisedName().empty())
+    updates = CsvReader(text, options).ReadUpdates(max_count);
   const auto get_id = [](const Update& update) { return update.link.id; };
   // Ascending ids need no set.
   if (!reader.NeedsDistinctIds() ||

@@ -50,16 +50,13 @@ std::string DescribeConflict(std::string_view name, std::string_view other_name)
 SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view name) {
   const SiteId id = HashSiteName(name);
   if (!name.empty() && table_.FindName(id) == name) {
-    if (spellings_by_id_.contains(id)) RejectSpelling(field_name, name, spellings_by_id_.at(id));
-    return id;
+    return spellings_by_id_.contains(id) ? AddOtherSpelling(field_name, name, name) : id;
   }
   CheckSiteName(field_name, name);
   if (const std::string composed_name = ConvertToNfc(name); composed_name != name) {
     // If `name` proves to be stored, FindConflict needs this answer in the next pass.
     lookup_(composed_name);
-    const bool is_exact = exact_ids_.contains(id);
-    if (has_literal_names_ && is_exact) return table_.AddName(name);
-    if ((has_literal_names_ || is_exact) && IsNewName(name))
+    if ((has_literal_names_ || exact_ids_.contains(id)) && IsNewName(name))
       return AddSpelling(field_name, name, composed_name);
     if (!IsStoredName(name)) return AddName(field_name, composed_name);
   }
@@ -78,13 +75,28 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
   return table_.AddName(name);
 }
 
-void SiteNameCollector::RejectSpelling(std::string_view field_name, std::string_view name,
-                                       std::string_view other_name) const {
-  throw InputError(fmt::format(
-      "{} {} {} for one site, or {}, since both are equal in Unicode NFC", field_name,
-      QuoteValue(name), DescribeConflict(name, other_name),
-      has_literal_names_ ? "another name for a second site"
-                         : "pass --literal-names (HTTP: literal_names=true) for two sites"));
+// `table_` has `composed_name`, for a spelling other than `name`.
+SiteId SiteNameCollector::AddOtherSpelling(std::string_view field_name, std::string_view name,
+                                           std::string_view composed_name) {
+  const auto position = spellings_by_id_.find(HashSiteName(composed_name));
+  const std::string_view other_name =
+      position == spellings_by_id_.end() ? composed_name : position->second;
+  const auto is_exact = [&](std::string_view spelling) {
+    return spelling == composed_name || exact_ids_.contains(HashSiteName(spelling));
+  };
+  if (!has_literal_names_ || !is_exact(name) || !is_exact(other_name)) {
+    throw InputError(fmt::format(
+        "{} {} {} for one site, or {}, since both are equal in Unicode NFC", field_name,
+        QuoteValue(name), DescribeConflict(name, other_name),
+        has_literal_names_ ? "another name for a second site"
+                           : "pass --literal-names (HTTP: literal_names=true) for two sites"));
+  }
+  if (position != spellings_by_id_.end()) {
+    revised_name_ = other_name;
+    table_.AddName(revised_name_);
+    spellings_by_id_.erase(position);
+  }
+  return table_.AddName(name);
 }
 
 // Literal or exact names that differ may be different sites, so NFC must not merge them.
@@ -95,10 +107,8 @@ SiteId SiteNameCollector::AddSpelling(std::string_view field_name, std::string_v
     spellings_by_id_.emplace(AddName(field_name, composed_name), name);
   }
   const auto position = spellings_by_id_.find(id);
-  const std::string_view spelling =
-      position == spellings_by_id_.end() ? composed_name : position->second;
-  if (spelling != name) RejectSpelling(field_name, name, spelling);
-  return id;
+  const bool is_first_spelling = position != spellings_by_id_.end() && position->second == name;
+  return is_first_spelling ? id : AddOtherSpelling(field_name, name, composed_name);
 }
 
 // No lookup depends on the result of another, so one pass requests all that the next one needs.

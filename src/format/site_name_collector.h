@@ -3,8 +3,9 @@
 // A valid name is suspect if it probably stands for something else: a missing value, an id, or
 // another name that looks the same. Storing it would merge or split sites without an error. A
 // suspect name is accepted only if the cluster has stored it, or if names are literal. Every
-// name is converted to Unicode NFC, unless the cluster has stored it as written, or it is literal
-// and exact. Two names that this would merge are refused if they are literal or one is exact.
+// name is converted to Unicode NFC, unless the cluster has stored it as written. Two names that
+// this would merge are refused if they are literal or one is exact. If they are literal and exact,
+// they are two sites instead.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -12,6 +13,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "graph/site_names.h"
 
@@ -36,8 +38,11 @@ class SiteNameCollector {
 
   // Throws an InputError that names `field_name` for a name that is invalid or not accepted.
   SiteId AddName(std::string_view field_name, std::string_view name);
-  // Declares that the spelling of `name` identifies its site, as in an export.
+  // Declares that another spelling of `name` in this input is another site, as in an export.
   void MarkExactName(std::string_view name) { exact_ids_.insert(HashSiteName(name)); }
+  // Returns a name whose id has changed since the last call, because another spelling followed it,
+  // or an empty text. The caller must then read the input again with this collector.
+  std::string TakeRevisedName() { return std::exchange(revised_name_, {}); }
   bool IsStoredName(std::string_view name) const { return lookup_(name).value_or(false); }
   bool AcceptsSuspectName(std::string_view name) const {
     return has_literal_names_ || !IsNewName(name);
@@ -47,8 +52,8 @@ class SiteNameCollector {
 
  private:
   bool IsNewName(std::string_view name) const { return !lookup_(name).value_or(true); }
-  [[noreturn]] void RejectSpelling(std::string_view field_name, std::string_view name,
-                                   std::string_view other_name) const;
+  SiteId AddOtherSpelling(std::string_view field_name, std::string_view name,
+                          std::string_view composed_name);
   SiteId AddSpelling(std::string_view field_name, std::string_view name,
                      std::string_view composed_name);
   // Returns the cause and the remedy, or an empty text.
@@ -62,6 +67,7 @@ class SiteNameCollector {
   boost::unordered_flat_set<SiteId> exact_ids_;
   // The literal or exact names that NFC has changed, as written.
   boost::unordered_flat_map<SiteId, std::string> spellings_by_id_;
+  std::string revised_name_;
   // The names in `table_` that FoldLookAlikes changes, by ComputeLookAlikeKey.
   boost::unordered_flat_map<uint64_t, SiteId> ids_by_folded_name_;
 };

@@ -1,4 +1,5 @@
 // A site's text means the same site in every format.
+#include <boost/algorithm/string/replace.hpp>
 #include <random>
 #include <set>
 #include <sstream>
@@ -170,7 +171,6 @@ TEST(SiteRuleTest, ExportKeepsSpellingsThatCompositionWouldMerge) {
         .AppendRows(links, names, text);
     std::string expected;
     AppendNamedCsvRows(links, names, expected);
-    ASSERT_EQ(ConvertCsv(text, {}, MakeCollector("", true)), expected) << text;
     const auto is_stored = [&](std::string_view name) {
       return names.FindName(HashSiteName(name)) == name;
     };
@@ -178,6 +178,14 @@ TEST(SiteRuleTest, ExportKeepsSpellingsThatCompositionWouldMerge) {
     const auto has_both_spellings = [&](size_t index) {
       return site_indices.contains(index) && site_indices.contains(index + 1);
     };
+    SiteNameCollector literal_names(/*has_literal_names=*/true, is_stored);
+    ASSERT_EQ(ConvertCsv(text, {}, std::move(literal_names)), expected) << text;
+    std::string expected_if_literal = expected;
+    for (const size_t index : {0, 2, 4}) {
+      if (!has_both_spellings(index))
+        boost::replace_all(expected_if_literal, sites[index], sites[index + 1]);
+    }
+    ASSERT_EQ(ConvertCsv(text, {}, MakeCollector("", true)), expected_if_literal) << text;
     if (std::ranges::any_of(std::array{0, 2, 4}, has_both_spellings)) {
       ASSERT_THAT(ConvertCsv(text), IsErrorWith("equal in Unicode NFC", "--literal-names")) << text;
     } else {

@@ -1,12 +1,15 @@
 """Spellings of a name that look alike neither split one site nor merge two."""
 
 import json
+import subprocess
 
 import pytest
 import spantree
 from api_client import send_request
+from cluster_processes import BINARY
 
 VARIANT, PLAIN = "St John\N{RIGHT SINGLE QUOTATION MARK}s", "St John's"
+GRAPH_HEADER = "link_id,site_a,site_b,cost\n"
 
 
 def add_names(endpoint, names, parameters=""):
@@ -57,3 +60,31 @@ def test_export_with_both_normal_forms_of_a_name_keeps_two_sites(start_cluster, 
     assert send_request(target.endpoints[0], "/v1/updates?names=true", text).status == 200
     with spantree.Client(target.endpoints) as client:
         assert sorted(client.export_tree().links) == links
+
+
+@pytest.mark.parametrize("is_normal_form_first", [True, False])
+def test_literal_name_beside_a_quoted_cost_matches_its_normal_form(
+    start_cluster, tmp_path, is_normal_form_first
+):
+    cluster = start_cluster(1)
+    rows = ["1,Bonn,K\u00f6ln,1\n", '2,"Ko\u0308ln","NA","2.5"\n']
+    path = tmp_path / "graph.csv"
+    for row in rows if is_normal_form_first else reversed(rows):
+        path.write_text(GRAPH_HEADER + row, encoding="utf-8")
+        result = cluster.run_json_command("import", path, "--literal-names")
+    assert result["site_count"] == 3
+    body = f'{GRAPH_HEADER}3,Ko\u0308ln,NA,"4"\n'.encode()
+    target = "/v1/updates?names=true&literal_names=true"
+    assert send_request(cluster.endpoints[0], target, body).status == 200
+    assert cluster.client.fetch_json("/v1/tree")["site_count"] == 3
+
+
+def test_second_spelling_of_an_export_is_never_merged_with_the_first(start_cluster):
+    cluster = start_cluster(1)
+    text = f'{GRAPH_HEADER}1,Bonn,Ko\u0308ln,"1"\n2,Bonn,K\u00f6ln,2\n'
+    command = [BINARY, "import", "-", "--literal-names", "--endpoints", cluster.endpoints[0]]
+    result = subprocess.run(command, input=text, capture_output=True, encoding="utf-8")
+    assert "save the pipe" in result.stderr and "no row was stored" in result.stderr
+    target = "/v1/updates?names=true&literal_names=true"
+    assert send_request(cluster.endpoints[0], target, text.encode()).status == 200
+    assert cluster.client.fetch_json("/v1/tree")["site_count"] == 3

@@ -144,14 +144,3 @@ def test_concurrent_writes_store_one_of_two_look_alike_names(single_node):
         for index in range(20):
             statuses = list(executor.map(put_link, [f"J{index}'s", f"J{index}\u2019s"]))
             check_promise(statuses != [200, 200], "both spellings were stored")
-
-
-@mark_known_issue("quoted costs pass for the marker of an export with exact names")
-def test_literal_name_beside_a_quoted_cost_matches_its_normal_form(single_node, tmp_path):
-    body = {"updates": [make_put(1, "Bonn", "K\u00f6ln", 1)]}
-    single_node.fetch_json(0, "/v1/updates?names=true", body)
-    path = tmp_path / "graph.csv"
-    path.write_text('link_id,site_a,site_b,cost\n2,"Ko\u0308ln","NA","2.5"\n', encoding="utf-8")
-    assert single_node.run_command("import", path, "--literal-names").returncode == 0
-    site_count = single_node.fetch_json(0)["site_count"]
-    check_promise(site_count == 3, f"site_count is {site_count}")
