@@ -2,7 +2,7 @@
 
 import itertools
 
-from fault_cluster import make_put, wait_for_result
+from fault_cluster import NO_RESPONSE, make_put, wait_for_result
 
 
 def start_without_third_shard(make_cluster, flags=(), log_flags=()):
@@ -40,9 +40,12 @@ def test_writes_wait_for_the_replica_before_the_entries_fill_the_memory(make_clu
             if status == 503 and "memory limit" in str(body):
                 return True
             versions.extend([body["version"]] if status == 200 else [])
+            if status in (504, NO_RESPONSE):
+                unknown_link_ids.append(link_id)
         return False
 
     versions = []
+    unknown_link_ids = []
     wait_for_result(is_write_refused, "a write is refused")
     cluster.start_nodes([5])
     versions.append(cluster.put_link(0, next(link_ids)))
@@ -51,4 +54,8 @@ def test_writes_wait_for_the_replica_before_the_entries_fill_the_memory(make_clu
         "the log is truncated",
     )
     # A write whose outcome is unknown may have been applied too.
-    assert len(versions) <= cluster.fetch_json(0)["link_count"] <= next(link_ids)
+    applied_count = sum(
+        cluster.fetch_json(0, f"/v1/links/{link_id}")["link"] is not None
+        for link_id in unknown_link_ids
+    )
+    assert cluster.fetch_json(0)["link_count"] == len(versions) + applied_count

@@ -167,7 +167,7 @@ void CheckReplacementInShortTerms(Duration term_duration,
   scenario.GetMachine(6).Crash();
   const Duration start_time = scenario.world().GetTime();
   while (!FindReplica(scenario.cluster().GetPlacement().slots(0), 7)) {
-    ASSERT_LT(scenario.world().GetTime() - start_time, 60s);
+    ASSERT_LT(scenario.world().GetTime() - start_time, 2 * config.options.replacement_timeout);
     end_term(scenario);
     scenario.ReadTree();
     scenario.world().RunFor(term_duration);
