@@ -257,6 +257,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-slow-link-timeouts](bug-slow-link-timeouts.md): A large message on a slow link was taken for a failed peer
 - [bug-slow-node-blocks-status](bug-slow-node-blocks-status.md): One slow link made the status and the node list fail
 - [bug-slow-replica-holds-log](bug-slow-replica-holds-log.md): A slow replica held the log, and a slow link never finished a load
+- [bug-slow-source-blocks-repair](bug-slow-source-blocks-repair.md): A download stayed with a slow source although a fast one had the file
 - [bug-stale-history-supersedes-real](bug-stale-history-supersedes-real.md): A stale history stopped the real one, or both stopped
 - [bug-stale-read-on-slow-link](bug-stale-read-on-slow-link.md): A read behind a slow link was stale in a healthy cluster
 - [bug-slow-vote-blocks-election](bug-slow-vote-blocks-election.md): No election completed if it needed a voter with a very slow disk

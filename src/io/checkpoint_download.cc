@@ -21,6 +21,8 @@ constexpr int kMaxSilentIntervals = 8;
 constexpr int kOfferIntervals = 2;
 // A source that replies, but delivers no chunk for this long, is left if there is another.
 constexpr Duration kChunkTimeout = std::chrono::seconds(20);
+// A source is also left after each kChunkTimeout if another is expected to be this much faster.
+constexpr double kMinSpeedupFactor = 4;
 constexpr int kAttemptsPerSource = 3;
 
 struct Offer {
@@ -123,9 +125,13 @@ class CheckpointDownload::Attempt {
     const CheckpointHeader& minimum = download_.minimum_;
     const bool is_usable =
         offer.header.epoch >= minimum.epoch && offer.header.version >= minimum.version;
-    usable_offer_count_ += is_usable;
-    if (!is_usable || (offer_ && std::tie(offer.header.epoch, offer.header.version) <=
-                                     std::tie(offer_->header.epoch, offer_->header.version))) {
+    if (is_usable) usable_sources_.push_back(offer.source);
+    // Sources without a measurement first, then the fastest.
+    const auto get_rank = [this](const Offer& each) {
+      return std::tuple(-download_.chunk_durations_[each.source], each.header.epoch,
+                        each.header.version);
+    };
+    if (!is_usable || (offer_ && get_rank(offer) <= get_rank(*offer_))) {
       SendClose(offer.source);
       return;
     }
@@ -160,6 +166,7 @@ class CheckpointDownload::Attempt {
     }
     is_copying_ = true;
     progress_time_ = runtime_.GetTime();
+    StartRateSample();
     FillWindow();
   }
 
@@ -197,8 +204,43 @@ class CheckpointDownload::Attempt {
     }
   }
 
+  void StartRateSample() {
+    sample_start_time_ = runtime_.GetTime();
+    sample_start_bytes_ = received_bytes_;
+  }
+
+  // Returns true if a sample of kChunkTimeout has ended. A wait for the local disk discards it.
+  bool CompleteRateSample() {
+    if (requested_offsets_.empty()) StartRateSample();
+    const Duration duration = runtime_.GetTime() - sample_start_time_;
+    if (duration <= kChunkTimeout) return false;
+    const int64_t chunk_count = (received_bytes_ - sample_start_bytes_) / kCheckpointChunkBytes;
+    download_.chunk_durations_[offer_->source] = duration / std::max<int64_t>(chunk_count, 1);
+    StartRateSample();
+    return true;
+  }
+
+  // A source without a measurement is expected to need as long as the download has taken so far.
+  // That bounds the time that is lost if all are equally slow.
+  bool HasFasterSource() const {
+    const auto estimate_duration = [this](Address source, uint64_t byte_count) {
+      return download_.chunk_durations_[source] *
+             static_cast<int64_t>(byte_count / kCheckpointChunkBytes);
+    };
+    // The requested chunks occupy this node's link in any case.
+    const Duration remaining_duration = estimate_duration(
+        offer_->source, offer_->byte_count - std::min(next_offset_, offer_->byte_count));
+    return std::ranges::any_of(usable_sources_, [&](Address source) {
+      Duration duration = estimate_duration(source, offer_->byte_count);
+      if (duration == Duration::zero()) duration = runtime_.GetTime() - download_.start_time_;
+      return kMinSpeedupFactor * duration < remaining_duration;
+    });
+  }
+
   void RetryChunks() {
-    if (requested_offsets_.empty() || download_.rpc_.IsTransferring(offer_->source)) {
+    if (CompleteRateSample() && HasFasterSource()) {
+      AbandonSource({wire::TIMEOUT, "the source is too slow"});
+    } else if (requested_offsets_.empty() || download_.rpc_.IsTransferring(offer_->source)) {
       // The local disk or the network is the bottleneck.
       silent_copy_intervals_ = 0;
       progress_time_ = runtime_.GetTime();
@@ -207,7 +249,7 @@ class CheckpointDownload::Attempt {
       runtime_.Send(offer_->source, std::move(request));
     } else if (++silent_copy_intervals_ > kMaxSilentIntervals) {
       AbandonSource({wire::TIMEOUT, "the source stopped replying"});
-    } else if (runtime_.GetTime() - progress_time_ > kChunkTimeout && usable_offer_count_ > 1) {
+    } else if (runtime_.GetTime() - progress_time_ > kChunkTimeout && usable_sources_.size() > 1) {
       AbandonSource({wire::NOT_FOUND, "the source stopped reading the file"});
     } else if (silent_copy_intervals_ > 1) {
       for (const uint64_t offset : requested_offsets_) RequestChunk(offset);
@@ -293,8 +335,8 @@ class CheckpointDownload::Attempt {
   Duration retry_interval_ = kInitialRetryInterval;
 
   std::map<Address, int> silent_intervals_;  // Of each source that has not answered yet.
-  std::optional<Offer> offer_;               // The newest usable one.
-  int usable_offer_count_ = 0;
+  std::optional<Offer> offer_;               // The best usable one.
+  std::vector<Address> usable_sources_;
   int offer_intervals_ = 0;
 
   bool is_copying_ = false;
@@ -304,6 +346,8 @@ class CheckpointDownload::Attempt {
   size_t queued_write_count_ = 0;
   int silent_copy_intervals_ = 0;
   TimePoint progress_time_;
+  TimePoint sample_start_time_;
+  uint64_t sample_start_bytes_ = 0;
 
   Lifetime lifetime_;
 };

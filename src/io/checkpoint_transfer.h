@@ -54,8 +54,8 @@ class CheckpointDownload {
  public:
   // Copies the newest file `name` that a node in `sources` has, and whose epoch and version are at
   // least those of `minimum`, to the same name here: verified, atomically and durably. It moves on
-  // to the next source if one fails or is damaged. The error is NOT_FOUND if no source that
-  // responds has a usable file, and DISK_FULL if the file cannot be stored, or would leave
+  // to the next source if one fails, is damaged or is too slow. The error is NOT_FOUND if no source
+  // that responds has a usable file, and DISK_FULL if the file cannot be stored, or would leave
   // less than `min_free_bytes` free.
   // `check_block` runs on another thread, and refuses a file by throwing CorruptionError.
   CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources, std::string name,
@@ -74,7 +74,9 @@ class CheckpointDownload {
   void StartAttempt();
 
   Rpc& rpc_;
-  std::map<Address, int> remaining_attempts_;  // By source; always positive.
+  std::map<Address, int> remaining_attempts_;    // By source; always positive.
+  std::map<Address, Duration> chunk_durations_;  // By source; 0 without a measurement.
+  const TimePoint start_time_ = rpc_.runtime().GetTime();
   std::set<Address> unrefused_sources_;
   std::string name_;
   CheckpointHeader minimum_;

@@ -166,6 +166,34 @@ TEST_P(CheckpointTransferTest, MovesOnWhenTheDiskOfTheSourceStalls) {
   ExpectDownload(older);
 }
 
+TEST_P(CheckpointTransferTest, MovesOnFromASlowSource) {
+  const TestCheckpoint older = StoreCheckpoint(1, 5);
+  StoreCheckpoint(2, 6, 12);
+  GetDisk(2).options().bytes_per_second = 50'000;
+  StartDownload();
+  EXPECT_TRUE(world.RunUntil([&] { return has_result(); }, seconds(25)));
+  ExpectDownload(older);
+}
+
+TEST_P(CheckpointTransferTest, ChangesOnlyOnceBetweenEquallySlowSources) {
+  const TestCheckpoint older = StoreCheckpoint(1, 5, 12);
+  StoreCheckpoint(2, 6, 12);
+  for (const NodeId node : {1, 2}) GetDisk(node).options().bytes_per_second = 50'000;
+  StartDownload();
+  // The file takes 252 s.
+  EXPECT_TRUE(world.RunUntil([&] { return has_result(); }, seconds(280)));
+  ExpectDownload(older);
+}
+
+TEST_P(CheckpointTransferTest, ReturnsToASlowSourceIfTheOtherIsDamaged) {
+  StoreCheckpoint(1, 5);
+  ASSERT_TRUE(GetDisk(1).FlipRandomBit(ServiceKind::kLog));
+  const TestCheckpoint intact = StoreCheckpoint(2, 6, 12);
+  GetDisk(2).options().bytes_per_second = 50'000;
+  StartDownload();
+  ExpectDownload(intact);
+}
+
 TEST_P(CheckpointTransferTest, MovesOnWhenTheSourceDies) {
   const TestCheckpoint older = StoreCheckpoint(1, 5);
   StoreCheckpoint(2, 6, 6);

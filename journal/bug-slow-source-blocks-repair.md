@@ -1,0 +1,10 @@
+# A download stayed with a slow source although a fast one had the file
+
+| | |
+|---|---|
+| Found by | An independent tester of repair (a model) |
+| Symptom | An emptied shard node had 9.4 of 19.2 MB after 100 s from a peer behind 100 KB/s, and the log was not truncated. d7e3101 needed 5 s. |
+| Cause | Since [slow links finish their loads](bug-slow-replica-holds-log.md), any progress keeps a source, and sources were chosen by version alone. |
+| Fix | The download measures its source every 20 s. It changes if another is expected to be four times as fast, and may return later. The tester's case now takes 22 s (one run). |
+| Test | `CheckpointTransferTest.MovesOnFromASlowSource`, `ChangesOnlyOnceBetweenEquallySlowSources`, `ReturnsToASlowSourceIfTheOtherIsDamaged` |
+| Cost | If all sources are equally slow, or the receiver's link is, each trial discards the progress and up to 4 MiB of requested chunks. A file of about 6 MiB or less keeps its source. |
