@@ -7,11 +7,11 @@ or the other nodes exited on a check.
 
 **Cause.** That recovery left no timeline, so only the positions were compared, and equal positions held different entries.
 
-**Fix.** Every Raft message has the count of forced recoveries in the sender's log. A member that hears a higher count renames a log without a timeline to `*.diverged`, before Raft gets that message. It does so only
+**Fix.** Every message's stamp has the count of those recoveries; [at first](bug-discarded-history-supersedes-upgrade.md) only Raft messages had it. A member that hears a higher count renames a log without a timeline to `*.diverged`, before Raft gets that message. It does so only
 before it has had a leader, whose snapshot can be older than the recovery too.
 
 **Failed attempt.** The first version compared the high half of the member revision. 0.1.0 raises only that of the map, which can arrive after the first vote or entry.
 
 **Tests.** Three cases in `test_first_release_recovery.py`, on directories that 0.1.0 wrote.
 
-**Cost.** One field in the Raft messages of a cluster that has had a forced recovery. Such a log is renamed even if it is a prefix of the recovered one. Speed was not measured.
+**Cost.** One field in the messages of a cluster that has had a forced recovery under 0.1.0. Such a log is renamed even if it is a prefix of the recovered one. Speed was not measured.

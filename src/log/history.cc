@@ -96,8 +96,28 @@ bool Outranks(const wire::History& left, const wire::History& right) {
   return get_rank(left, right) > get_rank(right, left);
 }
 
+// A forced recovery of release 0.1.0 left no timeline, so the positions of a history that has
+// missed it cannot be compared with those of the recovered one.
+bool HasMissedFirstReleaseRecovery(const wire::History& history, const wire::History& recovered) {
+  return history.timelines().empty() &&
+         history.first_release_recovery_count() < recovered.first_release_recovery_count();
+}
+
+// Removes the evidence in `history` that such a recovery of `other` may have discarded.
+void MergeFirstReleaseRecoveries(wire::History& history, const wire::History& other) {
+  if (HasMissedFirstReleaseRecovery(history, other)) {
+    history.clear_last_position();
+    history.clear_members_revision();
+  }
+  if (HasMissedFirstReleaseRecovery(history.superseded_by(), other)) history.clear_superseded_by();
+  history.set_first_release_recovery_count(
+      std::max(history.first_release_recovery_count(), other.first_release_recovery_count()));
+}
+
 // Ignores other.superseded_by().
 void MergePrefix(wire::History& history, const wire::History& other, bool has_leader) {
+  if (HasMissedFirstReleaseRecovery(other, history)) return;
+  MergeFirstReleaseRecoveries(history, other);
   const bool is_extended = ContainsHistory(other, history);
   if (has_leader && !is_extended && ReplacesHistory(other, history)) {
     history.set_rejected_forced_count(GetLastTimeline(other).forced_count());

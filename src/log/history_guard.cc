@@ -9,11 +9,11 @@ constexpr std::string_view kSilentMembersRemedy =
     "start them, with an empty data directory if the disk is lost. If they run, check the network "
     "and their /healthz. Only if a minority is gone for good, see --force-log-recovery";
 
-// Omits the timelines after the snapshot.
-uint64_t CountRecoveries(const RaftLog& log) {
+uint64_t CountFirstReleaseRecoveries(const RaftLog& log) {
   wire::LogSnapshot state;
   uint64_t count =
       state.ParseFromString(log.snapshot().encoded) ? state.forced_recovery_count() : 0;
+  count -= std::min(count, GetLastTimeline(log.snapshot().history).forced_count());
   for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
     const Entry& entry = log.GetEntry(index);
     if (entry.header.kind != EntryKind::kCommand) continue;
@@ -62,12 +62,16 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
         placement.cluster_id(), witness_.cluster_id()));
   }
   const RaftLog& log = raft.log();
-  if (!initial_recovery_count_) initial_recovery_count_ = CountRecoveries(log);
+  if (!first_release_recovery_count_) {
+    first_release_recovery_count_ = CountFirstReleaseRecoveries(log);
+  }
   const LogPosition committed = log.GetHeader(GetDecidedIndex(raft)).GetPosition();
   const uint64_t timeline_id = log.GetTimeline(committed.index).id();
-  if (!witness_.RecordCommit(timeline_id, committed, log.GetMembers(committed.index).revision())) {
+  if (!witness_.RecordCommit(timeline_id, committed, log.GetMembers(committed.index).revision(),
+                             *first_release_recovery_count_)) {
     wire::History history = log.GetHistory(committed.index);
     history.set_cluster_id(witness_.cluster_id());
+    history.set_first_release_recovery_count(*first_release_recovery_count_);
     witness_.RecordHistory(history);
     // A superseded node changes no file: this log may be the one that has superseded it.
     if (!ContainsHistory(witness_.GetHistory(), history) && !witness_.GetRefusal()) {
@@ -108,7 +112,7 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
 // higher term, and other entries at equal positions.
 bool HistoryGuard::MayBeDiscarded(const RaftLog& log) const {
   return log.GetLastIndex() > 0 && log.GetTimeline(log.GetLastIndex()).number() == 0 &&
-         peer_recovery_count_ > initial_recovery_count();
+         witness_.GetHistory().first_release_recovery_count() > first_release_recovery_count_;
 }
 
 std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers& members) const {

@@ -25,12 +25,6 @@ class HistoryGuard {
   // True if this node is superseded and retains a log that its history contradicts. Raft must then
   // get no input, or a forced recovery of that history could elect this log.
   bool must_abstain() const { return must_abstain_; }
-  // Of the forced recoveries that the log has at its start, with those of release 0.1.0.
-  uint64_t initial_recovery_count() const { return initial_recovery_count_.value_or(0); }
-  // From a peer's message. Call CheckLog before Raft gets that message.
-  void RecordRecoveryCount(uint64_t count) {
-    peer_recovery_count_ = std::max(peer_recovery_count_, count);
-  }
   // As in RaftConfig.
   bool PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
   void CompleteTimeline(const RaftLog& log, bool is_forced, wire::Timeline& timeline) const;
@@ -49,8 +43,7 @@ class HistoryGuard {
   std::optional<std::string> obstacle_;  // Of the last PermitsRecovery.
   bool must_abstain_ = false;
   bool has_had_leader_ = false;
-  std::optional<uint64_t> initial_recovery_count_;
-  uint64_t peer_recovery_count_ = 0;
+  std::optional<uint64_t> first_release_recovery_count_;  // Of the log at its start.
 };
 
 }  // namespace spantree

@@ -176,8 +176,6 @@ void Replica::ReportForceFlag() const {
 
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
   if (history_guard_.must_abstain()) return;
-  history_guard_.RecordRecoveryCount(message.forced_recovery_count());
-  if (message.forced_recovery_count() > 0 && !CheckHistory()) return;
   raft_.HandleMessage(sender, std::move(message));
   if (!CheckHistory()) return;
   TrackLeadership();
@@ -297,8 +295,6 @@ void Replica::Flush() {
   RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
   if (output.next_round_time) ScheduleRound(*output.next_round_time);
   for (RaftOutput::Message& message : output.messages) {
-    message.body.set_forced_recovery_count(
-        std::max(history_guard_.initial_recovery_count(), committed_.forced_recovery_count()));
     transport_.Send(message.destination, std::move(message.body));
   }
   for (RaftOutput::Load& load : output.loads) {

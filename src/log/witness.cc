@@ -18,6 +18,7 @@ void Witness::FillStamp(wire::HistoryStamp& stamp) const {
   stamp.set_index(history_.last_position().index());
   stamp.set_is_superseded(history_.has_superseded_by());
   stamp.set_superseding_index(history_.superseded_by().last_position().index());
+  stamp.set_first_release_recovery_count(history_.first_release_recovery_count());
 }
 
 bool Witness::ContainsState(const wire::History& origin, Epoch epoch, Version version) const {
@@ -50,7 +51,14 @@ std::optional<ForeignClaim> Witness::GetForeignClaim() const {
   return foreign_claim_;
 }
 
-const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition position) {
+const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition position,
+                                              uint64_t first_release_recovery_count) {
+  // Only MergeHistory raises the count. With a lower one, timeline 0 can have other entries.
+  const uint64_t known_count = history_.first_release_recovery_count();
+  if (first_release_recovery_count > known_count ||
+      (first_release_recovery_count < known_count && timeline_id == 0)) {
+    return nullptr;
+  }
   const wire::Timeline& last = GetLastTimeline(history_);
   if (timeline_id == last.id()) {
     if (position.index > history_.last_position().index()) {
@@ -68,8 +76,8 @@ const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition 
 
 StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
   const std::scoped_lock lock(mutex_);
-  const wire::Timeline* timeline =
-      ExtendTimeline(stamp.timeline_id(), {stamp.term(), stamp.index()});
+  const wire::Timeline* timeline = ExtendTimeline(
+      stamp.timeline_id(), {stamp.term(), stamp.index()}, stamp.first_release_recovery_count());
   const wire::Timeline& last = GetLastTimeline(history_);
   if (!timeline || timeline->forced_count() != last.forced_count() ||
       stamp.is_superseded() != history_.has_superseded_by()) {
@@ -81,9 +89,10 @@ StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
   return is_current ? StampMatch::kCurrent : StampMatch::kEarlier;
 }
 
-bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision) {
+bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision,
+                           uint64_t first_release_recovery_count) {
   const std::scoped_lock lock(mutex_);
-  if (ExtendTimeline(timeline_id, position) == nullptr) return false;
+  if (ExtendTimeline(timeline_id, position, first_release_recovery_count) == nullptr) return false;
   history_.set_members_revision(std::max(history_.members_revision(), members_revision));
   return true;
 }

@@ -57,7 +57,8 @@ class Witness {
   StampMatch RecordStamp(const wire::HistoryStamp& stamp);
   // The same for the node's own log. Returns true if the history then contains `position`, and
   // false if it does not, or omits the timeline. `members_revision` is that at `position`.
-  bool RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision);
+  bool RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision,
+                    uint64_t first_release_recovery_count);
   // As MergeHistory. Ignores a history of another cluster.
   void RecordHistory(const wire::History& other, bool has_leader = false);
   // A leader of this history has answered. HasLeader is true until `expiry_time`.
@@ -66,7 +67,8 @@ class Witness {
 
  private:
   // Returns the timeline `timeline_id` if it then contains `position`, or null. Needs the lock.
-  const wire::Timeline* ExtendTimeline(uint64_t timeline_id, LogPosition position);
+  const wire::Timeline* ExtendTimeline(uint64_t timeline_id, LogPosition position,
+                                       uint64_t first_release_recovery_count);
 
   const uint64_t cluster_id_;
   mutable std::mutex mutex_;

@@ -261,6 +261,37 @@ TEST(HistoryTest, ForcedRecoveryOfAnEarlierReleaseStillReplacesALaterList) {
   EXPECT_EQ(ExchangeHistories(ChangeMembers(common), forced), kFirstIsReplaced);
 }
 
+TEST(HistoryTest, HistoryThatMissedARecoveryOfTheFirstReleaseIsNoEvidence) {
+  const ExplicitLog common = AppendEntry({});
+  const ExplicitLog discarded = ChangeMembers(AppendEntry(AppendEntry(common)));
+  ExplicitLog recovered = AppendEntry(common);
+  recovered.history.set_first_release_recovery_count(1);
+  for (const ExplicitLog& log : {recovered, StartTimeline(recovered)}) {
+    wire::History first = log.history;
+    MergeHistory(first, discarded.history);
+    EXPECT_EQ(first.SerializeAsString(), log.history.SerializeAsString());
+    wire::History second = discarded.history;
+    MergeHistory(second, log.history);
+    EXPECT_EQ(second.SerializeAsString(), log.history.SerializeAsString());
+
+    wire::HistoryStamp stamp;
+    Witness(discarded.history, /*is_confirmed=*/true).FillStamp(stamp);
+    EXPECT_EQ(Witness(log.history, /*is_confirmed=*/true).RecordStamp(stamp), StampMatch::kUnknown);
+  }
+}
+
+// Release d7e3101 stored no count, so its nodes learn it from the log after their start.
+TEST(HistoryTest, CountOfFirstReleaseRecoveriesEndsASupersessionByTheDiscardedHistory) {
+  const ExplicitLog common = AppendEntry({});
+  ExplicitLog upgraded = StartTimeline(common);
+  wire::History witnessed = upgraded.history;
+  MergeHistory(witnessed, AppendEntry(common).history);
+  ASSERT_TRUE(witnessed.has_superseded_by());
+  upgraded.history.set_first_release_recovery_count(1);
+  MergeHistory(witnessed, upgraded.history);
+  EXPECT_FALSE(witnessed.has_superseded_by());
+}
+
 TEST(HistoryTest, OmittedTimelinesKeepOldStatesValidAndLostOnesInvalid) {
   const ExplicitLog common = StartTimeline(StartTimeline({}));
   const ExplicitLog lost = AppendEntry(common);

@@ -1,6 +1,6 @@
-"""Three nodes whose addresses do not depend on the free ports, for archived data directories.
+"""Nodes whose addresses do not depend on the free ports, for archived data directories.
 
-Run it with the program of release 0.1.0 and a path to write archives/release-1-missed.tar.xz.
+Run it with the program of release 0.1.0 and a path to write one of the archives in WRITERS.
 """
 
 import shutil
@@ -20,13 +20,29 @@ DISCARDED_LINK_IDS = range(10, 30)
 
 class FirstReleaseCluster(FaultCluster):
     def __init__(self, binary, directory):
-        super().__init__(binary, find_free_ports(7), directory, 3, uses_proxy=False)
-        for node in range(3):
+        super().__init__(
+            binary, find_free_ports(9), directory, 3, max_node_count=4, uses_proxy=False
+        )
+        for node in range(4):
             route = f"{self.get_address(node)}=127.0.0.1:{self.get_peer_port(node)}"
             self.flags += ["--connect-to", route]
 
     def get_address(self, node):
         return f"node-{node}.invalid:7000"
+
+
+def copy_directories(cluster, name):
+    time.sleep(2)
+    cluster.kill_nodes(list(cluster.processes), signal.SIGTERM)
+    for directory in cluster.directory.glob("node-?"):
+        shutil.copytree(directory, cluster.directory / "archive" / name / directory.name)
+
+
+def force_recovery_without_node_2(cluster):
+    cluster.kill_nodes([1, 2])
+    cluster.replace_disk(1)
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_nodes([1])
 
 
 def write_directories(cluster):
@@ -50,36 +66,54 @@ def write_directories(cluster):
             cluster.resume_node(1)
         cluster.put_link(2, link_id)
     time.sleep(2)
-    cluster.kill_nodes([1, 2])
-    cluster.replace_disk(1)
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.start_nodes([1])
+    force_recovery_without_node_2(cluster)
     for link_id in KEPT_LINK_IDS[1:]:
         cluster.put_link(0, link_id)
 
-    def copy_directories(name):
-        time.sleep(2)
-        cluster.kill_nodes(range(3), signal.SIGTERM)
-        for node in range(3):
-            shutil.copytree(
-                cluster.get_data_directory(node), cluster.directory / name / f"node-{node}"
-            )
-
-    copy_directories("missed")
+    copy_directories(cluster, "missed")
     shutil.rmtree(cluster.get_data_directory(2) / "log")
     cluster.node_flags[2] = never
     cluster.start_nodes(range(3))
     cluster.fetch_json(2)
-    copy_directories("returned")
+    copy_directories(cluster, "returned")
+
+
+def write_directories_with_replaced_member(cluster):
+    """In `replaced`, node 3 has replaced node 2 after the recovery.
+
+    The snapshot and the checkpoints of node 2 are beyond the last index and version of the others.
+    """
+    cluster.flags += ["--checkpoint-interval", 0.3, "--replacement-timeout", 2]
+    cluster.start_nodes(range(3))
+    cluster.put_link(0, KEPT_LINK_IDS[0])
+    wait_for_result(lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"], "truncation")
+    cluster.kill_nodes([0])
+    version = max(cluster.put_link(2, link_id) for link_id in list(DISCARDED_LINK_IDS) * 10)
+    wait_for_result(
+        lambda: cluster.fetch_json(2, "/v1/status")["truncated_version"] >= version, "truncation"
+    )
+    time.sleep(2)
+    force_recovery_without_node_2(cluster)
+    for link_id in KEPT_LINK_IDS[1:]:
+        cluster.put_link(0, link_id)
+    cluster.start_nodes([3])
+    wait_for_result(lambda: cluster.get_log_members() == {0, 1, 3}, "node 2 is replaced")
+    copy_directories(cluster, "replaced")
+
+
+WRITERS = {
+    "release-1-missed.tar.xz": write_directories,
+    "release-1-replaced.tar.xz": write_directories_with_replaced_member,
+}
 
 
 def write_archive(binary, archive_path):
     with tempfile.TemporaryDirectory() as directory:
         with FirstReleaseCluster(binary, directory) as cluster:
-            write_directories(cluster)
+            WRITERS[Path(archive_path).name](cluster)
         with tarfile.open(archive_path, "w:xz") as archive:
-            for name in ("missed", "returned"):
-                archive.add(Path(directory) / name, name)
+            for path in sorted((cluster.directory / "archive").iterdir()):
+                archive.add(path, path.name)
 
 
 if __name__ == "__main__":

@@ -7,16 +7,17 @@ from pathlib import Path
 import pytest
 from cluster_processes import BINARY
 from fault_cluster import wait_for_result
-from first_release_cluster import DISCARDED_LINK_IDS, KEPT_LINK_IDS, FirstReleaseCluster
+from first_release_cluster import DISCARDED_LINK_IDS, KEPT_LINK_IDS, WRITERS, FirstReleaseCluster
 from known_issues import check_promise, mark_known_issue
 
-ARCHIVE = Path(__file__).parent.parent / "integration/archives/release-1-missed.tar.xz"
+ARCHIVE_DIRECTORY = Path(__file__).parent.parent / "integration/archives"
 
 
 @pytest.fixture
 def cluster(request, tmp_path):
-    with tarfile.open(ARCHIVE) as archive:
-        archive.extractall(tmp_path)
+    for archive_name in WRITERS:
+        with tarfile.open(ARCHIVE_DIRECTORY / archive_name) as archive:
+            archive.extractall(tmp_path)
     with FirstReleaseCluster(BINARY, tmp_path / getattr(request, "param", "missed")) as cluster:
         cluster.is_founded = True
         yield cluster
@@ -59,6 +60,23 @@ def test_discarded_log_is_renamed_if_it_returns_after_the_upgrade(cluster):
     cluster.put_link(0, KEPT_LINK_IDS[0])
     check_recovered_graph(cluster)
     assert list(cluster.get_data_directory(2).glob("log/*.diverged"))
+
+
+@pytest.mark.parametrize("cluster", ["replaced"], indirect=True)
+def test_longer_discarded_history_does_not_block_the_upgrade(cluster):
+    cluster.start_nodes([2, 3])
+    check_recovered_graph(cluster)
+
+
+@pytest.mark.parametrize("cluster", ["replaced"], indirect=True)
+def test_longer_discarded_history_does_not_supersede_the_upgraded_one(cluster):
+    cluster.start_nodes([0, 1, 3])
+    cluster.put_link(0, KEPT_LINK_IDS[0])
+    check_recovered_graph(cluster)
+    wait_for_result(
+        (cluster.get_data_directory(2) / "log/snapshot.diverged").exists,
+        "node 2 has renamed its log",
+    )
 
 
 def test_discarded_checkpoints_are_not_used_if_the_other_replicas_are_empty(cluster):

@@ -174,7 +174,9 @@ void MembershipAgent::HandleCensusRequest(const Caller& caller,
   wire::CensusReply& reply = *AddMembership(message).mutable_census_reply();
   reply.set_is_confirmed(context_.witness.is_confirmed());
   reply.set_is_restored_copy(context_.IsUnconfirmedCopy());
-  if (context_.witness.GetHistory().timelines().empty()) {
+  const wire::History history = context_.witness.GetHistory();
+  if (history.timelines().empty() &&
+      context_.CountMissedRecoveries(history.first_release_recovery_count()) == 0) {
     reply.set_checkpoint_version(context_.checkpoint_version.value);
   }
   const auto placement = context_.map.GetPlacement();

@@ -30,12 +30,10 @@ bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
   return witness.ContainsState(checkpoint.history(), header.epoch, header.version);
 }
 
-// A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history. Only
-// the revision of the map that it stored shows whether the node followed that recovery.
+// A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history.
 uint64_t CountMissedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint) {
-  if (!checkpoint.history().timelines().empty() || !context.first_release_revision) return 0;
-  const uint64_t count = context.first_release_recovery_count;
-  return count - std::min(count, *context.first_release_revision >> kRevisionBitsPerRecovery);
+  if (!checkpoint.history().timelines().empty()) return 0;
+  return context.CountMissedRecoveries(context.first_release_recovery_count);
 }
 
 bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoint,

@@ -7,6 +7,7 @@
 #include "cluster/topology/config.h"
 #include "cluster/topology/node_status.h"
 #include "cluster/topology/node_table.h"
+#include "log/members.h"
 #include "log/witness.h"
 
 namespace spantree {
@@ -29,6 +30,13 @@ class ClusterMap {
 struct NodeContext {
   // A copy of the data directory may predate any change of the cluster, so it is no evidence.
   bool IsUnconfirmedCopy() const { return is_restored_copy && !witness.is_confirmed(); }
+  // Returns how many of the `recovery_count` forced recoveries of release 0.1.0 this directory has
+  // missed. Only the revision of the map that 0.1.0 stored shows that.
+  uint64_t CountMissedRecoveries(uint64_t recovery_count) const {
+    if (!first_release_revision) return 0;
+    return recovery_count -
+           std::min(recovery_count, *first_release_revision >> kRevisionBitsPerRecovery);
+  }
 
   const ClusterOptions options;
   const wire::JoinRequest identity;  // What the command line says about this node and its cluster.
