@@ -6,29 +6,36 @@ healthy cluster, 7 of 900 such reads missed a write that the same connection had
 
 **Cause.** A write is acknowledged when its epoch commits, which may be before the node's own forest replica has applied it. The node kept no state per client.
 
-**Fix.** A connection remembers the highest visible version that it has returned: of a write, a read, an export, a watch line, the status or
+**First fix.** A connection remembers the highest visible version that it has returned: of a write, a read, an export, a watch line, the status or
 `/healthz`. A read whose answer is below that floor is repeated at the floor. The version of a staged bulk request is not visible, and `from_version` is the client's
 own value, so neither raises it.
 
 A proxy shares a connection among clients. In a partition its floor may be above the node's replica, and a forced recovery may lose it. Such a read gets 503,
 never 410, and the connection closes. So each connection fails at most once, and the retry needs only its own `min_version`.
 
+**Second fix.** An independent tester of the API (a model) refuted the argument for stopping there: in a healthy cluster, 2 to 3 of 1,500 reads missed a write
+that the same node had acknowledged on another connection. The node now keeps the highest floor of its connections (`http/version_floor.h`), and a read is repeated at
+the value that it had when the request arrived. If that repetition fails, the node drops its floor, and the first answer stands unless it is below the connection's floor.
+A refusal for overload is passed on instead. Exports, analysis and large batches are too expensive to repeat, so they get their version from an empty batch first.
+
 | Rejected | Why |
 |---|---|
-| A floor per node | Every `min_version` read would wait for the node's latest write, and in a partition no new connection could escape it |
-| Answering below the floor in a partition | That is the bug |
+| A floor per node that binds every read | In a partition no new connection could escape it |
+| Keeping an unreadable floor of the node | Every read in the partition would wait 1.5 s for it |
+| Comparing with the node's floor at the time of the answer | Under a steady load of writes, a read would be repeated for writes that are concurrent with it |
+| Answering below the connection's floor in a partition | That is the bug |
 
 **Failed attempt.** The first fix raised `min_version` to the floor before the read, to save the repetition. That hid a lost `min_version`: after one read in a
 restored cluster, it got 200 instead of 410 on that connection. `test_clients_report_a_lost_version_floor` showed it. Only the client's own version is checked against the lost ranges.
 
-**What remains, and why.** A client that reads on another connection, as it may behind a proxy, with a `min_version` below what it has seen. Take a
+**What remains, and why.** A client that passes a `min_version` below what it has seen, and reads at another node, or on another connection of a node that has restarted or reaches no replica with that version. Take a
 second client that has seen nothing and sends the same bytes on a new connection to the same isolated node. The manual promises it an answer.
 The node has equal input and equal state in both cases, so it answers both or neither. Refusing both removes the reads that `min_version` exists for.
 Any token that tells the two apart, such as a cookie or a session, must carry the version, since the isolated node cannot look it up: that is `min_version`.
-In a healthy cluster the node could ask the leader, but that is the linearizable read, which is the default. Both shipped clients pass their highest version.
+In a healthy cluster the node could ask the leader what other nodes have returned, but that is the linearizable read, which is the default. Both shipped clients pass their highest version.
 
 **Tests.** `VersionFloorTest` and `test_version_floor.py`. The remainder is the expected failure
 `test_known_issues.py::test_version_does_not_decrease_for_a_client_that_passes_no_floor`.
 
-**Cost.** Such a read runs twice, and waits for its replica to apply one epoch. At the start of a partition, a connection that is ahead of its node's replica gets one 503.
-The time is not measured.
+**Cost.** Such a read runs twice, and waits for its replica to apply one epoch. At the start of a partition, a connection that is ahead of its node's replica gets one 503,
+and other connections of a node that is ahead wait 1.5 s once.

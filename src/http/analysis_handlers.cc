@@ -40,13 +40,18 @@ Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery que
 Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQuery query,
                                               std::optional<Version> min_version) {
   const bool has_version = !std::holds_alternative<NoOpsQuery>(query);
-  auto read = [&connection, query = std::move(query)](std::optional<Version> version) {
-    if (const auto* path = std::get_if<PathQuery>(&query))
-      return FindPath(connection, *path, version);
-    return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, query, version);
-  };
-  if (!has_version) return read(min_version);
-  return connection.ReadAboveVersionFloor<AnalysisResult>(min_version, std::move(read));
+  if (has_version) {
+    const auto raised_version = co_await RaiseMinVersion(connection, min_version);
+    if (!raised_version) co_return raised_version.error();
+    min_version = *raised_version;
+  }
+  const auto* path = std::get_if<PathQuery>(&query);
+  auto read = path != nullptr
+                  ? FindPath(connection, *path, min_version)
+                  : connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, query, min_version);
+  Result<AnalysisResult> result = co_await std::move(read);
+  if (result && has_version) connection.RaiseVersionFloor(result->version);
+  co_return result;
 }
 
 HandlerResult AnswerAnalysis(Connection& connection, const Request& request, AnalysisQuery query,

@@ -136,7 +136,7 @@ void Connection::HandleRefusalAtVersionFloor(Response& response) {
         {wire::UNAVAILABLE,
          fmt::format("the cluster has lost version {}, which this connection has returned; retry "
                      "on a new connection",
-                     version_floor_)});
+                     version_floor_.connection_floor())});
   }
   keep_alive_ = keep_alive_ && response.status != 503;
 }
@@ -236,6 +236,7 @@ HandlerResult Connection::RunHandler(Parser::value_type& message, RequestTarget 
   Request request{std::move(target), FindEncoding(message[http::field::content_type]),
                   std::move(message.body())};
   const Clock::time_point start_time = Clock::now();
+  version_floor_.StartRequest();
   try {
     auto response = co_await RouteRequest(*this, message.method_string(), request);
     if (response && request.route_index) {

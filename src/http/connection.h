@@ -10,6 +10,7 @@
 #include "graph/check.h"
 #include "http/router.h"
 #include "http/server_context.h"
+#include "http/version_floor.h"
 #include "security/socket_stream.h"
 
 namespace spantree {
@@ -36,24 +37,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns an error once a reload has removed the token of the current request.
   std::optional<Error> RecheckToken() const;
 
-  // The version floor is the highest visible version that a response on this connection has named.
-  // Returns false if `version` is below it.
-  bool RaiseVersionFloor(Version version) {
-    version_floor_ = std::max(version_floor_, version);
-    return version == version_floor_;
-  }
-  // Returns read(min_version), an Awaitable<Result<Value>>, but repeats it at the floor if its
-  // version is below that. Only the first read can show that a restore has lost `min_version`.
-  template <class Value, class Read>
-  Awaitable<Result<Value>> ReadAboveVersionFloor(std::optional<Version> min_version, Read read) {
-    Result<Value> result = co_await read(min_version);
-    if (!result || RaiseVersionFloor(result->version)) co_return result;
-    if (!min_version || *min_version >= version_floor_) co_return result;
-    reads_at_version_floor_ = true;
-    result = co_await read(std::optional(version_floor_));
-    if (result) RaiseVersionFloor(result->version);
-    co_return result;
-  }
+  VersionFloor& version_floor() { return version_floor_; }
+  void RaiseVersionFloor(Version version) { version_floor_.RecordVersion(version); }
+  // The error of the current request then concerns the connection's floor, not its min_version.
+  void RecordReadAtVersionFloor() { reads_at_version_floor_ = true; }
 
   // A streamed response. A write returns false once the peer is gone or has exceeded chunk_timeout.
   // Unless the handler calls FinishStream, the peer sees a truncated response.
@@ -154,7 +141,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // One timer checks the deadline, so that moving it costs nothing per request.
   boost::asio::steady_timer deadline_timer_;
   Clock::time_point deadline_ = Clock::time_point::max();
-  Version version_floor_;
+  VersionFloor version_floor_{context_.version_floor};
 
   // Of the current request.
   bool reads_at_version_floor_ = false;  // After a read at its own, lower min_version.

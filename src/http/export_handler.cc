@@ -95,28 +95,18 @@ void CancelExport(ServerContext& context, ExportCursor cursor) {
   });
 }
 
-// Cancels the export of `cursor`, if any, and sets it to that of the new one.
-Awaitable<Result<ExportPage>> RestartExport(Connection& connection,
-                                            std::optional<Version> min_version,
-                                            std::optional<ExportCursor>& cursor) {
-  if (cursor) CancelExport(connection.context(), *cursor);
-  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
-  cursor = page ? page->next : std::nullopt;
-  co_return page;
-}
-
 }  // namespace
 
 HandlerResult HandleExport(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
-  const auto min_version = request.target.FindUnsigned<Version>("min_version");
   const bool has_names = request.target.GetFlag("names");
-  std::optional<ExportCursor> cursor;
-  const auto start_export = [&](std::optional<Version> version) {
-    return RestartExport(connection, version, cursor);
-  };
-  auto page = co_await connection.ReadAboveVersionFloor<ExportPage>(min_version, start_export);
+  const auto min_version =
+      co_await RaiseMinVersion(connection, request.target.FindUnsigned<Version>("min_version"));
+  if (!min_version) co_return MakeErrorResponse(min_version.error());
+  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, *min_version);
   if (!page) co_return MakeErrorResponse(page.error());
+  connection.RaiseVersionFloor(page->version);
+  const std::optional<ExportCursor> cursor = page->next;
   const Result<bool> is_complete = co_await SendExport(connection, std::move(*page), has_names);
   if (cursor && !(is_complete && *is_complete)) CancelExport(connection.context(), *cursor);
   if (!is_complete) co_return MakeErrorResponse(is_complete.error());

@@ -23,6 +23,12 @@ HandlerResult HandleFinishJob(Connection& connection, Request& request);
 HandlerResult HandleGuardLinkIds(Connection& connection, Request& request);
 
 // query_handlers.cc
+// Returns `min_version`, or if that is below the version floor, one that a replica has reached and
+// that satisfies the floor. It is for reads that are too expensive to repeat.
+Awaitable<Result<std::optional<Version>>> RaiseMinVersion(Connection& connection,
+                                                          std::optional<Version> min_version);
+// Returns the version of the answer to an empty batch of queries.
+Awaitable<Result<Version>> ReadVersion(Connection& connection, std::optional<Version> min_version);
 HandlerResult HandleTotal(Connection& connection, Request& request);
 HandlerResult HandleInTree(Connection& connection, Request& request);
 HandlerResult HandlePathMax(Connection& connection, Request& request);

@@ -16,18 +16,35 @@ std::optional<QueryResults> TryAnswerLocally(Connection& connection, std::span<c
   ServerContext& context = connection.context();
   if (!min_version || !context.try_answer_locally) return std::nullopt;
   std::optional<QueryResults> results = context.try_answer_locally(queries, *min_version);
-  if (!results || !connection.RaiseVersionFloor(results->version)) return std::nullopt;
+  if (!results || results->version < connection.version_floor().GetHighestFloor())
+    return std::nullopt;
+  connection.RaiseVersionFloor(results->version);
   context.counters.local_query_count += queries.size();
   return results;
 }
 
+// Repeats the read at the version floor if its answer is below that. Only the first read can show
+// that a restore has lost the client's min_version.
 Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, QueriesRequest batch) {
   connection.context().counters.forwarded_query_count += batch.queries.size();
-  return connection.ReadAboveVersionFloor<QueryResults>(
-      batch.min_version,
-      [&connection, queries = std::move(batch.queries)](std::optional<Version> min_version) {
-        return connection.CallApi<QueryResults>(&Api::AnswerQueries, queries, min_version);
-      });
+  const auto read = [&](std::optional<Version> min_version) {
+    return connection.CallApi<QueryResults>(&Api::AnswerQueries, batch.queries, min_version);
+  };
+  VersionFloor& floor = connection.version_floor();
+  Result<QueryResults> results = co_await read(batch.min_version);
+  while (results && batch.min_version &&
+         std::max(*batch.min_version, results->version) < floor.GetHighestFloor()) {
+    const bool is_binding = floor.GetHighestFloor() == floor.connection_floor();
+    Result<QueryResults> repeated = co_await read(floor.GetHighestFloor());
+    const bool is_floor_unreadable = !repeated && repeated.error().code != wire::OVERLOADED;
+    if (is_floor_unreadable) floor.DropNodeFloor();
+    if (is_floor_unreadable && !is_binding) continue;
+    if (is_binding) connection.RecordReadAtVersionFloor();
+    results = std::move(repeated);
+    break;
+  }
+  if (results) connection.RaiseVersionFloor(results->version);
+  co_return results;
 }
 
 HandlerResult AnswerSingleQuery(Connection& connection, const Request& request, Query query) {
@@ -52,6 +69,24 @@ Result<QueriesRequest> ParseBatch(const Request& request, SiteResolver& resolver
 }
 
 }  // namespace
+
+Awaitable<Result<Version>> ReadVersion(Connection& connection, std::optional<Version> min_version) {
+  if (const auto results = TryAnswerLocally(connection, {}, min_version))
+    co_return results->version;
+  QueriesRequest empty_batch{min_version};
+  const auto results = co_await ForwardQueries(connection, std::move(empty_batch));
+  if (!results) co_return results.error();
+  co_return results->version;
+}
+
+Awaitable<Result<std::optional<Version>>> RaiseMinVersion(Connection& connection,
+                                                          std::optional<Version> min_version) {
+  if (!min_version || *min_version >= connection.version_floor().GetHighestFloor())
+    co_return min_version;
+  const Result<Version> version = co_await ReadVersion(connection, min_version);
+  if (!version) co_return version.error();
+  co_return std::optional(*version);
+}
 
 HandlerResult HandleTotal(Connection& connection, Request& request) {
   return AnswerSingleQuery(connection, request, TotalQuery{});
@@ -78,12 +113,13 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
     co_return MakeErrorResponse(*error);
   }
   const bool is_bulk = batch->queries.size() >= kMinBulkQueryCount;
-  if (is_bulk && !batch->min_version) {
+  if (is_bulk &&
+      (!batch->min_version || *batch->min_version < connection.version_floor().GetHighestFloor())) {
     // The gateway would answer on its own thread, for which this node's writes and probes wait. It
-    // only supplies a linearizable version, by an empty batch.
-    const auto current = co_await ForwardQueries(connection, QueriesRequest());
-    if (!current) co_return MakeErrorResponse(current.error());
-    batch->min_version = current->version;
+    // only supplies the version.
+    const Result<Version> version = co_await ReadVersion(connection, batch->min_version);
+    if (!version) co_return MakeErrorResponse(version.error());
+    batch->min_version = *version;
   }
 
   auto results = co_await connection.RunWork<QueryResults>(is_bulk, [&]() -> Result<QueryResults> {

@@ -20,6 +20,7 @@ struct ServerContext {
   LocalQueryFunction try_answer_locally;
   HttpCounters counters;
   std::atomic<bool> is_draining = false;
+  std::atomic<Version> version_floor;  // See http/version_floor.h.
   // Used on the Api's thread, whose callbacks may outlive the server.
   std::shared_ptr<ChangeCache> change_cache =
       std::make_shared<ChangeCache>(options.max_change_bytes);

@@ -46,15 +46,7 @@ Awaitable<Result<Value>> CallWithRetries(Connection& connection, Call call) {
 
 Awaitable<Result<Version>> FindStartVersion(Connection& connection, const RequestTarget& target) {
   if (const auto version = target.FindUnsigned<Version>("from_version")) co_return *version;
-  const auto min_version = target.FindUnsigned<Version>("min_version");
-  const auto read_total = [&](std::optional<Version> version) {
-    return connection.CallApi<QueryResults>(&Api::AnswerQueries, std::vector<Query>{TotalQuery{}},
-                                            version);
-  };
-  const auto results =
-      co_await connection.ReadAboveVersionFloor<QueryResults>(min_version, read_total);
-  if (!results) co_return results.error();
-  co_return results->version;
+  co_return co_await ReadVersion(connection, target.FindUnsigned<Version>("min_version"));
 }
 
 // The names in `text`, and in the rest of its last line if that is a part of `unfinished_change`.
@@ -139,6 +131,7 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
   bool is_open = co_await connection.StartStream("application/x-ndjson", version);
   while (is_open && changes) {
     if (!changes->empty()) {
+      connection.RaiseVersionFloor(changes->back()->version);
       const Result<bool> outcome = co_await WriteChanges(connection, *changes, max_link_count,
                                                          request.target.GetFlag("names"));
       if (!outcome) {
@@ -147,7 +140,6 @@ HandlerResult HandleWatch(Connection& connection, Request& request) {
       }
       is_open = *outcome;
       version = changes->back()->version;
-      connection.RaiseVersionFloor(version);
       changes->clear();
     } else if (has_heartbeat) {
       is_open = co_await connection.WriteChunk("\n");

@@ -1,4 +1,5 @@
-// A connection returns no version below one that it has returned.
+// A connection returns no version below one that it has returned. Nor does its node, while a
+// replica can answer at that version.
 #include <gmock/gmock.h>
 
 #include "http/fake_api.h"
@@ -30,9 +31,9 @@ class LaggingApi : public FakeApi {
     AnswerRead(ExportPage(), min_version, callback);
   }
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override {
-    if (from_version >= kCommittedVersion && watch_call_count_++ % 2 == 0)
-      return callback(std::vector<TreeChange>());
-    if (from_version >= kCommittedVersion) return callback(Error{wire::HISTORY_TRUNCATED});
+    const bool has_no_change = from_version >= kCommittedVersion || error_code.load();
+    if (has_no_change && watch_call_count_++ % 2 == 0) return callback(std::vector<TreeChange>());
+    if (has_no_change) return callback(Error{wire::HISTORY_TRUNCATED});
     callback(std::vector{TreeChange{.version = kCommittedVersion}});
   }
   void GetStatus(StatusDetail, Callback<ClusterStatus> callback) override {
@@ -42,13 +43,17 @@ class LaggingApi : public FakeApi {
 
   // The error of a read with kCommittedVersion as its min_version.
   std::atomic<std::optional<wire::ErrorCode>> error_code;
+  std::atomic<int> error_count = 0;
 
  private:
   template <class Value>
   void AnswerRead(Value value, std::optional<Version> min_version,
                   const Callback<Value>& callback) {
     const std::optional<wire::ErrorCode> code = error_code;
-    if (code && min_version == kCommittedVersion) return callback(Error{*code});
+    if (code && min_version == kCommittedVersion) {
+      ++error_count;
+      return callback(Error{*code});
+    }
     value.version = min_version.value_or(kCommittedVersion);
     callback(std::move(value));
   }
@@ -91,21 +96,63 @@ TEST(VersionFloorTest, EveryReadIncludesTheWriteOfItsConnection) {
     RawConnection writer(*server);
     ASSERT_THAT(writer.Call("POST /v1/updates", kWriteBody), StartsWith("200"));
     EXPECT_EQ(ReadVersion(writer, read), "1");
-    RawConnection other_connection(*server);
-    EXPECT_EQ(ReadVersion(other_connection, read), "0");
   }
 }
 
-TEST(VersionFloorTest, EveryResponseWithAVisibleVersionRaisesIt) {
+TEST(VersionFloorTest, EveryReadIncludesTheWriteOfAnotherConnection) {
+  for (const Read& read : kReads) {
+    SCOPED_TRACE(read.request_line);
+    LaggingApi api;
+    const auto server = api.StartServer();
+    RawConnection reader(*server);
+    ASSERT_EQ(ReadVersion(reader, read), "0");
+    ASSERT_THAT(RawConnection(*server).Call("POST /v1/updates", kWriteBody), StartsWith("200"));
+    EXPECT_EQ(ReadVersion(reader, read), "1");
+  }
+}
+
+// A partition gives the first error, and a forced recovery the second.
+TEST(VersionFloorTest, UnreadableFloorOfAnotherConnectionFailsNoRead) {
+  for (const wire::ErrorCode code : {wire::UNAVAILABLE, wire::HISTORY_TRUNCATED}) {
+    for (const Read& read : kReads) {
+      SCOPED_TRACE(read.request_line);
+      LaggingApi api;
+      const auto server = api.StartServer();
+      ASSERT_THAT(RawConnection(*server).Call("POST /v1/updates", kWriteBody), StartsWith("200"));
+      api.error_code = code;
+      for (int index = 0; index < 3; ++index) {
+        RawConnection reader(*server);
+        EXPECT_EQ(ReadVersion(reader, read), "0");
+      }
+      // In a partition, each of these errors takes the timeout of a read.
+      EXPECT_EQ(api.error_count, 1);
+    }
+  }
+}
+
+TEST(VersionFloorTest, OverloadKeepsTheFloorOfAnotherConnection) {
   LaggingApi api;
   const auto server = api.StartServer();
+  ASSERT_THAT(RawConnection(*server).Call("POST /v1/updates", kWriteBody), StartsWith("200"));
+  RawConnection reader(*server);
+  api.error_code = wire::OVERLOADED;
+  EXPECT_THAT(ReadVersion(reader), StartsWith("429"));
+  api.error_code = std::nullopt;
+  EXPECT_EQ(ReadVersion(reader), "1");
+}
+
+TEST(VersionFloorTest, EveryResponseWithAVisibleVersionRaisesIt) {
   std::vector<Read> reads(kReads.begin(), kReads.end());
   reads.insert(reads.end(),
                {{"GET /v1/status"}, {"GET /healthz"}, {"GET /v1/watch?from_version=0"}});
   for (const Read& read : reads) {
     SCOPED_TRACE(read.request_line);
+    LaggingApi api;
+    const auto server = api.StartServer();
     RawConnection connection(*server);
     ASSERT_THAT(connection.Call(read.request_line, read.body), StartsWith("200"));
+    RawConnection other_connection(*server);
+    EXPECT_EQ(ReadVersion(other_connection), "1");
     EXPECT_EQ(ReadVersion(connection), "1");
     EXPECT_EQ(ReadVersion(connection, kReads[0], "min_version=2"), "2");
     EXPECT_EQ(ReadVersion(connection), "2");
@@ -146,27 +193,24 @@ TEST(VersionFloorTest, LostMinVersionBelowItIsRefused) {
         << read.request_line;
 }
 
-TEST(VersionFloorTest, ExportBelowItIsCancelled) {
-  class PagedApi : public LaggingApi {
+// It would hold one of the replica's four exports.
+TEST(VersionFloorTest, NoExportStartsBelowIt) {
+  class RecordingApi : public LaggingApi {
    public:
     void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override {
-      callback(ExportPage{.version = *min_version,
-                          .next = ExportCursor{.export_id = min_version->value}});
-    }
-    void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override {
-      if (cursor.cancels) cancelled_ids.push_back(cursor.export_id);
-      callback(ExportPage());
+      export_versions.push_back(*min_version);
+      LaggingApi::StartExport(min_version, std::move(callback));
     }
 
-    std::vector<uint64_t> cancelled_ids;
+    std::vector<Version> export_versions;
   };
-  PagedApi api;
+  RecordingApi api;
   const auto server = api.StartServer();
   RawConnection connection(*server);
   ASSERT_THAT(connection.Call("POST /v1/updates", kWriteBody), StartsWith("200"));
   EXPECT_EQ(ReadVersion(connection, {"GET /v1/tree/links?"}), "1");
-  EXPECT_THAT(api.Modify([&](FakeApi::State&) { return api.cancelled_ids; }),
-              testing::ElementsAre(0));
+  EXPECT_THAT(api.Modify([&](FakeApi::State&) { return api.export_versions; }),
+              testing::ElementsAre(Version(1)));
 }
 
 // A partition gives the first error, and a forced recovery the second.

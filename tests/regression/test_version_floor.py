@@ -1,4 +1,4 @@
-"""A connection returns no version below one that it has returned."""
+"""A connection returns no version below one that it has returned, nor does a healthy node."""
 
 import contextlib
 import http.client
@@ -36,6 +36,37 @@ def test_version_does_not_decrease_on_one_connection(make_cluster):
                 if None not in (written_version, read_version):
                     versions += [written_version, read_version]
         assert versions and versions == sorted(versions)
+
+
+def test_version_does_not_decrease_across_the_connections_of_a_node(make_cluster):
+    cluster = make_cluster(3, uses_proxy=False)
+    cluster.start_and_wait(cluster.members)
+    for node in cluster.members:
+        versions = []
+        with open_connection(cluster, node) as writer, open_connection(cluster, node) as reader:
+            for cost in range(150):
+                written_version = put_link(writer, cost)
+                read_version = fetch_version(reader, "GET", "/v1/tree?min_version=0")
+                if None not in (written_version, read_version):
+                    versions += [written_version, read_version]
+        assert versions and versions == sorted(versions)
+
+
+def test_node_that_is_ahead_of_its_replica_reads_in_a_partition(make_cluster):
+    cluster = make_cluster(5)
+    cluster.node_flags = {n: ["--role", "forest+shard" if n else "log"] for n in range(4)}
+    cluster.node_flags[4] = ["--role", "shard"]
+    cluster.start_and_wait(cluster.members)
+    cluster.wait_until_settled()
+    old_version = cluster.put_link(3, 1)
+    cluster.fetch_json(3, f"/v1/tree?min_version={old_version}")
+    cluster.add_partition([3], [0, 1, 2])
+    assert cluster.put_link(4, 2) > old_version
+    cluster.add_partition([4], [0, 1, 2])
+    assert cluster.fetch_json(3, "/v1/tree?min_version=0")["version"] == old_version
+    for _ in range(3):
+        status, reply = cluster.send_request(4, f"/v1/tree?min_version={old_version}")
+        assert (status, reply.get("version")) == (200, old_version), reply
 
 
 def test_connection_reads_in_a_partition_after_its_write(make_cluster):
