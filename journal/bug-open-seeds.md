@@ -7,7 +7,8 @@
 | 9107569, 9108638 | No epoch commits. | The incident cuts all links between the former nodes, so that their log gets no leader, and kept them cut for its next write. The forest had by then moved back to those nodes, and no cell reached another. |
 | 9108733 | The log waits for a member. | [A forced recovery elected the log of the other history.](bug-force-elects-other-history.md) |
 
-With that fix, and with the links restored 10 s after the second force, all three seeds passed. The stall under such a partition is [a bug of its own](bug-separated-cells.md).
+At first the incident was changed to restore the links before that write, which only hid the stall. It is [a bug of its own](bug-separated-cells.md),
+and since its fix the incident writes while the links are cut, as it did originally.
 
 **The incident is now stricter.** An independent tester (a model) had judged it weaker than before. If a later member list was only in a log, it accepted both a serving and
 a superseded forced history. It now computes from the disks whether any former node knows of that list's commit, and requires the one outcome. The power losses fall into the renames again.

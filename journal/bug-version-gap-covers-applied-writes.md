@@ -17,6 +17,7 @@ Starting the lost range after the last known commit was rejected. After a crash 
 An unfinished restore could not be resumed either, since it counts its progress in versions. The log now subtracts the skipped ones.
 
 **Tests.** `test_version_of_a_retry_after_a_forced_recovery_is_readable`, `VersionGapTest.WritesAfterTheLastEpochGetDistinctVersionsThatAreNotLost` and
-`test_unfinished_restore_resumes_after_a_forced_recovery`. The simulator accepts the shifted versions only for a request that was unacknowledged at the gap.
+`test_unfinished_restore_resumes_after_a_forced_recovery`. The simulator requires the shifted versions for exactly those requests that no epoch before the gap includes.
+At first it accepted both ranges, which an independent tester (a model) judged too weak.
 
 **Cost.** One field in the restore's record. A bulk request that had got `202` before the recovery reports other versions when it is retried.

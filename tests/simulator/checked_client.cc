@@ -29,6 +29,7 @@ LinkMap IndexLinks(std::span<const Link> links) {
 
 CheckedClient::CheckedClient(SimulatedCluster& cluster) : cluster_(cluster) {
   cluster.SetCommitHandler([this](const UpdateRecord& record) { history_.RecordCommit(record); });
+  cluster.SetEpochHandler([this](Version version) { history_.RecordEpoch(version); });
 }
 
 void CheckedClient::CreateSession(NodeId node, Callback<SessionId> callback) {

@@ -229,9 +229,8 @@ void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes,
   RunWithPowerLosses(former_nodes, 3 * kMaxDetectionDelay);
   StartInRandomOrder(former_nodes);
   world_.RunFor(kMaxDetectionDelay);
-  // The former nodes get replicas again, and epochs need the links between forest replicas.
-  bed_.client().HealNetwork();
   CommitRandomRequests();
+  bed_.client().HealNetwork();
 }
 
 void OldDiskSimulation::IsolateUncheckedNodes(const NodeSet& nodes) {

@@ -155,6 +155,14 @@ Verdict SimulatedCluster::InspectMessage(const Envelope& envelope) {
   for (const UpdateRecord& record : observer_.ObserveMessage(envelope)) {
     if (commit_handler_) commit_handler_(record);
   }
+  const wire::LogReadReply& reply = envelope.message.log().read_reply();
+  for (const wire::DeltaRecord& delta : reply.deltas()) {
+    // An epoch that commits after a version gap can end at a lost version, which no read returns.
+    const Version version(delta.version());
+    if (epoch_handler_ && !LostVersions(reply.bounds().lost_versions()).CheckVersion(version)) {
+      epoch_handler_(version);
+    }
+  }
   return message_filter_ ? message_filter_(envelope) : Verdict::kDeliver;
 }
 

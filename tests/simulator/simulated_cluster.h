@@ -53,6 +53,10 @@ class SimulatedCluster {
   void SetCommitHandler(std::function<void(const UpdateRecord&)> handler) {
     commit_handler_ = std::move(handler);
   }
+  // `handler` sees the version of each epoch that the log delivers, unless that version is lost.
+  void SetEpochHandler(std::function<void(Version)> handler) {
+    epoch_handler_ = std::move(handler);
+  }
   // Use it instead of Network::SetFilter, which the observer occupies.
   void SetMessageFilter(MessageFilter filter) { message_filter_ = std::move(filter); }
 
@@ -104,6 +108,7 @@ class SimulatedCluster {
   ExportObserver export_observer_;
   Duration last_slot_load_time_{};
   std::function<void(const UpdateRecord&)> commit_handler_;
+  std::function<void(Version)> epoch_handler_;
   MessageFilter message_filter_;
   bool is_tracing_ = false;
 };

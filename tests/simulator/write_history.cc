@@ -1,7 +1,5 @@
 #include "simulator/write_history.h"
 
-#include <algorithm>
-
 #include "graph/check.h"
 
 namespace spantree::sim {
@@ -50,11 +48,9 @@ void WriteHistory::RecordCommit(const UpdateRecord& record) {
     SPANTREE_CHECK(record.from_version == model_.GetLastVersion(),
                    "a gap after version={} follows version={}", record.from_version,
                    model_.GetLastVersion());
-    const uint64_t skipped_count = record.version - record.from_version;
     for (Entry& entry : entries_) {
       if (!entry.committed || entry.acknowledged) continue;
-      const VersionRange range = entry.shifted.empty() ? *entry.committed : entry.shifted.back();
-      entry.shifted.push_back({range.first + skipped_count, range.last + skipped_count});
+      entry.gaps.push_back({record.from_version + 1, record.version});
     }
     return model_.SkipVersions(record.version);
   }
@@ -90,6 +86,7 @@ void WriteHistory::CheckNothingLost() const {
     SPANTREE_CHECK(!entries_[id].acknowledged || entries_[id].committed,
                    "request={} was acknowledged with version={} and is lost", id,
                    entries_[id].acknowledged->last);
+    CheckAcknowledgedVersions(id);
   }
 }
 
@@ -102,10 +99,24 @@ void WriteHistory::CheckEntry(RequestId id) const {
   SPANTREE_CHECK(entry.committed->first > *entry.floor,
                  "request={} takes version={} although version={} was seen before it was sent", id,
                  entry.committed->first, *entry.floor);
-  SPANTREE_CHECK(!entry.acknowledged || entry.acknowledged == entry.committed ||
-                     std::ranges::count(entry.shifted, *entry.acknowledged) > 0,
+  // The epochs before a gap may be recorded after the response.
+  if (entry.gaps.empty()) CheckAcknowledgedVersions(id);
+}
+
+// A gap shifts the versions of exactly those requests that no epoch before the gap includes.
+void WriteHistory::CheckAcknowledgedVersions(RequestId id) const {
+  const Entry& entry = entries_[id];
+  if (!entry.acknowledged) return;
+  VersionRange expected = *entry.committed;
+  const auto first_epoch = epoch_versions_.lower_bound(expected.last);
+  for (const VersionRange& gap : entry.gaps) {
+    if (first_epoch != epoch_versions_.end() && *first_epoch < gap.first) break;
+    const uint64_t skipped_count = gap.last - gap.first + 1;
+    expected = {expected.first + skipped_count, expected.last + skipped_count};
+  }
+  SPANTREE_CHECK(entry.acknowledged == expected,
                  "request={} was acknowledged with version={} and is applied at version={}", id,
-                 entry.acknowledged->last, entry.committed->last);
+                 entry.acknowledged->last, expected.last);
 }
 
 }  // namespace spantree::sim

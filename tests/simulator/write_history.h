@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "log/log_client.h"
 #include "simulator/model.h"
@@ -27,6 +28,7 @@ class WriteHistory {
   void RecordAttempt(RequestId id, Version floor);
   void RecordResponse(RequestId id, const Result<VersionRange>& response);
   void RecordCommit(const UpdateRecord& record);
+  void RecordEpoch(Version version) { epoch_versions_.insert(version); }
   // Call it once the forest has reached the last acknowledged version.
   void CheckNothingLost() const;
 
@@ -39,15 +41,16 @@ class WriteHistory {
     size_t unrefused_attempt_count = 0;  // Pending, successful or of unknown outcome.
     std::optional<VersionRange> acknowledged;
     std::optional<VersionRange> committed;
-    // Of a request that was unacknowledged at version gaps: `committed` after each of them.
-    std::vector<VersionRange> shifted;
+    std::vector<VersionRange> gaps;  // Those between its commit and its first acknowledgement.
   };
 
   void CheckEntry(RequestId id) const;
+  void CheckAcknowledgedVersions(RequestId id) const;
 
   std::deque<Entry> entries_;
   std::map<std::string_view, RequestId> ids_by_encoding_;  // The keys point into `entries_`.
   std::map<SessionId, uint64_t> committed_sequences_;
+  std::set<Version> epoch_versions_;
   Model model_;
 };
 

@@ -64,6 +64,25 @@ TEST_F(WriteHistoryTest, RejectsLostOrMovedAcknowledgedRequest) {
   EXPECT_THROW(Commit(id, 2), InvariantViolation);
 }
 
+TEST_F(WriteHistoryTest, RejectsShiftedVersionsOfRequestInEpochBeforeGap) {
+  const RequestId id = Send();
+  Commit(id, 2);
+  history().RecordCommit({Version(2), Version(102)});
+  Acknowledge(id, 102);
+  EXPECT_NO_THROW(history().CheckNothingLost());
+  history().RecordEpoch(Version(2));
+  EXPECT_THROW(history().CheckNothingLost(), InvariantViolation);
+}
+
+TEST_F(WriteHistoryTest, RejectsUnshiftedVersionsOfRequestInEpochAfterGap) {
+  const RequestId id = Send();
+  Commit(id, 2);
+  history().RecordCommit({Version(2), Version(102)});
+  history().RecordEpoch(Version(102));
+  Acknowledge(id, 2);
+  EXPECT_THROW(history().CheckNothingLost(), InvariantViolation);
+}
+
 TEST_F(WriteHistoryTest, RejectsSequenceOutOfOrder) {
   EXPECT_THROW(Commit(Send(SessionId(1), 2), 2), InvariantViolation);
 }
