@@ -209,6 +209,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
+- [bug-package-example-collides](bug-package-example-collides.md): The test of the package example failed by chance
 - [bug-partial-snapshot-discarded](bug-partial-snapshot-discarded.md): A large log snapshot never installed over a lossy link
 - [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
 - [bug-paused-node-supersedes-recovery](bug-paused-node-supersedes-recovery.md): A paused node stopped the cluster after a forced recovery

@@ -37,8 +37,6 @@ These need more than the [fault model](../docs/guarantees.md#fault-model) allows
 | `cluster init` founds a second cluster while the first is down | Emptied seeds and an explicit command |
 | A restore reuses versions | A wrong clock, or a low `--base-version` |
 
-The `cpack` example of installation.md has failed twice while pages ran in parallel. Eight runs, two at a time, passed, so the cause is unknown.
-
 These are limits of speed, or missing features, and the documents state the ones that users meet:
 
 | Kind | Entries |

@@ -73,10 +73,12 @@ def build_script(markdown: str) -> str:
 
 
 def run_script(script: str, directory: Path) -> tuple[int, str]:
-    """Returns the exit status and the output. The script has its own ports, and its processes end
-    with it."""
+    """Returns the exit status and the output. The script has its own ports and its own output
+    directories under `build`, and its processes end with it."""
+    (directory / "build").mkdir()
+    (directory / "build/release").symlink_to(REPOSITORY / "build/release")
     for path in REPOSITORY.iterdir():
-        if path.is_dir() or path.name in ("Makefile", "CMakePresets.json"):
+        if path.name != "build" and path.is_dir() or path.name in ("Makefile", "CMakePresets.json"):
             (directory / path.name).symlink_to(path)
     prelude_path = Path(__file__).with_name("example_prelude.sh")
     prelude = shlex.join(["source", str(prelude_path), str(BINARY.parent)])

@@ -65,6 +65,14 @@ def test_malformed_example_is_detected(markdown):
 
 
 @functools.cache
+def test_pages_do_not_share_their_package_directory(tmp_path_factory):
+    """Each pytest worker runs every page, and two cpack runs in one directory fail."""
+    for _ in range(2):
+        markdown = "```sh\nmkdir build/package\n```"
+        exit_status, output = run_page(markdown, tmp_path_factory.mktemp("page"))
+        assert exit_status == 0, output
+
+
 def get_help(*command):
     return run_command(*command, "--help").stdout
 
