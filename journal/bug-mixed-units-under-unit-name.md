@@ -6,6 +6,9 @@
 
 **Fix.** Its values decide. Two different values from a list of common units and currencies are refused; any other value is taken for an organization.
 
-**Test.** `ExtraColumnsTest.ValuesTellUnitsFromOrganizations`.
+That list had only 20 currencies, so a developer (a model) stored `EUR` beside `HUF`, and any two under `Währung`. It now has the codes of ISO 4217 and Unicode's currency signs,
+and applies to common translations of the title too.
+
+**Tests.** `ExtraColumnsTest.ValuesTellUnitsFromOrganizations` and `RefusesAnyTwoCurrencies`.
 
 **Cost.** Organizations that are named `MM` and `FT` need `--ignore-extra-columns`.

@@ -1,9 +1,11 @@
 #include "format/extra_columns.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cctype>
 
 #include "format/fields.h"
+#include "format/unicode_text.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -83,16 +85,42 @@ bool IsCostUnitTitle(std::string_view title, std::span<const std::string_view> c
   return false;
 }
 
+// A code of ISO 4217 or RMB, in one letter case: "Bob" and "Top" are words.
+bool IsCurrencyCode(std::string_view value) {
+  constexpr std::string_view kCodes =
+      "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL BSD BTN "
+      "BWP BYN BZD CAD CDF CHF CLP CNY COP CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR "
+      "FJD FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR ISK JMD "
+      "JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK "
+      "MNT MOP MRU MUR MVR MWK MXN MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN "
+      "PYG QAR RMB RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SLL SOS SRD SSP STN SVC SYP "
+      "SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD UYU UZS VED VES VND VUV WST XAF XCD "
+      "XCG XOF XPF YER ZAR ZMW ZWG ZWL ";
+  if (value.size() != 3) return false;
+  std::string code(value);
+  if (std::ranges::all_of(code, [](unsigned char byte) { return std::islower(byte) != 0; }))
+    boost::to_upper(code);
+  return kCodes.find(code + ' ') != kCodes.npos;
+}
+
+// Also in thousands or millions, as in kEUR, TEUR and M$.
+bool IsCurrency(std::string_view value) {
+  const bool has_scale = value.find_first_of("kKmMT") == 0;
+  return IsCurrencyCode(value) || (has_scale && IsCurrencyCode(value.substr(1))) ||
+         (value.size() <= 4 && HasCurrencySign(value)) ||
+         IsAnyWord(value, {"eur", "usd", "gbp", "chf", "kr", "z\u0142", "k\u010d", "lei"});
+}
+
 // Units of length and time, and currencies.
 bool IsKnownUnit(std::string_view value) {
-  return IsAnyWord(value, {"m",   "km",     "cm",     "mm",     "mi",  "ft",      "yd",   "s",
-                           "ms",  "sec",    "min",    "h",      "eur", "usd",     "gbp",  "chf",
-                           "jpy", "cny",    "inr",    "cad",    "aud", "nzd",     "sek",  "nok",
-                           "dkk", "pln",    "czk",    "brl",    "mxn", "zar",     "keur", "kusd",
-                           "$",   "\u20ac", "\u00a3", "\u00a5", "k$",  "k\u20ac", "feet"}) ||
+  return IsAnyWord(value, {"m", "km", "cm", "mm", "mi", "nmi", "ft", "yd", "feet", "s", "ms", "ns",
+                           "\u00b5s", "\u03bcs", "sec", "min", "h"}) ||
+         IsCurrency(value) ||
          IsAnyWord(value.substr(0, value.find_last_not_of("sS") + 1),
-                   {"meter", "metre", "kilometer", "kilometre", "mile", "foot", "yard",
-                    "millisecond", "second", "minute", "hour", "euro", "dollar", "pound", "cent"});
+                   {"meter", "metre",       "kilometer",   "kilometre", "mile",   "foot",
+                    "yard",  "microsecond", "millisecond", "second",    "minute", "hour",
+                    "day",   "euro",        "dollar",      "pound",     "cent",   "franc",
+                    "yen",   "yuan",        "rupee",       "forint",    "zloty"});
 }
 
 bool NamesOtherOperationThanPut(std::string_view value) {
@@ -149,8 +177,11 @@ ExtraColumns::Kind ExtraColumns::ClassifyTitle(std::string_view title,
   if (std::ranges::any_of(cost_titles, is_reverse) || IsReverseTitle(cost_titles[0], title))
     return Kind::kReverseCost;
   if (IsCostUnitTitle(title, cost_titles, extra_titles)) return Kind::kUnit;
-  if (IsAnyWord(title, {"unitname", "unitcode", "unitid", "unitiso"}))
+  if (IsAnyWord(title, {"unitname", "unitcode", "unitid", "unitiso", "cur", "curr", "w\u00e4hrung",
+                        "waehrung", "devise", "moneda", "moeda", "valuta", "waluta", "einheit",
+                        "unit\u00e9", "unidad", "unidade", "eenheid"})) {
     return Kind::kUnitOrOrganization;
+  }
   const std::string_view flag = RemoveFlagAffix(title);
   if (ContainsAnyWord(title, {"delete", "remove"}) || IsAnyWord(flag, {"disabled", "inactive"})) {
     return Kind::kDeletedFlag;

@@ -43,6 +43,19 @@ TEST(ExtraColumnsTest, ValuesTellUnitsFromOrganizations) {
   }
 }
 
+TEST(ExtraColumnsTest, RefusesAnyTwoCurrencies) {
+  for (const char* title : {"unit_code", "W\u00e4hrung", "Devise", "curr"}) {
+    for (const std::string currency : {"HUF", "ron", "KRW", "XOF", "TEUR", "\u20b9", "R$"})
+      ExpectRefusedUnlessIgnored(FormatTable(title, "6,EUR", "700," + currency), "one unit");
+    for (const auto& [first, second] : {std::pair("6,HUF", "7,HUF"),
+                                        {"6,Bob", "7,Ron"},
+                                        {"6,OPS", "7,NOC"},
+                                        {"6,A D", "7,D A"}}) {
+      EXPECT_EQ(ConvertCsv(FormatTable(title, first, second)), "1,1,2,6\n2,2,3,7\n") << first;
+    }
+  }
+}
+
 TEST(ExtraColumnsTest, RefusesACostThatMayContinueInAColumnOfText) {
   ExpectRefusedUnlessIgnored(FormatTable("Comments", "6,", "7,25"), "\"7,25\" is one cost");
   ExpectRefusedUnlessIgnored(FormatTable("year,remark", "6,2020,", "7,25,2021"),
