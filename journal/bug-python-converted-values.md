@@ -12,11 +12,14 @@ instead of 30. `frame.itertuples()` stored the `float32` 0.1 as 0.10000000149011
   refused anyway as soon as two edges share their first site.
 - All floats of a field are `float32` values, one has a shorter decimal as such, and NumPy is imported. A random double passes the first
   test with probability 2^-29. Multiples of 1/8, such as the cost 1234567.25, are ordinary, so they count only in pandas' own named tuples.
+- At least 1 in 500 distinct float costs is a `float32` value whose `repr` is not exact, as when only some rows come from such a column. Without the share,
+  a million random doubles would be refused once in 500 calls. Fixed-point values such as k / 2^32 are exempt, since most of them have a few bits more.
 
-**No complete fix exists** while tuples and floats are accepted: custom keys, keys after `remove_edge`, `float32` values among doubles, and
+**No complete fix exists** while tuples and floats are accepted: custom keys, keys after `remove_edge`, rare `float32` values among doubles, and
 single updates of a batch writer are equal, value by value and type by type, to valid input with another meaning. Requiring field names for
 tuples would close the first two, and break every documented program that passes tuples.
 
-**Tests.** `test_python_input.py`: `test_edge_keys_are_not_taken_for_costs_or_sites`, `test_widened_float32_rows_are_refused`.
+**Tests.** `test_python_input.py`: `test_edge_keys_are_not_taken_for_costs_or_sites`, `test_widened_float32_rows_are_refused`,
+`test_widened_float32_costs_among_other_floats_are_refused`.
 
 **Cost.** Tuples whose costs are all the integer 0 need `columns` in a program that imports NetworkX.

@@ -2,6 +2,7 @@
 
 import io
 import itertools
+import random
 import unicodedata
 from decimal import Decimal
 
@@ -176,6 +177,19 @@ def test_widened_float32_rows_are_refused(client):
     client.put_links([(3, 2e7, 1, 1234567.25), (4, 1, 2, 0.0625)])
     expected = [Decimal(text) for text in ("0.5", "0.1", "1234567.25", "0.0625")]
     assert [link.cost for link in get_links(client)] == expected
+
+
+def test_widened_float32_costs_among_other_floats_are_refused(client):
+    generator = random.Random(1)
+    doubles = [generator.random() for _ in range(5000)]
+    widened_costs = pandas.Series(doubles[:20], dtype="float32").tolist()
+    for costs in [0.10000000149011612, 0.2], [*doubles, *widened_costs]:
+        rows = [(index, 1, 2, cost) for index, cost in enumerate(costs)]
+        assert_refused(client, client.put_links, rows, "may be a rounded float32")
+    fixed_point_costs = [generator.getrandbits(32) / 2**32 for _ in range(5000)]
+    for costs in doubles, fixed_point_costs, [0.1, 1234567.25, 2**-10, 33 / 2**14]:
+        client.put_links([(index, 1, 2, cost) for index, cost in enumerate(costs)])
+        assert client.get_link(1).link.cost == Decimal(repr(costs[1]))
 
 
 def test_link_ids_without_a_title_are_not_replaced_by_numbers(client):

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
-from ._columns import find_widened_value
+from ._columns import find_widened_value, select_widened_costs
 
 
 class TableError(ValueError):
@@ -25,7 +25,9 @@ class EdgeKeyCheck:
     def add_tuple(self, row: Sequence[Any]) -> None:
         if self._may_have_keys:
             sites = repr(row[0]), repr(row[1])  # An invalid site need not be hashable.
-            self._may_have_keys = type(row[2]) is int and row[2] == self._edge_counts[sites]
+            self._may_have_keys = (
+                type(row[2]) is int and row[2] == self._edge_counts[sites]
+            )
             self._edge_counts[sites] += 1
 
     def check_rows(self, row_count: int) -> None:
@@ -55,7 +57,13 @@ class WidenedFloatCheck:
         for name, values in self._floats.items():
             # 1234567.25 and 20000000.0 are float32 values too, but also ordinary costs and ids.
             candidates = [each for each in values if is_from_pandas or each % 0.125]
-            if candidates and (value := find_widened_value(values, candidates, name == "cost")):
+            if not candidates:
+                continue
+            value = find_widened_value(values, candidates, name == "cost")
+            if not value and name == "cost":
+                # Only some of the rows may be from a float32 column.
+                value = next(iter(select_widened_costs(values)), None)
+            if value:
                 raise TableError(
                     f"{name} {value!r} may be a rounded float32 that was converted to a Python "
                     "float; pass the DataFrame itself, or the values as "
