@@ -11,8 +11,7 @@ Testing only the shifted reading was rejected: an R table with mixed sites is ir
 
 A second tester (a model) showed that the second fix stored an R table shifted if one `to` was a word, or the link ids were texts: an integer row name
 passed for a regular site. The exception now needs an unquoted first field that is a word or under the link id's title (`RefusesRowNamesBeforeIrregularIds`).
-A missing site in a later row no longer rules out quoted row names. One in the first row, or beside unquoted names, still does: that is a known issue,
-since such rows equal valid ones that end with a delimiter.
+A missing site in a later row no longer rules out quoted row names. One in the first row, or beside unquoted names, has [its own entry](bug-row-names-with-gaps.md).
 
 The first tester found that the manual called every point in the API's CSV encoding decimal, although `640` beside `2.750` is refused, as in the
 previous release. The refusal stays, since a spreadsheet's thousands separator gives exactly that, and the manual now names it.

@@ -20,6 +20,7 @@ that were real have their own entries. These are the others; each verdict is fro
 | A refused resume ends the session of a running import | A rerun is documented to fail a running copy. No row applies twice. |
 | `--replace` with a shorter file keeps the later links | An import deletes nothing, and it warns. |
 | `delete` and `reprice` ignore their sites; an unknown link is not in the tree | A link is named by its id alone, and the answer is true. |
+| A cost with spaces around it fails over HTTP | Run: a CSV body drops the spaces. In JSON or in `cost=` it is refused with the value, as in d7e3101, and nothing is stored. |
 | An id in the range of site names aliases a name | It is that site's id. |
 | A write without a session applies twice if it is sent twice | Those are two requests. Sessions exist to tell them apart. |
 | The target `a:#` fails an assertion of Boost.URL | Only if that is built from headers. The linked library answers 400. |

@@ -159,6 +159,21 @@ bool IsComment(std::string_view line) {
   return length > 0 && (length == line.npos || line.find_first_of(" \r\n") == length);
 }
 
+bool StartsCharacter(char byte) { return (byte & 0xc0) != 0x80; }
+
+// For each word from the last to the first, the count of characters after it, up to the last one's
+// end.
+std::vector<size_t> MeasureWordEnds(std::string_view line) {
+  std::vector<size_t> positions;
+  size_t position = 0;
+  bool follows_space = true;
+  for (const char byte : line.substr(0, line.find_last_not_of(" \r\n") + 1) | std::views::reverse) {
+    if (std::exchange(follows_space, byte == ' ') && byte != ' ') positions.push_back(position);
+    position += StartsCharacter(byte) ? 1 : 0;
+  }
+  return positions;
+}
+
 struct HeaderSearch {
   std::vector<std::string> titles;  // Empty if there is no header.
   std::vector<std::string> skipped_lines;
@@ -314,8 +329,10 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
   const std::vector<std::vector<size_t>> matches_by_field =
       matcher.MatchColumns(std::vector<std::string_view>(titles_.begin(), titles_.end()));
   line_number_ = tokenizer.line_number();
-  if (has_titles_ && tokenizer.delimiter() == ' ')
+  if (has_titles_ && tokenizer.delimiter() == ' ') {
     indent_size_ = tokenizer.record_text().find_first_not_of(" \t");
+    title_positions_ = MeasureWordEnds(tokenizer.record_text());
+  }
   for (size_t field = 0; field < fields.size(); ++field) {
     const std::vector<size_t>& matches = matches_by_field[field];
     if (matches.size() > 1) {
@@ -349,14 +366,16 @@ bool CsvHeader::HasNumberField() const {
   });
 }
 
-// True if `record` could be stored, apart from its field count.
-bool CsvHeader::HasRowValues(CsvRecord record) const {
+// True if `record` could be stored, apart from its field count and, with `allows_gaps`, missing
+// values.
+bool CsvHeader::HasRowValues(CsvRecord record, bool allows_gaps) const {
   bool has_values = true;
   for (size_t field = 0; field < fields_.size(); ++field) {
     if (!HasField(field)) continue;
     const std::string_view value = GetValue(record, field);
     // The operation decides which other fields have a value.
     if (fields_[field].kind == CsvField::Kind::kOperation) return IsOperationName(value);
+    if (allows_gaps && IsMissingValueMarker(value)) continue;
     has_values &= fields_[field].kind == CsvField::Kind::kNumber ? IsNumber(value) : !value.empty();
   }
   return has_values;
@@ -439,44 +458,76 @@ void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer
                                                  : "quote any value that contains the delimiter"));
 }
 
+// With the ends of both lines aligned: true if the first field precedes the header, and each other
+// ends where a title does. One title then has no field, so it is the first word of two, which must
+// not both be titles of fields.
+bool CsvHeader::IsAlignedWithoutFirstField(const CsvTokenizer& row) const {
+  const std::vector<size_t> positions = MeasureWordEnds(row.record_text());
+  const size_t count = titles_.size();
+  if (positions.size() != count || title_positions_.size() != count ||
+      positions.back() <=
+          title_positions_.back() + std::ranges::count_if(titles_[0], StartsCharacter)) {
+    return false;
+  }
+  const auto [position, title] = std::ranges::mismatch(positions, title_positions_);
+  const size_t word_index = title_positions_.end() - title - 1;
+  return std::equal(position, positions.end() - 1, title + 1) &&
+         !(IsFieldColumn(word_index) && IsFieldColumn(word_index + 1));
+}
+
 // pandas and R print row names to the left of the header. Between spaces, a title of two words
-// hides that extra field from the count.
+// hides that extra field from the count. If the header has lost its indent, only the alignment of
+// the rows shows them.
 void CsvHeader::CheckFirstFieldHasTitle(const CsvTokenizer& tokenizer) const {
   const std::string_view line = tokenizer.record_text();
   const size_t field_end = line.find_first_of(" \t", line.find_first_not_of(" \t"));
   const auto field_count =
       std::ranges::count_if(column_indices_, [](size_t index) { return index != kNoColumn; });
-  if (field_end > indent_size_ || tokenizer.fields().size() != titles_.size() ||
-      field_count == std::ssize(titles_)) {
-    return;
+  if (tokenizer.fields().size() != titles_.size() || field_count == std::ssize(titles_)) return;
+  if (field_end <= indent_size_) {
+    throw InputError(fmt::format(
+        "{} starts to the left of the header, so its columns are ambiguous; if the first field is "
+        "a row name, add a title above it and quote each title that has a space, and otherwise "
+        "remove the spaces before the header",
+        QuoteLine(line)));
+  }
+  if (!IsAlignedWithoutFirstField(tokenizer)) return;
+  CsvTokenizer next_rows(tokenizer.GetUnreadLines(), tokenizer.delimiter());
+  for (size_t count = 1; count < kMaxSampledRowCount && next_rows.TryReadRecord(); ++count) {
+    if (next_rows.fields().size() != titles_.size() || !IsRow(next_rows.fields())) break;
+    if (!IsAlignedWithoutFirstField(next_rows)) return;
   }
   throw InputError(fmt::format(
-      "{} starts to the left of the header, so its columns are ambiguous; if the first field is a "
-      "row name, add a title above it and quote each title that has a space, and otherwise remove "
-      "the spaces before the header",
+      "{} is aligned like a row name before columns with a title of two words, so its columns are "
+      "ambiguous; if the first field is a row name, add a title for it and quote each title that "
+      "has a space, and otherwise add a space between the last two titles",
       QuoteLine(line)));
 }
 
 // If the last column is empty, such rows look like rows that end with a delimiter. They are
-// ambiguous if the first fields are distinct and the rows are also valid without them, unless only
-// the reading with them has regular ids.
-void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
-                                     const std::function<bool(CsvRecord)>& has_regular_ids) const {
+// ambiguous if the first fields are distinct and the rows are also valid without them, apart from
+// gaps: in up to half of them, since more suggest a sparse extra column, or in all but one after
+// quotes. The exception is regular ids that the shift makes invalid, or irregular in all rows.
+void CsvHeader::CheckRowsHaveNoNames(
+    const CsvTokenizer& tokenizer, const std::function<IdPattern(CsvRecord)>& classify_ids) const {
   CheckFirstFieldHasTitle(tokenizer);
   std::set<std::string> row_names;
-  bool is_regular = true;
-  bool is_regular_if_shifted = true;
+  std::set<IdPattern> shifted_patterns;
+  bool is_regular = classify_ids != nullptr;
+  size_t complete_row_count = 0;
   const auto may_have_name = [&](const CsvTokenizer& row) {
-    if (has_regular_ids) {
-      is_regular &= has_regular_ids(row.fields());
-      is_regular_if_shifted &= has_regular_ids(row.fields().subspan(1));
+    const CsvRecord shifted_record = row.fields().subspan(1);
+    if (classify_ids) {
+      is_regular &= classify_ids(row.fields()) == IdPattern::kRegular;
+      shifted_patterns.insert(classify_ids(shifted_record));
     }
     const std::string_view line = row.record_text();
     const bool has_dropped_field =
         row.delimiter() == ' ' && line.substr(0, line.find_first_of("\r\n")).ends_with(' ');
-    // After the first row, a missing value does not rule out a quoted row name.
-    const bool is_plausible_if_shifted =
-        HasRowValues(row.fields().subspan(1)) || (!row_names.empty() && row.IsQuoted(0));
+    complete_row_count += HasRowValues(shifted_record) ? 1 : 0;
+    // Beside a complete row, no value rules out a quoted row name.
+    const bool is_plausible_if_shifted = HasRowValues(shifted_record, /*allows_gaps=*/true) ||
+                                         (complete_row_count > 0 && row.IsQuoted(0));
     return row.fields().size() + (has_dropped_field ? 1 : 0) == titles_.size() + 1 &&
            is_plausible_if_shifted && row_names.emplace(row.fields()[0]).second;
   };
@@ -488,11 +539,13 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
     if (!IsRow(next_rows.fields())) break;
     if (!may_have_name(next_rows)) return;
   }
-  if (is_regular && !is_regular_if_shifted) return;
+  const bool has_shift_damaged_ids = shifted_patterns.contains(IdPattern::kInvalid) ||
+                                     !shifted_patterns.contains(IdPattern::kRegular);
+  const size_t min_complete_row_count = tokenizer.IsQuoted(0) ? 1 : (row_names.size() + 1) / 2;
+  if (complete_row_count < min_complete_row_count || (is_regular && has_shift_damaged_ids)) return;
   throw InputError(fmt::format(
       "{} has one field more than the header, so its columns are ambiguous; if the first field is "
-      "a "
-      "row name, as R writes it, add a title before the first one, and otherwise after the last",
+      "a row name, as R writes it, add a title before the first one, and otherwise after the last",
       QuoteLine(tokenizer.record_text())));
 }
 

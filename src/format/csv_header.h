@@ -37,6 +37,12 @@ bool IsBlank(CsvRecord record);
 // Returns the length of the #, %, // or -- with which `text` starts, or 0.
 size_t MeasureCommentMarker(std::string_view text);
 
+enum class IdPattern : uint8_t {
+  kRegular,  // The link id is an integer, and the sites are two integers or two words.
+  kMixed,    // A word or a gap among integers, which real tables have in some rows.
+  kInvalid,  // A site is a number but no integer, like a cost.
+};
+
 // A field is an index into `fields`. Every failure is an InputError.
 class CsvHeader {
  public:
@@ -67,9 +73,8 @@ class CsvHeader {
   // With a field too many or too few, the values of the last record may be in the wrong columns.
   void CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer) const;
   // The last record is the first row. R writes a name before each row, and no title for it.
-  // `has_regular_ids` is false for a record whose ids suggest that its columns are shifted.
   void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
-                            const std::function<bool(CsvRecord)>& has_regular_ids = {}) const;
+                            const std::function<IdPattern(CsvRecord)>& classify_ids = {}) const;
   // Two literal quotes, such as ditto marks, make the rows between them one field of the last
   // record. `remedy` is for a field that really has such lines.
   void CheckQuotesHideNoRow(const CsvTokenizer& tokenizer, std::string_view remedy) const;
@@ -80,8 +85,9 @@ class CsvHeader {
   static constexpr size_t kNoColumn = SIZE_MAX;
 
   bool HasNumberField() const;
-  bool HasRowValues(CsvRecord record) const;
+  bool HasRowValues(CsvRecord record, bool allows_gaps = false) const;
   void CheckLineIsNoRow(std::string_view line, char delimiter) const;
+  bool IsAlignedWithoutFirstField(const CsvTokenizer& row) const;
   void CheckFirstFieldHasTitle(const CsvTokenizer& tokenizer) const;
 
   std::span<const CsvField> fields_;
@@ -90,6 +96,7 @@ class CsvHeader {
   std::vector<size_t> column_indices_;
   std::vector<std::string> field_titles_;  // Normalized.
   size_t indent_size_ = 0;                 // Of a header between spaces.
+  std::vector<size_t> title_positions_;    // Of the same: the result of MeasureWordEnds.
   uint64_t line_number_ = 0;
   uint64_t row_count_at_footer_ = 0;
 };

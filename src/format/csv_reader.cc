@@ -48,14 +48,18 @@ bool HasExactNameMarker(const CsvTokenizer& row) {
          (!row.IsQuoted(0) || HasNameMarker(row));
 }
 
-// True if the link id is an integer, and the sites are two integers or two words.
-bool HasRegularIds(const CsvHeader& header, CsvRecord record) {
+IdPattern ClassifyIds(const CsvHeader& header, CsvRecord record) {
   const std::array sites = {header.GetValue(record, kSiteAField),
                             header.GetValue(record, kSiteBField)};
-  return (!header.HasField(kLinkIdField) ||
-          MayBeFormattedInteger(header.GetValue(record, kLinkIdField))) &&
-         (std::ranges::all_of(sites, MayBeFormattedInteger) ||
-          std::ranges::all_of(sites, ResemblesSiteName));
+  const auto is_other_number = [](std::string_view site) {
+    return IsNumber(site) && !MayBeFormattedInteger(site) && !IsMissingValueMarker(site);
+  };
+  if (std::ranges::any_of(sites, is_other_number)) return IdPattern::kInvalid;
+  const bool is_regular = (!header.HasField(kLinkIdField) ||
+                           MayBeFormattedInteger(header.GetValue(record, kLinkIdField))) &&
+                          (std::ranges::all_of(sites, MayBeFormattedInteger) ||
+                           std::ranges::all_of(sites, ResemblesSiteName));
+  return is_regular ? IdPattern::kRegular : IdPattern::kMixed;
 }
 
 // R's row names are quoted or integers, so such a first field is no evidence of regular ids, except
@@ -66,7 +70,7 @@ void CheckRowsHaveNoNames(const CsvHeader& header, const CsvTokenizer& first_row
   if (first_row.IsQuoted(0) || (!starts_with_link_id && MayBeFormattedInteger(record[0]))) {
     header.CheckRowsHaveNoNames(first_row);
   } else {
-    header.CheckRowsHaveNoNames(first_row, std::bind_front(HasRegularIds, std::cref(header)));
+    header.CheckRowsHaveNoNames(first_row, std::bind_front(ClassifyIds, std::cref(header)));
   }
 }
 
@@ -108,7 +112,10 @@ CsvReader::CsvReader(std::string_view text, CsvOptions options)
 
 void CsvReader::CheckHeader() {
   line_number_ = tokenizer_.line_number();
-  has_export_header_ = tokenizer_.record_text() == kGraphCsvHeader;
+  // An editor or a checkout may have converted the line ends.
+  const std::string_view line = tokenizer_.record_text();
+  has_export_header_ = line.substr(0, line.find_first_of("\r\n")) ==
+                       kGraphCsvHeader.substr(0, kGraphCsvHeader.size() - 1);
   // R quotes its titles, and rounds no id.
   has_shown_exact_ids_ = options_.layout.has_header && tokenizer_.IsQuoted(0);
   if (HasField(kOpField) || !options_.first_link_id) header_.RequireField(kLinkIdField);
@@ -437,6 +444,7 @@ bool CsvReader::AssumeDecimalPoint(std::string_view cost) {
   if (tokenizer_.delimiter() != ',') return false;
   // The marker of GraphCsvWriter: this is the only line that ends with CRLF.
   if (has_export_header_ && tokenizer_.record_text().ends_with("\r\n") &&
+      !tokenizer_.follows_crlf() &&
       tokenizer_.GetUnreadLines().find('\r') == std::string_view::npos) {
     return true;
   }

@@ -120,6 +120,7 @@ bool CsvTokenizer::ReadRecord() {
     throw InputError(
         fmt::format("line {}: the row is longer than {} bytes", line_number_, kMaxRecordBytes));
   }
+  follows_crlf_ = std::exchange(ends_with_crlf_, record_text_.ends_with("\r\n"));
   unread_.remove_prefix(record_text_.size());
   return true;
 }

@@ -47,6 +47,7 @@ class CsvTokenizer {
   std::string_view GetUnreadLines() const;
   // Consumes such records, each of which is one line. It does not set fields() or record_text().
   void SkipRecords(size_t record_count, size_t byte_count) {
+    ends_with_crlf_ = unread_.substr(0, byte_count).ends_with("\r\n");
     unread_.remove_prefix(byte_count);
     next_line_number_ += record_count;
     line_number_ = next_line_number_ - 1;
@@ -60,6 +61,8 @@ class CsvTokenizer {
   bool IsQuoted(size_t field_index) const;
   std::string_view record_text() const { return record_text_; }
   bool has_multiline_record() const { return next_line_number_ > line_number_ + 1; }
+  // True if the line before the last record of ReadRecord ends with CRLF.
+  bool follows_crlf() const { return follows_crlf_; }
   // The line on which the last record starts.
   uint64_t line_number() const { return line_number_; }
   uint64_t consumed_bytes() const { return loaded_bytes_ - unread_.size(); }
@@ -77,6 +80,8 @@ class CsvTokenizer {
   std::string_view unread_;
   std::string_view record_text_;  // Including the line terminator.
   uint64_t loaded_bytes_ = 0;
+  bool follows_crlf_ = false;
+  bool ends_with_crlf_ = false;
   char delimiter_ = ',';
   std::vector<std::string_view> fields_;
   std::forward_list<std::string> unescaped_fields_;

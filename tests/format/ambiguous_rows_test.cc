@@ -49,6 +49,49 @@ TEST(AmbiguousRowsTest, RefusesRowNamesBeforeIrregularIds) {
   }
 }
 
+TEST(AmbiguousRowsTest, RefusesRowNamesAlthoughSomeRowsHaveGaps) {
+  for (const char* text :
+       {"from;to;capacity;cost;note\n1;101;;48;5;\n2;102;202;96;7;\n",
+        "from;to;capacity;cost;note\n\"1\";101;;48;5;\n\"2\";102;202;96;7;\n",
+        "from;to;capacity;cost;note\n1;101;201;48;5;\n2;102;;96;7;\n",
+        "from;to;cost;note\n1;101;201;5;\n2;102;202;;\n",
+        "from;to;cost;note\n1;101;201;NA;\n2;102;202;7;\n",
+        "id;from;to;capacity;cost;note\n1;7;101;;48;5;\n2;8;102;202;96;7;\n",
+        "id;from;to;capacity;cost;note\n1;7;101;201;48;5;\n2;8;102;202a;96;7;\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("row name")) << text;
+  }
+  for (const char* text :
+       {"from;to;cost;note\n5;6;1;;\n6;7;2;;\n", "from;to;cost\n5;6;1;\n6;7;2;\n",
+        "from;to;cost;note\n5;6;1;;\n6;7;2;old;\n",
+        "id;from;to;type;cost;built\n1;5;6;a;1;2020;\n2;6;7;b;2;;\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,6,7,2\n") << text;
+  }
+}
+
+TEST(AmbiguousRowsTest, ReadsASparseNumericColumnBeforeATrailingDelimiter) {
+  EXPECT_EQ(ConvertCsv("from;to;cost;built\n5;6;1;;\n6;7;2;2020;\n7;8;3;;\n"),
+            "1,5,6,1\n2,6,7,2\n3,7,8,3\n");
+}
+
+TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
+  for (const char* text : {"source  target  weight cable type\n"
+                           "0      11      21     5.5      fiber\n"
+                           "1      12      22     7.0     copper",
+                           "link id  from  to  cost\r\n10        7    11  21     5\r\n",
+                           "from  to  cost  l\u00e4nge km\n0    11  21     5         3\n",
+                           "from to cost km\n1   11 21       5\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 2", "row name")) << text;
+  }
+  for (const char* text :
+       {"from  to  cost  type\n   5   6     1 fiber\n   6   7     2 fiber\n",
+        "from to cost type\n5    6  1    underground\n6    7  2    underground\n",
+        "from to cost type\n5    6  1 submarine\n6 7 2 fiber\n",
+        "name  from  to  cost\nab       5   6     1\ncd       6   7     2\n",
+        "from to cost  type\n5    6  1 submarine\n6    7  2 submarine\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,6,7,2\n") << text;
+  }
+}
+
 TEST(AmbiguousRowsTest, RefusesARowNameThatATitleOfTwoWordsHides) {
   for (const char* text :
        {"   source  target  weight cable type\n0      11      21     5.5      fiber\n",

@@ -194,6 +194,27 @@ TEST(SiteRuleTest, ExportKeepsSpellingsThatCompositionWouldMerge) {
   }
 }
 
+TEST(SiteRuleTest, ExportKeepsItsMarkersIfItsLineEndsAreConverted) {
+  for (const char* line_end : {"\r\n", "\r"}) {
+    const auto convert_rows = [&](const char* rows) {
+      return ConvertCsv(
+          boost::replace_all_copy(std::string(kGraphCsvHeader) + rows, "\n", line_end));
+    };
+    EXPECT_EQ(convert_rows("1,\"7\",\"Aue\",9\n2,Hof,3,1\n"), "1,7,Aue,9\n2,Hof,3,1\n");
+    EXPECT_EQ(convert_rows("1,5,6,950\n2,6,7,1.2510\n"), "1,5,6,950\n2,6,7,1.251\n");
+    EXPECT_THAT(convert_rows("1,Aue,Ko\u0308ln,\"1\"\n2,Aue,K\u00f6ln,2\n"),
+                IsErrorWith("equal in Unicode NFC"));
+  }
+}
+
+TEST(SiteRuleTest, LastOfSeveralLinesWithCrLfIsNoMarkerOfAnExport) {
+  for (const std::string header :
+       {"link_id,site_a,site_b,cost\n", "link_id,site_a,site_b,cost\r\n"}) {
+    for (const char* rows : {"1,5,6,950\r\n2,6,7,1.251\r\n", "1,Aue,Hof,950\r\n2,Hof,7,1.251\r\n"})
+      EXPECT_THAT(ConvertCsv(header + rows), IsErrorWith("is ambiguous")) << header << rows;
+  }
+}
+
 TEST(SiteRuleTest, OrdinaryFileMayMixComposedAndDecomposedNames) {
   for (const char* rows :
        {"1,Bonn,Ko\u0308ln,5\n2,Bonn,K\u00f6ln,7\n",

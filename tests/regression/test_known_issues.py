@@ -56,10 +56,18 @@ def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluste
         ("id,from,to,cost,capacity\n1,1,2,2,5\n", "2.5"),
         # The point groups thousands in every cost.
         ("id,from,to,cost\n1,1,2,1.251\n2,2,3,2.304\n", "3555"),
-        # The rows have names, and the first has no second site.
-        ("from;to;capacity;cost;note\n1;101;;48;5;\n2;102;202;96;7;\n", "7"),
+        # The rows have names, and each joins an id and a word.
+        ("id;from;to;capacity;cost;note\n1;7;101;Aue;48;5;\n2;8;102;Hof;96;7;\n", "12"),
+        # The rows have names, and most have no second site.
+        ("from;to;capacity;cost;note\n1;101;;48;5;\n2;102;;24;6;\n3;103;203;96;7;\n", "7"),
     ],
-    ids=["rounded_ids", "unquoted_decimal_comma", "thousands_point", "row_names_and_missing_site"],
+    ids=[
+        "rounded_ids",
+        "unquoted_decimal_comma",
+        "thousands_point",
+        "row_names_and_mixed_sites",
+        "row_names_and_missing_sites",
+    ],
 )
 def test_damaged_file_is_read_as_intended_or_refused(single_node, tmp_path, text, expected_total):
     (tmp_path / "graph.csv").write_text(text, encoding="utf-8")
@@ -81,10 +89,11 @@ def list_edges_with_keys_and_weights():
     return list(graph.edges(keys=True, data="weight")), "90"
 
 
-def list_float32_and_float64_rows():
+def list_one_float32_among_many_floats():
     frame = pandas.DataFrame({"source": [1], "target": [2], "cost": [0.1]})
     rows = frame.astype({"cost": "float32"}).itertuples(index=False, name=None)
-    return [*rows, (2, 3, 0.2)], "0.3"
+    # Links from a site to itself add nothing to the total.
+    return [*rows, *((2, 2, index / 7) for index in range(1000))], "0.1"
 
 
 @mark_known_issue("the converted values equal valid rows with another meaning")
@@ -93,7 +102,7 @@ def list_float32_and_float64_rows():
     [
         list_edges_with_a_removed_key,
         list_edges_with_keys_and_weights,
-        list_float32_and_float64_rows,
+        list_one_float32_among_many_floats,
     ],
 )
 def test_converted_rows_are_read_as_intended_or_refused(single_node, list_rows):
