@@ -187,7 +187,7 @@ def test_widened_float32_costs_among_other_floats_are_refused(client):
         rows = [(index, 1, 2, cost) for index, cost in enumerate(costs)]
         assert_refused(client, client.put_links, rows, "may be a rounded float32")
     fixed_point_costs = [generator.getrandbits(32) / 2**32 for _ in range(5000)]
-    for costs in doubles, fixed_point_costs, [0.1, 1234567.25, 2**-10, 33 / 2**14]:
+    for costs in doubles, fixed_point_costs, [0.1, 1234567.25, 2**-52, 33 / 2**14]:
         client.put_links([(index, 1, 2, cost) for index, cost in enumerate(costs)])
         assert client.get_link(1).link.cost == Decimal(repr(costs[1]))
 

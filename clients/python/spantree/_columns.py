@@ -10,13 +10,7 @@ from typing import Any
 
 # The attributes by which categorical, sparse, masked and Arrow dtypes name the type of their
 # values. The last two are those of Arrow's dictionary, run-end-encoded and extension types.
-_INNER_TYPE_ATTRIBUTES = (
-    "subtype",
-    "pyarrow_dtype",
-    "numpy_dtype",
-    "value_type",
-    "storage_type",
-)
+_INNER_TYPE_ATTRIBUTES = ("subtype", "pyarrow_dtype", "numpy_dtype", "value_type", "storage_type")
 # From the names in NumPy and Arrow to those in NumPy.
 _NARROW_FLOAT_TYPES = {
     "float16": "float16",
@@ -47,30 +41,19 @@ def select_widened_costs(values: list[float]) -> list[float]:
     numpy = sys.modules["numpy"]
     wide_values = numpy.array(values, dtype="float64")
     wide_values = wide_values[numpy.isfinite(wide_values)]
-    coarse_values = numpy.unique(
-        wide_values[wide_values.view("uint64") % (1 << 21) == 0]
-    )
-    rounded_values = [
-        each for each in coarse_values.tolist() if Decimal(repr(each)) != each
-    ]
+    # They have 13 to 32 significant bits. Fewer are those of a constant such as 2^-52.
+    bits = wide_values.view("uint64")
+    coarse_values = numpy.unique(wide_values[(bits % (1 << 21) == 0) & (bits % (1 << 41) != 0)])
+    rounded_values = [each for each in coarse_values.tolist() if Decimal(repr(each)) != each]
     with numpy.errstate(over="ignore"):
-        widened_values = [
-            each for each in rounded_values if float(numpy.float32(each)) == each
-        ]
+        widened_values = [each for each in rounded_values if float(numpy.float32(each)) == each]
     is_frequent = (
-        len(widened_values) * _MAX_VALUES_PER_WIDENED_VALUE
-        >= numpy.unique(wide_values).size
+        len(widened_values) * _MAX_VALUES_PER_WIDENED_VALUE >= numpy.unique(wide_values).size
     )
-    return (
-        widened_values
-        if is_frequent and len(widened_values) > 0.8 * len(rounded_values)
-        else []
-    )
+    return widened_values if is_frequent and len(widened_values) > 0.8 * len(rounded_values) else []
 
 
-def find_widened_value(
-    values: list[float], candidates: list[float], is_cost: bool
-) -> float | None:
+def find_widened_value(values: list[float], candidates: list[float], is_cost: bool) -> float | None:
     """If all `values` may have been float32, returns a candidate whose meaning that changes."""
     numpy = sys.modules["numpy"]
     wide_values = numpy.array(values)
@@ -100,17 +83,9 @@ def read_column(column: Any, is_cost: bool) -> list[Any]:
     type_name = _get_value_type_name(column.dtype)
     if type_name in _NARROW_FLOAT_TYPES:
         float_type = getattr(sys.modules["numpy"], _NARROW_FLOAT_TYPES[type_name])
-        return [
-            float_type(value) if isinstance(value, float) else value for value in values
-        ]
+        return [float_type(value) if isinstance(value, float) else value for value in values]
     pandas = sys.modules["pandas"]
-    is_stored_as_index = isinstance(column, pandas.Index) or hasattr(
-        column.dtype, "categories"
-    )
-    if (
-        type_name == "float64"
-        and is_stored_as_index
-        and pandas.__version__.startswith("1.")
-    ):
+    is_stored_as_index = isinstance(column, pandas.Index) or hasattr(column.dtype, "categories")
+    if type_name == "float64" and is_stored_as_index and pandas.__version__.startswith("1."):
         _check_not_widened(column.name, values, is_cost)
     return values

@@ -25,9 +25,7 @@ class EdgeKeyCheck:
     def add_tuple(self, row: Sequence[Any]) -> None:
         if self._may_have_keys:
             sites = repr(row[0]), repr(row[1])  # An invalid site need not be hashable.
-            self._may_have_keys = (
-                type(row[2]) is int and row[2] == self._edge_counts[sites]
-            )
+            self._may_have_keys = type(row[2]) is int and row[2] == self._edge_counts[sites]
             self._edge_counts[sites] += 1
 
     def check_rows(self, row_count: int) -> None:
