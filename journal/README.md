@@ -151,6 +151,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-concurrent-numbered-imports](bug-concurrent-numbered-imports.md): Concurrent imports without link ids overwrote each other
 - [bug-connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle connections ended a node that had few descriptors
 - [bug-console-stale-answers](bug-console-stale-answers.md): The console showed another cluster's, another site's or outdated values as current
+- [bug-cpp-client-floor-after-forced-recovery](bug-cpp-client-floor-after-forced-recovery.md): The C++ client's floor passed the versions that a forced recovery had lost
 - [bug-cpp-client-write-after-restore](bug-cpp-client-write-after-restore.md): The C++ client continued after a restore had lost its writes
 - [bug-cpp-client-write-order](bug-cpp-client-write-order.md): The C++ client's failed write could apply after its next write
 - [bug-crash-after-forced-recovery](bug-crash-after-forced-recovery.md): A crash after a forced recovery brought the former history back

@@ -49,13 +49,17 @@ awaitable<Result<QueryResults>> SendQueries(Transport& transport, std::span<cons
   const auto response = co_await transport.SendWithRetries(
       request, transport.GetAttemptTimeout(body.size()), nullptr);
   Result<QueryResults> results = ParseResponse(response, ParseQueryResults);
-  if (results) transport.RaiseVersionFloor(results->version);
+  if (results) {
+    transport.RaiseVersionFloor(results->version);
+    if (const auto error = co_await transport.CheckVersionGaps()) results = *error;
+  }
   transport.FinishRead();
   co_return results;
 }
 
 awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
                                                     const AnalysisQuery& query) {
+  if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
   HttpRequest request;
   std::string body;
   std::optional<Version> min_version = transport.version_floor();

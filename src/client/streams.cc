@@ -128,6 +128,7 @@ class ChangeFeed {
 
 boost::asio::awaitable<Result<Version>> StreamExport(
     Transport& transport, std::function<void(std::span<const Link>)> on_links) {
+  if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
   size_t searched_bytes = 0;
   bool has_header = false;
   uint64_t link_count = 0;
@@ -172,6 +173,7 @@ boost::asio::awaitable<Result<Version>> StreamExport(
 boost::asio::awaitable<Result<Version>> StreamChanges(
     Transport& transport, std::optional<Version> version,
     std::function<bool(const TreeChange&)> on_change) {
+  if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
   ChangeFeed feed(transport, version, std::move(on_change));
   co_return co_await feed.Run();
 }

@@ -277,6 +277,24 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
   }
 }
 
+void Transport::RaiseVersionFloor(Version version) {
+  // A restore or a forced recovery skips 4 million versions per second, and takes seconds.
+  constexpr uint64_t kMinVersionGap = 1'000'000;
+  if (floor_ && version >= *floor_ + kMinVersionGap) unverified_floors_.insert(*floor_);
+  floor_ = std::max(floor_.value_or(version), version);
+}
+
+asio::awaitable<std::optional<Error>> Transport::CheckVersionGaps() {
+  while (!unverified_floors_.empty()) {
+    const Version floor = *unverified_floors_.begin();
+    const HttpRequest request{.target = fmt::format("/v1/tree?min_version={}", floor)};
+    const auto response = co_await SendWithRetries(request, GetAttemptTimeout(0), nullptr);
+    if (!response) co_return response.error();
+    unverified_floors_.erase(floor);
+  }
+  co_return std::nullopt;
+}
+
 std::optional<Duration> Transport::ScheduleRetry(RetryState& state) {
   const auto now = Clock::now();
   if (!state.first_failure_time) state.first_failure_time = now;

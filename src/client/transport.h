@@ -58,7 +58,10 @@ class Transport : public std::enable_shared_from_this<Transport> {
   void AdmitRead(Task start);
   void FinishRead();
 
-  void RaiseVersionFloor(Version version) { floor_ = std::max(floor_.value_or(version), version); }
+  void RaiseVersionFloor(Version version);
+  // Returns HISTORY_TRUNCATED if the floor has jumped out of a range of lost versions, which a
+  // request with the new floor cannot notice. It reads once for each large jump.
+  boost::asio::awaitable<std::optional<Error>> CheckVersionGaps();
   // Fails all attempts, now and later.
   void Close();
 
@@ -110,6 +113,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   std::deque<Task> waiting_reads_;
   size_t running_read_count_ = 0;
   std::optional<Version> floor_;
+  std::set<Version> unverified_floors_;  // The floor before each large jump.
   uint64_t retry_count_ = 0;
   bool has_response_ = false;
   bool is_closed_ = false;

@@ -241,6 +241,36 @@ TEST_F(ClientTest, DoesNotContinueAfterARestoreThatHasLostItsWrites) {
   EXPECT_EQ(api.GetState().updates.size(), 1);
 }
 
+TEST_F(ClientTest, ReadsReportAFloorThatAForcedRecoveryHasLost) {
+  const auto recover_log = [&](bool loses_floor) {
+    api.Modify([&](FakeApi::State& state) {
+      state.skipped_version_count += 8'000'000;
+      if (loses_floor) state.lost_version = client->GetVersionFloor();
+    });
+  };
+  for (const bool is_raised_by_write : {true, false}) {
+    StartClient();
+    ASSERT_TRUE(Read({TotalQuery{}}));
+    recover_log(/*loses_floor=*/false);
+    ASSERT_TRUE(Write(GenerateUpdates(1, 1)));
+    ASSERT_TRUE(Read({TotalQuery{}}));
+
+    recover_log(/*loses_floor=*/true);
+    if (is_raised_by_write) {
+      ASSERT_TRUE(Write(GenerateUpdates(1, 2)));
+    } else {
+      EXPECT_FALSE(RunUntilComplete<QueryResults>(io_context, [&](auto callback) {
+        client->AnswerQueries({TotalQuery{}}, std::nullopt, std::move(callback));
+      }));
+    }
+    const Result<QueryResults> refusal = Read({TotalQuery{}});
+    ASSERT_FALSE(refusal);
+    EXPECT_EQ(refusal.error().code, wire::HISTORY_TRUNCATED);
+    std::vector<Link> links;
+    EXPECT_FALSE(Export(links));
+  }
+}
+
 TEST_F(ClientTest, ReportsUnreachableEndpoints) {
   tcp::socket unlistened(io_context, {asio::ip::address_v4::loopback(), 0});
   client.emplace(io_context,

@@ -21,6 +21,8 @@ class FakeApi : public Api {
     std::map<SessionId, std::vector<VersionRange>> sessions;
     uint64_t session_count = 0;
     std::optional<Version> last_min_version;
+    uint64_t skipped_version_count = 0;
+    std::optional<Version> lost_version;
     size_t links_per_page = 2;
     // Receives the name of a method, or "Acknowledge" after a write is applied. If it returns an
     // error, the call fails with it.
@@ -88,6 +90,8 @@ class FakeApi : public Api {
                      Callback<QueryResults> callback) override {
     if (InjectError("AnswerQueries", callback)) return;
     state_.last_min_version = min_version;
+    if (min_version && min_version == state_.lost_version)
+      return callback(Error{wire::HISTORY_TRUNCATED, "lost"});
     QueryResults results{GetVersion()};
     for (const Query& query : queries) results.results.push_back(AnswerQuery(query));
     callback(results);
@@ -147,7 +151,9 @@ class FakeApi : public Api {
     return error.has_value();
   }
 
-  Version GetVersion() const { return Version(state_.updates.size()); }
+  Version GetVersion() const {
+    return Version(state_.updates.size() + state_.skipped_version_count);
+  }
 
   Result<VersionRange> ApplyOnce(const WriteRequest& request) {
     if (!request.session) return Apply(request);
