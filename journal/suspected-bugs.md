@@ -21,6 +21,10 @@ that were real have their own entries. These are the others; each verdict is fro
 | `--replace` with a shorter file keeps the later links | An import deletes nothing, and it warns. |
 | `delete` and `reprice` ignore their sites; an unknown link is not in the tree | A link is named by its id alone, and the answer is true. |
 | A cost with spaces around it fails over HTTP | Run: a CSV body drops the spaces. In JSON or in `cost=` it is refused with the value, as in d7e3101, and nothing is stored. |
+| Python has no `literal_names` | It refuses a suspect name, and accepts one that was stored in advance, as files.md shows. |
+| A pickled Python client contains its token | Only one that was passed as `token`, which the copy needs. python.md says so. |
+| The filter of evicted jobs refuses a few new ones | It stores nothing then, and names `--restart`. A table of bounded size must err in one direction, and the other would apply rows twice. |
+| A resumed pipe outlasts its session while it skips rows | The [renewal](bug-import-session-expires.md) starts before that. |
 | An id in the range of site names aliases a name | It is that site's id. |
 | A write without a session applies twice if it is sent twice | Those are two requests. Sessions exist to tell them apart. |
 | The target `a:#` fails an assertion of Boost.URL | Only if that is built from headers. The linked library answers 400. |
