@@ -64,7 +64,6 @@ def test_malformed_example_is_detected(markdown):
         build_script(markdown)
 
 
-@functools.cache
 def test_pages_do_not_share_their_package_directory(tmp_path_factory):
     """Each pytest worker runs every page, and two cpack runs in one directory fail."""
     for _ in range(2):
@@ -73,6 +72,7 @@ def test_pages_do_not_share_their_package_directory(tmp_path_factory):
         assert exit_status == 0, output
 
 
+@functools.cache
 def get_help(*command):
     return run_command(*command, "--help").stdout
 
