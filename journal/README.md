@@ -192,6 +192,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-init-founds-second-cluster-at-member](bug-init-founds-second-cluster-at-member.md): `cluster init` founded a second cluster at an emptied member
 - [bug-input-rules-overreach](bug-input-rules-overreach.md): New input rules misread or refused other files
 - [bug-lagging-shard](bug-lagging-shard.md): A shard that lagged never caught up, and was reported as serving
+- [bug-hub-peer-count](bug-hub-peer-count.md): The hubs of 1,000 nodes exceeded their peer limits
 - [bug-large-cluster-partial-partition](bug-large-cluster-partial-partition.md): Above 64 nodes, a partition of the cells stopped all writes
 - [bug-large-delta-election-livelock](bug-large-delta-election-livelock.md): One large request caused endless elections on slow links
 - [bug-leader-changes-block-replacement](bug-leader-changes-block-replacement.md): Each new leader restarted the replacement timeout

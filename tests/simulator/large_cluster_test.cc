@@ -133,6 +133,26 @@ TEST_F(HubTest, ShardsOfFailedCellsNeverLookFailed) {
   EXPECT_EQ(scenario.monitor().GetServiceState(hubs[0], "forest"), "unreachable");
 }
 
+TEST_F(HubTest, NodeProbesNoLaterHubWhileItsSecondAwaitsTheLog) {
+  const NodeId leader = scenario.monitor().status().leader;
+  std::set<NodeId> contacted_hubs;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const NodeId node = envelope.destination.node;
+    if (envelope.sender.node != kFirstShard || std::ranges::count(hubs, node) == 0 ||
+        envelope.message.cluster().has_membership()) {
+      return Verdict::kDeliver;
+    }
+    contacted_hubs.insert(node);
+    if (node == hubs[1] && envelope.message.cluster().has_report_batch()) {
+      scenario.world().Schedule({}, [&] { scenario.GetMachine(leader).Pause(); });
+    }
+    return Verdict::kDeliver;
+  });
+  scenario.GetMachine(hubs[0]).CutPower();
+  scenario.world().RunFor(4s);
+  EXPECT_EQ(contacted_hubs, std::set({hubs[0], hubs[1]}));
+}
+
 TEST_F(HubTest, FailedShardIsNoticedWithAndWithoutItsHub) {
   const auto wait_until_unreachable = [&](NodeId node, Duration timeout) {
     scenario.WaitUntil(

@@ -10,6 +10,7 @@ constexpr Duration kProbeDelay = milliseconds(200);
 constexpr Duration kProbeTimeout = milliseconds(600);
 // A network may take seconds to set up the path between two nodes that have not talked recently.
 constexpr Duration kFirstProbeTimeout = seconds(3);
+constexpr Duration kLaterHubProbeTimeout = kFirstProbeTimeout - kProbeDelay - milliseconds(1);
 constexpr Duration kKeepAliveInterval = seconds(8);
 constexpr Duration kUseAsHubTimeout = seconds(5);
 // After this many silent hubs the node sends to the log itself: without reports, the controller
@@ -45,7 +46,10 @@ std::optional<Address> HubSelector::UseHub() {
 
 // A reply cancels the callback, in RecordMessage.
 void HubSelector::ProbeHub(Address hub) {
-  if (index_ > 0 && !has_answered_) ProbeLaterHubs();
+  if (index_ > 0 && !has_answered_) {
+    // A hub that only awaits the log leader answers its probe first, which cancels this.
+    member_.runtime().Schedule(kProbeDelay, probe_lifetime_.Guard([this] { ProbeLaterHubs(); }));
+  }
   member_.rpc().Call(hub, MakeBootProbe(), has_answered_ ? kProbeTimeout : kFirstProbeTimeout,
                      probe_lifetime_.Guard([this, hub](const Result<wire::Message>& /*timeout*/) {
                        if (hub != GetHub()) return SelectHub(index_);
@@ -57,7 +61,7 @@ void HubSelector::ProbeHub(Address hub) {
 void HubSelector::ProbeLaterHubs() {
   const std::vector<NodeId>& hubs = member_.layout().preferred_forests();
   for (size_t index = index_ + 1; index < std::min(hubs.size(), kMaxHubCount); ++index) {
-    member_.rpc().Call({hubs[index], ServiceKind::kGateway}, MakeBootProbe(), kFirstProbeTimeout,
+    member_.rpc().Call({hubs[index], ServiceKind::kGateway}, MakeBootProbe(), kLaterHubProbeTimeout,
                        probe_lifetime_.Guard([this, index](const Result<wire::Message>& reply) {
                          if (!reply) silent_indexes_.insert(index);
                        }));

@@ -15,8 +15,9 @@ constexpr size_t kMinNodesForSeparateForest = 6;
 constexpr size_t kMinNodesForFiveLogMembers = 7;
 constexpr size_t kMinNodesForSeparateLog = 16;
 constexpr uint32_t kLargeNodeCoreCount = 8;
-// A cell's shard nodes, with a margin for coordinators and spare replicas.
-constexpr size_t kMaxNodesPerForest = 26;
+// A cell's shard nodes, with a margin for coordinators and spare replicas. A cell of 1,000 nodes
+// then has at most 48 peers, of which 21 are not its shard nodes.
+constexpr size_t kMaxNodesPerForest = 25;
 
 struct Zone {
   int selected_count = 0;  // For the role that is being assigned.
