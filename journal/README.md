@@ -250,7 +250,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-row-names-with-gaps](bug-row-names-with-gaps.md): Tables with row names were stored shifted if they had a gap, or had lost their indent
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
-- [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocks the replacement of a log member
+- [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member
 - [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member

@@ -141,8 +141,9 @@ void LogService::ChangeMembers(const std::vector<NodeId>& target) {
   replica_->UseRaft([&](Raft& raft) { raft.ChangeMembers({target.begin(), target.end()}); });
 }
 
-void LogService::SetWitnessedIndex(uint64_t index) {
-  if (replica_) replica_->UseRaft([&](Raft& raft) { raft.SetWitnessedIndex(index); });
+void LogService::SetWitnessedIndex(uint64_t index, uint64_t majority_index) {
+  if (replica_)
+    replica_->UseRaft([&](Raft& raft) { raft.SetWitnessedIndex(index, majority_index); });
 }
 
 void LogService::TransferLeadership(NodeId successor) {

@@ -73,7 +73,7 @@ class LogService {
   // must keep running while IsLogMember(GetMembers(), node).
   void ChangeMembers(const std::vector<NodeId>& target);
   // As Raft::SetWitnessedIndex. Each step of a member change waits for it.
-  void SetWitnessedIndex(uint64_t index);
+  void SetWitnessedIndex(uint64_t index, uint64_t majority_index = 0);
   // Makes the voter `successor` the leader. Requests wait for at most 300 ms if that fails.
   void TransferLeadership(NodeId successor);
   // Beyond `version`, the backlog limit applies to a bulk run too. Each term starts with 0.

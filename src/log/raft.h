@@ -91,7 +91,11 @@ class Raft {
   // Takes a committed list from another source. An older one than known_members is ignored.
   void UpdateKnownMembers(const wire::LogMembers& members);
   // A majority of the cluster's nodes has stored that the entries through `index` are committed.
-  void SetWitnessedIndex(LogIndex index) { witnessed_index_ = index; }
+  // `majority_index` is the same for a majority that disregards the removed nodes.
+  void SetWitnessedIndex(LogIndex index, LogIndex majority_index = 0) {
+    witnessed_index_ = index;
+    majority_index_ = std::max(index, majority_index);
+  }
   // On a rejoining member: the entries after `index` can never be committed.
   void DiscardEntriesAfter(LogIndex index);
   // `snapshot` covers committed, durable entries.
@@ -227,6 +231,8 @@ class Raft {
 
   // raft_membership.cc
   bool CanChangeMembers() const;
+  bool IsLastStepWitnessed() const { return witnessed_index_ >= member_change_index_; }
+  bool IsStepSafe(const wire::LogMembers& next) const;
   void ProposeMembers(wire::LogMembers members);
   void AdvanceMemberChange();
   bool IsCaughtUp(NodeId node) const;
@@ -291,6 +297,7 @@ class Raft {
   LogIndex catch_up_index_ = 0;
   LogIndex member_change_index_ = 0;  // Of this term's first entry, or of a later member list.
   LogIndex witnessed_index_ = 0;
+  LogIndex majority_index_ = 0;
   std::optional<Transfer> transfer_;
 };
 

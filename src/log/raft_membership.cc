@@ -41,7 +41,20 @@ bool Raft::IsRemovedSince(uint64_t revision) const {
 // leader, can still win an election, and the majorities of the two results need not intersect.
 // Old disks forget commits, so that commit and the one of the last list must also be witnessed.
 bool Raft::CanChangeMembers() const {
-  return std::min(commit_index_, witnessed_index_) >= member_change_index_;
+  return std::min(commit_index_, majority_index_) >= member_change_index_;
+}
+
+// Removed nodes can complete the census of any list since the last witnessed one. Its recovery
+// election still needs the voters that all those lists share with `next`. If more of them store the
+// last step than `next` may lose disks, one refuses an outdated candidate.
+bool Raft::IsStepSafe(const wire::LogMembers& next) const {
+  if (IsLastStepWitnessed()) return true;
+  const auto continuous_count = std::ranges::count_if(next.voters(), [&](NodeId node) {
+    if (std::ranges::count(next.unwitnessed_voters(), node) > 0) return false;
+    return (node == config_.self ? log_.durable_index() : followers_.at(node).match_index) >=
+           member_change_index_;
+  });
+  return 2 * continuous_count >= next.voters_size();
 }
 
 void Raft::ChangeMembers(const std::set<NodeId>& target) {
@@ -51,7 +64,8 @@ void Raft::ChangeMembers(const std::set<NodeId>& target) {
   const auto is_dropped_learner = [&](NodeId node) {
     return !IsVoter(members, node) && !target.contains(node);
   };
-  if (CanChangeMembers()) {
+  if (IsLastStepWitnessed()) members.clear_unwitnessed_voters();
+  if (CanChangeMembers() && IsStepSafe(members)) {
     members.mutable_target()->Assign(target.begin(), target.end());
   } else if (std::ranges::any_of(members.target(), is_dropped_learner) && HasCommittedInTerm() &&
              log_.GetMembers(commit_index_).revision() == members.revision()) {
@@ -79,9 +93,17 @@ void Raft::AdvanceMemberChange() {
     catch_up_index_ = std::max(catch_up_index_, commit_index_);
   }
   if (transfer_) AdvanceTransferTimer();
-  if (GetMembers().target().empty() || !CanChangeMembers() || IsTransferringLeadership()) return;
+  if (!CanChangeMembers() || IsTransferringLeadership()) return;
 
   wire::LogMembers members = GetMembers();
+  if (IsLastStepWitnessed()) members.clear_unwitnessed_voters();
+  if (members.target().empty()) {
+    // Only a new list tells later leaders that the last one has been witnessed.
+    if (members.unwitnessed_voters_size() < GetMembers().unwitnessed_voters_size()) {
+      ProposeMembers(std::move(members));
+    }
+    return;
+  }
   for (const NodeId node : members.target()) TrackFollower(node);
   auto& voters = *members.mutable_voters();
   if (std::ranges::equal(voters, members.target())) {
@@ -90,6 +112,9 @@ void Raft::AdvanceMemberChange() {
     voters.erase(std::ranges::find(voters, *voter));
   } else if (const std::optional<NodeId> learner = FindCaughtUpTarget(/*is_voter=*/false)) {
     voters.Add(*learner);
+    if (std::ranges::count(members.unwitnessed_voters(), *learner) == 0) {
+      members.add_unwitnessed_voters(*learner);
+    }
     std::ranges::sort(voters);
   } else {
     const std::optional<NodeId> successor = FindCaughtUpTarget(/*is_voter=*/true);
@@ -98,7 +123,7 @@ void Raft::AdvanceMemberChange() {
     }
     return;
   }
-  ProposeMembers(std::move(members));
+  if (IsStepSafe(members)) ProposeMembers(std::move(members));
 }
 
 // True if `node` can vote, and stores the last list and what was committed at most

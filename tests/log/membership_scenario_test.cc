@@ -72,6 +72,30 @@ TEST(MemberChangeTest, LeaderChangesNothingBeforeAnEntryOfItsTermIsWitnessed) {
   EXPECT_THAT(GetVoters(group, kB), ElementsAre(kA, kB, kD));
 }
 
+// The majority that includes the removed nodes stores nothing.
+TEST(MemberChangeTest, HalfOfTheVotersStayUntilTheirListIsWitnessed) {
+  RaftGroup group = StartGroup(3, 2);
+  const std::set<NodeId> nodes = {kA, kB, kD, kE};
+  group.GetRaft(kA).SetWitnessedIndex(0, /*majority_index=*/UINT64_MAX);
+  StartChange(group, {kA, kB, kD}, {kA, kB});
+  group.RunTicks(nodes, 20);
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kB, kD));
+  EXPECT_THAT(group.GetRaft(kA).GetMembers().unwitnessed_voters(), ElementsAre(kD));
+
+  group.GetRaft(kA).SetWitnessedIndex(UINT64_MAX);
+  group.RunTicks(nodes, 2);
+  EXPECT_THAT(group.GetRaft(kA).GetMembers().unwitnessed_voters(), IsEmpty());
+
+  group.GetRaft(kA).SetWitnessedIndex(0, /*majority_index=*/UINT64_MAX);
+  StartChange(group, {kA, kC, kE}, nodes);
+  group.RunTicks({kA, kB, kC, kD, kE}, 40);
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kC, kD, kE));
+
+  group.GetRaft(kA).SetWitnessedIndex(UINT64_MAX);
+  group.RunTicks({kA, kB, kC, kD, kE}, 20);
+  EXPECT_THAT(GetVoters(group, kA), ElementsAre(kA, kC, kE));
+}
+
 TEST(MemberChangeTest, NextStepWaitsForTheCommitAndAnUncommittedStepIsReverted) {
   RaftGroup group = StartGroup(3, 2);
   StartChange(group, {kA, kB, kC, kD, kE}, {kA, kB, kC});

@@ -7,7 +7,6 @@ hidden byte covered_nodes;  /* The candidate's log really contains their evidenc
 hidden byte is_census_complete, log_contains_evidence;
 
 #define ESTABLISHED_NODES GET_ESTABLISHED_NODES(COMMITTED_ENTRY)
-#define UNSTORED_REMOVALS (COMMITTED_ENTRY.removed_nodes & ~stored_removed_nodes)
 #define MAJORITY_SIZE \
   (set_size[ESTABLISHED_NODES | (GATE_COUNTS_REMOVED_NODES -> UNSTORED_REMOVALS : 0)] / 2 + 1)
 #define IS_WITNESS_SET(nodes) \

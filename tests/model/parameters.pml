@@ -134,6 +134,9 @@
 #ifndef GATE_COUNTS_REMOVED_NODES
 #define GATE_COUNTS_REMOVED_NODES 1
 #endif
+#ifndef TRACKS_UNWITNESSED_VOTERS
+#define TRACKS_UNWITNESSED_VOTERS 1
+#endif
 
 /* 0 disables an assertion on the winner of an election, so that a later assertion can fail. */
 #ifndef ASSERTS_LEADER_LOG

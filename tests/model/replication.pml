@@ -10,10 +10,26 @@ hidden byte commit_extends_history;
 #define ACCEPTS_LEADER(node) \
   (node != self && terms[node] <= terms[self] && \
    (IS_PREFIX(records[node], logs[self]) || LIMITS_FAULTS))
-/* Raft::CanChangeMembers, and the gate. */
+#define UNSTORED_REMOVALS (COMMITTED_ENTRY.removed_nodes & ~stored_removed_nodes)
+#define IS_GATE_STORED IS_PREFIX(GET_GATE_ID(LAST_ENTRY(self)), stored_gate_id)
+#define UNWITNESSED_VOTERS \
+  (IS_PREFIX(LAST_ENTRY(self).list_id, stored_gate_id) -> 0 : LAST_ENTRY(self).unwitnessed_voters)
+/* A voter may have acknowledged the entry before it lost its disk. */
+#define HAS_ACKNOWLEDGED_GATE(node) \
+  (IS_PREFIX(LAST_ENTRY(self).gate_id, logs[node]) || HAS(lost_nodes, node))
+/* Raft::IsStepSafe. While a removal is unstored, the model omits the majority of the nodes. */
+#if MAX_REMOVALS > 0
+#define IS_STEP_SAFE(changed_voters) \
+  (IS_GATE_STORED || \
+   (UNSTORED_REMOVALS != 0 && IS_PREFIX(LAST_ENTRY(self).gate_id, committed_id) && \
+    !IS_MINORITY(FILTER_NODES(HAS_ACKNOWLEDGED_GATE) & OWN_VOTERS & ~UNWITNESSED_VOTERS, \
+                 OWN_VOTERS ^ (changed_voters))))
+#else
+#define IS_STEP_SAFE(changed_voters) IS_GATE_STORED
+#endif
+/* Raft::CanChangeMembers. */
 #define CAN_PROPOSE_LIST \
   (list_count < MAX_LISTS && HAS(serving_leaders, self) && \
-   IS_PREFIX(GET_GATE_ID(LAST_ENTRY(self)), stored_gate_id) && \
    (HAS_CHANGES_DURING_GROWTH || (COMMITTED_ENTRY.node_count == NODE_COUNT && \
                                   COMMITTED_ENTRY.established_count > INITIAL_NODE_COUNT)))
 #define CAN_PROPOSE_ESTABLISHMENT \
@@ -30,6 +46,7 @@ inline append_entry() {
   entries[newest_id].timeline = LAST_ENTRY(self).timeline;
   entries[newest_id].voters = LAST_ENTRY(self).voters;
   entries[newest_id].learners = LAST_ENTRY(self).learners;
+  entries[newest_id].unwitnessed_voters = LAST_ENTRY(self).unwitnessed_voters;
   entries[newest_id].list_id = LAST_ENTRY(self).list_id;
   entries[newest_id].previous_list_id = LAST_ENTRY(self).previous_list_id;
   entries[newest_id].gate_id = LAST_ENTRY(self).gate_id;
@@ -105,6 +122,10 @@ inline propose_list(changed_voters) {
   append_entry();
   entries[newest_id].voters = entries[newest_id].voters ^ (changed_voters);
   entries[newest_id].learners = 0;
+#if MAX_REMOVALS > 0 && TRACKS_UNWITNESSED_VOTERS
+  entries[newest_id].unwitnessed_voters =
+      (UNWITNESSED_VOTERS | (changed_voters)) & entries[newest_id].voters;
+#endif
   entries[newest_id].previous_list_id = entries[newest_id].list_id;
   entries[newest_id].list_id = newest_id;
   entries[newest_id].proven_id = entries[newest_id].gate_id;
@@ -119,8 +140,10 @@ inline propose_list(changed_voters) {
 #define CAN_NAME_LEARNER(node) \
   (HAS_EVEN_VOTER_COUNT && IS_ADDABLE(node) && !HAS(LAST_ENTRY(self).learners, node))
 inline name_learner(learner) {
-  propose_list(0);
-  entries[newest_id].learners = BIT(learner)
+  if
+  :: IS_STEP_SAFE(0) -> propose_list(0); entries[newest_id].learners = BIT(learner)
+  :: else
+  fi
 }
 
 /* Raft::ChangeMembers cancels a change without the gate. */
@@ -133,15 +156,22 @@ inline drop_learner() { propose_list(0) }
   (IS_ADDABLE(node) && (!HAS_EVEN_VOTER_COUNT || HAS(LAST_ENTRY(self).learners, node)) && \
    ACCEPTS_LEADER(node) && CAN_COMPLETE_ROUND)
 inline add_voter(learner) {
-  admit_member(learner);
-  propose_list(BIT(learner))
+  if
+  :: IS_STEP_SAFE(BIT(learner)) -> admit_member(learner); propose_list(BIT(learner))
+  :: else
+  fi
 }
 
 #define CAN_REMOVE(node) \
   (HAS(OWN_VOTERS, node) && node != self && set_size[OWN_VOTERS] > MIN_VOTERS && \
    (HAS_ANY_CHANGE_ORDER || (OWN_VOTERS & ~BIT(self) & FIRST_NODES(node)) == 0) && \
    (!LIMITS_FAULTS || IS_MINORITY(lost_nodes, OWN_VOTERS ^ BIT(node))))
-inline remove_voter(voter) { propose_list(BIT(voter)) }
+inline remove_voter(voter) {
+  if
+  :: IS_STEP_SAFE(BIT(voter)) -> propose_list(BIT(voter))
+  :: else
+  fi
+}
 
 inline propose_write() {
   write_count++;

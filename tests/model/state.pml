@@ -54,6 +54,7 @@ typedef Entry {
   byte timeline; /* The id of the first entry of the last recovery election. */
   byte voters;
   byte learners;
+  byte unwitnessed_voters;
   byte list_id; /* The last entry with a member list. */
   byte previous_list_id;
   byte gate_id; /* The later of list_id and the first entry of the term. */

@@ -35,22 +35,6 @@ def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
     check_promise(poll_until(lambda: cluster.are_nodes_ready(followers), 5), "no node serves")
 
 
-@mark_known_issue("the removed node still counts toward the majority of nodes", is_strict=False)
-def test_dead_member_is_replaced_after_the_removal_of_another_dead_node(make_cluster):
-    cluster = make_cluster(4, ["--replacement-timeout", 5], 5, uses_proxy=False)
-    cluster.start_and_wait(range(4))
-    table = cluster.wait_until_settled()
-    other, *_, member = sorted(table, key=lambda node: table[node]["log_member"])
-    cluster.kill_nodes([other, member])
-    time.sleep(3)
-    result = cluster.run_command("nodes", "remove", table[other]["id"], nodes=cluster.processes)
-    check_promise(result.returncode == 0, result.stderr)
-    time.sleep(8)
-    cluster.start_nodes([4])
-    is_replaced = poll_until(lambda: not (cluster.list_nodes() or table)[member]["log_member"], 12)
-    check_promise(is_replaced, f"node {member} was not replaced: {cluster.list_nodes()}")
-
-
 @mark_known_issue("a restore requires version 0, and a forced recovery skips versions")
 def test_cluster_without_writes_accepts_a_restore_after_a_forced_recovery(make_cluster, tmp_path):
     source, target = [make_cluster(1, uses_proxy=False) for _ in range(2)]

@@ -1,6 +1,7 @@
 """The replacement of failed replicas without a substitute, and across restarts of the log."""
 
 import shutil
+import time
 
 from fault_cluster import poll_until, wait_for_result
 
@@ -69,3 +70,18 @@ def test_forest_is_in_several_zones_although_one_zone_has_larger_nodes(make_clus
     cluster.kill_nodes([0, 1, 2])
     cluster.put_link(3, 2)
     assert cluster.fetch_json(3)["total_cost"] == "2"
+
+
+def test_dead_member_is_replaced_after_the_removal_of_another_dead_node(make_cluster):
+    cluster = make_cluster(4, ["--replacement-timeout", 5], 5, uses_proxy=False)
+    cluster.start_and_wait(range(4))
+    table = cluster.wait_until_settled()
+    other, *_, member = sorted(table, key=lambda node: table[node]["log_member"])
+    cluster.kill_nodes([other, member])
+    time.sleep(3)
+    result = cluster.run_command("nodes", "remove", table[other]["id"], nodes=cluster.processes)
+    assert result.returncode == 0, result.stderr
+    time.sleep(8)
+    cluster.start_nodes([4])
+    is_replaced = poll_until(lambda: not (cluster.list_nodes() or table)[member]["log_member"], 12)
+    assert is_replaced, f"node {member} was not replaced: {cluster.list_nodes()}"

@@ -269,6 +269,7 @@ TEST(OneHistoryTest, DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved) {
 }
 
 // Nodes 0, 4 and 5 would complete a census of the six nodes, together with an image of a fourth.
+// Without that majority, the log keeps two of its three voters.
 TEST(OneHistoryTest, NodeThatIsRemovedWhileDownCountsUntilAMajorityHasStoredThat) {
   for (const bool removes_all : {false, true}) {
     SCOPED_TRACE(removes_all);
@@ -278,17 +279,25 @@ TEST(OneHistoryTest, NodeThatIsRemovedWhileDownCountsUntilAMajorityHasStoredThat
     scenario.world().RunFor(3s);
     scenario.StopNodes({0, 4, 5});
     const NodeId substitute = scenario.AddNode();
-    scenario.world().RunFor(2s);
-    ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({5}), /*gateway=*/1));
-    scenario.world().RunFor(20s);
+    scenario.world().RunFor(10s);
     EXPECT_THAT(scenario.GetVoters(), ElementsAre(0, 1, 2));
+    ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({5}), /*gateway=*/1));
+    scenario.WaitUntilVotersAre({1, 2, substitute});
+
+    const NodeId second_substitute = scenario.AddNode();
+    scenario.world().RunFor(2s);
+    wire::AdminRequest drain = MakeRemoveRequest({2});
+    drain.set_action(wire::AdminRequest::DRAIN);
+    ASSERT_TRUE(scenario.Administer(drain, /*gateway=*/1));
+    scenario.world().RunFor(20s);
+    EXPECT_THAT(scenario.GetVoters(), ElementsAre(1, 2, substitute, second_substitute));
 
     if (removes_all) {
       ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({0, 4}), /*gateway=*/1));
     } else {
       scenario.StartNodes({4});
     }
-    scenario.WaitUntilVotersAre({1, 2, substitute});
+    scenario.WaitUntilVotersAre({1, substitute, second_substitute});
     scenario.CommitRandomRequests(2);
     scenario.CheckAllLinks();
   }

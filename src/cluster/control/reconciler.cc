@@ -69,8 +69,12 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   get_condition_ = get_condition;
   ProbeLogNodes(placement, status);
 
-  const wire::StoredEvidence witnessed = witnesses_.ComputeMajorityEvidence(placement);
-  log_.SetWitnessedIndex(witnessed.commit_index());
+  witnesses_.StartInterval(placement);
+  const wire::StoredEvidence witnessed =
+      witnesses_.ComputeMajorityEvidence(placement, placement.silent_removal_count());
+  log_.SetWitnessedIndex(
+      witnessed.commit_index(),
+      witnesses_.ComputeMajorityEvidence(placement, /*removed_count=*/0).commit_index());
   wire::Placement next = placement;
   // Only all new nodes together: a census considers no set between the established nodes and all.
   if (witnessed.next_node_id() == next.next_node_id()) next.clear_established_id_limit();

@@ -9,11 +9,15 @@ constexpr uint64_t kMaxSilentIntervalCount = 3;
 
 }  // namespace
 
-wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement& placement) {
+void WitnessTable::StartInterval(const wire::Placement& placement) {
   ++interval_count_;
   const auto is_removed = [&](const auto& entry) { return !FindNode(placement, entry.first); };
   std::erase_if(evidence_, is_removed);
   std::erase_if(report_intervals_, is_removed);
+}
+
+wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement& placement,
+                                                           uint32_t removed_count) {
   std::vector<const wire::StoredEvidence*> reports;
   size_t remaining_count = 0;
   for (const wire::NodeInfo& node : placement.nodes()) {
@@ -23,8 +27,7 @@ wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement
     remaining_count += node.state() != wire::NodeInfo::REMOVING;
   }
   const size_t majority_size = std::max(
-      reports.size() / 2 + 1,
-      std::min((reports.size() + placement.silent_removal_count()) / 2 + 1, remaining_count));
+      reports.size() / 2 + 1, std::min((reports.size() + removed_count) / 2 + 1, remaining_count));
   const auto get_majority_value = [&](auto field) {
     std::ranges::sort(reports, std::greater(), field);
     return std::invoke(field, reports[majority_size - 1]);

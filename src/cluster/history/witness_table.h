@@ -7,6 +7,7 @@
 // A node that is removed while it is silent can return with its directory, and answer a census from
 // an older map. So it still counts toward the size of a majority (Placement.silent_removal_count),
 // until such a majority has stored the map without it. All remaining nodes always suffice.
+// Without that majority, only a member change that keeps enough voters proceeds (Raft::IsStepSafe).
 #pragma once
 
 #include <map>
@@ -21,9 +22,12 @@ class WitnessTable {
     evidence_[node] = evidence;
     report_intervals_[node] = interval_count_;
   }
-  // Returns what a majority of the established nodes has stored. Forgets the removed nodes.
-  // Call it once per report interval.
-  wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement);
+  // Forgets the removed nodes. Call it once per report interval.
+  void StartInterval(const wire::Placement& placement);
+  // Returns what a majority of the established nodes has stored, if `removed_count` further nodes
+  // count toward its size.
+  wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement,
+                                               uint32_t removed_count);
   // Returns how many established nodes of `placement` are silent and absent from `next`.
   uint32_t CountSilentRemovals(const wire::Placement& placement, const wire::Placement& next) const;
   // True if the voters that have reported would all restart with a map that lists a removed node,
