@@ -134,6 +134,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 One entry per bug: who found it, how it showed, its cause, its fix, its test and its cost.
 
 - [bug-abandoned-paths-starve-others](bug-abandoned-paths-starve-others.md): Long paths without a client starved other paths
+- [bug-aborted-upgrade-spreads-origin](bug-aborted-upgrade-spreads-origin.md): After an aborted upgrade, the next one rejected every checkpoint
 - [bug-aborted-exports-hold-capacity](bug-aborted-exports-hold-capacity.md): Closed exports made a running one fail
 - [bug-backup-and-restore-accept-mismatches](bug-backup-and-restore-accept-mismatches.md): `backup` and `restore` accepted two mismatches
 - [bug-backup-before-upgrade-drops-lost-versions](bug-backup-before-upgrade-drops-lost-versions.md): A backup of 0.1.0 nodes dropped the lost versions
@@ -209,6 +210,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-names-accepted-during-restore](bug-names-accepted-during-restore.md): Name requests bypassed the refusal during a restore
 - [bug-no-ops-refused-after-restart](bug-no-ops-refused-after-restart.md): `/v1/no-ops` refused retained versions after a restart
 - [bug-node-list-ignores-stalled-shard](bug-node-list-ignores-stalled-shard.md): The node list shows a node with a stalled shard service as healthy
+- [bug-old-backup-command-skips-gap](bug-old-backup-command-skips-gap.md): The `backup` of d7e3101 lost updates after a version gap
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery

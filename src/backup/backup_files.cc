@@ -11,7 +11,8 @@ namespace spantree {
 namespace {
 
 constexpr const char* kManifestName = "manifest.json";
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
+constexpr int kFormatVersionWithoutGap = 1;
 constexpr size_t kMaxManifestBytes = 4096;
 // The default base version passed this in January 2026. 50,000 updates per second need 5 years.
 constexpr Version kMinRestoredVersion(uint64_t{1} << 43);
@@ -47,7 +48,8 @@ uint64_t CombineChecksums(std::span<const uint64_t> checksums) {
 }
 
 void WriteManifest(FileSystem& files, const BackupManifest& manifest) {
-  boost::json::object fields = {{"format_version", kFormatVersion},
+  const int format_version = manifest.has_version_gap ? kFormatVersion : kFormatVersionWithoutGap;
+  boost::json::object fields = {{"format_version", format_version},
                                 {"tree", manifest.tree},
                                 {"unix_time_ms", manifest.unix_time_ms},
                                 {"slot_count", manifest.slot_count},
@@ -71,7 +73,8 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
   if (checksum != ComputeFieldsChecksum(fields).c_str()) {
     throw CorruptionError(fmt::format("{} is unreadable: checksum mismatch", path));
   }
-  if (fields["format_version"] != kFormatVersion) {
+  if (fields["format_version"] != kFormatVersion &&
+      fields["format_version"] != kFormatVersionWithoutGap) {
     throw IoError(fmt::format("{} has format_version {}, expected {}", path,
                               serialize(fields["format_version"]), kFormatVersion));
   }

@@ -25,6 +25,7 @@ struct BackupManifest {
   uint32_t slot_count = 0;
   uint64_t files_checksum = 0;       // A result of CombineChecksums.
   wire::LostVersions lost_versions;  // Of the restores and forced recoveries before the backup.
+  bool has_version_gap = false;  // The updates file has a gap block. ReadManifest does not set it.
 };
 
 // `checksums` are those of the slot files in slot order, then of the updates and the site names.

@@ -31,6 +31,12 @@ BackupReader::BackupReader(std::filesystem::path directory)
                     "one of them belongs to another backup",
                     directory_.native()));
   }
+  if (version < manifest_.GetVersion()) {
+    throw CorruptionError(fmt::format(
+        "the updates in {} end at version {}, before the backup's version {}; an earlier release "
+        "has made it across the version gap of a forced recovery",
+        directory_.native(), version, manifest_.GetVersion()));
+  }
 }
 
 CheckpointReader BackupReader::OpenFile(uint32_t index) const {

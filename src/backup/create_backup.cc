@@ -92,6 +92,7 @@ class BackupAttempt {
       checksums_.push_back(ScanBlocks(OpenBackupFile(directory_ / name)));
     }
     manifest.files_checksum = CombineChecksums(checksums_);
+    manifest.has_version_gap = has_version_gap_;
     manifest.unix_time_ms = GetUnixTimeMs();
     WriteManifest(files_, manifest);
     return manifest;
@@ -106,10 +107,12 @@ class BackupAttempt {
     while (log_version_.value < tree.at("version").to_number<uint64_t>()) {
       wire::BackupRequest request;
       request.set_updates_after_version(log_version_.value);
+      request.set_accepts_version_gap(true);
       const wire::BackupReply reply = client_.Call(request);
       const Version version(reply.updates().version());
       if (reply.updates().encoded_updates().empty() && version > log_version_) {
         sink(std::string(GetStructBytes(version)));
+        has_version_gap_ = true;
       } else {
         sink(reply.updates().encoded_updates());
         ReportProgress(version - log_version_);
@@ -198,6 +201,7 @@ class BackupAttempt {
   const std::filesystem::path& directory_;
   FileSystem& files_;
   const ProgressCallback& on_progress_;
+  bool has_version_gap_ = false;
   BackupClient client_{options_};
   const Layout layout_ = FetchLayout(client_);
   const std::optional<uint64_t> cluster_id_ = client_.cluster_id();

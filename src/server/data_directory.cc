@@ -18,7 +18,9 @@ namespace {
 
 constexpr const char* kLockFileName = "lock";
 constexpr const char* kIdentityFileName = "identity";
-constexpr int kDirectoryFormatVersion = 1;
+// A program of version 1 would copy the origin of one file into all files that it writes.
+constexpr const char* kFormatField = "format version 2";
+constexpr const char* kPreviousFormatField = "format version 1";
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(10);
 
 // Returns no fields if the file is absent or damaged.
@@ -72,24 +74,29 @@ FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration ti
 }
 
 void VerifyIdentity(const std::filesystem::path& directory, const NodeIdentity& identity) {
-  const std::array expected_fields = {fmt::format("format version {}", kDirectoryFormatVersion),
+  const std::array expected_fields = {std::string(kFormatField),
                                       fmt::format("cluster name {}", identity.cluster_name),
                                       fmt::format("address {}", identity.address)};
   const std::unique_ptr<FileSystem> file_system = OpenPosixFileSystem(directory);
   std::vector<std::string> fields = ReadIdentityFields(*file_system);
-  if (fields.empty()) {
-    CheckStoredAddress(directory, identity.address);
+  const auto write_identity = [&] {
     WriteCheckpoint(*file_system, kIdentityFileName, {}, [&](const BlockSink& sink) {
       for (const std::string& field : expected_fields) sink(field);
     });
-    return;
+  };
+  if (fields.empty()) {
+    CheckStoredAddress(directory, identity.address);
+    return write_identity();
   }
+  const bool is_upgrade = fields.front() == kPreviousFormatField;
+  if (is_upgrade) fields.front() = kFormatField;
   fields.resize(expected_fields.size());
   const auto [field, expected_field] = std::ranges::mismatch(fields, expected_fields);
   if (field != fields.end()) {
     throw InputError(fmt::format("data directory {} has {}, but this process has {}",
                                  directory.native(), *field, *expected_field));
   }
+  if (is_upgrade) write_identity();
 }
 
 }  // namespace spantree

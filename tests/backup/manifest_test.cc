@@ -1,8 +1,9 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <boost/json.hpp>
 
 #include "backup/backup_files.h"
+#include "backup/backup_reader.h"
 #include "io/checksum.h"
 #include "io/posix_file_system.h"
 #include "io/temporary_directory.h"
@@ -43,6 +44,25 @@ TEST(ManifestTest, RestoredClusterWithEmptyLostVersionsCoversOnlyItsCopiedLog) {
   WriteCheckpoint(*files, kBackupUpdatesName, {.version = kClockVersion}, [](const BlockSink&) {});
   WriteManifest(*files, {.tree = {{"version", kClockVersion.value}}, .slot_count = 1});
   EXPECT_TRUE(LostVersions(ReadManifest(directory.path()).lost_versions).CheckVersion(Version(1)));
+}
+
+TEST(ManifestTest, BackupWhoseUpdatesEndBeforeItsVersionIsRefused) {
+  const TemporaryDirectory directory;
+  const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(directory.path());
+  std::vector<uint64_t> checksums;
+  for (const char* name : {"slot-0", kBackupUpdatesName, kBackupSiteNamesName}) {
+    WriteCheckpoint(*files, name, {.version = Version(5)}, [](const BlockSink&) {});
+    checksums.push_back(ScanBlocks(OpenBackupFile(directory.path() / name)));
+  }
+  const auto open_backup = [&](uint64_t version) {
+    WriteManifest(*files, {.tree = {{"version", version}},
+                           .slot_count = 1,
+                           .files_checksum = CombineChecksums(checksums)});
+    const BackupReader reader(directory.path());
+  };
+  EXPECT_NO_THROW(open_backup(5));
+  EXPECT_THAT([&] { open_backup(6); },
+              testing::ThrowsMessage<CorruptionError>(testing::HasSubstr("end at version 5")));
 }
 
 }  // namespace

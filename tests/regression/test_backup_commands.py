@@ -14,17 +14,20 @@ from fault_cluster import make_put, wait_for_result
 LOST_VERSIONS_FIELD = bytes.fromhex("52 06 0a04 0802 1063")
 UNKNOWN_FIELD = bytes.fromhex("7a 06 0a04 0802 1063")
 UPDATES_REQUEST_TAG = b"\x10"  # BackupRequest.updates_after_version.
+ACCEPTS_VERSION_GAP_FIELD = bytes.fromhex("a001 01")  # Of BackupRequest.
 RESTORE_REQUEST_TAGS = (b"\x22", b"\x2a")  # BackupRequest.catalog and restore.
 
 
 @contextlib.contextmanager
-def run_proxy(choose_port, change_reply=lambda reply: reply):
+def run_proxy(choose_port, change_reply=lambda reply: reply, change_request=lambda body: body):
     class Handler(BaseHTTPRequestHandler):
         def handle_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             port = choose_port(body)
+            body = change_request(body)
+            headers = {**self.headers, "Content-Length": len(body)}
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
-                connection.request(self.command, self.path, body or None, dict(self.headers))
+                connection.request(self.command, self.path, body or None, headers)
                 response = connection.getresponse()
                 self.send_response(response.status)
                 self.end_headers()
@@ -155,3 +158,30 @@ def test_unfinished_restore_resumes_after_a_forced_recovery(make_cluster, tmp_pa
     tree = target.fetch_json(0)
     assert (tree["link_count"], tree["total_cost"]) == (link_count, str(link_count))
     assert target.put_link(0, link_count + 1) == tree["version"] + 1
+
+
+def test_version_gap_is_refused_to_an_earlier_release(make_cluster, tmp_path):
+    cluster = make_cluster(3)
+    cluster.start_and_wait([0, 1, 2])
+    cluster.put_link(0, 1, 5)
+    assert cluster.run_command("backup", tmp_path / "before").returncode == 0
+    # The replicas of node 2 keep the gap from being truncated.
+    cluster.kill_nodes([0, 1, 2])
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_nodes([1])
+    cluster.put_link(0, 2, 7)
+
+    with run_proxy(
+        lambda _: cluster.get_http_port(0),
+        change_request=lambda body: body.removesuffix(ACCEPTS_VERSION_GAP_FIELD),
+    ) as endpoint:
+        command = [cluster.binary, "backup", tmp_path / "refused", "--endpoints", endpoint]
+        result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1 and "version gap" in result.stderr
+    assert not (tmp_path / "refused/manifest.json").exists()
+
+    assert cluster.run_command("backup", tmp_path / "after", nodes=[0]).returncode == 0
+    assert cluster.run_command("restore", "--check", tmp_path / "after").returncode == 0
+    for name, format_version in (("before", 1), ("after", 2)):
+        manifest = json.loads((tmp_path / name / "manifest.json").read_text())
+        assert manifest["format_version"] == format_version

@@ -48,8 +48,23 @@ TEST_F(DataDirectoryTest, AcceptsOnlyTheFirstIdentity) {
 
 TEST_F(DataDirectoryTest, RefusesAnotherFormatVersion) {
   WriteCheckpoint(*OpenPosixFileSystem(directory.path()), "identity", {},
-                  [](const BlockSink& sink) { sink("format version 2"); });
-  ExpectRefusal(identity, "has format version 2, but this process has format version 1");
+                  [](const BlockSink& sink) { sink("format version 3"); });
+  ExpectRefusal(identity, "has format version 3, but this process has format version 2");
+}
+
+// The releases accept only "format version 1" as the first block.
+TEST_F(DataDirectoryTest, UpgradeRaisesTheFormatVersionUnlessItIsRefused) {
+  const auto files = OpenPosixFileSystem(directory.path());
+  WriteCheckpoint(*files, "identity", {}, [](const BlockSink& sink) {
+    for (const char* field : {"format version 1", "cluster name east", "address host1:7000"}) {
+      sink(field);
+    }
+  });
+  const auto read_format = [&] { return CheckpointReader::Open(*files, "identity")->ReadBlock(); };
+  ExpectRefusal({"east", "host2:7000"}, "has address host1:7000");
+  EXPECT_EQ(read_format(), "format version 1");
+  VerifyIdentity(directory.path(), identity);
+  EXPECT_EQ(read_format(), "format version 2");
 }
 
 TEST_F(DataDirectoryTest, RefusesAndKeepsAnIdentityInALaterCheckpointFormat) {

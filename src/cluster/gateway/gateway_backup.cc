@@ -31,7 +31,26 @@ void ReadLayout(Member& member, Callback<wire::BackupReply> callback) {
   member.log().ReadBounds(FillReply<LogBounds>(std::move(callback), fill));
 }
 
-void ReadUpdates(Member& member, Version after_version, Callback<wire::BackupReply> callback) {
+Callback<wire::BackupReply> RefuseVersionGap(Version after_version,
+                                             Callback<wire::BackupReply> callback) {
+  return [after_version, callback = std::move(callback)](Result<wire::BackupReply> reply) {
+    if (reply && reply->updates().encoded_updates().empty() &&
+        Version(reply->updates().version()) > after_version) {
+      return callback(Error{wire::INVALID_ARGUMENT,
+                            fmt::format("the log has the version gap of a forced recovery after "
+                                        "version {}, which this client cannot store; take the "
+                                        "backup with the program of the nodes",
+                                        after_version)});
+    }
+    callback(std::move(reply));
+  };
+}
+
+void ReadUpdates(Member& member, const wire::BackupRequest& request,
+                 Callback<wire::BackupReply> callback) {
+  const Version after_version(request.updates_after_version());
+  if (!request.accepts_version_gap())
+    callback = RefuseVersionGap(after_version, std::move(callback));
   const auto fill = [after_version](const ReadResult& records, wire::BackupReply& reply) {
     wire::UpdateRecord& updates = *reply.mutable_updates();
     updates.set_version(after_version.value);
@@ -89,7 +108,7 @@ void Gateway::CallBackup(const wire::BackupRequest& request, Callback<wire::Back
     case wire::BackupRequest::kLayout:
       return ReadLayout(*this, std::move(callback));
     case wire::BackupRequest::kUpdatesAfterVersion:
-      return ReadUpdates(*this, Version(request.updates_after_version()), std::move(callback));
+      return ReadUpdates(*this, request, std::move(callback));
     case wire::BackupRequest::kTransfer:
       return ForwardTransfer(*this, request.transfer(), callback);
     case wire::BackupRequest::kCatalog:
