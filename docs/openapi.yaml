@@ -67,6 +67,7 @@ paths:
         - {name: bulk, in: query, schema: {enum: ["false", "true", last, stage, stage_last]}}
         - {name: job_checksum, in: query, description: Stored in the session's job, schema: {$ref: "#/components/schemas/Id"}}
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: check_appended_names, in: query, description: Refuses suspect names among those of name_bytes, schema: {type: boolean}}
         - {name: columns, in: query, description: Only for a CSV body, schema: {type: string}}
         - {name: decimal_separator, in: query, description: Only for a CSV body, schema: {enum: [point, comma]}}
         - {name: header, in: query, description: Only for a CSV body, schema: {type: boolean, default: true}}

@@ -17,7 +17,7 @@ gateway's cache and on a bulk thread, so a node folds each name once. A request 
 | An index in the log's state | That state would depend on the version of Unicode |
 | An index at the leader alone | A new leader would fold the table on the log's thread, for longer than an election timeout |
 
-A name is compared with those that were stored when its request arrived, so two concurrent requests can still introduce both spellings.
+A name is compared with those that were stored when its request arrived, so two concurrent requests could still introduce both spellings. That has [its own entry](bug-concurrent-look-alikes.md).
 
 **Tests.** `test_import_refuses_the_plain_spelling_of_a_stored_variant`, `test_every_interface_refuses_the_plain_spelling_of_a_stored_variant`, `LookAlikeCacheTest`.
 

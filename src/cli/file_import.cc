@@ -192,6 +192,8 @@ class FileImport {
     options.take_site_names = [&](std::span<const Update> batch) {
       return site_name_client_.TakeUnsentNames(site_names_.table(), batch);
     };
+    // Other clients may have stored look-alikes since the validation.
+    options.checks_site_names = !options_.has_literal_names;
     if (job_) options.extend_job_checksum = std::bind_front(&ImportJob::ExtendChecksum, &*job_);
     ProgressReporter progress("storing");
     options.on_progress = [&](uint64_t row_count) {

@@ -81,7 +81,9 @@ class BulkWriter {
     ++pending_request_count_;
     sent_row_count_ += batch.updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
-    client_.WriteInBulk(batch.updates, {batch.site_names, GetBulkRole(batch), batch.job_checksum},
+    const WriteOptions write_options{batch.site_names, GetBulkRole(batch), batch.job_checksum,
+                                     options_.checks_site_names};
+    client_.WriteInBulk(batch.updates, write_options,
                         [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
                           --pending_request_count_;
                           range ? RecordSuccess(last_row, *range)

@@ -41,6 +41,7 @@ struct BulkWriteOptions {
   std::function<void(uint64_t parsed_row_count)> on_rows_parsed;
   // Called on the parser's thread after that. Returns the site names to store with these rows.
   std::function<std::string(std::span<const Update>)> take_site_names;
+  bool checks_site_names = false;  // As in WriteOptions.
   // Called on the parser's thread after that. Returns the job_checksum of these rows' request.
   std::function<uint64_t(std::span<const Update>)> extend_job_checksum;
   // Called after each acknowledgement.

@@ -28,6 +28,7 @@ struct WriteOptions {
   // kEnd for the last request of a bulk run (docs/import.md), and kContinuation for the others.
   BulkRole bulk_role = BulkRole::kNone;
   std::optional<uint64_t> job_checksum;
+  bool checks_site_names = false;  // Refuses suspect names among `site_names`.
 };
 
 class Client {

@@ -23,7 +23,10 @@ std::string FormatParameters(const WriteOptions& options) {
   if (options.bulk_role != BulkRole::kNone) {
     text = options.bulk_role == BulkRole::kEnd ? "&bulk=stage_last" : "&bulk=stage";
   }
-  if (!options.site_names.empty()) text += fmt::format("&name_bytes={}", options.site_names.size());
+  if (!options.site_names.empty()) {
+    text += fmt::format("&name_bytes={}", options.site_names.size());
+    if (options.checks_site_names) text += "&check_appended_names=true";
+  }
   if (options.job_checksum) text += fmt::format("&job_checksum={}", *options.job_checksum);
   return text;
 }

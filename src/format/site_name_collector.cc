@@ -75,6 +75,12 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
   return table_.AddName(name);
 }
 
+void SiteNameCollector::AddHashedName(std::string_view field_name, std::string_view name) {
+  if (AddName(field_name, name) == HashSiteName(name) || !IsNewName(name)) return;
+  throw InputError(fmt::format("{} {} is not in Unicode NFC; convert it before computing its id",
+                               field_name, QuoteValue(name)));
+}
+
 // `table_` has `composed_name`, for a spelling other than `name`.
 SiteId SiteNameCollector::AddOtherSpelling(std::string_view field_name, std::string_view name,
                                            std::string_view composed_name) {
@@ -129,7 +135,8 @@ std::string SiteNameCollector::FindConflict(std::string_view name,
 std::string SiteNameCollector::FindStoredVariant(std::string_view name,
                                                  std::string_view folded_name) const {
   const std::string variant = find_stored_variant_(name, ComputeLookAlikeKey(folded_name));
-  return variant.empty() ? "" : DescribeConflict(name, variant);
+  // A concurrent request may have stored `name` itself since it was looked up.
+  return variant.empty() || variant == name ? "" : DescribeConflict(name, variant);
 }
 
 }  // namespace spantree

@@ -38,6 +38,8 @@ class SiteNameCollector {
 
   // Throws an InputError that names `field_name` for a name that is invalid or not accepted.
   SiteId AddName(std::string_view field_name, std::string_view name);
+  // The same for a name whose id is already in use, so that NFC must not change it.
+  void AddHashedName(std::string_view field_name, std::string_view name);
   // Declares that another spelling of `name` in this input is another site, as in an export.
   void MarkExactName(std::string_view name) { exact_ids_.insert(HashSiteName(name)); }
   // Returns a name whose id has changed since the last call, because another spelling followed it,

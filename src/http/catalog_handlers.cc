@@ -21,11 +21,17 @@ Response FormatSites(std::string_view lines) {
   return {body + "}\n"};
 }
 
-SiteNameTable ParseSitesRequest(std::string_view body, SiteNameCollector names) {
+struct SitesRequest {
+  std::string lines;
+  wire::LookAlikeKeys look_alike_keys;
+};
+
+SitesRequest ParseSitesRequest(std::string_view body, bool is_dry_run, SiteNameCollector names) {
   constexpr std::array<std::string_view, 1> kFieldNames = {"name"};
   ParseJsonTable(body, {{}, "sites", kFieldNames, SIZE_MAX},
                  [&](auto fields) { names.AddName("name", fields[0]); });
-  return std::move(names.table());
+  if (is_dry_run) return {names.table().lines()};
+  return {names.table().lines(), ComputeLookAlikeKeys(names.table())};
 }
 
 }  // namespace
@@ -50,18 +56,21 @@ HandlerResult HandleGetSites(Connection& connection, Request& request) {
 
 HandlerResult HandleAddSites(Connection& connection, Request& request) {
   const bool is_bulk = request.body.size() >= kMinBulkBodyBytes;
+  const bool is_dry_run = request.target.GetFlag("dry_run");
   const auto names =
-      co_await ParseWithSiteNames<SiteNameTable>(connection, is_bulk, [&](SiteResolver& resolver) {
-        return ParseSitesRequest(request.body, MakeSiteNameCollector(request.target, resolver));
+      co_await ParseWithSiteNames<SitesRequest>(connection, is_bulk, [&](SiteResolver& resolver) {
+        return ParseSitesRequest(request.body, is_dry_run,
+                                 MakeSiteNameCollector(request.target, resolver));
       });
   if (!names) co_return MakeErrorResponse(names.error());
   wire::CatalogRequest call;
-  call.set_add_site_names(names->lines());
-  call.set_is_dry_run(request.target.GetFlag("dry_run"));
+  call.set_add_site_names(names->lines);
+  *call.mutable_look_alike_keys() = names->look_alike_keys;
+  call.set_is_dry_run(is_dry_run);
   const auto reply = co_await CallCatalog(connection, std::move(call));
   if (!reply) co_return MakeWriteErrorResponse(reply.error());
   co_return *co_await connection.RunWork<Response>(is_bulk,
-                                                   [&] { return FormatSites(names->lines()); });
+                                                   [&] { return FormatSites(names->lines); });
 }
 
 HandlerResult HandleStartJob(Connection& connection, Request& request) {

@@ -1,5 +1,8 @@
 #include "http/site_names.h"
 
+#include "format/look_alike_index.h"
+#include "format/unicode_text.h"
+
 namespace spantree {
 
 Awaitable<Result<SiteNameTable>> FetchSiteNames(Connection& connection, std::vector<SiteId> ids) {
@@ -25,14 +28,14 @@ Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& conne
       });
 }
 
-Awaitable<Result<SiteResolver::Variants>> FetchStoredVariants(
-    Connection& connection, std::vector<SiteResolver::KeyedName> names) {
+Awaitable<Result<StoredVariants>> FetchStoredVariants(Connection& connection,
+                                                      std::vector<SiteResolver::KeyedName> names) {
   std::vector<SiteId> ids(names.size());
   std::ranges::transform(names, ids.begin(), &SiteResolver::KeyedName::id);
   const auto stored_names = co_await FetchSiteNames(connection, std::move(ids));
   if (!stored_names) co_return stored_names.error();
   std::erase_if(names, [&](const auto& name) { return !stored_names->FindName(name.id).empty(); });
-  if (names.empty()) co_return SiteResolver::Variants();
+  if (names.empty()) co_return StoredVariants();
 
   LookAlikeCache& cache = connection.context().look_alike_cache;
   for (;;) {
@@ -45,8 +48,17 @@ Awaitable<Result<SiteResolver::Variants>> FetchStoredVariants(
     if (!page) co_return page.error();
     auto variants = co_await connection.RunWork<std::optional<SiteResolver::Variants>>(
         /*is_bulk=*/true, [&] { return cache.FindVariants(*request, *page, names); });
-    if (*variants) co_return std::move(**variants);
+    if (!*variants) continue;
+    co_return StoredVariants{std::move(**variants),
+                             page->site_name_offset() + page->site_names().size()};
   }
+}
+
+wire::LookAlikeKeys ComputeLookAlikeKeys(const SiteNameTable& names) {
+  wire::LookAlikeKeys keys;
+  for (const std::string_view name : SplitSiteNames(names.lines()))
+    keys.add_keys(ComputeLookAlikeKey(FoldLookAlikes(name)));
+  return keys;
 }
 
 SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolver& resolver) {

@@ -14,28 +14,41 @@ Awaitable<Result<std::array<SiteId, 2>>> ResolveSiteParameters(Connection& conne
 // Replaces the site ids in the JSON response of `handler` by their names.
 HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler);
 
+struct StoredVariants {
+  SiteResolver::Variants variants;
+  std::optional<uint64_t> compared_byte_count;  // As in wire::LookAlikeKeys.
+};
+
 // For those of `names` that are not stored. Without names it calls nothing.
-Awaitable<Result<SiteResolver::Variants>> FetchStoredVariants(
-    Connection& connection, std::vector<SiteResolver::KeyedName> names);
+Awaitable<Result<StoredVariants>> FetchStoredVariants(Connection& connection,
+                                                      std::vector<SiteResolver::KeyedName> names);
+wire::LookAlikeKeys ComputeLookAlikeKeys(const SiteNameTable& names);
 
 // For the new names of a request, within ParseWithSiteNames.
 SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolver& resolver);
 
-// Like Connection::RunWork for parse(resolver), with the second pass that names need.
+// Like Connection::RunWork for parse(resolver), with the second pass that names need. A value with
+// `look_alike_keys` gets their compared_byte_count.
 template <class Value, class Parse>
 Awaitable<Result<Value>> ParseWithSiteNames(Connection& connection, bool is_bulk, Parse parse) {
   SiteResolver resolver;
   const auto run_pass = [&] { return parse(resolver); };
   auto value = co_await connection.RunWork<Value>(is_bulk, run_pass);
   if (!value || (resolver.name_ids.empty() && resolver.keyed_names.empty())) co_return value;
-  auto variants = co_await FetchStoredVariants(connection, std::move(resolver.keyed_names));
-  if (!variants) co_return variants.error();
-  if (resolver.name_ids.empty() && variants->empty()) co_return value;
-  resolver.stored_variants = std::move(*variants);
-  auto names = co_await FetchSiteNames(connection, std::move(resolver.name_ids));
-  if (!names) co_return names.error();
-  resolver.stored_names = std::move(*names);
-  co_return co_await connection.RunWork<Value>(is_bulk, run_pass);
+  auto stored = co_await FetchStoredVariants(connection, std::move(resolver.keyed_names));
+  if (!stored) co_return stored.error();
+  if (!resolver.name_ids.empty() || !stored->variants.empty()) {
+    resolver.stored_variants = std::move(stored->variants);
+    auto names = co_await FetchSiteNames(connection, std::move(resolver.name_ids));
+    if (!names) co_return names.error();
+    resolver.stored_names = std::move(*names);
+    value = co_await connection.RunWork<Value>(is_bulk, run_pass);
+  }
+  if constexpr (requires { value->look_alike_keys; }) {
+    if (value && stored->compared_byte_count)
+      value->look_alike_keys.set_compared_byte_count(*stored->compared_byte_count);
+  }
+  co_return value;
 }
 
 }  // namespace spantree

@@ -78,10 +78,15 @@ BulkRole ParseBulkParameter(const RequestTarget& target) {
       fmt::format("bulk {} is invalid; expected stage, stage_last or false", QuoteValue(value)));
 }
 
-// The last name_bytes of the body have one name per line. They are literal, because the updates
-// already hold their hashes. Adds them to `names`, and returns the rest of the body.
-std::string_view ParseAppendedNames(const Request& request, SiteNameTable& names) {
-  const size_t byte_count = request.target.FindUnsigned<size_t>("name_bytes").value_or(0);
+size_t GetAppendedByteCount(const Request& request) {
+  return request.target.FindUnsigned<size_t>("name_bytes").value_or(0);
+}
+
+// The last name_bytes of the body have one name per line. They are stored as written, because the
+// updates already hold their hashes. Adds them to `names`, and returns the rest of the body.
+std::string_view ParseAppendedNames(const Request& request, bool checks_names,
+                                    SiteNameCollector& names) {
+  const size_t byte_count = GetAppendedByteCount(request);
   const std::string_view body = request.body;
   if (byte_count > body.size() || (byte_count > 0 && !body.ends_with('\n'))) {
     throw InputError(
@@ -97,23 +102,26 @@ std::string_view ParseAppendedNames(const Request& request, SiteNameTable& names
   for (std::string_view lines = body.substr(offset); !lines.empty();) {
     const std::string_view name = lines.substr(0, lines.find('\n'));
     CheckSiteName("an appended name", name);
-    names.AddName(name);
+    if (checks_names) {
+      names.AddHashedName("an appended name", name);
+    } else {
+      names.table().AddName(name);
+    }
     lines.remove_prefix(name.size() + 1);
   }
   return body.substr(0, offset);
 }
 
-// Consumes a binary body, which never needs a second pass.
-Result<WriteRequest> ParseWriteRequest(Request& request, SiteNameCollector names) {
-  const std::string_view text = ParseAppendedNames(request, names.table());
+// Leaves `encoded_updates` empty for a binary body, which the caller moves there.
+Result<WriteRequest> ParseWriteRequest(const Request& request, SiteNameCollector names) {
+  const bool checks_appended_names = request.target.GetFlag("check_appended_names");
+  const std::string_view text = ParseAppendedNames(request, checks_appended_names, names);
+  const size_t literal_name_count =
+      checks_appended_names ? 0 : std::ranges::count(names.table().lines(), '\n');
   const bool is_binary = request.encoding == UpdateEncoding::kBinary;
-  if (is_binary) {
-    CheckCsvParametersAreUnused(request.target, "binary");
-    request.body.resize(text.size());
-  }
+  if (is_binary) CheckCsvParametersAreUnused(request.target, "binary");
   const UpdatesRequest body = is_binary ? UpdatesRequest() : ParseTextBody(request, text, names);
-  const size_t update_count =
-      is_binary ? ValidateEncodedUpdates(request.body) : body.updates.size();
+  const size_t update_count = is_binary ? ValidateEncodedUpdates(text) : body.updates.size();
   if (update_count > kMaxUpdatesPerRequest) {
     return Error{wire::TOO_LARGE,
                  fmt::format("the request has more than {} updates", kMaxUpdatesPerRequest)};
@@ -125,13 +133,16 @@ Result<WriteRequest> ParseWriteRequest(Request& request, SiteNameCollector names
   if (session && !sequence) throw InputError(fmt::format("session {} needs a sequence", *session));
   if (sequence && !session) throw InputError(fmt::format("sequence {} needs a session", *sequence));
   if (sequence == 0U) throw InputError("sequence 0 is invalid; the first sequence is 1");
+  wire::LookAlikeKeys look_alike_keys = ComputeLookAlikeKeys(names.table());
+  look_alike_keys.set_literal_name_count(literal_name_count);
   return WriteRequest{session,
                       sequence.value_or(0),
                       static_cast<uint32_t>(update_count),
-                      is_binary ? std::move(request.body) : EncodeUpdates(body.updates),
+                      is_binary ? std::string() : EncodeUpdates(body.updates),
                       ParseBulkParameter(request.target),
                       names.table().lines(),
-                      request.target.FindUnsigned<uint64_t>("job_checksum")};
+                      request.target.FindUnsigned<uint64_t>("job_checksum"),
+                      std::move(look_alike_keys)};
 }
 
 }  // namespace
@@ -160,13 +171,19 @@ HandlerResult HandleCloseSession(Connection& connection, Request& request) {
 
 HandlerResult HandleUpdates(Connection& connection, Request& request) {
   // Validating the largest valid binary body takes less than 1 ms.
-  const size_t max_inline_bytes =
-      request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
-  auto write = co_await ParseWithSiteNames<WriteRequest>(
-      connection, request.body.size() >= max_inline_bytes, [&](SiteResolver& resolver) {
+  const bool is_binary = request.encoding == UpdateEncoding::kBinary;
+  const size_t name_byte_count = GetAppendedByteCount(request);
+  const bool is_bulk = request.body.size() >= (is_binary ? 4 << 20 : kMinBulkBodyBytes) ||
+                       name_byte_count >= kMinBulkBodyBytes;
+  auto write =
+      co_await ParseWithSiteNames<WriteRequest>(connection, is_bulk, [&](SiteResolver& resolver) {
         return ParseWriteRequest(request, MakeSiteNameCollector(request.target, resolver));
       });
   if (!write) co_return MakeErrorResponse(write.error());
+  if (is_binary) {
+    request.body.resize(request.body.size() - name_byte_count);
+    write->encoded_updates = std::move(request.body);
+  }
   // An acknowledgement may take seconds.
   std::string().swap(request.body);
 

@@ -111,7 +111,10 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
   if (request.bulk_role != BulkRole::kNone && EncodesOnlyPuts(request.encoded_updates)) {
     write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
   }
-  if (!request.site_names.empty()) write.set_site_names(std::move(request.site_names));
+  if (!request.site_names.empty()) {
+    write.set_site_names(std::move(request.site_names));
+    *write.mutable_look_alike_keys() = std::move(request.look_alike_keys);
+  }
   if (request.job_checksum) write.set_job_checksum(*request.job_checksum);
   write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
   leader_caller_.Call(std::move(message),

@@ -10,6 +10,7 @@
 
 #include "log/backlog_limit.h"
 #include "log/bulk_admission.h"
+#include "log/look_alike_guard.h"
 #include "log/reply_queue.h"
 
 namespace spantree {
@@ -64,7 +65,8 @@ class Sequencer {
   // sequencer_catalog.cc
   void HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request);
   // Appends an entry with the new names among `lines`, if there are any and this is no dry run.
-  std::optional<Error> AddSiteNames(std::string_view lines, bool is_dry_run = false);
+  std::optional<Error> AddSiteNames(std::string_view lines, const wire::LookAlikeKeys& keys,
+                                    bool is_dry_run = false);
   // These validate `request`, append its entries and return its reply.
   Result<wire::CatalogReply> ChangeCatalog(const wire::CatalogRequest& request);
   Result<wire::CatalogReply> StartJob(const wire::CatalogRequest& request);
@@ -101,6 +103,7 @@ class Sequencer {
   LogState tail_;
   BulkAdmission bulk_admission_;
   BacklogLimit backlog_limit_{options_};
+  LookAlikeGuard look_alike_guard_;
   ReplyQueue replies_;
   EarlyWrites early_writes_;
   size_t early_write_bytes_ = 0;

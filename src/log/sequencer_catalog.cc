@@ -61,16 +61,19 @@ wire::Message FindSiteNames(const wire::SiteIds& sites, const LogState& committe
 
 }  // namespace
 
-std::optional<Error> Sequencer::AddSiteNames(std::string_view lines, bool is_dry_run) {
+std::optional<Error> Sequencer::AddSiteNames(std::string_view lines,
+                                             const wire::LookAlikeKeys& keys, bool is_dry_run) {
   if (lines.empty()) return std::nullopt;
+  const SiteNameTable& table = UpdateTailState().catalog().GetSiteNames();
   wire::LogCommand command;
   try {
-    command.mutable_catalog()->set_add_site_names(
-        UpdateTailState().catalog().GetSiteNames().FindNewLines(lines));
+    command.mutable_catalog()->set_add_site_names(table.FindNewLines(lines));
   } catch (const InputError& error) {
     return Error{wire::INVALID_ARGUMENT, error.what()};
   }
-  if (!is_dry_run && !command.catalog().add_site_names().empty()) AppendCommand(command);
+  if (is_dry_run || command.catalog().add_site_names().empty()) return std::nullopt;
+  if (auto error = look_alike_guard_.AdmitNames(table, lines, keys)) return error;
+  AppendCommand(command);
   return std::nullopt;
 }
 
@@ -101,7 +104,8 @@ Result<wire::CatalogReply> Sequencer::ChangeCatalog(const wire::CatalogRequest& 
   if (request.has_guard_link_ids()) return GuardLinkIds(request);
   wire::CatalogReply reply;
   if (request.has_add_site_names()) {
-    if (const auto error = AddSiteNames(request.add_site_names(), request.is_dry_run()))
+    if (const auto error =
+            AddSiteNames(request.add_site_names(), request.look_alike_keys(), request.is_dry_run()))
       return *error;
     return reply;
   }

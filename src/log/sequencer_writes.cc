@@ -30,7 +30,8 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write) {
   }
   if (const auto error = CheckWriteAgainstCatalog(write)) return RefuseFinally(caller, *error);
   // Names are never removed, so no refusal may follow their entry.
-  if (const auto error = AddSiteNames(write.site_names())) return RefuseFinally(caller, *error);
+  if (const auto error = AddSiteNames(write.site_names(), write.look_alike_keys()))
+    return RefuseFinally(caller, *error);
   RecordWriteInCatalog(write);
   AppendWrite(caller, std::move(write));
 }

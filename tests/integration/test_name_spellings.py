@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import spantree
@@ -88,3 +89,54 @@ def test_second_spelling_of_an_export_is_never_merged_with_the_first(start_clust
     target = "/v1/updates?names=true&literal_names=true"
     assert send_request(cluster.endpoints[0], target, text.encode()).status == 200
     assert cluster.client.fetch_json("/v1/tree")["site_count"] == 3
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_concurrent_writes_store_one_of_two_look_alike_names(start_cluster, node_count):
+    cluster = start_cluster(node_count)
+
+    def store_name(endpoint, name, uses_update):
+        if not uses_update:
+            return add_names(endpoint, [name]).status
+        body = f"{GRAPH_HEADER}1,Bonn,{name},1\n".encode()
+        return send_request(endpoint, "/v1/updates?names=true", body).status
+
+    endpoints = cluster.endpoints[0], cluster.endpoints[-1]
+    with ThreadPoolExecutor(2) as executor:
+        for index in range(40):
+            names = f"{PLAIN} {index}", f"{VARIANT} {index}"
+            statuses = executor.map(store_name, endpoints, names, [index & 1, index & 2])
+            assert sorted(statuses) == [200, 400]
+        # Neither equal nor unrelated names conflict.
+        for index in range(20):
+            names = f"{VARIANT} A{index}", f"{VARIANT} {'AB'[index % 2]}{index}"
+            assert list(executor.map(store_name, endpoints, names, [True, True])) == [200, 200]
+
+
+def test_import_refuses_a_look_alike_that_was_stored_after_its_start(start_cluster):
+    cluster = start_cluster(1)
+    command = [BINARY, "import", "-", "--endpoints", cluster.endpoints[0]]
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen(command, encoding="utf-8", **pipes) as process:
+        # It parses the first row, and so fetches the names, before it reads a second 4 MiB.
+        process.stdin.write(f"from,to,cost,note\nBonn,{PLAIN},1,\n")
+        process.stdin.write(f"Bonn,Hof,1,{'x' * 1000}\n" * 6000)
+        process.stdin.flush()
+        assert add_names(cluster.endpoints[0], [VARIANT]).status == 200
+        message = process.communicate()[1]
+    assert "looks like the site" in message and "no row was stored" in message
+    assert [site["name"] for site in cluster.client.fetch_json("/v1/sites")["sites"]] == [VARIANT]
+
+
+def test_appended_names_are_checked_only_on_request(start_cluster):
+    endpoint = start_cluster(1).endpoints[0]
+
+    def append_name(name, is_checked):
+        line = f"{name}\n".encode()
+        body = json.dumps({"updates": [{"op": "delete", "link_id": 1}]}).encode() + line
+        parameters = f"name_bytes={len(line)}&check_appended_names={json.dumps(is_checked)}"
+        return send_request(endpoint, f"/v1/updates?{parameters}", body).status
+
+    assert append_name(VARIANT, True) == 200
+    for name in PLAIN, "NA", "Ko\u0308ln":
+        assert [append_name(name, flag) for flag in (True, False, True)] == [400, 200, 200]

@@ -279,6 +279,32 @@ TEST_F(CatalogTest, DeposedLeaderDoesNotOmitANewerName) {
   EXPECT_EQ(GetErrorCode(FindAllNames()), wire::UNAVAILABLE);
 }
 
+TEST_F(CatalogTest, NameIsComparedWithThoseThatItsSenderHasNotSeen) {
+  const auto add_name = [&](const std::string& line, uint64_t key,
+                            std::optional<uint64_t> compared_byte_count) {
+    wire::CatalogRequest request;
+    request.set_add_site_names(line);
+    wire::LookAlikeKeys& keys = *request.mutable_look_alike_keys();
+    keys.add_keys(key);
+    if (compared_byte_count) keys.set_compared_byte_count(*compared_byte_count);
+    return CallCatalog(request);
+  };
+  ASSERT_TRUE(add_name("A1\n", 1, 0));
+  EXPECT_TRUE(add_name("A1\n", 1, 0));
+  EXPECT_TRUE(add_name("B1\n", 2, 0));
+  EXPECT_EQ(GetErrorCode(add_name("A2\n", 1, 0)), wire::INVALID_ARGUMENT);
+  EXPECT_TRUE(add_name("A3\n", 1, std::nullopt));
+
+  // The next leader has no keys of these names.
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  EXPECT_EQ(GetErrorCode(add_name("B2\n", 2, 3)), wire::UNAVAILABLE);
+  EXPECT_TRUE(add_name("B1\n", 2, 3));
+  EXPECT_TRUE(add_name("C1\n", 3, 9));
+  EXPECT_TRUE(add_name("D1\n", 4, 9));
+  EXPECT_EQ(FindAllNames().value().site_names(), "A1\nB1\nA3\nC1\nD1\n");
+}
+
 TEST(SiteNameTableTest, CountAndBytesAreBounded) {
   for (const size_t line_bytes : {8, 256}) {
     SiteNameTable table;

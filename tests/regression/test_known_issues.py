@@ -1,7 +1,6 @@
 """Each test shows a known issue of the README. A fix removes its mark and its line there."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import networkx
 import pandas
@@ -141,15 +140,3 @@ def test_status_is_unavailable_while_the_disks_of_the_majority_hang(make_cluster
     poll_until(lambda: cluster.send_updates(leader, make_put(1, 1, 2, 1))[0] == 503, 20)
     status, reply = cluster.send_request(leader, "/v1/status")
     check_promise(status != 200 or not reply["available"], "the status says available")
-
-
-@mark_known_issue("a new name is compared only with the stored names", is_strict=False)
-def test_concurrent_writes_store_one_of_two_look_alike_names(single_node):
-    def put_link(name):
-        body = {"updates": [make_put(1, "Bonn", name, 1)]}
-        return single_node.send_request(0, "/v1/updates?names=true", body)[0]
-
-    with ThreadPoolExecutor(2) as executor:
-        for index in range(20):
-            statuses = list(executor.map(put_link, [f"J{index}'s", f"J{index}\u2019s"]))
-            check_promise(statuses != [200, 200], "both spellings were stored")

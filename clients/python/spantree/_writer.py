@@ -138,7 +138,7 @@ class Writer:
         sites = self._validate_site_names(collect_site_texts(updates))
         names = "".join(f"{site['name']}\n" for site in sites).encode()
         body = encode_json({"updates": replace_site_names(updates, sites)}).encode()
-        return body + names, f"name_bytes={len(names)}"
+        return body + names, f"name_bytes={len(names)}&check_appended_names=true"
 
     def _validate_site_names(self, site_texts: Iterable[str]) -> list[dict[str, str]]:
         """Returns the names with their ids, and stores nothing."""
