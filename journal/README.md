@@ -280,6 +280,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-test-ports-overlap](bug-test-ports-overlap.md): Two clusters of one test could get the same ports
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
 - [bug-transfer-exit-before-redirects](bug-transfer-exit-before-redirects.md): A stopping leader exited before the last writes arrived
+- [bug-transfer-to-stopping-node](bug-transfer-to-stopping-node.md): The leadership went to a node that was about to exit
 - [bug-transfer-on-slow-disks](bug-transfer-on-slow-disks.md): A leadership transfer never completed under load on slow disks
 - [bug-truncation-exhausts-descriptors](bug-truncation-exhausts-descriptors.md): A large truncation ended the node at the descriptor limit
 - [bug-unbounded-parser-work](bug-unbounded-parser-work.md): Small requests took minutes or gigabytes to parse

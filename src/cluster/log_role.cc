@@ -81,13 +81,7 @@ class LogRole : public Service {
     }
   }
 
-  bool TransferLeadership() {
-    if (!log_.IsServingLeader()) return false;
-    const std::vector<NodeId> members = log_.GetStatus().active_members;
-    // The first one that is eligible takes effect.
-    for (const NodeId member : members) log_.TransferLeadership(member);
-    return members.size() > 1;
-  }
+  bool TransferLeadership() { return log_.HandOverLeadership(); }
 
  private:
   // A follower needs the addresses of new members even if no leader answers its node's reports.

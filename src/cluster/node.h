@@ -27,8 +27,8 @@ class Node {
   // Valid while the gateway service exists. Call its methods on the gateway's thread.
   Api& GetApi() const { return *api_; }
 
-  // Call it on the log's thread, until it returns false: this node then does not lead, or has no
-  // successor.
+  // Call it on the log's thread before an exit, until it returns false: this node then has no
+  // successor, or does not lead and has redirected the requests that were in transit.
   bool TransferLeadership() const;
   // Call it on the gateway's thread, until it returns false: `commit_index` is then stored.
   bool StoreEvidence(uint64_t commit_index) const;

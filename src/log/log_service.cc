@@ -150,6 +150,13 @@ void LogService::TransferLeadership(NodeId successor) {
   if (replica_) replica_->UseRaft([&](Raft& raft) { raft.TransferLeadership(successor); });
 }
 
+bool LogService::HandOverLeadership() {
+  if (!replica_) return false;
+  replica_->SetStopping();
+  replica_->UseRaft(&Raft::TransferToBestSuccessor);
+  return replica_->raft().IsHandOverPending();
+}
+
 void LogService::SetSubscribers(std::vector<Address> subscribers) {
   context_->subscribers = std::move(subscribers);
 }

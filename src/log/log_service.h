@@ -76,6 +76,8 @@ class LogService {
   void SetWitnessedIndex(uint64_t index, uint64_t majority_index = 0);
   // Makes the voter `successor` the leader. Requests wait for at most 300 ms if that fails.
   void TransferLeadership(NodeId successor);
+  // On any member whose process is about to exit. Call it until it returns false.
+  bool HandOverLeadership();
   // Beyond `version`, the backlog limit applies to a bulk run too. Each term starts with 0.
   void SetBulkVersionLimit(Version version);
   void SetPutLimit(PutLimit limit);

@@ -23,6 +23,7 @@ void Progress::RecordResponse(const wire::AppendResponse& response) {
   silent_ticks = 0;
   is_storage_degraded = response.is_storage_degraded();
   is_storage_stalled = response.is_storage_stalled();
+  is_stopping = response.is_stopping();
   acknowledged_sequence = std::max(acknowledged_sequence, response.sequence());
   received_index = std::max(received_index, response.received_index());
   match_index = std::max(match_index, response.durable_index());

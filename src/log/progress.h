@@ -39,6 +39,7 @@ struct Progress {
   bool is_recovery_voter = false;
   bool is_storage_degraded = false;
   bool is_storage_stalled = false;
+  bool is_stopping = false;
   int silent_ticks = 0;
 
   LogIndex next_index = 1;

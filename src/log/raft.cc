@@ -126,7 +126,11 @@ void Raft::EnterTerm(Term term) {
 }
 
 void Raft::BecomeFollower() {
-  if (IsLeader()) ResetElectionTimer();
+  if (IsLeader()) {
+    ResetElectionTimer();
+    // This is the longest round trip at which a leader keeps its majority.
+    redirect_end_tick_ = uptime_ticks_ + Progress::kMaxSilentTicks + 1;
+  }
   role_ = RaftRole::kFollower;
   leader_.reset();
   votes_.clear();

@@ -88,6 +88,8 @@ class Raft {
   // So does one whose disk does not complete a read or write, once the others have nothing to
   // store.
   void SetStorageStalled(bool is_stalled) { is_storage_stalled_ = is_stalled; }
+  // The process is about to exit. No leader transfers its leadership to this member.
+  void SetStopping() { is_stopping_ = true; }
   // Takes a committed list from another source. An older one than known_members is ignored.
   void UpdateKnownMembers(const wire::LogMembers& members);
   // A majority of the cluster's nodes has stored that the entries through `index` are committed.
@@ -130,6 +132,9 @@ class Raft {
   bool IsRemovedSince(uint64_t revision) const;
   // While true, entries that are proposed delay the transfer.
   bool IsTransferringLeadership() const;
+  // True while an exit could leave requests with an unknown outcome, and waiting avoids that: this
+  // member is about to lead, leads and has a possible successor, or must still redirect requests.
+  bool IsHandOverPending() const;
 
   // On the leader only.
 
@@ -148,8 +153,11 @@ class Raft {
   // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
   // effect until the last list and an entry of this term are committed and witnessed.
   void ChangeMembers(const std::set<NodeId>& target);
-  // It has no effect unless `successor` is a voter that keeps up, nor for 1.7 s after a failure.
+  // It has no effect unless `successor` is a voter that keeps up, and is neither stalled nor
+  // stopping, nor for 1.7 s after a failure.
   void TransferLeadership(NodeId successor);
+  // The same for the voter that is best suited, if there is one.
+  void TransferToBestSuccessor();
 
  private:
   struct Vote {
@@ -236,6 +244,7 @@ class Raft {
   void ProposeMembers(wire::LogMembers members);
   void AdvanceMemberChange();
   bool IsCaughtUp(NodeId node) const;
+  bool CanSucceed(NodeId node) const;
   std::optional<NodeId> FindCaughtUpTarget(bool is_voter) const;
   std::optional<NodeId> FindRemovableVoter() const;
   void AdvanceTransferTimer();
@@ -253,6 +262,8 @@ class Raft {
   bool can_force_recovery_ = false;
   bool is_disk_nearly_full_ = false;
   bool is_storage_stalled_ = false;
+  bool is_stopping_ = false;
+  uint64_t redirect_end_tick_ = 0;  // Until then, requests for the last led term can arrive.
   uint64_t uptime_ticks_ = 0;
   RaftOutput output_;
 

@@ -25,7 +25,8 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
   }
   commit_index_ =
       std::max(commit_index_, std::min(follower_.leader_commit_index, follower_.received_index));
-  if (request.starts_election() && !is_rejoining_ && IsVoter(GetMembers(), config_.self)) {
+  if (request.starts_election() && !is_rejoining_ && !is_stopping_ &&
+      IsVoter(GetMembers(), config_.self)) {
     StartElection(/*is_recovery=*/false);
   }
 }
@@ -84,6 +85,7 @@ void Raft::RespondToLeader() {
   response.set_durable_index(durable_index);
   response.set_is_storage_degraded(IsStorageDegraded());
   response.set_is_storage_stalled(is_storage_stalled_);
+  response.set_is_stopping(is_stopping_);
   if (follower_.rejected_sequence != 0) {
     response.set_rejected_sequence(std::exchange(follower_.rejected_sequence, 0));
     *response.mutable_conflict_hint() = EncodePosition(follower_.conflict_hint);

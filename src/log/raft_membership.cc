@@ -135,9 +135,19 @@ bool Raft::IsCaughtUp(NodeId node) const {
   return progress.is_active && progress.IsResponsive() && progress.match_index >= catch_up_index_;
 }
 
+// True if `node` could take over the leadership once it has caught up.
+bool Raft::CanSucceed(NodeId node) const {
+  const auto position = followers_.find(node);
+  if (position == followers_.end() || !IsVoter(GetMembers(), node)) return false;
+  const Progress& progress = position->second;
+  // A new leader has not heard from every follower yet.
+  return progress.IsResponsive() && (progress.is_active || progress.boot_nonce == 0) &&
+         !progress.is_storage_stalled && !progress.is_stopping;
+}
+
 std::optional<NodeId> Raft::FindCaughtUpTarget(bool is_voter) const {
   for (const NodeId node : GetMembers().target()) {
-    if (IsVoter(GetMembers(), node) == is_voter && IsCaughtUp(node) &&
+    if ((is_voter ? CanSucceed(node) : !IsVoter(GetMembers(), node)) && IsCaughtUp(node) &&
         !followers_.at(node).is_storage_degraded) {
       return node;
     }
@@ -163,9 +173,25 @@ std::optional<NodeId> Raft::FindRemovableVoter() const {
 }
 
 void Raft::TransferLeadership(NodeId successor) {
-  if (!transfer_ && IsVoter(GetMembers(), successor) && IsCaughtUp(successor)) {
+  if (!transfer_ && CanSucceed(successor) && IsCaughtUp(successor)) {
     transfer_ = Transfer{.successor = successor, .timeout_ticks = kMinTransferTimeoutTicks};
   }
+}
+
+// A disk that hangs is reported only after seconds, but its member stores no further entry.
+void Raft::TransferToBestSuccessor() {
+  std::vector<NodeId> voters = GetActiveMembers();
+  std::erase(voters, config_.self);
+  std::ranges::stable_sort(voters, std::greater(), [this](NodeId voter) {
+    const Progress& progress = followers_.at(voter);
+    return std::pair(!progress.is_storage_degraded, progress.match_index);
+  });
+  for (const NodeId voter : voters) TransferLeadership(voter);
+}
+
+bool Raft::IsHandOverPending() const {
+  if (!IsLeader()) return role_ == RaftRole::kCandidate || uptime_ticks_ < redirect_end_tick_;
+  return std::ranges::any_of(GetMembers().voters(), std::bind_front(&Raft::CanSucceed, this));
 }
 
 // The timeout follows the duration of the commit, or no transfer would complete on slow disks. The
@@ -175,7 +201,10 @@ void Raft::AdvanceTransferTimer() {
     transfer_->timeout_ticks =
         std::min(kMinTransferTimeoutTicks + 2 * transfer_->elapsed_ticks, kMaxTransferTimeoutTicks);
   }
-  if (++transfer_->elapsed_ticks >= transfer_->timeout_ticks + kTransferBackoffTicks) {
+  // A successor that is stopping has refused, so another one can be asked at once.
+  const auto successor = followers_.find(transfer_->successor);
+  if (++transfer_->elapsed_ticks >= transfer_->timeout_ticks + kTransferBackoffTicks ||
+      (successor != followers_.end() && successor->second.is_stopping)) {
     transfer_.reset();
   }
 }

@@ -37,6 +37,7 @@ class Replica {
   bool CheckHistory();
 
   const Raft& raft() const { return raft_; }
+  void SetStopping() { raft_.SetStopping(); }
   const LogState& committed() const { return committed_; }
   bool IsServingLeader() const;
   LogStatus GetStatus() const;

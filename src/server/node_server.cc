@@ -9,7 +9,6 @@
 #include "graph/parallel_for.h"
 #include "io/logging.h"
 #include "io/posix_file_system.h"
-#include "log/raft.h"
 #include "net/memory_usage.h"
 #include "net/reactor.h"
 #include "server/data_directory.h"
@@ -21,9 +20,8 @@ constexpr Duration kLockTimeout = std::chrono::seconds(3);
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr Duration kExitStepTimeout = std::chrono::seconds(2);
 constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
-// The successor may need this node's vote. Writes arrive for one more round trip, and have an
-// unknown outcome without a redirect. This is the longest round trip that the log tolerates.
-constexpr Duration kElectionTime = Progress::kMaxSilentTicks * kRaftTickInterval;
+// The longest leadership transfer takes 3.3 s, and the redirects after it 0.5 s.
+constexpr Duration kHandOverTimeout = std::chrono::seconds(4);
 constexpr size_t kMaxHttpThreadCount = 8;
 
 // Not a std::packaged_task, which would let the service continue after an exception.
@@ -38,9 +36,9 @@ auto CallOnServiceThread(NodeRuntime& runtime, ServiceKind kind, const Function&
 enum class PollResult : uint8_t { kNotPending, kCompleted, kTimedOut };
 
 // Calls `is_pending` on the thread of the service `kind` until it returns false.
-PollResult PollWhilePending(NodeRuntime& runtime, ServiceKind kind,
+PollResult PollWhilePending(NodeRuntime& runtime, ServiceKind kind, Duration timeout,
                             const std::function<bool()>& is_pending) {
-  const auto deadline = std::chrono::steady_clock::now() + kExitStepTimeout;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   PollResult result = PollResult::kNotPending;
   while (std::chrono::steady_clock::now() < deadline) {
     std::future<bool> future = CallOnServiceThread(runtime, kind, is_pending);
@@ -173,17 +171,13 @@ void NodeServer::PrepareForExit() { http_server_.Drain(kDrainTimeout); }
 
 bool NodeServer::HandOverLog() {
   const auto transfer_leadership = [this] { return node_.TransferLeadership(); };
-  if (PollWhilePending(runtime_, ServiceKind::kLog, transfer_leadership) !=
-      PollResult::kCompleted) {
-    return false;
-  }
-  std::this_thread::sleep_for(kElectionTime);
-  return true;
+  return PollWhilePending(runtime_, ServiceKind::kLog, kHandOverTimeout, transfer_leadership) ==
+         PollResult::kCompleted;
 }
 
 void NodeServer::StoreEvidence() {
   const uint64_t commit_index = node_.witness().GetHistory().last_position().index();
-  PollWhilePending(runtime_, ServiceKind::kGateway,
+  PollWhilePending(runtime_, ServiceKind::kGateway, kExitStepTimeout,
                    [this, commit_index] { return node_.StoreEvidence(commit_index); });
 }
 

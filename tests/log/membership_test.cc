@@ -138,6 +138,40 @@ TEST_F(MembershipTest, WritesResumeIfTheSuccessorsDiskHangs) {
   EXPECT_EQ(cluster.FindLeader(), leader);
 }
 
+TEST(TransferTest, StoppingLeaderSkipsASuccessorWhoseDiskHangs) {
+  for (const Duration stall_duration : {10ms, 4000ms}) {
+    SCOPED_TRACE(stall_duration.count());
+    LogCluster cluster(5, MakeOptionsWithoutEpochs());
+    const NodeId leader = cluster.WaitForLeader();
+    const NodeId stalled_member = leader == 0 ? 1 : 0;
+    cluster.world().RunFor(1s);
+    cluster.GetMachine(stalled_member).disk().BeginStall(ServiceKind::kLog);
+    ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+    cluster.world().RunFor(stall_duration);
+    EXPECT_TRUE(cluster.GetService(leader).HandOverLeadership());
+    cluster.world().RunFor(100ms);
+    EXPECT_THAT(cluster.FindLeader(), testing::Optional(testing::AllOf(
+                                          testing::Ne(leader), testing::Ne(stalled_member))));
+  }
+}
+
+TEST(TransferTest, StoppingMembersRefuseTheLeadership) {
+  LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  const NodeId leader = cluster.WaitForLeader();
+  const NodeId stopping_member = cluster.GetOtherMember(leader);
+  cluster.world().RunFor(1s);
+  cluster.GetService(leader).TransferLeadership(stopping_member);
+  EXPECT_FALSE(cluster.GetService(stopping_member).HandOverLeadership());
+  const Duration start_time = cluster.world().GetTime();
+  while (cluster.GetService(leader).HandOverLeadership()) cluster.world().RunFor(10ms);
+  EXPECT_THAT(cluster.world().GetTime() - start_time,
+              testing::AllOf(testing::Ge(450ms), testing::Lt(700ms)));
+
+  const NodeId successor = cluster.WaitForLeader();
+  EXPECT_THAT(successor, testing::AllOf(testing::Ne(leader), testing::Ne(stopping_member)));
+  EXPECT_FALSE(cluster.GetService(successor).HandOverLeadership());
+}
+
 TEST(TransferTest, AcknowledgesEarlierAndLaterWrites) {
   LogCluster cluster(3);
   const NodeId leader = cluster.WaitForLeader();
