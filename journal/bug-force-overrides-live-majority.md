@@ -49,6 +49,21 @@ because a paused process handles an answer late. An idle node therefore stores n
 
 **Cost.** One field in a history. A returning node whose clock was ahead by more than the time from its last commit to the force makes a second forced recovery necessary.
 
-**Open.** The time is stored up to a second late, so a side that crashes within a second of its first commit after the force is still replaced; the writes stay in `*.diverged`.
-A time in each delta's header was considered, and not built. A restart forgets the commit index and opens the log only after the gateway has begun to exchange histories, so
-the node would take the forced history first, and its log would then stop both sides. `test_only_write_after_the_force_survives_a_crash_of_its_log` is the expected failure.
+## The same, if that majority crashes after its first write
+
+The time was stored up to a second late, so a side that crashed within that second was still replaced, and its writes stayed in `*.diverged`.
+
+**Fix.** The log is the evidence, since it is durable on a majority before the acknowledgement.
+
+- A delta's unused `sequence` field holds the time at which its leader [last had a majority](bug-resumed-leader-supersedes-recovery.md). That is true even if the delta
+  never commits. The time of the append would not do: a resumed leader appends after the force, and would stop the recovered cluster.
+- A restart forgets the commit index, but an epoch covers only committed updates. So the witness starts at the last update that a delta covers.
+- A node takes no forced history from a peer before it has read its log.
+
+An upper bound that is stored in advance, like a lease, was rejected: the first write after an idle period would wait for that store.
+
+**Tests.** `test_only_write_after_the_force_survives_a_crash_of_its_log`, `ForcedRecoveryTest.LogAloneShowsAWriteAfterTheForce` and
+`WitnessTest.ForcedRecoveryWaitsForTheEvidenceInTheLog`. `ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal` had made its uncommitted write by acknowledging one and
+removing the witness's files. It now removes the delta too.
+
+**Cost.** No bytes on disk and no format version; earlier releases ignore the field. A returning node joins a forced history only after the replay of its log.

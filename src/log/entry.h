@@ -55,6 +55,12 @@ struct EntryHeader {
 };
 static_assert(sizeof(EntryHeader) == 88);
 
+// A delta has no session, so Raft::GetMajorityUnixTimeMs at its proposal takes the place of its
+// sequence. Returns 0 for other entries, and for the deltas of earlier releases.
+inline int64_t GetMajorityUnixTimeMs(const EntryHeader& header) {
+  return header.kind == EntryKind::kDelta ? static_cast<int64_t>(header.sequence) : 0;
+}
+
 struct EntryLocation {
   uint64_t segment = 0;
   uint64_t offset = 0;

@@ -53,8 +53,8 @@ bool IsAbandoned(const wire::History& history, const wire::Timeline& forced) {
 }
 
 // True if a forced recovery of `forced` has given up the diverged `other`. That needs evidence that
-// `other` commits nothing more, or that the forcing node knew all of it. In both cases `other` must
-// have had no leader when they met.
+// `other` commits nothing more, or that the forcing node knew all of it. In both cases no leader of
+// `other` must have reached a majority after they met.
 bool ReplacesHistory(const wire::History& forced, const wire::History& other) {
   const wire::Timeline& other_last = GetLastTimeline(other);
   if (GetLastTimeline(forced).forced_count() <= other_last.forced_count()) return false;
@@ -115,13 +115,10 @@ void MergeFirstReleaseRecoveries(wire::History& history, const wire::History& ot
 }
 
 // Ignores other.superseded_by().
-void MergePrefix(wire::History& history, const wire::History& other, bool has_leader) {
+void MergePrefix(wire::History& history, const wire::History& other) {
   if (HasMissedFirstReleaseRecovery(other, history)) return;
   MergeFirstReleaseRecoveries(history, other);
   const bool is_extended = ContainsHistory(other, history);
-  if (has_leader && !is_extended && ReplacesHistory(other, history)) {
-    history.set_rejected_forced_count(GetLastTimeline(other).forced_count());
-  }
   const bool is_replaced = !is_extended && ReplacesHistory(other, history);
   if (is_replaced) {
     history.clear_members_revision();
@@ -213,10 +210,10 @@ void AbandonHistory(wire::Timeline& forced, const wire::History& log, const wire
   }
 }
 
-void MergeHistory(wire::History& history, const wire::History& other, bool has_leader) {
+void MergeHistory(wire::History& history, const wire::History& other) {
   // In this order, a common prefix of both is extended to the one that is not superseded.
-  if (other.has_superseded_by()) MergePrefix(history, other.superseded_by(), has_leader);
-  MergePrefix(history, other, has_leader);
+  if (other.has_superseded_by()) MergePrefix(history, other.superseded_by());
+  MergePrefix(history, other);
 }
 
 }  // namespace spantree

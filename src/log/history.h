@@ -34,8 +34,7 @@ LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& 
 void AbandonHistory(wire::Timeline& forced, const wire::History& log, const wire::History& known);
 
 // Extends `history` to `other`, or replaces it if a forced recovery of `other` has given it up. If
-// they have diverged otherwise, sets superseded_by unless `history` outranks `other`. `has_leader`
-// says that `history` can still commit.
-void MergeHistory(wire::History& history, const wire::History& other, bool has_leader = false);
+// they have diverged otherwise, sets superseded_by unless `history` outranks `other`.
+void MergeHistory(wire::History& history, const wire::History& other);
 
 }  // namespace spantree

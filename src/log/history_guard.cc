@@ -52,6 +52,18 @@ LogIndex GetDecidedIndex(const Raft& raft) {
   return log.FindFirstIndex([&](const EntryHeader& header) { return is_forced(header.index); });
 }
 
+// An epoch covers only committed updates, so a delta proves their commit even if it is uncommitted
+// itself. That includes every acknowledged write, whose other evidence a crash can lose.
+LogIndex FindLastIndexInEpoch(const RaftLog& log) {
+  const LogIndex delta_index = log.FindFirstIndex(
+      [&](const EntryHeader& header) { return header.epoch == log.GetLastHeader().epoch; });
+  const EntryHeader& base = log.snapshot().last_header;
+  if (log.GetLastHeader().epoch == base.epoch) return base.index;
+  const Version version = log.GetHeader(delta_index).epoch_version;
+  if (version <= base.version) return base.index;
+  return log.FindFirstIndex([&](const EntryHeader& header) { return header.version >= version; });
+}
+
 }  // namespace
 
 LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement) {
@@ -62,13 +74,15 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
         placement.cluster_id(), witness_.cluster_id()));
   }
   const RaftLog& log = raft.log();
+  LogIndex decided_index = GetDecidedIndex(raft);
   if (!first_release_recovery_count_) {
     first_release_recovery_count_ = CountFirstReleaseRecoveries(log);
+    decided_index = std::max(decided_index, FindLastIndexInEpoch(log));
   }
-  const LogPosition committed = log.GetHeader(GetDecidedIndex(raft)).GetPosition();
+  const LogPosition committed = log.GetHeader(decided_index).GetPosition();
   const uint64_t timeline_id = log.GetTimeline(committed.index).id();
   if (!witness_.RecordCommit(timeline_id, committed, log.GetMembers(committed.index).revision(),
-                             *first_release_recovery_count_)) {
+                             *first_release_recovery_count_, log.majority_unix_time_ms())) {
     wire::History history = log.GetHistory(committed.index);
     history.set_cluster_id(witness_.cluster_id());
     history.set_first_release_recovery_count(*first_release_recovery_count_);
@@ -78,6 +92,7 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
       return LogValidity::kDiverged;
     }
   }
+  witness_.MarkLogRecorded();
 
   const uint64_t generation = witness_.generation();
   const bool is_new_generation = std::exchange(generation_, generation) != generation;

@@ -95,6 +95,8 @@ void LogState::Apply(const Entry& entry) {
   if (header.kind == EntryKind::kDelta) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
     last_delta_hash_ = header.payload_hash;
+    history_.set_commit_unix_time_ms(
+        std::max(history_.commit_unix_time_ms(), GetMajorityUnixTimeMs(header)));
   } else if (header.session != SessionId()) {
     RecordWrite(header);
   }

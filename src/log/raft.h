@@ -79,6 +79,8 @@ class Raft {
   void HandleLoadedEntries(const RaftOutput::Load& load);
   // Everything proposed since the last round of replication goes out together.
   RaftOutput TakeOutput(TimePoint now);
+  // A lower bound for the time of all later output. It serves only GetMajorityUnixTimeMs.
+  void SetUnixTimeMs(int64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }
 
   // At most one batch may be outstanding. Messages never wait for it, except votes.
   WriteBatch GetWriteBatch() const;
@@ -144,6 +146,8 @@ class Raft {
   // been elected before this call.
   uint64_t StartConfirmationRound();
   uint64_t GetConfirmedRound() const;
+  // The time at which this leader sent the last request that a majority has answered.
+  int64_t GetMajorityUnixTimeMs() const;
   std::vector<NodeId> GetActiveMembers() const;
   std::vector<NodeId> ListStalledMembers() const;
   // False if every majority includes a follower with degraded storage.
@@ -265,6 +269,7 @@ class Raft {
   bool is_stopping_ = false;
   uint64_t redirect_end_tick_ = 0;  // Until then, requests for the last led term can arrive.
   uint64_t uptime_ticks_ = 0;
+  int64_t unix_time_ms_ = 0;
   RaftOutput output_;
 
   // Elections.
@@ -272,6 +277,7 @@ class Raft {
   int timeout_ticks_ = 0;
   int failed_election_count_ = 0;
   uint64_t overload_end_tick_ = 0;
+  int64_t election_unix_time_ms_ = 0;
   bool can_yield_ = false;
   std::optional<NodeId> voted_for_;
   std::optional<wire::VoteResponse> unsent_vote_;  // It waits for the term to be durable.
@@ -288,6 +294,7 @@ class Raft {
   struct FollowerState {
     std::optional<uint64_t> contact_tick;  // uptime_ticks_ at the last request.
     uint64_t sequence = 0;
+    uint64_t send_unix_time_ms = 0;  // Of the request `sequence`.
     LogIndex received_index = 0;
     LogIndex reported_index = 0;
     LogIndex leader_commit_index = 0;

@@ -95,6 +95,7 @@ void Raft::StartElection(bool is_recovery) {
   }
   EnterTerm(term() + 1);
   role_ = RaftRole::kCandidate;
+  election_unix_time_ms_ = unix_time_ms_;
   voted_for_ = config_.self;
   hard_state_.has_joined = true;  // The pre-vote has shown that this log is complete.
   recovery_nonces_ = std::move(nonces);

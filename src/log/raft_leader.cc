@@ -168,6 +168,11 @@ uint64_t Raft::GetConfirmedRound() const {
   return GetQuorumValue(last_sequence_, &Progress::acknowledged_sequence);
 }
 
+int64_t Raft::GetMajorityUnixTimeMs() const {
+  const uint64_t time_ms = GetQuorumValue(unix_time_ms_, &Progress::acknowledged_unix_time_ms);
+  return time_ms == 0 ? election_unix_time_ms_ : static_cast<int64_t>(time_ms);
+}
+
 std::vector<NodeId> Raft::GetActiveMembers() const {
   std::vector<NodeId> members = {config_.self};
   for (const auto& [follower, progress] : followers_) {
@@ -255,6 +260,7 @@ void Raft::HandleLoadedEntries(const RaftOutput::Load& load) {
 wire::AppendRequest& Raft::AddAppendRequest(NodeId follower, Progress& progress) {
   wire::AppendRequest& request = *AddMessage(follower).mutable_append_request();
   request.set_sequence(++last_sequence_);
+  request.set_send_unix_time_ms(unix_time_ms_);
   request.set_commit_index(commit_index_);
   progress.sent_commit_index = commit_index_;
   if (!progress.is_active && IsAdmitted(progress)) {

@@ -19,10 +19,11 @@ RaftLog::RaftLog(std::shared_ptr<const Snapshot> snapshot, std::deque<Entry> dur
       entries_(std::move(durable_entries)),
       durable_index_(GetLastIndex()),
       evicted_index_(durable_index_) {
-  for (const Entry& entry : entries_) RecordCommand(entry);
+  for (const Entry& entry : entries_) RecordEntry(entry);
 }
 
-void RaftLog::RecordCommand(const Entry& entry) {
+void RaftLog::RecordEntry(const Entry& entry) {
+  majority_unix_time_ms_ = std::max(majority_unix_time_ms_, GetMajorityUnixTimeMs(entry.header));
   if (entry.header.kind != EntryKind::kCommand) return;
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
@@ -47,6 +48,7 @@ wire::History RaftLog::GetHistory(LogIndex index) const {
   }
   *history.mutable_last_position() = EncodePosition(GetHeader(index).GetPosition());
   history.set_members_revision(GetMembers(index).revision());
+  history.set_commit_unix_time_ms(majority_unix_time_ms_);
   return history;
 }
 
@@ -105,7 +107,7 @@ void RaftLog::Append(Entry entry) {
                  GetLastIndex());
   RemoveEntriesAfter(index - 1);
   undurable_bytes_ += entry.GetByteCount();
-  RecordCommand(entry);
+  RecordEntry(entry);
   entries_.push_back(std::move(entry));
 }
 
@@ -141,6 +143,8 @@ void RaftLog::Compact(std::shared_ptr<const Snapshot> snapshot) {
 
 void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   snapshot_ = std::move(snapshot);
+  majority_unix_time_ms_ =
+      std::max(majority_unix_time_ms_, snapshot_->history.commit_unix_time_ms());
   entries_.clear();
   member_lists_.clear();
   timelines_.clear();

@@ -66,6 +66,8 @@ class RaftLog {
   const Snapshot& snapshot() const { return *snapshot_; }
   LogIndex durable_index() const { return durable_index_; }
   uint64_t undurable_bytes() const { return undurable_bytes_; }
+  // The highest GetMajorityUnixTimeMs of any entry that this log has had, committed or not.
+  int64_t majority_unix_time_ms() const { return majority_unix_time_ms_; }
   LogIndex GetSnapshotIndex() const { return snapshot_->last_header.index; }
   LogIndex GetLastIndex() const { return GetSnapshotIndex() + entries_.size(); }
   const EntryHeader& GetLastHeader() const { return GetHeader(GetLastIndex()); }
@@ -120,7 +122,7 @@ class RaftLog {
  private:
   Entry& GetMutableEntry(LogIndex index) { return entries_[index - GetSnapshotIndex() - 1]; }
   void RemoveLastEntry();
-  void RecordCommand(const Entry& entry);
+  void RecordEntry(const Entry& entry);
 
   std::shared_ptr<const Snapshot> snapshot_;
   std::shared_ptr<const Snapshot> durable_snapshot_;
@@ -131,6 +133,7 @@ class RaftLog {
   LogIndex evicted_index_;
   uint64_t undurable_bytes_ = 0;  // Of the entries after durable_index_.
   uint64_t cached_bytes_ = 0;     // Of the entries in (evicted_index_, durable_index_].
+  int64_t majority_unix_time_ms_ = snapshot_->history.commit_unix_time_ms();
 };
 
 }  // namespace spantree

@@ -92,6 +92,7 @@ LogStatus Replica::GetStatus() const {
     status.active_members = raft_.GetActiveMembers();
     status.stalled_members = raft_.ListStalledMembers();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
+    status.majority_unix_time_ms = raft_.GetMajorityUnixTimeMs();
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {
@@ -292,6 +293,7 @@ void Replica::ScheduleFlush() {
 
 void Replica::Flush() {
   if (!CheckHistory()) return;
+  raft_.SetUnixTimeMs(runtime_.GetUnixTimeMs());
   RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
   if (output.next_round_time) ScheduleRound(*output.next_round_time);
   for (RaftOutput::Message& message : output.messages) {

@@ -214,6 +214,7 @@ void Sequencer::CommitDelta(const Caller& caller, wire::DeltaRecord delta) {
   header.epoch = Epoch(delta.epoch());
   header.epoch_version = Version(delta.version());
   header.coordinator = delta.coordinator();
+  header.sequence = raft_.GetMajorityUnixTimeMs();
 
   const bool is_retry = header.epoch == last.epoch && header.epoch_version == last.epoch_version &&
                         header.payload_hash == tail_.last_delta_hash();

@@ -89,35 +89,66 @@ StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
   return is_current ? StampMatch::kCurrent : StampMatch::kEarlier;
 }
 
+void Witness::RaiseCommitTime(int64_t unix_time_ms) {
+  history_.set_commit_unix_time_ms(std::max(history_.commit_unix_time_ms(), unix_time_ms));
+}
+
 bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision,
-                           uint64_t first_release_recovery_count) {
+                           uint64_t first_release_recovery_count, int64_t majority_unix_time_ms) {
   const std::scoped_lock lock(mutex_);
-  if (ExtendTimeline(timeline_id, position, first_release_recovery_count) == nullptr) return false;
+  const wire::Timeline* timeline =
+      ExtendTimeline(timeline_id, position, first_release_recovery_count);
+  if (timeline == nullptr) return false;
   history_.set_members_revision(std::max(history_.members_revision(), members_revision));
+  if (timeline->forced_count() == GetLastTimeline(history_).forced_count()) {
+    RaiseCommitTime(majority_unix_time_ms);
+  }
   return true;
 }
 
-void Witness::RecordHistory(const wire::History& other, bool has_leader) {
-  if (other.cluster_id() != cluster_id_) return;
-  const std::scoped_lock lock(mutex_);
-  const auto get_state = [this] {
-    return std::pair(GetLastTimeline(history_).forced_count(), history_.has_superseded_by());
+void Witness::SetHistory(wire::History history) {
+  const auto get_state = [](const wire::History& each) {
+    return std::pair(GetLastTimeline(each).forced_count(), each.has_superseded_by());
   };
-  const auto previous_state = get_state();
-  MergeHistory(history_, other, has_leader);
-  if (get_state() != previous_state) ++generation_;
+  if (get_state(history) != get_state(history_)) ++generation_;
+  history_ = std::move(history);
 }
 
-void Witness::RecordLeaderContact(uint64_t members_revision, int64_t unix_time_ms,
+void Witness::RecordHistory(const wire::History& other) {
+  if (other.cluster_id() != cluster_id_) return;
+  const std::scoped_lock lock(mutex_);
+  wire::History merged = history_;
+  MergeHistory(merged, other);
+  SetHistory(std::move(merged));
+}
+
+void Witness::RecordPeerHistory(const wire::History& other, TimePoint now) {
+  if (other.cluster_id() != cluster_id_) return;
+  const std::scoped_lock lock(mutex_);
+  wire::History merged = history_;
+  MergeHistory(merged, other);
+  const uint64_t forced_count = GetLastTimeline(merged).forced_count();
+  if (forced_count > GetLastTimeline(history_).forced_count()) {
+    if (!is_log_recorded_) return;
+    if (HasLeader(now) && !ContainsHistory(merged, history_)) {
+      contested_forced_count_ = forced_count;
+      return;
+    }
+  }
+  SetHistory(std::move(merged));
+}
+
+void Witness::RejectForcedRecovery(uint64_t forced_count) {
+  const std::scoped_lock lock(mutex_);
+  history_.set_rejected_forced_count(std::max(history_.rejected_forced_count(), forced_count));
+}
+
+void Witness::RecordLeaderContact(uint64_t members_revision, int64_t majority_unix_time_ms,
                                   TimePoint expiry_time) {
   const std::scoped_lock lock(mutex_);
-  // The previous contact counts, because a process that was paused handles this one late. Without a
-  // commit the history stays unchanged, so an idle node stores nothing.
+  // Without a commit the history stays unchanged, so an idle node stores nothing.
   const LogIndex index = history_.last_position().index();
-  const int64_t previous_time_ms = std::exchange(contact_unix_time_ms_, unix_time_ms);
-  if (std::exchange(contact_index_, index) != index) {
-    history_.set_commit_unix_time_ms(std::max(history_.commit_unix_time_ms(), previous_time_ms));
-  }
+  if (std::exchange(contact_index_, index) != index) RaiseCommitTime(majority_unix_time_ms);
   history_.set_members_revision(std::max(history_.members_revision(), members_revision));
   leader_expiry_time_ = expiry_time;
 }

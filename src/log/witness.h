@@ -51,6 +51,7 @@ class Witness {
   // Returns why this node must not serve, or nullopt.
   std::optional<Error> GetRefusal() const;
   std::optional<ForeignClaim> GetForeignClaim() const;
+  // True if a leader that a majority had recently confirmed has answered recently.
   bool HasLeader(TimePoint now) const { return now < leader_expiry_time_.load(); }
 
   // Extends the history if `stamp` is current.
@@ -58,27 +59,40 @@ class Witness {
   // The same for the node's own log. Returns true if the history then contains `position`, and
   // false if it does not, or omits the timeline. `members_revision` is that at `position`.
   bool RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision,
-                    uint64_t first_release_recovery_count);
+                    uint64_t first_release_recovery_count, int64_t majority_unix_time_ms);
+  // The history includes the evidence in the node's log, or the node has no log.
+  void MarkLogRecorded() { is_log_recorded_ = true; }
   // As MergeHistory. Ignores a history of another cluster.
-  void RecordHistory(const wire::History& other, bool has_leader = false);
+  void RecordHistory(const wire::History& other);
+  // The same, but it ignores a forced recovery before MarkLogRecorded, and one that would replace
+  // the history while HasLeader. The latter is then *contested*. Each later stamp repeats the call.
+  void RecordPeerHistory(const wire::History& other, TimePoint now);
+  // Returns the forced count of the recovery that was contested since the last call, or 0.
+  uint64_t TakeContestedForcedCount() { return contested_forced_count_.exchange(0); }
+  // A majority has confirmed a leader of this history after `forced_count` was contested.
+  void RejectForcedRecovery(uint64_t forced_count);
   // A leader of this history has answered. HasLeader is true until `expiry_time`.
-  void RecordLeaderContact(uint64_t members_revision, int64_t unix_time_ms, TimePoint expiry_time);
+  void RecordLeaderContact(uint64_t members_revision, int64_t majority_unix_time_ms,
+                           TimePoint expiry_time);
   void RecordForeignClaim(ForeignClaim claim);
 
  private:
   // Returns the timeline `timeline_id` if it then contains `position`, or null. Needs the lock.
   const wire::Timeline* ExtendTimeline(uint64_t timeline_id, LogPosition position,
                                        uint64_t first_release_recovery_count);
+  // These need the lock too.
+  void RaiseCommitTime(int64_t unix_time_ms);
+  void SetHistory(wire::History history);
 
   const uint64_t cluster_id_;
   mutable std::mutex mutex_;
   wire::History history_;
-  // At the last RecordLeaderContact.
-  LogIndex contact_index_ = 0;
-  int64_t contact_unix_time_ms_ = 0;
+  LogIndex contact_index_ = 0;  // At the last RecordLeaderContact.
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
   std::atomic<bool> is_confirmed_;
+  std::atomic<bool> is_log_recorded_ = false;
+  std::atomic<uint64_t> contested_forced_count_ = 0;
   std::atomic<TimePoint> leader_expiry_time_ = TimePoint::min();
 };
 

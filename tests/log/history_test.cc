@@ -67,7 +67,8 @@ std::pair<Outcome, Outcome> ExchangeHistories(const ExplicitLog& left, const Exp
                                               bool left_has_leader = false) {
   wire::History first = left.history;
   wire::History second = right.history;
-  MergeHistory(first, second, left_has_leader);
+  if (left_has_leader) first.set_rejected_forced_count(GetLastTimeline(second).forced_count());
+  MergeHistory(first, second);
   MergeHistory(second, first);
   const auto get_outcome = [](const wire::History& result, const ExplicitLog& log) {
     if (!ContainsHistory(result, log.history)) return Outcome::kReplaced;
@@ -235,6 +236,36 @@ TEST(HistoryTest, ForcedRecoveryReplacesAKnownHistoryOnlyIfThatHasStopped) {
   EXPECT_EQ(ExchangeHistories(earlier, forced), kFirstIsReplaced);
   EXPECT_EQ(ExchangeHistories(AppendEntry(known), forced), kSecondIsSuperseded);
   EXPECT_EQ(ExchangeHistories(known, forced, /*left_has_leader=*/true), kSecondIsSuperseded);
+}
+
+TEST(WitnessTest, ForcedRecoveryWaitsForTheEvidenceInTheLog) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
+  Witness witness(common.history, /*is_confirmed=*/true);
+  witness.RecordPeerHistory(forced.history, TimePoint());
+  EXPECT_FALSE(ContainsHistory(witness.GetHistory(), forced.history));
+  witness.MarkLogRecorded();
+  witness.RecordPeerHistory(forced.history, TimePoint());
+  EXPECT_TRUE(ContainsHistory(witness.GetHistory(), forced.history));
+}
+
+TEST(WitnessTest, OnlyAConfirmationAfterTheMeetingRejectsAForcedRecovery) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog former = AppendEntry(common);
+  const ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
+  const TimePoint expiry_time(std::chrono::seconds(1));
+  for (const bool has_majority : {false, true}) {
+    Witness witness(former.history, /*is_confirmed=*/true);
+    witness.MarkLogRecorded();
+    witness.RecordLeaderContact(/*members_revision=*/0, /*majority_unix_time_ms=*/0, expiry_time);
+    witness.RecordPeerHistory(forced.history, TimePoint());
+    EXPECT_EQ(witness.GetHistory().SerializeAsString(), former.history.SerializeAsString());
+    const uint64_t forced_count = witness.TakeContestedForcedCount();
+    EXPECT_EQ(forced_count, 1);
+    if (has_majority) witness.RejectForcedRecovery(forced_count);
+    witness.RecordPeerHistory(forced.history, expiry_time);
+    EXPECT_TRUE(ContainsHistory(witness.GetHistory(), (has_majority ? former : forced).history));
+  }
 }
 
 TEST(HistoryTest, IndependentForcedRecoveriesReplaceEachOtherOnlyOnceOneKnowsTheOther) {

@@ -3,8 +3,8 @@
  * create them freely. All committed entries form one tree, and their ids rise with time, so the
  * clocks agree and the time of a commit is stored at once.
  *
- * Assertions: one_history_continues, original_history_continues, replaced_entries_precede_force and
- * replaced_history_has_no_leader. */
+ * Assertions: one_history_continues, original_history_continues, replaced_entries_precede_force,
+ * replaced_history_has_no_leader and only_running_history_stops_recovery. */
 
 #include "parameters.pml"
 
@@ -43,16 +43,21 @@ History witnesses[NODE_COUNT];
 History superseding[NODE_COUNT]; /* last_id is 0 if there is none. */
 byte original_id;                /* The end of the history that no disk image has started. */
 byte fork_count, force_count;
+bool can_former_history_run; /* After the last forced recovery. */
 byte choice;
 
 hidden byte cursor_id, common_id, next_id, other_next_id, own_rank, other_rank, is_replacing;
 hidden byte one_history_continues, original_history_continues;
 hidden byte replaced_entries_precede_force, replaced_history_has_no_leader;
+hidden byte only_running_history_stops_recovery;
 
 #define OWN_ID witnesses[self].last_id
 #define IS_SUPERSEDED(node) (superseding[node].last_id != 0)
 #define HAS_ROOM (newest_id < MAX_HISTORY_ENTRIES)
 #define CAN_HAVE_LEADER(node) (!IS_SUPERSEDED(node) && !entries[witnesses[node].last_id].is_continued)
+/* A leader that was paused answers its own node until it notices the loss of its majority. */
+#define CAN_REPORT_LEADER(node) \
+  (CONFIRMS_LEADER_AFTER_MEETING -> CAN_HAVE_LEADER(node) : !IS_SUPERSEDED(node))
 
 inline append_entry(parent) {
   newest_id++;
@@ -200,6 +205,8 @@ inline merge_prefix(node, other_id, other_rejected_count, has_leader) {
  * replacement of a voter that still runs. */
 inline force_recovery(is_duplicate) {
   force_count++;
+  can_former_history_run =
+      is_duplicate || entries[newest_id].members_revision != entries[choice].members_revision;
   for (cursor_id : 0 .. newest_id) {
     entries[cursor_id].is_continued =
         entries[cursor_id].is_continued ||
@@ -224,14 +231,14 @@ inline exchange_histories() {
   for (round : 0 .. 2) {
     receiver = (round == 1 -> self : choice / 2);
     sender = self + choice / 2 - receiver;
-    receiver_has_leader = choice % 2 && CAN_HAVE_LEADER(receiver);
+    receiver_has_leader = choice % 2 && CAN_REPORT_LEADER(receiver);
     if
     :: IS_SUPERSEDED(sender) ->
       merge_prefix(receiver, superseding[sender].last_id, superseding[sender].rejected_forced_count,
                    receiver_has_leader)
     :: else
     fi;
-    receiver_has_leader = choice % 2 && CAN_HAVE_LEADER(receiver);
+    receiver_has_leader = choice % 2 && CAN_REPORT_LEADER(receiver);
     merge_prefix(receiver, witnesses[sender].last_id, witnesses[sender].rejected_forced_count,
                  receiver_has_leader)
   }
@@ -243,7 +250,10 @@ inline exchange_histories() {
   assert(one_history_continues);
   original_history_continues =
       force_count > 0 || !IS_PREFIX(OWN_ID, original_id) || !IS_SUPERSEDED(self);
-  assert(original_history_continues)
+  assert(original_history_continues);
+  only_running_history_stops_recovery =
+      force_count != 1 || fork_count > 0 || can_former_history_run || !IS_SUPERSEDED(self);
+  assert(only_running_history_stops_recovery)
 }
 
 #define CHOOSE_VALUE(maximum) choice = maximum; do :: choice > 0 -> choice-- :: break od; skip

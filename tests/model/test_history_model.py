@@ -34,6 +34,7 @@ def test_exhaustive_search_finds_no_violation(configuration):
         (FORCED_RECOVERIES, "COMPARES_COMMIT_TIME", "replaced_entries_precede_force"),
         (FORCED_RECOVERIES, "LEADER_REJECTS_REPLACEMENT", "replaced_history_has_no_leader"),
         (FORCED_RECOVERIES, "REJECTION_COVERS_ELECTING_LIST", "replaced_history_has_no_leader"),
+        (FORCED_RECOVERIES, "CONFIRMS_LEADER_AFTER_MEETING", "only_running_history_stops_recovery"),
     ],
 )
 def test_assertion_is_violated_without_rule(configuration, rule, assertions):

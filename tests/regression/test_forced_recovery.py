@@ -1,10 +1,12 @@
 """What a forced recovery loses."""
 
+import time
+
 import pytest
 
 import fault_cluster
 from cluster_processes import copy_as_disk_image, restore_disk_image
-from fault_cluster import make_put, wait_for_result
+from fault_cluster import make_put, poll_until, wait_for_result
 from fault_proxy import get_route_host
 
 
@@ -80,6 +82,33 @@ def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
     fail_if_link_is_lost(cluster, 1, 3)
 
 
+def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
+    cluster = make_cluster(3, uses_proxy=False)
+    cluster.start_and_wait(range(3))
+    cluster.put_link(0, 1)
+    cluster.wait_until_settled()
+    leader = cluster.find_leader(0)
+    forced, emptied = followers = sorted(cluster.members - {leader})
+    cluster.kill_nodes([forced])
+    cluster.put_link(leader, 2)
+    cluster.pause_node(leader)
+    cluster.kill_nodes([emptied])
+    cluster.replace_disk(emptied)
+    cluster.start_nodes([forced], ["--force-log-recovery"])
+    cluster.start_and_wait(followers)
+    cluster.put_link(forced, 3)
+
+    for node in followers:
+        cluster.pause_node(node)
+    cluster.resume_node(leader)
+    time.sleep(0.1)
+    for node in followers:
+        cluster.resume_node(node)
+    time.sleep(3)
+    assert poll_until(lambda: cluster.are_nodes_ready(followers), 5)
+    fail_if_link_is_lost(cluster, leader, 3)
+
+
 def has_stored_force_flag(cluster, node):
     """Looks for the encoding of NodeInfo.has_force_flag in the stored cluster map."""
     return b"\xa0\x01\x01" in (cluster.get_data_directory(node) / "gateway/membership").read_bytes()
@@ -109,6 +138,15 @@ def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster):
     fail_if_link_is_lost(cluster, 2, 2)
 
 
+def resolve_shared_address(monkeypatch, destination):
+    """Routes the address of nodes 1 and 3 to `destination`, for the nodes that start later."""
+    monkeypatch.setattr(
+        fault_cluster,
+        "get_route_host",
+        lambda node, peer: get_route_host(node, destination if peer in (1, 3) else peer),
+    )
+
+
 def force_beside_running_majority(make_cluster, monkeypatch, hides_commit_time=False):
     """Node 0 forces a recovery with node 3, an empty node with the advertised address of node 1.
 
@@ -119,23 +157,14 @@ def force_beside_running_majority(make_cluster, monkeypatch, hides_commit_time=F
     cluster = make_cluster(3, flags, max_node_count=4)
     get_address = cluster.get_address
     monkeypatch.setattr(cluster, "get_address", lambda node: get_address(1 if node == 3 else node))
-
-    def resolve_shared_address(destination):
-        """Affects the nodes that start later."""
-        monkeypatch.setattr(
-            fault_cluster,
-            "get_route_host",
-            lambda node, peer: get_route_host(node, destination if peer in (1, 3) else peer),
-        )
-
-    resolve_shared_address(1)
+    resolve_shared_address(monkeypatch, 1)
     cluster.start_and_wait(range(3))
     cluster.put_link(0, 1)
     cluster.kill_nodes([0])
     cluster.add_partition([0, 3], [1, 2])
     cluster.put_link(2, 2)
     image = cluster.copy_disk(2, "image", copy_as_disk_image) if hides_commit_time else None
-    resolve_shared_address(3)
+    resolve_shared_address(monkeypatch, 3)
     cluster.start_nodes([0], ["--force-log-recovery"])
     cluster.start_nodes([3])
     cluster.fetch_json(0)
@@ -181,16 +210,16 @@ def test_write_after_the_force_survives_if_its_log_has_stopped(make_cluster, mon
     assert not list(cluster.get_data_directory(2).rglob("*.diverged"))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the time of a commit is stored up to a second later",
-)
 def test_only_write_after_the_force_survives_a_crash_of_its_log(make_cluster, monkeypatch):
     cluster = force_beside_running_majority(make_cluster, monkeypatch, hides_commit_time=True)
     cluster.set_modes({})
+    resolve_shared_address(monkeypatch, 1)
     cluster.start_nodes([2])
     wait_for_history_exchange(cluster)
+    assert "history has been replaced" not in cluster.read_log(2)
+    cluster.kill_nodes([0, 3])
+    cluster.replace_disk(0)
+    cluster.start_nodes([0, 1])
     fail_if_link_is_lost(cluster, 2, 3)
 
 

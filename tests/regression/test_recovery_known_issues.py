@@ -1,38 +1,9 @@
 """Known issues of recoveries and removals. A fix removes its mark and its line in the README."""
 
-import time
-
-from fault_cluster import poll_until, wait_for_result
+from fault_cluster import wait_for_result
 from known_issues import check_promise, mark_known_issue
 
 FORCE_FLAGS = ["--force-log-recovery"]
-
-
-@mark_known_issue("a leader without a majority counts as a running one", is_strict=False)
-def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
-    cluster = make_cluster(3, uses_proxy=False)
-    cluster.start_and_wait(range(3))
-    cluster.put_link(0, 1)
-    cluster.wait_until_settled()
-    leader = cluster.find_leader(0)
-    forced, emptied = followers = sorted(cluster.members - {leader})
-    cluster.kill_nodes([forced])
-    cluster.put_link(leader, 2)
-    cluster.pause_node(leader)
-    cluster.kill_nodes([emptied])
-    cluster.replace_disk(emptied)
-    cluster.start_nodes([forced], FORCE_FLAGS)
-    cluster.start_and_wait(followers)
-    cluster.put_link(forced, 3)
-
-    for node in followers:
-        cluster.pause_node(node)
-    cluster.resume_node(leader)
-    time.sleep(0.1)
-    for node in followers:
-        cluster.resume_node(node)
-    time.sleep(3)
-    check_promise(poll_until(lambda: cluster.are_nodes_ready(followers), 5), "no node serves")
 
 
 @mark_known_issue("a restore requires version 0, and a forced recovery skips versions")

@@ -4,6 +4,7 @@
 
 #include "graph/site_names.h"
 #include "io/checkpoint_file.h"
+#include "log/segment_store.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -453,6 +454,60 @@ TEST(ForcedRecoveryTest, ReplyThatWaitedForAPausedNodeShowsNoLeader) {
   scenario.CheckFinalState();
 }
 
+// Stops node 0, and commits a session without it. Returns the leader.
+NodeId CommitWithoutNodeZero(ReturningDiskScenario& scenario) {
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({0});
+  scenario.world().RunFor(1s);
+  EXPECT_TRUE(scenario.Await<SessionId>([&](const auto& callback) {
+    scenario.cluster().Call<SessionId>(
+        1, [](Node& target, const auto& respond) { target.GetApi().CreateSession(respond); },
+        callback);
+  }));
+  NodeId leader = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (envelope.message.log().raft().has_append_request()) leader = envelope.sender.node;
+    return Verdict::kDeliver;
+  });
+  scenario.world().RunFor(1s);
+  scenario.cluster().SetMessageFilter({});
+  return leader;
+}
+
+TEST(ForcedRecoveryTest, ResumedLeaderDoesNotSupersedeTheRecovery) {
+  for (const Duration isolation_duration : {50ms, 300ms, 600ms}) {
+    SCOPED_TRACE(isolation_duration.count());
+    ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+    const NodeId leader = CommitWithoutNodeZero(scenario);
+    const NodeId follower = 3 - leader;
+    scenario.GetMachine(leader).Pause();
+    scenario.ReplaceDisk(follower, {});
+    scenario.world().RunFor(100ms);
+    scenario.StartNodes({follower});
+    scenario.cluster().StartWithForcedRecovery(0);
+    scenario.CommitRandomRequests(1);
+
+    // Such a notice would stop a new cluster at the addresses of the other nodes.
+    bool has_announced_leader = false;
+    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+      if ((envelope.sender.node == leader) == (envelope.destination.node == leader)) {
+        return Verdict::kDeliver;
+      }
+      has_announced_leader |= envelope.sender.node == leader &&
+                              envelope.message.cluster().membership().cluster_notice().has_leader();
+      return Verdict::kDrop;
+    });
+    for (const NodeId node : {NodeId(0), follower}) scenario.GetMachine(node).Pause();
+    scenario.GetMachine(leader).Resume();
+    scenario.world().RunFor(isolation_duration);
+    EXPECT_FALSE(has_announced_leader);
+    scenario.cluster().SetMessageFilter({});
+    for (const NodeId node : {NodeId(0), follower}) scenario.GetMachine(node).Resume();
+    scenario.world().RunFor(3s);
+    scenario.CheckFinalState();
+  }
+}
+
 TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAgain) {
   ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
   scenario.ForceRecoveryThatLosesAWrite();
@@ -568,6 +623,36 @@ TEST(ForcedRecoveryTest, StoppedLogThatHasCommittedAfterTheForceIsNotReplaced) {
   scenario.CheckFinalState();
 }
 
+// As above, but only the log of node 2 shows its single write, whose commit no node has stored.
+TEST(ForcedRecoveryTest, LogAloneShowsAWriteAfterTheForce) {
+  const DiskImage forced_disk = [] {
+    ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+    scenario.ForceRecoveryThatLosesAWrite();
+    scenario.CommitRandomRequests(1);
+    return scenario.CopyDisk(0);
+  }();
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  scenario.world().RunFor(1s);
+  const DirectoryImage gateway_files = scenario.CopyDisk(2).at(ServiceKind::kGateway);
+  scenario.ReplaceDisk(0, forced_disk);
+  scenario.world().RunFor(10s);
+  scenario.CommitRandomRequests(1);
+  scenario.StopNodes({1, 2});
+  DiskImage image = scenario.CopyDisk(2);
+  image[ServiceKind::kGateway] = gateway_files;
+  scenario.ReplaceDisk(2, image);
+
+  scenario.cluster().SetUncheckedNodes({0});
+  scenario.StartNodes({0});
+  scenario.world().RunFor(1s);
+  scenario.StartNodes({2});
+  scenario.ExpectRefusals({0}, HasSubstr("is superseded"));
+  scenario.ReplaceDisk(0, {});
+  scenario.cluster().SetUncheckedNodes({});
+  scenario.StartNodes({0, 1});
+  scenario.CheckFinalState();
+}
+
 // Node 2 took the forced history, which was superseded before that node had renamed its log.
 TEST(ForcedRecoveryTest, RetainedLogOfTheOtherHistoryIsNotElected) {
   ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
@@ -600,13 +685,29 @@ TEST(ForcedRecoveryTest, RetainedLogOfTheOtherHistoryIsNotElected) {
   scenario.CheckFinalState();
 }
 
+// Stops the machine, and replaces the last entry of its log, a delta, with a no-op.
+void RemoveLastDelta(Machine& machine) {
+  machine.CutPower();
+  const auto files = machine.disk().OpenDirectory(ServiceKind::kLog);
+  const uint64_t cluster_id =
+      ReadMembership(*machine.disk().OpenDirectory(ServiceKind::kGateway))->placement.cluster_id();
+  SegmentStore store(*files, LogOptions().segment_bytes, LogOwner{cluster_id, /*node=*/0});
+  StoredLog log = store.Recover();
+  ASSERT_EQ(log.GetLastHeader().kind, EntryKind::kDelta);
+  log.entries.pop_back();
+  ASSERT_EQ(log.GetLastHeader().kind, EntryKind::kUpdates);
+  WriteBatch batch{.entries = {MakeEntry(log.GetLastHeader(), EntryKind::kCommand, "")}};
+  ASSERT_TRUE(store.Write(batch, /*reserved_bytes=*/0));
+}
+
 TEST(OneHistoryTest, ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal) {
   ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(1));
   scenario.world().RunFor(1s);
   const DiskImage earlier_disk = scenario.CopyDisk(0);
+  // Only the image's log has the write, and no evidence of its commit, such as its delta.
   scenario.cluster().SetUncheckedNodes({0});
   scenario.WriteUnchecked(0);
-  // Only the image's log has the write, and no evidence of its commit.
+  RemoveLastDelta(scenario.GetMachine(0));
   DiskImage image = scenario.CopyDisk(0);
   image[ServiceKind::kGateway] = earlier_disk.at(ServiceKind::kGateway);
   scenario.ReplaceDisk(0, earlier_disk);

@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kMemoryPerRetainedByte = 32;
 // A leader with outages sends a notice in every report interval.
 constexpr int kMaxIntervalsWithoutNotice = 8;
+// Above the round trip and the silence after which a running leader steps down.
+constexpr int64_t kMaxMajorityAgeMs = 1000;
 
 ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
   ApplyTotals totals;
@@ -85,7 +87,11 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   const LogBounds bounds = log_.GetBounds();
   reply.set_truncated_version(bounds.truncated_version.value);
   reply.set_last_epoch_version(bounds.last_epoch_version.value);
-  reply.set_is_log_full(log_.GetStatus().is_full);
+  const LogStatus status = log_.GetStatus();
+  reply.set_is_log_full(status.is_full);
+  if (rpc_.runtime().GetUnixTimeMs() - status.majority_unix_time_ms < kMaxMajorityAgeMs) {
+    reply.set_majority_unix_time_ms(status.majority_unix_time_ms);
+  }
   for (const NodeId node : reports_.placement().forest().nodes()) {
     const Address forest{node, ServiceKind::kForest};
     // A new leader must not send all shards to the first cells that report to it.

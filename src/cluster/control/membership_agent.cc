@@ -44,8 +44,10 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
   member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
 }
 
-void MembershipAgent::RecordReportReply() {
+void MembershipAgent::RecordReportReply(const wire::ReportReply& reply) {
   map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
+  store_.ConfirmWitness();
+  if (!reply.has_majority_unix_time_ms()) return;
   // The relays delay a report by less than this. A later reply may have waited for a paused
   // process.
   const Duration timeout = 3 * GetReportInterval(member_.placement());
@@ -53,8 +55,17 @@ void MembershipAgent::RecordReportReply() {
       std::min(member_.runtime().GetTime(), member_.report_send_time() + timeout);
   // Without a leader of this history, the map could be from the files of another.
   context_.witness.RecordLeaderContact(member_.placement().log_members().revision(),
-                                       member_.runtime().GetUnixTimeMs(), contact_time + timeout);
-  store_.ConfirmWitness();
+                                       reply.majority_unix_time_ms(), contact_time + timeout);
+  ResolveContestedRecovery();
+}
+
+// HasLeader can outlast the leader's majority, so only a round that begins now rejects a recovery.
+void MembershipAgent::ResolveContestedRecovery() {
+  const uint64_t forced_count = context_.witness.TakeContestedForcedCount();
+  if (forced_count == 0) return;
+  member_.log().ReadBounds([this, forced_count](const Result<LogBounds>& bounds) {
+    if (bounds) context_.witness.RejectForcedRecovery(forced_count);
+  });
 }
 
 bool MembershipAgent::HasLeader() const {

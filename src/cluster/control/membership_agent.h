@@ -15,12 +15,13 @@ class MembershipAgent {
   MembershipAgent(Member& member, NodeContext& context);
 
   void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
-  void RecordReportReply();
+  void RecordReportReply(const wire::ReportReply& reply);
   MembershipStore& store() { return store_; }
 
  private:
   void RunPeriodicTasks();
   bool HasLeader() const;
+  void ResolveContestedRecovery();
   wire::Message CreateRequest(const wire::Placement& placement) const;
   void UpdateOwnEntry(const wire::Placement& placement, const wire::NodeInfo& entry);
   void RequestNewerMap(const wire::Placement& placement);

@@ -69,7 +69,7 @@ bool FencedService::CheckStamp(Address sender, const wire::HistoryStamp& stamp) 
 
 void FencedService::HandleExchange(Address sender, const wire::HistoryExchange& exchange) {
   const uint64_t previous_generation = witness_.generation();
-  witness_.RecordHistory(exchange.history(), witness_.HasLeader(GetTime()));
+  witness_.RecordPeerHistory(exchange.history(), GetTime());
   if (exchange.needs_reply()) SendHistory(sender, /*needs_reply=*/false);
   if (witness_.generation() == previous_generation) return;
   if (const std::optional<Error> refusal = witness_.GetRefusal()) {
