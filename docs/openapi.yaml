@@ -915,7 +915,7 @@ components:
         node: {$ref: "#/components/schemas/Count"}
         leader: {$ref: "#/components/schemas/Count"}
         coordinator: {type: [integer, "null"], format: int64}
-        available: {type: boolean, description: A forest replica and every slot are serving}
+        available: {type: boolean, description: "A majority of the log can store entries, and a forest replica and every slot are serving"}
         healthy: {type: boolean, description: "Every role has all its replicas, and they serve now"}
         version: {$ref: "#/components/schemas/Count"}
         visible_version: {$ref: "#/components/schemas/Count"}

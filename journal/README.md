@@ -240,7 +240,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
 - [bug-repeated-remove-by-address-fails](bug-repeated-remove-by-address-fails.md): A repeated removal by address failed
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
-- [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignore two kinds of outage
+- [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
 - [bug-restore-after-force-refused](bug-restore-after-force-refused.md): A cluster without writes refuses a restore after a forced recovery

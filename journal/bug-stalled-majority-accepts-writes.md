@@ -8,8 +8,7 @@
 
 **Fix.** The leader refuses writes, sessions and catalog changes with 503 while every majority of responsive voters has a stalled disk.
 
-**Not changed.** A majority that is cut off from all forest nodes also answers 504. It has stored the write, and cannot tell that fault from a long epoch.
-The manual's sentence on 504 was meant for the minority's side, and now says so.
+The status, and a majority without forest replicas, [were fixed later](bug-requests-beside-stalled-roles.md).
 
 **Test.** `RequestOutcomeTest.WriteIsRefusedWhileTheDisksOfAMajorityAreStalled`.
 

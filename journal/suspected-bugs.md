@@ -28,6 +28,7 @@ that were real have their own entries. These are the others; each verdict is fro
 | An id in the range of site names aliases a name | It is that site's id. |
 | A write without a session applies twice if it is sent twice | Those are two requests. Sessions exist to tell them apart. |
 | The target `a:#` fails an assertion of Boost.URL | Only if that is built from headers. The linked library answers 400. |
+| One write got 504 while only one follower had syncs of 600 ms | Not reproduced on processes: all of 45,000 writes got 200 within 0.3 s, on 3 to 7 nodes, also with the slow disk from the founding on and during a drain of the leader. Once another of three members is down, the slow one is in every majority, and a write took 2.4 to 3.0 s. A few more syncs then exceed the documented 4.5 s. |
 | Directories have mode 0755 | Only the files hold data, and they have 0600. |
 | `cluster up` gives each node the machine's memory; a port in the ephemeral range can be taken | Both are settings that operations.md describes. |
 

@@ -11,7 +11,7 @@ groups:
         expr: max by (job) (spantree_cluster_available) == 0
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "The forest or a slot has no serving replica."}
+        annotations: {summary: "The forest or a slot has no serving replica, or the disks of a log majority are stalled."}
       - alert: SpantreeEpochsStalled
         # During a bulk import the version keeps rising without an epoch.
         expr: >-

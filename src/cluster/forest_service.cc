@@ -211,6 +211,7 @@ void ForestService::FillReport(wire::ServiceReport& report) {
   components_->replica.FillReport(report);
   components_->cell.FillReport(report);
   components_->coordinator.FillReport(report);
+  components_->slot_query_relay.FillReport(report);
 }
 
 }  // namespace spantree

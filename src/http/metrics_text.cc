@@ -157,8 +157,10 @@ void AddServiceMetrics(const ServiceStatus& service, MetricsWriter& writer) {
 
 void AddClusterMetrics(const ClusterStatus& status, MetricsWriter& writer) {
   const LogBounds& bounds = status.bounds;
-  writer.AddSample("cluster_available", "1 if the forest and each slot have a serving replica.",
-                   status.is_available);
+  writer.AddSample(
+      "cluster_available",
+      "1 if the log can store entries, and the forest and each slot have a serving replica.",
+      status.is_available);
   writer.AddSample("cluster_healthy", "1 if all replicas of all roles serve.", status.is_healthy);
   writer.AddSample("cluster_version", "Version of the last stored update.",
                    bounds.last_version.value);

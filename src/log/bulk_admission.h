@@ -32,6 +32,7 @@ class BulkAdmission {
   // No truncation comes while the log is retained, so bulk requests then take ordinary epochs.
   void SetLogRetained(bool is_retained) { is_log_retained_ = is_retained; }
 
+  bool IsRunOpen() const;
   // A run's puts await its one epoch, and so does the write that ends it.
   bool IsExemptFromBacklogLimit(BulkRole requested_role) const;
   // True if the latest run ends at or after `version`.
@@ -54,7 +55,6 @@ class BulkAdmission {
 
   BulkRole ChooseRole(SessionId session, BulkRole requested_role, Duration log_time);
   bool HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const;
-  bool IsRunOpen() const;
   void RecordEntry(const EntryHeader& entry, BulkRole role);
   void StartBackoff(Duration log_time) { backoff_end_time_ = log_time + options_.bulk_backoff; }
 

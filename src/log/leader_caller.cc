@@ -50,10 +50,11 @@ void LeaderCaller::Call(wire::Message request, CallKind kind, Callback<wire::Mes
   ScheduleTick();
 }
 
-// No client learns the outcome of a delta.
+// No client learns the outcome of a delta. A session is repeatable, but takes space in the table.
 bool LeaderCaller::IsAwaitingMajority(uint64_t call_id, const OpenCall& call) const {
-  return call_id > checked_call_id_ && call.kind != CallKind::kRepeatable &&
-         !call.request.log().proposal().has_delta();
+  const wire::Proposal& proposal = call.request.log().proposal();
+  return call_id > checked_call_id_ && !proposal.has_delta() &&
+         (call.kind != CallKind::kRepeatable || proposal.has_session());
 }
 
 // The calls made before the service next waits share one check.

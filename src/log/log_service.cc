@@ -131,6 +131,12 @@ void LogService::SetWriteRefusal(std::optional<Error> refusal) {
       [&](Sequencer& sequencer) { sequencer.SetWriteRefusal(std::move(refusal)); });
 }
 
+void LogService::SetOutageRefusal(std::optional<Error> refusal) {
+  if (!replica_) return;
+  replica_->UseSequencer(
+      [&](Sequencer& sequencer) { sequencer.SetOutageRefusal(std::move(refusal)); });
+}
+
 void LogService::SetBulkVersionLimit(Version version) {
   if (!replica_) return;
   replica_->UseSequencer([&](Sequencer& sequencer) { sequencer.SetBulkVersionLimit(version); });

@@ -30,6 +30,7 @@ struct LogStatus {
   bool is_full = false;               // On the leader: writes get DISK_FULL.
   uint64_t entry_header_bytes = 0;    // The memory that the entries take without their payloads.
   int64_t majority_unix_time_ms = 0;  // On the leader: Raft::GetMajorityUnixTimeMs.
+  bool is_quorum_stalled = false;   // On the leader: every majority has such a member.
 };
 
 class LogService {
@@ -86,6 +87,8 @@ class LogService {
   void SetLogRetained(bool is_retained);
   // While set, new writes and sessions are refused with `refusal`. Each term starts without one.
   void SetWriteRefusal(std::optional<Error> refusal);
+  // The same, for new writes only, unless they continue a bulk run: the others need an epoch.
+  void SetOutageRefusal(std::optional<Error> refusal);
   // While set, new requests that contain a put are refused with `refusal`.
   void SetPutRefusal(std::optional<Error> refusal);
 

@@ -31,6 +31,13 @@ inline Error MakeRejoiningError(const Runtime& runtime) {
           fmt::format("the log on node {} is catching up", runtime.GetAddress().node)};
 }
 
+inline Error MakeStalledQuorumError(const std::vector<NodeId>& stalled_members) {
+  return {wire::UNAVAILABLE,
+          fmt::format(
+              "no majority of log members can store an entry: the disks of nodes {} are stalled",
+              fmt::join(stalled_members, ", "))};
+}
+
 inline Error MakeRestoreError(Version version, Version restored_version) {
   return {wire::UNAVAILABLE,
           fmt::format("the cluster is at version {} and serves from version {} on: a forced log "

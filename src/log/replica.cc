@@ -91,6 +91,7 @@ LogStatus Replica::GetStatus() const {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
     status.stalled_members = raft_.ListStalledMembers();
+    status.is_quorum_stalled = raft_.IsQuorumStalled();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
     status.majority_unix_time_ms = raft_.GetMajorityUnixTimeMs();
   } else if (raft_.is_rejoining()) {

@@ -157,13 +157,7 @@ std::optional<Error> Sequencer::CheckStorage() const {
     return Error{wire::OVERLOADED, fmt::format("{} bytes await the log leader's disk",
                                                raft_.log().undurable_bytes())};
   }
-  if (raft_.IsQuorumStalled()) {
-    return Error{
-        wire::UNAVAILABLE,
-        fmt::format(
-            "no majority of log members can store an entry: the disks of nodes {} are stalled",
-            fmt::join(raft_.ListStalledMembers(), ", "))};
-  }
+  if (raft_.IsQuorumStalled()) return MakeStalledQuorumError(raft_.ListStalledMembers());
   return std::nullopt;
 }
 

@@ -31,6 +31,7 @@ class Sequencer {
   void SetBulkVersionLimit(Version version) { bulk_admission_.SetVersionLimit(version); }
   void SetLogRetained(bool is_retained) { bulk_admission_.SetLogRetained(is_retained); }
   void SetWriteRefusal(std::optional<Error> refusal) { write_refusal_ = std::move(refusal); }
+  void SetOutageRefusal(std::optional<Error> refusal) { outage_refusal_ = std::move(refusal); }
 
   void HandleTick();
   void SendFinalReplies() { replies_.SendFinalReplies(committed_); }
@@ -97,6 +98,7 @@ class Sequencer {
   const LogOptions& options_;
   const std::optional<Error>& put_refusal_;
   std::optional<Error> write_refusal_;
+  std::optional<Error> outage_refusal_;
   const Term term_;
   // Log time continues from the last entry at the rate of this leader's monotonic clock.
   const TimePoint log_time_origin_;

@@ -43,6 +43,7 @@ std::optional<Error> CheckRestore(const LogState& state, const wire::Restore& re
 }  // namespace
 
 void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore) {
+  if (const auto refusal = CheckStorage()) return rpc_.ReplyWithError(caller, *refusal);
   std::optional<Error> error = CheckSession(SessionId(restore.session()));
   if (!error) error = CheckRestore(tail_, restore);
   if (error) return RefuseFinally(caller, *error);

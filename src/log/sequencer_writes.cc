@@ -87,6 +87,9 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write)
                  fmt::format("{} updates await their epoch, more than the current limit of {}",
                              backlog_updates, max_update_count)};
   }
+  // The requests of a run are answered at their commit, and a pause of 3 s would end it.
+  if (outage_refusal_ && !(write.bulk_role() != 0 && bulk_admission_.IsRunOpen()))
+    return outage_refusal_;
   if (put_refusal_ && ContainsPut(write.encoded_updates())) return put_refusal_;
   // A limit from before a version gap is as good as none.
   const PutLimit& limit = options_.put_limit;

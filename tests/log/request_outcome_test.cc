@@ -104,6 +104,40 @@ TEST_F(RequestOutcomeTest, WriteDirectlyAfterTheLossOfTheMajorityIsRefusedAndNev
   }
 }
 
+TEST_F(RequestOutcomeTest, SessionThatIsRefusedWithoutAMajorityIsNeverCreated) {
+  ASSERT_TRUE(cluster.ReadBounds());
+  const std::set<NodeId> minority = {cluster.GetClientNode(), cluster.WaitUntilSettled()};
+  size_t proposal_count = 0;
+  cluster.network().SetFilter([&](const sim::Envelope& envelope) {
+    proposal_count += envelope.message.log().has_proposal() ? 1 : 0;
+    return minority.contains(envelope.sender.node) == minority.contains(envelope.destination.node)
+               ? sim::Verdict::kDeliver
+               : sim::Verdict::kHold;
+  });
+  EXPECT_EQ(GetErrorCode(cluster.CreateSession()), wire::UNAVAILABLE);
+  EXPECT_EQ(proposal_count, 0);
+  cluster.network().SetFilter(nullptr);
+}
+
+TEST_F(RequestOutcomeTest, RestoreIsRefusedWhileTheDisksOfAMajorityAreStalled) {
+  const NodeId leader = cluster.WaitUntilSettled();
+  for (const size_t distance : {1, 2}) {
+    cluster.GetMachine(cluster.GetOtherMember(leader, distance))
+        .disk()
+        .BeginStall(ServiceKind::kLog);
+  }
+  ASSERT_FALSE(cluster.CreateSession());  // It reveals the stall.
+  cluster.world().RunFor(std::chrono::seconds(1));
+  wire::Restore restore;
+  restore.set_base_version(1000);
+  restore.set_session(session.value);
+  const auto call = cluster.StartCall<wire::Restore>(&LogClient::StartRestore, restore);
+  EXPECT_EQ(GetErrorCode(cluster.WaitForResult(call)), wire::UNAVAILABLE);
+  for (const NodeId member : cluster.members()) cluster.GetMachine(member).disk().EndStalls();
+  cluster.world().RunFor(std::chrono::seconds(2));
+  EXPECT_EQ(cluster.ReadBounds().value().last_version, Version(0));
+}
+
 TEST_F(RequestOutcomeTest, WriteIsRefusedWhileTheDisksOfAMajorityAreStalled) {
   std::vector<uint64_t> link_ids;
   for (const size_t leader_distance : {2, 0}) {

@@ -1,7 +1,5 @@
 """Each test shows a known issue of the README. A fix removes its mark and its line there."""
 
-import time
-
 import networkx
 import pandas
 import pytest
@@ -115,28 +113,12 @@ def test_converted_rows_are_read_as_intended_or_refused(single_node, list_rows):
     check_promise(total == expected_total, f"the total is {total}")
 
 
-@mark_known_issue("the log stores a write without asking for a forest replica", is_strict=False)
-def test_write_is_refused_without_a_forest_replica(make_cluster):
-    cluster = make_cluster(4, uses_proxy=False)
-    cluster.node_flags = {n: ["--role", "forest+shard" if n else "log"] for n in range(4)}
-    cluster.start_and_wait(range(4))
+@mark_known_issue("the leader cannot tell at once that a silent node is dead", is_strict=False)
+def test_write_directly_after_the_loss_of_the_forest_is_refused(make_cluster):
+    cluster = make_cluster(2, uses_proxy=False)
+    cluster.node_flags = {0: ["--role", "log+shard"], 1: ["--role", "forest"]}
+    cluster.start_and_wait(range(2))
     cluster.put_link(0, 1)
-    cluster.kill_nodes([1, 2, 3])
-    time.sleep(3)
+    cluster.kill_nodes([1])
     status, reply = cluster.send_updates(0, make_put(2, 2, 3, 1))
     check_promise(status == 503, f"the write got status {status}: {reply}")
-
-
-@mark_known_issue("availability ignores stalled log members", is_strict=False)
-def test_status_is_unavailable_while_the_disks_of_the_majority_hang(make_cluster, tmp_path):
-    cluster = make_cluster(3, uses_proxy=False)
-    for node in range(3):
-        cluster.set_library_faults(node, HANG_WRITE_FLAG_FILE=tmp_path / f"hang-{node}")
-    cluster.start_and_wait(range(3))
-    cluster.wait_until_settled()
-    leader = cluster.find_leader(0)
-    for node in cluster.members - {leader}:
-        (tmp_path / f"hang-{node}").touch()
-    poll_until(lambda: cluster.send_updates(leader, make_put(1, 1, 2, 1))[0] == 503, 20)
-    status, reply = cluster.send_request(leader, "/v1/status")
-    check_promise(status != 200 or not reply["available"], "the status says available")

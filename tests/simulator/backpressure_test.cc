@@ -157,13 +157,15 @@ TEST(BackpressureTest, StalledEpochsRefuseWrites) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
   config.options.log.max_backlog_updates = 100;
   Scenario scenario(config);
-  scenario.GetMachine(2).Pause();
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.cluster().has_slot_result() ? Verdict::kDrop : Verdict::kDeliver;
+  });
   // Two imports fill the backlog, whether or not they are acknowledged.
   for (int i = 0; i < 2; ++i) scenario.WriteOnce(0, scenario.generator().DrawImport());
   EXPECT_EQ(GetErrorCode(scenario.WriteOnce(0, scenario.generator().DrawImport())),
             wire::OVERLOADED);
 
-  scenario.GetMachine(2).Resume();
+  scenario.cluster().SetMessageFilter(nullptr);
   scenario.CheckAllLinks();
 }
 

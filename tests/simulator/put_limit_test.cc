@@ -70,7 +70,14 @@ TEST(PutLimitTest, BacklogFitsIntoTheReportedMemory) {
 
 TEST(PutLimitTest, BacklogFitsIntoTheMarginWhileAReportIsMissing) {
   Scenario scenario(MakeConfig());
-  scenario.GetMachine(kShard).Crash();
+  // The shard still polls its cell. If it were dead, no write would be accepted at all.
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    const wire::ClusterMessage& message = envelope.message.cluster();
+    return envelope.sender.node == kShard &&
+                   (message.has_report_batch() || message.has_slot_result())
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
   scenario.world().RunFor(3s);
   // 10% of 4 GiB hold 1,073,741 puts.
   EXPECT_EQ(WriteUntilOverloaded(scenario, 90'000), 1'080'000);

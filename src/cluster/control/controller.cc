@@ -119,6 +119,7 @@ void Controller::RunPeriodicTasks() {
   reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
                         std::bind_front(&Controller::GetCondition, this));
   UpdateLogRetention();
+  RefreshHealth();
   PublishOutages();
 }
 

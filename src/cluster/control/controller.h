@@ -6,6 +6,7 @@
 
 #include "cluster/control/health_prober.h"
 #include "cluster/control/reconciler.h"
+#include "cluster/control/replica_outage_monitor.h"
 #include "cluster/control/report_table.h"
 #include "cluster/topology/map_transfer.h"
 
@@ -22,7 +23,7 @@ class Controller {
     TimePoint time;
     // The map's revision, the last report batch, and LogStatus::min_slot_version.
     std::tuple<uint64_t, uint64_t, Version> inputs;
-    bool is_available = true;
+    std::vector<ReplicaSetId> unserved_sets;
     bool awaits_first_report = false;  // Of a replica whose set has no serving one so far.
     bool is_healthy = true;            // Apart from the log.
     std::optional<NodeId> coordinator;
@@ -72,6 +73,7 @@ class Controller {
   ReportTable reports_;
   Version inherited_version_;  // Linearizable reads wait for it, as it may have been acknowledged.
   std::optional<Health> health_;
+  ReplicaOutageMonitor outage_monitor_;
   std::set<Address> requested_targets_;  // Further ones, for the next round of probes.
   size_t probing_change_count_ = 0;
   int intervals_without_notice_ = 0;  // While another member leads.

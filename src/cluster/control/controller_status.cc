@@ -5,6 +5,7 @@
 #include "cluster/member/member.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
+#include "log/messages.h"
 
 namespace spantree {
 namespace {
@@ -59,6 +60,9 @@ ProbeTargets Controller::TakeProbeTargets() {
 void Controller::HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request) {
   const bool is_change = request.action() != wire::AdminRequest::LIST;
   if (is_change) {
+    if (const LogStatus status = log_.GetStatus(); status.is_quorum_stalled) {
+      return rpc_.ReplyWithError(caller, MakeStalledQuorumError(status.stalled_members));
+    }
     // The guard would otherwise compare the remaining nodes with no running node at all.
     if (!reconciler_.HasRunInTerm() ||
         std::ranges::any_of(reports_.services(), [this](const auto& entry) {
@@ -120,12 +124,13 @@ void Controller::RefreshHealth() {
       placement.revision(),
       IsLargeCluster(placement, context_.options) ? 0 : reports_.stamp().batch_number(),
       log_.GetStatus().min_slot_version);
-  if (health_ && health_->inputs == inputs &&
-      rpc_.runtime().GetTime() - health_->time <= kMaxHealthAge) {
-    return;
-  }
+  const TimePoint now = rpc_.runtime().GetTime();
+  if (health_ && health_->inputs == inputs && now - health_->time < kMaxHealthAge) return;
   health_ = ComputeHealth();
   health_->inputs = inputs;
+  // So a client that has seen an available status gets no refusal for an earlier outage.
+  log_.SetOutageRefusal(outage_monitor_.CheckOutage(reports_, health_->unserved_sets,
+                                                    log_.GetBounds().last_epoch, now));
 }
 
 Controller::Health Controller::ComputeHealth() const {
@@ -145,7 +150,7 @@ Controller::Health Controller::ComputeHealth() const {
       health.is_serving.try_emplace({node, service}, true).first->second &= is_replica_serving;
     }
     if (serving_count == 0) {
-      health.is_available = false;
+      health.unserved_sets.push_back({service, slot});
       health.awaits_first_report |= std::ranges::any_of(replicas.nodes(), [&](NodeId node) {
         return reports_.AwaitsFirstReport({node, service});
       });
@@ -198,11 +203,16 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   status.set_leader(rpc_.runtime().GetAddress().node);
   if (health_->coordinator) status.set_coordinator(*health_->coordinator);
   status.set_bounds(std::string(GetStructBytes(log_.GetBounds())));
-  status.set_is_available(health_->is_available);
   status.set_is_healthy(health_->is_healthy && HasAllLogMembers(placement, log_.GetMembers()) &&
                         log_.GetBounds().last_epoch_version >= inherited_version_);
 
   const LogStatus log_status = log_.GetStatus();
+  if (log_status.is_quorum_stalled) {
+    status.set_outage_cause(MakeStalledQuorumError(log_status.stalled_members).message);
+  } else if (!health_->unserved_sets.empty()) {
+    status.set_outage_cause("the forest or a slot has no serving replica");
+  }
+  status.set_is_available(status.outage_cause().empty());
   for (const NodeId node : ListLogMembers(log_.GetMembers())) {
     const bool is_stalled = std::ranges::count(log_status.stalled_members, node) > 0;
     if (is_stalled) status.set_is_healthy(false);

@@ -26,6 +26,7 @@ void ReportTable::StartTerm(uint64_t term) {
   placement_.reset();
   services_.clear();
   batch_times_.clear();
+  node_report_times_.clear();
 }
 
 void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& placement) {
@@ -54,6 +55,7 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
   const TimePoint now = batch_times_[sender] = runtime_.GetTime();
   stamp_.set_batch_number(stamp_.batch_number() + 1);
   for (wire::ServiceReport& report : *batch.mutable_reports()) {
+    node_report_times_[report.node()] = now;
     const auto entry = services_.find({report.node(), static_cast<ServiceKind>(report.service())});
     if (entry == services_.end()) continue;
     ServiceState& state = entry->second;
@@ -82,6 +84,13 @@ bool ReportTable::IsReachable(const ServiceState& state) const {
   if (age < GetReportTimeout()) return true;
   return state.hub && age < kHubFailoverTimeout &&
          batch_times_.at(*state.hub) - *state.report_time < GetReportTimeout() * 3 / 2;
+}
+
+bool ReportTable::IsNodeReachable(Address address) const {
+  const auto service = services_.find(address);
+  if (service != services_.end() && IsReachable(service->second)) return true;
+  const auto node = node_report_times_.find(address.node);
+  return node != node_report_times_.end() && runtime_.GetTime() - node->second < GetReportTimeout();
 }
 
 const wire::ReplicaReport* ReportTable::FindReport(Address address, Slot slot) const {

@@ -44,6 +44,8 @@ class ReportTable {
 
   // A service whose hub is silent too remains reachable for as long as it needs to find another.
   bool IsReachable(const ServiceState& state) const;
+  // The service is reachable, or its thread is busy while another service of its node reports.
+  bool IsNodeReachable(Address address) const;
   // Null unless the service's last report has this replica.
   const wire::ReplicaReport* FindReport(Address address, Slot slot) const;
   // The same, but also null if that report may predate this term or the placement: the service
@@ -72,7 +74,8 @@ class ReportTable {
   std::shared_ptr<const wire::Placement> placement_;
   uint64_t claim_revision_ = 0;
   std::map<Address, ServiceState> services_;
-  std::map<NodeId, TimePoint> batch_times_;  // Of each hub's last batch.
+  std::map<NodeId, TimePoint> batch_times_;        // Of each hub's last batch.
+  std::map<NodeId, TimePoint> node_report_times_;  // Of any service, including the gateway.
 };
 
 }  // namespace spantree

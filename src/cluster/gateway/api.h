@@ -35,10 +35,12 @@ struct ExportPage {
 struct ClusterStatus {
   NodeId leader = 0;
   std::optional<NodeId> coordinator;
-  bool is_available = false;  // A forest replica and a replica of every slot are serving.
-  bool is_healthy = false;    // Every role has all its replicas, and they are serving now.
+  // A majority of the log can store entries, and a forest replica and one of every slot serve.
+  bool is_available = false;
+  bool is_healthy = false;  // Every role has all its replicas, and they are serving now.
   LogBounds bounds;
   std::vector<ServiceStatus> services;
+  std::string outage_cause;  // Unless it is available.
 };
 
 // Where clients reach the cluster, according to one node's cluster map.

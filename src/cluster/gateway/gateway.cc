@@ -47,7 +47,8 @@ ClusterStatus DecodeStatus(const wire::Message& message) {
   ClusterStatus status{.leader = reply.leader(),
                        .is_available = reply.is_available(),
                        .is_healthy = reply.is_healthy(),
-                       .bounds = DecodeStruct<LogBounds>(reply.bounds())};
+                       .bounds = DecodeStruct<LogBounds>(reply.bounds()),
+                       .outage_cause = reply.outage_cause()};
   if (reply.has_coordinator()) status.coordinator = reply.coordinator();
   for (const wire::StatusReply::Service& service : reply.services()) {
     status.services.push_back(
@@ -321,9 +322,7 @@ void Gateway::CheckReadiness(Callback<Version> callback) {
   const auto check_status = [this, callback = std::move(callback)](bool is_log_started) {
     const auto get_readiness = [this,
                                 is_log_started](const ClusterStatus& status) -> Result<Version> {
-      if (!status.is_available) {
-        return Error{wire::UNAVAILABLE, "the forest or a slot has no serving replica"};
-      }
+      if (!status.is_available) return Error{wire::UNAVAILABLE, status.outage_cause};
       if (const auto error = CheckCatchUp()) return *error;
       has_log_caught_up_ = has_log_caught_up_ || HasLogCaughtUp(status, is_log_started);
       if (has_log_caught_up_) return status.bounds.last_epoch_version;

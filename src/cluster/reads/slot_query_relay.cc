@@ -9,6 +9,8 @@ namespace {
 // A result waits this long for those of the cell's other shards.
 constexpr Duration kForwardingDelay = std::chrono::milliseconds(2);
 constexpr Duration kPeerTimeout = std::chrono::seconds(2);
+// Below the leader's report timeout, so that it does not prolong the detection of a dead shard.
+constexpr Duration kMaxReportedPollAge = std::chrono::seconds(1);
 
 void ExpirePeers(std::map<NodeId, TimePoint>& contact_times, TimePoint now) {
   std::erase_if(contact_times,
@@ -16,6 +18,13 @@ void ExpirePeers(std::map<NodeId, TimePoint>& contact_times, TimePoint now) {
 }
 
 }  // namespace
+
+void SlotQueryRelay::FillReport(wire::ServiceReport& report) const {
+  const TimePoint now = member_.runtime().GetTime();
+  for (const auto& [shard, poll_time] : poll_times_) {
+    if (now - poll_time < kMaxReportedPollAge) report.add_polling_shards(shard);
+  }
+}
 
 void SlotQueryRelay::HandleQuery(NodeId origin, wire::SlotQuery query) {
   ActiveQuery& active = queries_[origin];

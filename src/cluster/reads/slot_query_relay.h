@@ -14,6 +14,7 @@ class SlotQueryRelay {
       : member_(member), replica_(replica), advance_shards_(std::move(advance_shards)) {}
 
   void RecordPoll(NodeId shard) { poll_times_[shard] = member_.runtime().GetTime(); }
+  void FillReport(wire::ServiceReport& report) const;
   void HandleQuery(NodeId origin, wire::SlotQuery query);
   void HandleShardResult(const wire::SlotQueryResult& result);
   // The replica may have a new epoch.
