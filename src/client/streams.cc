@@ -80,6 +80,14 @@ class ChangeFeed {
   }
 
   bool ConsumeBody(HttpResponse& response) {
+    if (!cluster_id_) cluster_id_ = response.cluster_id;
+    if (response.cluster_id && response.cluster_id != cluster_id_) {
+      stream_error_ = {wire::HISTORY_TRUNCATED,
+                       fmt::format("the watch began in the cluster with id {}, but the endpoint "
+                                   "now belongs to cluster {}; export its tree and watch again",
+                                   *cluster_id_, *response.cluster_id)};
+      return false;
+    }
     if (!version_) version_ = GetStreamVersion(response);
     const std::string lines = TakeCompleteLines(response.body, searched_bytes_);
     for (std::string_view rest = lines; !rest.empty() && !transport_.is_closed();) {
@@ -114,6 +122,7 @@ class ChangeFeed {
   Transport& transport_;
   std::optional<Version> version_;
   std::function<bool(const TreeChange&)> on_change_;
+  std::optional<uint64_t> cluster_id_;
   bool has_change_ = false;
   bool is_stopped_ = false;
 

@@ -189,8 +189,7 @@ class Client:
 
         Raises SpantreeError with the code history_truncated if the reader falls too far behind.
         """
-        version = self.get_total().version if from_version is None else from_version
-        return self._reader.iterate_changes(convert_id("from_version", version))
+        return self._reader.watch_tree(from_version)
 
     def get_status(self) -> dict[str, Any]:
         return dict(self._reader.fetch_json("/v1/status"))

@@ -159,7 +159,12 @@ class Reader:
         ]
         return model.Tree(version, links)
 
-    def iterate_changes(self, version: int) -> Iterator[model.TreeChange]:
+    def watch_tree(self, from_version: int | None) -> Iterator[model.TreeChange]:
+        if from_version is not None:
+            return self._iterate_changes(convert_id("from_version", from_version), None)
+        return self._iterate_changes(self.read_json("/v1/tree")["version"], self._floor_cluster_id)
+
+    def _iterate_changes(self, version: int, cluster_id: str | None) -> Iterator[model.TreeChange]:
         decode_change = make_decoder(model.TreeChange)
         # An idle feed sends its header and its heartbeats only every 0.5 s.
         state = RetryState(max(self._timeout_s, MIN_ATTEMPT_TIMEOUT_S))
@@ -169,6 +174,15 @@ class Reader:
             process_key = get_process_key()
             try:
                 with self._transport.open_response(request, state) as response:
+                    response_id = response.headers["Spantree-Cluster-Id"]
+                    cluster_id = cluster_id or response_id
+                    if response_id and response_id != cluster_id:
+                        raise SpantreeError(
+                            "history_truncated",
+                            f"the watch began in the cluster with id {cluster_id}, but the "
+                            f"endpoint now belongs to cluster {response_id}; export its tree and "
+                            "watch again",
+                        )
                     # A forked child resumes on a connection of its own.
                     while process_key == get_process_key():
                         if not (line := response.readline()).endswith(b"\n"):
