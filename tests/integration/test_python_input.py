@@ -1,5 +1,6 @@
 """Each input of the Python package gives the clean input's links, or an error before any write."""
 
+import csv
 import io
 import itertools
 import random
@@ -190,6 +191,32 @@ def test_widened_float32_costs_among_other_floats_are_refused(client):
     for costs in doubles, fixed_point_costs, [0.1, 1234567.25, 2**-52, 33 / 2**14]:
         client.put_links([(index, 1, 2, cost) for index, cost in enumerate(costs)])
         assert client.get_link(1).link.cost == Decimal(repr(costs[1]))
+
+
+def test_surplus_fields_of_a_dict_reader_are_refused(client):
+    rows = csv.DictReader(io.StringIO("id,from,to,cost\n1,10,11,2,5\n"))
+    assert_refused(client, client.put_links, rows, "have no title")
+    client.put_links(csv.DictReader(io.StringIO("id,from,to,cost\n1,10,11,2,\n")))
+    assert get_links(client) == [Link(1, 10, 11, 2)]
+
+
+def test_column_that_changes_the_meaning_of_a_row_is_refused(client):
+    for title, neutral_values, value, columns in [
+        ("change", ["put", None], "DELETE", {"op": None}),
+        ("is_deleted", [False, 0], True, {"op": None}),
+        ("deleted_at", [None, pandas.NaT], pandas.Timestamp("2026-05-01"), {"op": None}),
+        ("Active", [True, "x"], False, {"op": None}),
+        ("reverse_cost", [9.1, -1], 2, {"cost": "cost"}),
+        ("currency", ["EUR", "eur"], "HUF", {"cost": "cost"}),
+    ]:
+        rows = [
+            {"id": index, "from": 1, "to": 2, "cost": 9.1, title: each}
+            for index, each in enumerate([*neutral_values, value])
+        ]
+        for create_table in list, pandas.DataFrame:
+            assert_refused(client, client.put_links, create_table(rows), f"index 2: '{title}' is")
+            client.put_links(create_table(rows[:2]))
+            client.put_links(create_table(rows), columns=columns)
 
 
 def test_link_ids_without_a_title_are_not_replaced_by_numbers(client):

@@ -1,5 +1,6 @@
 """Reads updates from rows, a pandas DataFrame or a NetworkX graph, without importing either."""
 
+import functools
 import os
 import re
 import sys
@@ -9,6 +10,7 @@ from types import NoneType
 from typing import Any
 
 from ._columns import read_column
+from ._extra_columns import ExtraColumnChecks, check_extra_value
 from ._model import Delete, Link, Put, Reprice
 from ._row_checks import EdgeKeyCheck, TableError, WidenedFloatCheck
 from ._values import decode_site
@@ -99,30 +101,45 @@ def _check_routing_cost(cost: Any) -> Any:
 class _Layout:
     """Maps the titles of a table, or the keys of a row, to the five fields."""
 
-    def __init__(self, titles: Sequence[Any], columns: Columns, is_graph: bool) -> None:
+    def __init__(
+        self, titles: Sequence[Any], columns: Columns, is_graph: bool, checks: ExtraColumnChecks
+    ) -> None:
         found_titles = _find_titles(titles, columns)
         _check_titles(titles, found_titles, columns, is_graph)
         # The title of each field or None, and its value in the second case.
         self.fields = list(zip(found_titles, _ABSENT_FIELD_VALUES))
         has_reverse_cost = "reversecost" in map(_normalize_title, titles)
         self.is_routing_table = has_reverse_cost and "cost" not in columns
+        # Each takes the value of that ignored column and the cost, and returns the cost.
+        self.extra_checks = [
+            (title, functools.partial(check_extra_value, check, title))
+            for title in titles
+            if title not in found_titles
+            and (check := checks.select_check(_normalize_title(title), found_titles[0] is not None))
+        ]
 
 
 def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
     if len(frame) == 0:
         return iter(())
     index_titles = [title for title in frame.index.names if title and title not in frame]
-    layout = _Layout([*index_titles, *frame.columns], columns, is_graph)
+    layout = _Layout([*index_titles, *frame.columns], columns, is_graph, ExtraColumnChecks(columns))
+
+    def read_values(title: Any, is_cost: bool) -> list[Any]:
+        column = frame.index.get_level_values(title) if title in index_titles else frame[title]
+        return read_column(column, is_cost)
+
     # Column by column, because pandas converts the ids of a row to the cost's float type.
     series: list[Iterable[Any]] = []
     for name, (title, default) in zip(_FIELD_ALIASES, layout.fields):
         if title is None:
             series.append([default] * len(frame))
         else:
-            column = frame.index.get_level_values(title) if title in index_titles else frame[title]
-            series.append(read_column(column, is_cost=name == "cost"))
+            series.append(read_values(title, is_cost=name == "cost"))
     if layout.is_routing_table:
         series[4] = map(_check_routing_cost, series[4])
+    for title, check_value in layout.extra_checks:
+        series[4] = map(check_value, read_values(title, is_cost=False), series[4])
     return zip(*series)
 
 
@@ -132,6 +149,7 @@ class _MappingReader:
     def __init__(self, columns: Columns, is_graph: bool) -> None:
         self._columns = columns
         self._is_graph = is_graph
+        self._checks = ExtraColumnChecks(columns)
         self.layouts: dict[tuple[Any, ...], _Layout] = {}
         # By field: the titles that rows use for it, and those that rows have but do not use for it.
         self._titles = [(set[Any](), set[Any]()) for _ in _FIELD_ALIASES]
@@ -142,6 +160,8 @@ class _MappingReader:
         fields = [default if title is None else values[title] for title, default in layout.fields]
         if layout.is_routing_table:
             _check_routing_cost(fields[4])
+        for title, check_value in layout.extra_checks:
+            check_value(values[title], fields[4])
         return fields
 
     def _create_layout(self, titles: Sequence[Any]) -> _Layout:
@@ -151,7 +171,7 @@ class _MappingReader:
             for name in ("site_a", "site_b", "cost"):
                 if name in columns and columns[name] not in titles:
                     columns[name] = None
-        layout = _Layout(titles, columns, self._is_graph)
+        layout = _Layout(titles, columns, self._is_graph, self._checks)
         for name, (title, _), (used, unused) in zip(_FIELD_ALIASES, layout.fields, self._titles):
             if title is not None:
                 used.add(title)
@@ -224,6 +244,12 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             if type(row) is tuple and len(row) == 3:
                 key_check.add_tuple(row)
         elif isinstance(row, (dict, Mapping)):
+            # csv.DictReader has them under this key. An empty one is a trailing delimiter.
+            if any(surplus_fields := row.get(None) or ()):
+                raise ValueError(
+                    f"the fields {surplus_fields!r} have no title; quote any value that contains "
+                    "the delimiter, such as a cost with a comma"
+                )
             fields = mappings.read_fields(row)
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())

@@ -1,0 +1,79 @@
+"""Refuses a row whose meaning an ignored column changes, as the CSV reader does."""
+
+import re
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from decimal import Decimal, InvalidOperation
+from typing import Any
+
+# Takes the value of an ignored column and the row's cost. Returns a defect, or an empty text.
+FindDefect = Callable[[str, Any], str]
+
+_MISSING_VALUES = {"", "none", "nan", "nat", "<na>", "na", "null", "\\n"}
+_FALSE_VALUES = {"0", "0.0", "f", "false", "n", "no", "off", "falsch", "faux", "falso"}
+_OTHER_OPERATIONS = {"del", "delete", "deleted", "remove", "removed", "reprice"}
+_OPERATION_REMEDY = (
+    "but the row would be stored as a put; remove it, give it an op for apply_updates, or pass "
+    "columns={'op': None} to store it"
+)
+_COST_REMEDY = "or pass columns={'cost': TITLE} to store the costs as they are"
+
+
+def _find_other_operation(value: str, cost: Any) -> str:
+    return _OPERATION_REMEDY if value in _OTHER_OPERATIONS else ""
+
+
+def _find_deleted_link(value: str, cost: Any) -> str:
+    return "" if value in _FALSE_VALUES or value.startswith("0000-") else _OPERATION_REMEDY
+
+
+def _find_inactive_link(value: str, cost: Any) -> str:
+    return _OPERATION_REMEDY if value in _FALSE_VALUES else ""
+
+
+def _find_lower_reverse_cost(value: str, cost: Any) -> str:
+    with suppress(InvalidOperation):
+        if 0 <= Decimal(value) < Decimal(str(cost)):
+            return f"which is less than the cost {cost}; use the lower one, {_COST_REMEDY}"
+    return ""
+
+
+class ExtraColumnChecks:
+    """Holds the state of one call, whose rows may have different titles."""
+
+    def __init__(self, columns: Mapping[str, Any]) -> None:
+        self._columns = columns
+        self._first_units: dict[str, str] = {}
+
+    def select_check(self, normalized_title: str, has_op: bool) -> FindDefect | None:
+        if not has_op and "op" not in self._columns:
+            if re.fullmatch(
+                "(is)?(deleted|removed|disabled|inactive)(at|on|flag)?", normalized_title
+            ):
+                return _find_deleted_link
+            if re.fullmatch("(is)?(active|enabled)(flag)?", normalized_title):
+                return _find_inactive_link
+            if re.fullmatch(
+                "(change|op|operation|action|event)(type|code)?|cmd|command|diff|status|state",
+                normalized_title,
+            ):
+                return _find_other_operation
+        if "cost" not in self._columns:
+            if re.fullmatch("reverse(cost|weight)", normalized_title):
+                return _find_lower_reverse_cost
+            if re.fullmatch("(cost|weight)?(currency(code)?|unit)", normalized_title):
+                return lambda value, _: self._find_other_unit(normalized_title, value)
+        return None
+
+    def _find_other_unit(self, title: str, unit: str) -> str:
+        if (first_unit := self._first_units.setdefault(title, unit)) == unit:
+            return ""
+        return f"but an earlier row has {first_unit!r}; convert the costs, {_COST_REMEDY}"
+
+
+def check_extra_value(find_defect: FindDefect, title: Any, value: Any, cost: Any) -> Any:
+    """Returns `cost`."""
+    text = str(value).strip().lower()
+    if text not in _MISSING_VALUES and (defect := find_defect(text, cost)):
+        raise ValueError(f"{title!r} is {value!r}, {defect}")
+    return cost

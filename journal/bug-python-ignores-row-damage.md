@@ -1,0 +1,14 @@
+# Python stored rows that the CSV reader refuses
+
+**Found by** an independent tester of the clients (a model).
+
+**Symptom.** `put_links(csv.DictReader(...))` stored an unquoted `2,5` as 2. Tables with `change` = `delete`, `deleted` = `True` or a lower `reverse_cost` were stored as plain puts.
+
+**Cause.** `put_links` ignored every key that names no field, including the `None` under which `DictReader` lists surplus fields.
+
+**Fix.** Surplus fields are refused. `_extra_columns.py` checks flags, operations, reverse costs and units, and `columns` overrides it. It selects columns by their titles only,
+so that other columns, which may hold geometries, are not converted to text.
+
+**Tests.** `test_surplus_fields_of_a_dict_reader_are_refused` and `test_column_that_changes_the_meaning_of_a_row_is_refused`.
+
+**Cost.** One call per row and such column. The time is not measured.
