@@ -276,6 +276,28 @@ def test_answers_of_a_replaced_cluster_are_cleared(start_cluster, browser):
     assert "added\t1\t10\t20\t1" not in browser.read_texts("#change-rows")[0]
 
 
+def test_answers_and_rates_are_cleared_after_a_forced_recovery(start_cluster, browser, tmp_path):
+    cluster = start_cluster(1)
+    open_console(browser, cluster)
+    put_links(cluster, (1, 10, 20, 1))
+    cluster.kill_node(0)
+    shutil.copytree(cluster.nodes[0]["data_dir"], tmp_path / "copy")
+    cluster.restart_node(0)
+    put_links(cluster, (2, 20, 30, 70))
+    browser.wait_for_text("#change-rows", "added\t2\t20\t30\t70")
+    browser.enter_text("#link-id", "2\n")
+    browser.wait_for_text("#answer", "Link 2 is in the tree")
+    cluster.kill_node(0)
+    shutil.rmtree(cluster.nodes[0]["data_dir"])
+    shutil.copytree(tmp_path / "copy", cluster.nodes[0]["data_dir"])
+    cluster.restart_node(0, "--force-log-recovery")
+    browser.wait_for_text("#total-cost", "2 sites")
+    assert browser.read_texts("#answer") == [""]
+    assert "added\t2" not in browser.read_texts("#change-rows")[0]
+    browser.wait_for_text("#update-rate .value", "0")
+    assert float(browser.read_texts("#update-rate .maximum")[0].replace(",", "")) < 10
+
+
 def test_restore_is_not_shown_as_an_update_rate(start_cluster, browser, tmp_path):
     source, cluster = start_cluster(1), start_cluster(1)
     put_links(source, (1, 10, 20, 1))

@@ -10,6 +10,8 @@ const POLL_INTERVAL_MS = 1000;
 const MAX_FRESH_POLL_MS = 2000;
 // Bounds the log leader's work: the services of 1,000 nodes are read every 5 s.
 const NODE_POLL_INTERVAL_MS_PER_SERVICE = 5;
+// A forced recovery skips 4 million versions per second since the previous one.
+const MIN_VERSION_GAP = 1000000;
 
 const costChart = new Chart("total-cost", { startsAtZero: false });
 const updateChart = new Chart("update-rate");
@@ -32,13 +34,29 @@ const measureEpochRate = createRateMeter();
 const measureChangeRate = createRateMeter();
 let nextNodePollTime = 0;
 let previousVersion = 0;
+let previousTreeVersion = 0;
 
 function setHealth(textContent, tone) {
   Object.assign(getElement("health"), { textContent, className: `badge ${tone}` });
 }
 
+// A forced recovery keeps the cluster's id, but skips versions. The rates are then wrong, and the
+// listed changes and the answer may be lost. A restore, which starts at version 0, loses neither.
+async function reloadIfVersionsWereSkipped(version) {
+  const fromVersion = previousTreeVersion;
+  if (fromVersion === 0 || version - fromVersion < MIN_VERSION_GAP) return;
+  try {
+    await fetchJson("v1/tree", { min_version: Math.floor((fromVersion + version) / 2) });
+  } catch (error) {
+    if (error.code !== "history_truncated") throw error;
+    await new Promise(() => location.reload());
+  }
+}
+
 async function refreshTree() {
   const tree = await fetchJson("v1/tree");
+  await reloadIfVersionsWereSkipped(tree.version);
+  previousTreeVersion = tree.version;
   const sites = formatCount(tree.site_count, "site");
   const components = formatCount(tree.component_count, "component");
   costChart.addSample(tree.total_cost, `${sites} in ${components}`);
