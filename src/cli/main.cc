@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <exception>
 #include <ranges>
@@ -10,6 +12,15 @@
 
 namespace spantree {
 namespace {
+
+// The next file or socket would take a closed standard descriptor, and be read as the input or get
+// the messages. The substitute is opened in the wrong direction, so each use of it fails.
+void ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) == -1)
+      open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
 
 // CLI11 alone reads 010 as octal and -1 as 2^64 - 1, and NaN passes its range checks.
 void ValidateNumericOptions(CLI::App& command) {
@@ -75,6 +86,7 @@ int RunCommandLine(int argc, char** argv) {
 }  // namespace spantree
 
 int main(int argc, char** argv) {
+  spantree::ReserveStandardDescriptors();
   try {
     return spantree::RunCommandLine(argc, argv);
   } catch (const std::exception& error) {

@@ -2,8 +2,10 @@
 
 import gzip
 import json
+import subprocess
 
 from api_client import send_request
+from cluster_processes import BINARY
 from test_planner_files import get_stored_version, run_with_pipe
 
 
@@ -93,3 +95,11 @@ def test_import_refuses_the_plain_spelling_of_a_stored_variant(start_cluster, tm
     path.write_text("id,from,to,cost\n2,Core,St John's,1\n")
     assert "has U+0027 where that has U+2019" in cluster.run_client_command("import", path).stderr
     assert cluster.run_json_command("import", path, "--literal-names")["site_count"] == 3
+
+
+def test_import_of_a_closed_standard_input_fails(start_cluster):
+    command = [BINARY, "import", "-", "--endpoints", start_cluster(1).endpoints[0]]
+    result = subprocess.run(
+        ["sh", "-c", 'exec "$@" <&-', "sh", *command], capture_output=True, text=True, timeout=20
+    )
+    assert result.returncode == 1 and "no row was stored" in result.stderr
