@@ -147,11 +147,13 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-certificate-reload-under-backlog](bug-certificate-reload-under-backlog.md): A new certificate lost messages that were in transit
 - [bug-checker-hides-bulk-status](bug-checker-hides-bulk-status.md): The history checker could not see a wrong 200 for a bulk request
 - [bug-checkpoint-read-error](bug-checkpoint-read-error.md): One read error disabled an intact checkpoint
+- [bug-closed-standard-input](bug-closed-standard-input.md): `import -` hung if its standard input was closed
 - [bug-command-gives-up-before-live-endpoint](bug-command-gives-up-before-live-endpoint.md): A command failed although an endpoint could answer
 - [bug-compaction-stalls-raft](bug-compaction-stalls-raft.md): A compaction of the log stalled its Raft thread
 - [bug-concurrent-look-alikes](bug-concurrent-look-alikes.md): Two concurrent writes stored look-alike spellings as two sites
 - [bug-concurrent-numbered-imports](bug-concurrent-numbered-imports.md): Concurrent imports without link ids overwrote each other
 - [bug-connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle connections ended a node that had few descriptors
+- [bug-console-after-forced-recovery](bug-console-after-forced-recovery.md): The console kept lost answers after a forced recovery
 - [bug-console-stale-answers](bug-console-stale-answers.md): The console showed another cluster's, another site's or outdated values as current
 - [bug-cpp-client-floor-after-forced-recovery](bug-cpp-client-floor-after-forced-recovery.md): The C++ client's floor passed the versions that a forced recovery had lost
 - [bug-cpp-client-write-after-restore](bug-cpp-client-write-after-restore.md): The C++ client continued after a restore had lost its writes
@@ -225,6 +227,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-python-callback-hang](bug-python-callback-hang.md): A callback could stop a batch writer for good
 - [bug-python-converted-values](bug-python-converted-values.md): Edge keys were stored as costs, and float32 costs with more digits
 - [bug-python-ignored-fields](bug-python-ignored-fields.md): The Python client ignored a field, or took another in its place
+- [bug-python-ignores-row-damage](bug-python-ignores-row-damage.md): Python stored rows that the CSV reader refuses
 - [bug-python-node-selection](bug-python-node-selection.md): The Python client failed although one of its endpoints could answer
 - [bug-python-order-waits-for-callbacks](bug-python-order-waits-for-callbacks.md): The Python client's write order depended on callbacks
 - [bug-python-read-after-forced-recovery](bug-python-read-after-forced-recovery.md): The default Python client did not notice that a forced recovery lost its write
@@ -266,6 +269,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-slow-node-blocks-status](bug-slow-node-blocks-status.md): One slow link made the status and the node list fail
 - [bug-slow-replica-holds-log](bug-slow-replica-holds-log.md): A slow replica held the log, and a slow link never finished a load
 - [bug-slow-source-blocks-repair](bug-slow-source-blocks-repair.md): A download stayed with a slow source although a fast one had the file
+- [bug-space-delimiter-shifts-columns](bug-space-delimiter-shifts-columns.md): The detected space delimiter shifted columns
 - [bug-stale-history-supersedes-real](bug-stale-history-supersedes-real.md): A stale history stopped the real one, or both stopped
 - [bug-stale-read-on-slow-link](bug-stale-read-on-slow-link.md): A read behind a slow link was stale in a healthy cluster
 - [bug-slow-vote-blocks-election](bug-slow-vote-blocks-election.md): No election completed if it needed a voter with a very slow disk
@@ -291,5 +295,6 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-upgrade-revives-discarded-log](bug-upgrade-revives-discarded-log.md): After an upgrade, a log that a forced recovery had discarded replaced the real one
 - [bug-version-decrease-without-floor](bug-version-decrease-without-floor.md): A client that passed a low `min_version` saw an older version
 - [bug-version-gap-covers-applied-writes](bug-version-gap-covers-applied-writes.md): The version gap of a forced recovery is mistaken for writes
+- [bug-watch-joins-two-clusters](bug-watch-joins-two-clusters.md): A watch continued in another cluster at the same address
 - [bug-watch-truncated-in-partition](bug-watch-truncated-in-partition.md): A partitioned node told a watch that retained changes were gone
 - [bug-write-without-majority-applied](bug-write-without-majority-applied.md): A write just after the loss of the majority was not refused

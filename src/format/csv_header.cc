@@ -159,21 +159,6 @@ bool IsComment(std::string_view line) {
   return length > 0 && (length == line.npos || line.find_first_of(" \r\n") == length);
 }
 
-bool StartsCharacter(char byte) { return (byte & 0xc0) != 0x80; }
-
-// For each word from the last to the first, the count of characters after it, up to the last one's
-// end.
-std::vector<size_t> MeasureWordEnds(std::string_view line) {
-  std::vector<size_t> positions;
-  size_t position = 0;
-  bool follows_space = true;
-  for (const char byte : line.substr(0, line.find_last_not_of(" \r\n") + 1) | std::views::reverse) {
-    if (std::exchange(follows_space, byte == ' ') && byte != ' ') positions.push_back(position);
-    position += StartsCharacter(byte) ? 1 : 0;
-  }
-  return positions;
-}
-
 struct HeaderSearch {
   std::vector<std::string> titles;  // Empty if there is no header.
   std::vector<std::string> skipped_lines;
@@ -331,7 +316,9 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
   line_number_ = tokenizer.line_number();
   if (has_titles_ && tokenizer.delimiter() == ' ') {
     indent_size_ = tokenizer.record_text().find_first_not_of(" \t");
-    title_positions_ = MeasureWordEnds(tokenizer.record_text());
+    title_spans_ = FindWordSpans(tokenizer.record_text());
+    // The header may be a comment.
+    if (title_spans_.size() > titles_.size()) title_spans_.erase(title_spans_.begin());
   }
   for (size_t field = 0; field < fields.size(); ++field) {
     const std::vector<size_t>& matches = matches_by_field[field];
@@ -356,6 +343,9 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
     if (has_titles_ && !matches.empty())
       field_titles_.push_back(NormalizeTitle(titles_[matches[0]]));
   }
+  // R quotes its titles, and writes a row name before a row that may have an empty field.
+  checks_alignment_ =
+      !title_spans_.empty() && !layout.delimiter && (HasExtraColumn() || tokenizer.IsQuoted(0));
   for (const std::string& line : search.skipped_lines)
     CheckLineIsNoRow(line, tokenizer.delimiter());
 }
@@ -364,6 +354,10 @@ bool CsvHeader::HasNumberField() const {
   return std::ranges::any_of(std::views::iota(size_t{0}, fields_.size()), [&](size_t field) {
     return HasField(field) && fields_[field].kind == CsvField::Kind::kNumber;
   });
+}
+
+bool CsvHeader::HasExtraColumn() const {
+  return column_indices_.size() - std::ranges::count(column_indices_, kNoColumn) < titles_.size();
 }
 
 // True if `record` could be stored, apart from its field count and, with `allows_gaps`, missing
@@ -448,6 +442,7 @@ bool CsvHeader::HasOnlyFieldsFrom(size_t first_field) const {
 
 void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer) const {
   const CsvRecord record = tokenizer.fields();
+  if (checks_alignment_ && record.size() == titles_.size()) CheckAlignment(tokenizer);
   if (record.size() < titles_.size() ? allows_fewer : IsBlank(record.subspan(titles_.size()))) {
     return;
   }
@@ -458,21 +453,23 @@ void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer
                                                  : "quote any value that contains the delimiter"));
 }
 
-// With the ends of both lines aligned: true if the first field precedes the header, and each other
-// ends where a title does. One title then has no field, so it is the first word of two, which must
-// not both be titles of fields.
+void CsvHeader::CheckAlignment(const CsvTokenizer& row) const {
+  const std::vector<WordSpan> spans = FindWordSpans(row.record_text());
+  if (spans.size() == title_spans_.size() && AreFieldsUnderTitles(title_spans_, spans)) return;
+  throw InputError(fmt::format(
+      "the fields of {} are not under their titles, so its columns are ambiguous; if the table has "
+      "a row name, an empty cell, or a space in a title or a value, save it with commas, and "
+      "otherwise pass --delimiter space (HTTP: delimiter)",
+      QuoteLine(row.record_text())));
+}
+
+// The title without a field is the first word of two, which must not both be titles of fields.
 bool CsvHeader::IsAlignedWithoutFirstField(const CsvTokenizer& row) const {
-  const std::vector<size_t> positions = MeasureWordEnds(row.record_text());
-  const size_t count = titles_.size();
-  if (positions.size() != count || title_positions_.size() != count ||
-      positions.back() <=
-          title_positions_.back() + std::ranges::count_if(titles_[0], StartsCharacter)) {
-    return false;
-  }
-  const auto [position, title] = std::ranges::mismatch(positions, title_positions_);
-  const size_t word_index = title_positions_.end() - title - 1;
-  return std::equal(position, positions.end() - 1, title + 1) &&
-         !(IsFieldColumn(word_index) && IsFieldColumn(word_index + 1));
+  if (title_spans_.size() != titles_.size()) return false;
+  const std::vector<WordSpan> spans = FindWordSpans(row.record_text());
+  if (spans.size() != titles_.size()) return false;
+  const size_t index = FindTitleThatHidesRowName(title_spans_, spans);
+  return index != SIZE_MAX && !(IsFieldColumn(index) && IsFieldColumn(index + 1));
 }
 
 // pandas and R print row names to the left of the header. Between spaces, a title of two words
@@ -481,9 +478,7 @@ bool CsvHeader::IsAlignedWithoutFirstField(const CsvTokenizer& row) const {
 void CsvHeader::CheckFirstFieldHasTitle(const CsvTokenizer& tokenizer) const {
   const std::string_view line = tokenizer.record_text();
   const size_t field_end = line.find_first_of(" \t", line.find_first_not_of(" \t"));
-  const auto field_count =
-      std::ranges::count_if(column_indices_, [](size_t index) { return index != kNoColumn; });
-  if (tokenizer.fields().size() != titles_.size() || field_count == std::ssize(titles_)) return;
+  if (tokenizer.fields().size() != titles_.size() || !HasExtraColumn()) return;
   if (field_end <= indent_size_) {
     throw InputError(fmt::format(
         "{} starts to the left of the header, so its columns are ambiguous; if the first field is "
@@ -508,8 +503,9 @@ void CsvHeader::CheckFirstFieldHasTitle(const CsvTokenizer& tokenizer) const {
 // ambiguous if the first fields are distinct and the rows are also valid without them, apart from
 // gaps: in up to half of them, since more suggest a sparse extra column, or in all but one after
 // quotes. The exception is regular ids that the shift makes invalid, or irregular in all rows.
-void CsvHeader::CheckRowsHaveNoNames(
-    const CsvTokenizer& tokenizer, const std::function<IdPattern(CsvRecord)>& classify_ids) const {
+void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
+                                     const std::function<IdPattern(CsvRecord)>& classify_ids,
+                                     bool may_be_row_number) const {
   CheckFirstFieldHasTitle(tokenizer);
   std::set<std::string> row_names;
   std::set<IdPattern> shifted_patterns;
@@ -539,8 +535,9 @@ void CsvHeader::CheckRowsHaveNoNames(
     if (!IsRow(next_rows.fields())) break;
     if (!may_have_name(next_rows)) return;
   }
-  const bool has_shift_damaged_ids = shifted_patterns.contains(IdPattern::kInvalid) ||
-                                     !shifted_patterns.contains(IdPattern::kRegular);
+  const bool has_shift_damaged_ids =
+      shifted_patterns.contains(IdPattern::kInvalid) ||
+      (!may_be_row_number && !shifted_patterns.contains(IdPattern::kRegular));
   const size_t min_complete_row_count = tokenizer.IsQuoted(0) ? 1 : (row_names.size() + 1) / 2;
   if (complete_row_count < min_complete_row_count || (is_regular && has_shift_damaged_ids)) return;
   throw InputError(fmt::format(

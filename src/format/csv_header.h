@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "format/csv_tokenizer.h"
+#include "format/table_alignment.h"
 
 namespace spantree {
 
@@ -71,10 +72,13 @@ class CsvHeader {
     return column_indices_[field] < record.size() ? record[column_indices_[field]] : "";
   }
   // With a field too many or too few, the values of the last record may be in the wrong columns.
+  // Between detected spaces, so may those that are not under their titles.
   void CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer) const;
   // The last record is the first row. R writes a name before each row, and no title for it.
+  // With `may_be_row_number`, the first field is no evidence of regular ids.
   void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
-                            const std::function<IdPattern(CsvRecord)>& classify_ids = {}) const;
+                            const std::function<IdPattern(CsvRecord)>& classify_ids = {},
+                            bool may_be_row_number = true) const;
   // Two literal quotes, such as ditto marks, make the rows between them one field of the last
   // record. `remedy` is for a field that really has such lines.
   void CheckQuotesHideNoRow(const CsvTokenizer& tokenizer, std::string_view remedy) const;
@@ -85,6 +89,8 @@ class CsvHeader {
   static constexpr size_t kNoColumn = SIZE_MAX;
 
   bool HasNumberField() const;
+  bool HasExtraColumn() const;
+  void CheckAlignment(const CsvTokenizer& row) const;
   bool HasRowValues(CsvRecord record, bool allows_gaps = false) const;
   void CheckLineIsNoRow(std::string_view line, char delimiter) const;
   bool IsAlignedWithoutFirstField(const CsvTokenizer& row) const;
@@ -96,7 +102,8 @@ class CsvHeader {
   std::vector<size_t> column_indices_;
   std::vector<std::string> field_titles_;  // Normalized.
   size_t indent_size_ = 0;                 // Of a header between spaces.
-  std::vector<size_t> title_positions_;    // Of the same: the result of MeasureWordEnds.
+  std::vector<WordSpan> title_spans_;      // Of the same.
+  bool checks_alignment_ = false;
   uint64_t line_number_ = 0;
   uint64_t row_count_at_footer_ = 0;
 };

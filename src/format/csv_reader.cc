@@ -67,11 +67,10 @@ IdPattern ClassifyIds(const CsvHeader& header, CsvRecord record) {
 void CheckRowsHaveNoNames(const CsvHeader& header, const CsvTokenizer& first_row) {
   const CsvRecord record = first_row.fields();
   const bool starts_with_link_id = header.GetColumnIndex(kLinkIdField) == 0;
-  if (first_row.IsQuoted(0) || (!starts_with_link_id && MayBeFormattedInteger(record[0]))) {
-    header.CheckRowsHaveNoNames(first_row);
-  } else {
-    header.CheckRowsHaveNoNames(first_row, std::bind_front(ClassifyIds, std::cref(header)));
-  }
+  const bool may_be_row_number =
+      first_row.IsQuoted(0) || (!starts_with_link_id && MayBeFormattedInteger(record[0]));
+  header.CheckRowsHaveNoNames(first_row, std::bind_front(ClassifyIds, std::cref(header)),
+                              may_be_row_number);
 }
 
 // An unquoted comma in a cost passes the check of the field count if the last column is empty.

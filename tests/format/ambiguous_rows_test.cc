@@ -81,6 +81,7 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
                            "from  to  cost  l\u00e4nge km\n0    11  21     5         3\n",
                            "from to cost km\n1   11 21       5\n"}) {
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 2", "row name")) << text;
+    EXPECT_THAT(ConvertCsv(text, {.layout = {"", ' '}}), IsErrorWith("row name")) << text;
   }
   for (const char* text :
        {"from  to  cost  type\n   5   6     1 fiber\n   6   7     2 fiber\n",
@@ -88,7 +89,38 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
         "from to cost type\n5    6  1 submarine\n6 7 2 fiber\n",
         "name  from  to  cost\nab       5   6     1\ncd       6   7     2\n",
         "from to cost  type\n5    6  1 submarine\n6    7  2 submarine\n"}) {
-    EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,6,7,2\n") << text;
+    EXPECT_EQ(ConvertCsv(text, {.layout = {"", ' '}}), "1,5,6,1\n2,6,7,2\n") << text;
+  }
+}
+
+TEST(AmbiguousRowsTest, RefusesFieldsBetweenSpacesThatAreNotUnderTheirTitles) {
+  for (const char* text :
+       {" from  to  fiber count  cost  length             updated\n"
+        "   10  11           48   4.5    70.2 2024-01-05 10:00:00\n",
+        "\"from\" \"to\" \"cost\" \"comment\" \"year\"\n\"1\" 101 201 4.5  2019\n",
+        "from to cost comment year\n1 10001 201 4.5  20190101\n",
+        "\"from\" \"to\" \"cost\"\n\"1\" 101  4.5\n",
+        "from  to          note    cost\n"
+        "Aue   Bonn        aerial  73  \n"
+        "Bonn  Bad Honnef          15  \n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("not under their titles")) << text;
+  }
+  for (const char* text :
+       {"from  to    note    cost\nAue   K\u00f6ln  aerial     1\n",
+        "from   to   note  cost\n   Aue K\u00f6ln aerial     1\n",
+        "# from to note cost\nAue K\u00f6ln \"a \"\"b\"\"  c\" 1\r\n",
+        "\"from\" \"to\" \"cable type\" \"cost\"\n\"Aue\" \"K\u00f6ln\" \"\" 1\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,Aue,K\u00f6ln,1\n") << text;
+  }
+  EXPECT_EQ(ConvertCsv("from to note cost\n5   6    a 1\n", {.layout = {"", ' '}}), "1,5,6,1\n");
+}
+
+TEST(AmbiguousRowsTest, ReadsATrailingDelimiterIfAShiftWouldMakeAFractionASite) {
+  for (const char* text :
+       {"from;to;cost;length\n5;6;4.5;7.2;\n6;7;3;9.1;\n",
+        "\"id\";\"from\";\"to\";\"cost\";\"km\"\n\"1\";\"5\";\"6\";\"4.5\";\"7\";\n"
+        "\"2\";\"6\";\"7\";\"3\";\"9\";\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,5,6,4.5\n2,6,7,3\n") << text;
   }
 }
 
