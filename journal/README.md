@@ -191,6 +191,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-hung-name-lookup-blocks-command](bug-hung-name-lookup-blocks-command.md): A name server that did not answer blocked every command
 - [bug-idle-session-outlives-timeout](bug-idle-session-outlives-timeout.md): An idle session outlived its timeout under leader changes
 - [bug-ids-rounded-by-printf](bug-ids-rounded-by-printf.md): Ids that `%g` had rounded were merged
+- [bug-import-calls-lost-rows-stored](bug-import-calls-lost-rows-stored.md): An import called rows stored that a forced recovery had lost
 - [bug-import-session-expires](bug-import-session-expires.md): An import's session expired before its first write
 - [bug-import-waits-for-unrequested-checkpoint](bug-import-waits-for-unrequested-checkpoint.md): An import waited for a checkpoint that nothing requested
 - [bug-init-founds-second-cluster-at-member](bug-init-founds-second-cluster-at-member.md): `cluster init` founded a second cluster at an emptied member

@@ -104,15 +104,24 @@ boost::json::value ClientCommand::SendRequest(const std::string& method, const s
       [&](const auto& callback) { client_.SendRequest(method, target, body, callback); });
 }
 
-std::optional<Version> ClientCommand::FindReplicaVersion() const {
+Result<QueryResults> ClientCommand::TryReadTotal(Version min_version) const {
   ClientOptions options = options_;
   options.retry_timeout = std::min(options.retry_timeout, kReplicaVersionTimeout);
   boost::asio::io_context io_context(1);
   Client client(io_context, std::move(options));
-  const auto results = RunUntilComplete<QueryResults>(io_context, [&](const auto& callback) {
-    client.AnswerQueries({TotalQuery{}}, Version(0), callback);
+  return RunUntilComplete<QueryResults>(io_context, [&](const auto& callback) {
+    client.AnswerQueries({TotalQuery{}}, min_version, callback);
   });
+}
+
+std::optional<Version> ClientCommand::FindReplicaVersion() const {
+  const Result<QueryResults> results = TryReadTotal(Version(0));
   return results ? std::optional(results->version) : std::nullopt;
+}
+
+bool ClientCommand::IsVersionLost(Version version) const {
+  const Result<QueryResults> results = TryReadTotal(version);
+  return !results && results.error().code == wire::HISTORY_TRUNCATED;
 }
 
 void ClientCommand::ThrowError(const Error& error) const {

@@ -42,6 +42,9 @@ class FileImport {
       PrintVisibleResult();
       if (job_) job_->FinishJob();
     } catch (const std::runtime_error& error) {
+      if (const std::optional<std::string> loss = DescribeLostRows()) {
+        throw std::runtime_error(fmt::format("{}\n{}", error.what(), *loss));
+      }
       throw std::runtime_error(fmt::format("{}: {}", stored_rows, error.what()));
     }
   }
@@ -210,7 +213,17 @@ class FileImport {
 
   uint64_t GetLastStoredRow() const { return skipped_row_count_ + report_.stored_row_count; }
 
+  // The count of a job is in the log, and is lost together with the rows.
+  std::optional<std::string> DescribeLostRows() const {
+    if (!report_.versions || !command_.IsVersionLost(report_.versions->last)) return std::nullopt;
+    return fmt::format("rows 1 to {} may have been lost by a restore or a forced log recovery; {}",
+                       GetLastStoredRow(),
+                       job_ ? job_->DescribeResumption() : "send them again, without --skip-rows");
+  }
+
   std::string DescribeStoredRows() const {
+    if (const auto loss = report_.has_failed_write ? DescribeLostRows() : std::nullopt)
+      return *loss;
     if (report_.stored_row_count + report_.unknown_row_count == 0) return "no row was stored";
     const uint64_t last_row = GetLastStoredRow();
     std::string text =
