@@ -27,3 +27,18 @@ If no running member has the record, the inputs equal those of the documented mo
 **Tests.** `ForcedRecoveryTest.FlagThatStaysSetDoesNotForceAfterARollback`, and `test_flag_that_stays_set_does_not_force_after_a_rollback`.
 
 **Cost.** One field in the map and one in a vote, and a map revision whenever a node's flag changes.
+
+## If no running member's log has the record
+
+The process test above first failed by chance, when the second member had stored the map but not its log entry, and was changed to avoid that. It was a real loss.
+
+**Fix.** Every vote has the flags of its node's newest map, which the notices of all running nodes keep current within the 2 s that a forced recovery waits. The objection to that evidence was that it
+disarms a member for good. So a member that runs without the flag and without a leader stores the revision of a map that still shows its flag, and only a later map disarms it.
+The documented start without the flag therefore arms it again. A member's own log no longer exempts it from a later map, since a copy from just before a second forced recovery has the first one's record.
+
+**Tests.** `ForcedRecoveryTest.FlagDoesNotForceAfterARollbackUntilAStartWithoutIt`, and the case `only_the_map_has_the_record` of the process test.
+
+**Cost.** One field in `log/term`. If the map has changed while a member with a used flag was down, its start without the flag needs a running peer.
+
+**What remains.** If every node that knows of the use is down, then the flags, files and messages equal those of a first forced recovery from a copy, which must work. Only a flag that names one
+incident, such as a token, could tell them apart, and that would break the documented command lines. The case `no_running_node_has_the_record` is the expected failure.

@@ -75,9 +75,9 @@ void ForestService::RetryRecovery(const Error& cause) {
 void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
   RunDiskTask<std::unique_ptr<Forest>>(
       runtime(), wire::INTERNAL,
-      [reader = point.reader, version = point.bounds.base_version] {
+      [reader = point.reader, header = point.GetHeader()] {
         return reader ? Forest::Restore([&] { return reader->ReadBlock(); })
-                      : Forest::Build({}, Epoch(0), version);
+                      : Forest::Build({}, header.epoch, header.version);
       },
       lifetime_.Guard([this, point](Result<std::unique_ptr<Forest>> forest) {
         if (!forest) {

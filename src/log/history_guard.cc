@@ -168,9 +168,9 @@ std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   if (voters.empty()) return DescribeObstacle(raft);
   return fmt::format(
       "{}. The --force-log-recovery of {} has no effect, since it was already used and the disk is "
-      "from before that; remove it. To force again, use {}",
-      DescribeObstacle(raft), authority_.DescribeNodes(voters),
-      authority_.DescribeNodes(std::array{runtime_.GetAddress().node}));
+      "from before that; remove it. To force again, use another member, or run that one without "
+      "the flag for some seconds beside the other nodes, and then with it",
+      DescribeObstacle(raft), authority_.DescribeNodes(voters));
 }
 
 std::string HistoryGuard::DescribeObstacle(const Raft& raft) const {

@@ -57,6 +57,7 @@ struct LogBounds {
   // without a restore.
   Version base_version;
   Version restored_version;
+  Epoch base_epoch;  // At base_version.
   LostVersions lost_versions;
   // As in wire::FirstReleaseRecovery.
   Epoch first_release_recovery_epoch;

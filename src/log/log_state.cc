@@ -77,6 +77,7 @@ wire::LogBounds LogState::GetBounds() const {
   bounds.set_forced_recovery_count(forced_recovery_count_);
   if (first_release_recovery_) *bounds.mutable_first_release_recovery() = *first_release_recovery_;
   bounds.set_base_version(restore_.base_version());
+  bounds.set_base_epoch(restore_.base_epoch());
   const wire::LostVersions lost_versions = GetLostVersions(restore_);
   if (!lost_versions.ranges().empty()) *bounds.mutable_lost_versions() = lost_versions;
   bounds.set_restored_version(std::max(GetRestoredVersion(), GetGapEnd(lost_versions)).value);
@@ -139,9 +140,11 @@ void LogState::ExpireSessions(Duration min_last_use) {
   }
 }
 
-void LogState::ApplyRestore(const wire::Restore& restore) {
-  if (last_header_.version == Version(0)) {
+void LogState::ApplyRestore(const EntryHeader& header, const wire::Restore& restore) {
+  if (header.version > last_header_.version) {
     restore_ = restore;
+    restore_.set_base_epoch(header.epoch.value);
+    truncated_epoch_ = header.epoch;
     // The truncation makes every replica recover, from the empty state at the base version.
     truncated_version_ = last_header_.version = Version(restore.base_version());
   } else if (restore.session() != restore_.session()) {
@@ -186,7 +189,7 @@ void LogState::ApplyCommand(const Entry& entry) {
     first_release_recovery_.emplace().set_epoch(entry.header.epoch.value);
     first_release_recovery_->set_version(entry.header.epoch_version.value);
   } else if (command.has_restore()) {
-    ApplyRestore(command.restore());
+    ApplyRestore(entry.header, command.restore());
   } else if (command.has_placement()) {
     placement_ = command.placement();
   } else if (command.has_truncation()) {

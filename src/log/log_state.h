@@ -42,7 +42,7 @@ class LogState {
   void EndSession(SessionId id);
   void ExpireSessions(Duration min_last_use);
   void ApplyCommand(const Entry& entry);
-  void ApplyRestore(const wire::Restore& restore);
+  void ApplyRestore(const EntryHeader& header, const wire::Restore& restore);
 
   EntryHeader last_header_;
   Catalog catalog_;

@@ -15,6 +15,7 @@ inline LogBounds DecodeBounds(const wire::LogBounds& bounds) {
           bounds.forced_recovery_count(),
           Version(bounds.base_version()),
           Version(bounds.restored_version()),
+          Epoch(bounds.base_epoch()),
           LostVersions(bounds.lost_versions()),
           Epoch(bounds.first_release_recovery().epoch()),
           Version(bounds.first_release_recovery().version())};

@@ -36,6 +36,7 @@ Raft::Raft(RaftConfig config, StoredLog stored)
   can_force_recovery_ = config_.force_flag == ForceFlag::kOn && !hard_state_.has_used_force_flag &&
                         (hard_state_.has_joined || log_.GetLastIndex() > 0 ||
                          hard_state_.lost_position != LogPosition());
+  RecordForceFlagReset();
   ResetElectionTimer();
   if (GetMembers().voters_size() == 1) StartPreVote();
 }
@@ -48,6 +49,7 @@ void Raft::HandleTick() {
     CheckQuorum();
   } else {
     MeasureLag();
+    RecordForceFlagReset();
     AdvanceElectionTimer();
   }
 }

@@ -48,6 +48,8 @@ struct RaftConfig {
   std::function<void(const RaftLog&, bool is_forced, wire::Timeline&)> complete_timeline;
   // True while the disk is known to be a copy, which may be old. May be empty.
   std::function<bool()> is_restored_copy;
+  // Returns the newest cluster map that the node has heard of, or null. May be empty.
+  std::function<std::shared_ptr<const wire::Placement>()> get_known_placement;
 };
 
 enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
@@ -212,9 +214,14 @@ class Raft {
   bool HasActiveMajority() const;
   bool HasRecoveryQuorum() const;
   bool CanRecover() const;
-  bool IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const;
   bool CanForceRecovery() const;
   void RecordFailedPreVote();
+
+  // raft_force_flag.cc
+  wire::UsedForceFlags GetKnownForceFlags() const;
+  void RecordForceFlagReset();
+  void FillForceFlags(wire::VoteResponse& response) const;
+  bool IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const;
 
   // raft_follower.cc
   void HandleAppendRequest(NodeId leader, wire::AppendRequest& request);

@@ -21,8 +21,6 @@ constexpr int kSplitVoteRetryTicks = 2;
 constexpr int kDegradedStorageDelayTicks = 10;
 // The longest timeouts must exceed a vote's two syncs, each of up to DiskActivity::kStallTimeout.
 constexpr int kMaxBackoffExponent = 5;
-// Members that are started together with the forcing one get this long to take part.
-constexpr uint64_t kForcedRecoveryDelayTicks = 40;
 
 }  // namespace
 
@@ -243,9 +241,7 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   const bool has_had_entries =
       log_.GetLastIndex() > 0 || (lost_index > 0 && lost_index != kUnknownLostIndex);
   response.set_is_founder(!has_had_entries && config_.known_members.revision() == 0);
-  response.set_forces_recovery(can_force_recovery_ && is_rejoining_ &&
-                               uptime_ticks_ >= kForcedRecoveryDelayTicks);
-  response.set_is_force_flag_logged(response.forces_recovery() && log_.HasForceFlag(config_.self));
+  FillForceFlags(response);
   return response;
 }
 
@@ -315,12 +311,6 @@ bool Raft::CanRecover() const {
     attempt.boots_hash = MixBits(attempt.boots_hash + vote.boot_nonce);
   }
   return config_.permits_recovery(log_, attempt);
-}
-
-// The voter has had a leader with its flag, and a rollback of its disk has removed that record.
-bool Raft::IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const {
-  return response.is_granted() && response.forces_recovery() && !response.is_force_flag_logged() &&
-         log_.HasForceFlag(voter);
 }
 
 bool Raft::CanForceRecovery() const {

@@ -52,21 +52,16 @@ wire::History RaftLog::GetHistory(LogIndex index) const {
   return history;
 }
 
-bool RaftLog::HasForceFlag(NodeId node) const {
-  const auto has_flag = [node](const wire::Placement& placement) {
-    return std::ranges::any_of(placement.nodes(), [node](const wire::NodeInfo& each) {
-      return each.id() == node && each.has_force_flag();
-    });
-  };
+wire::Placement RaftLog::FindLastPlacement() const {
   for (const Entry& entry : std::views::reverse(entries_)) {
     wire::LogCommand command;
     if (entry.header.kind == EntryKind::kCommand && command.ParseFromString(*entry.payload) &&
         command.has_placement()) {
-      return has_flag(command.placement());
+      return command.placement();
     }
   }
   wire::LogSnapshot state;
-  return state.ParseFromString(snapshot_->encoded) && has_flag(state.placement());
+  return state.ParseFromString(snapshot_->encoded) ? state.placement() : wire::Placement();
 }
 
 const EntryHeader& RaftLog::GetHeader(LogIndex index) const {

@@ -27,6 +27,8 @@ struct HardState {
   bool has_joined = false;
   // The member has had a leader with ForceFlag set, and has not started without it since.
   bool has_used_force_flag = false;
+  // Of the last cluster map that showed its ForceFlag while the member ran without flag and leader.
+  uint64_t force_flag_reset_revision = 0;
 
   friend bool operator==(const HardState&, const HardState&) = default;
 };
@@ -80,8 +82,8 @@ class RaftLog {
   // These need an `index` from the snapshot's on. The history has no cluster id.
   const wire::Timeline& GetTimeline(LogIndex index) const;
   wire::History GetHistory(LogIndex index) const;
-  // True if `node` has --force-log-recovery in the last cluster map. Takes linear time.
-  bool HasForceFlag(NodeId node) const;
+  // Returns the last cluster map, which may be uncommitted. Takes linear time.
+  wire::Placement FindLastPlacement() const;
 
   // Returns the first index after the snapshot whose header satisfies the monotonic `predicate`, or
   // the last index plus 1.

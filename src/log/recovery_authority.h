@@ -2,11 +2,13 @@
 // disks cannot show that their member list is current. Used on the log's thread.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 
 #include "io/runtime.h"
+#include "wire/placement.pb.h"
 
 namespace spantree {
 
@@ -37,6 +39,8 @@ class RecoveryAuthority {
   virtual std::optional<std::string> FindObstacle(const RecoveryAttempt& attempt) = 0;
   // The list in the newest cluster map.
   virtual wire::LogMembers GetKnownMembers() const = 0;
+  // That map, or null if the node has none.
+  virtual std::shared_ptr<const wire::Placement> GetKnownPlacement() const { return nullptr; }
   // True while this node runs from a copy of its data directory that no leader has confirmed.
   virtual bool IsRestoredCopy() const { return false; }
   // For messages to the operator.

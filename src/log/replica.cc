@@ -40,7 +40,8 @@ RaftConfig Replica::MakeRaftConfig() {
           context_.force_flag,
           std::bind_front(&HistoryGuard::PermitsRecovery, &history_guard_),
           std::bind_front(&HistoryGuard::CompleteTimeline, &history_guard_),
-          std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority)};
+          std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority),
+          std::bind_front(&RecoveryAuthority::GetKnownPlacement, &context_.authority)};
 }
 
 bool Replica::CheckHistory() {

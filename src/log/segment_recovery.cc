@@ -88,7 +88,8 @@ void SegmentStore::RecoverHardState() {
   wire::LogTermFile content;
   if (!ParseFile(bytes, content)) return;
   stored_hard_state_ = {content.term(), DecodePosition(content.lost_position()),
-                        content.has_joined(), content.has_used_force_flag()};
+                        content.has_joined(), content.has_used_force_flag(),
+                        content.force_flag_reset_revision()};
   is_format_current_ = ReadFormatVersion(bytes) == kLogFormatVersion;
 }
 

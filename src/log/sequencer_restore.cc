@@ -5,6 +5,32 @@
 namespace spantree {
 namespace {
 
+// True if the log has no update and no restore. A forced recovery then loses all versions between
+// the end of the previous gap and that of its own.
+bool IsUnused(const LogState& state) {
+  const auto& ranges = state.restore().lost_versions().ranges();
+  // A merged range can contain updates.
+  if (state.restore().base_version() > 0 || ranges.size() >= LostVersions::kMaxRangeCount) {
+    return false;
+  }
+  uint64_t gap_end = 0;
+  for (const wire::VersionRange& range : ranges) {
+    if (range.first() != gap_end + 1) return false;
+    gap_end = range.last() + 1;
+  }
+  return state.last_header().version.value == gap_end;
+}
+
+// A forced recovery may have skipped beyond the requested base version.
+void RaiseBaseVersion(wire::Restore& restore, Version min_version) {
+  if (restore.base_version() >= min_version.value) return;
+  if (restore.has_lost_versions()) {
+    AddLostVersions(*restore.mutable_lost_versions(), Version(restore.base_version() - 1),
+                    min_version);
+  }
+  restore.set_base_version(min_version.value);
+}
+
 std::optional<Error> CheckRestore(const LogState& state, const wire::Restore& restore) {
   const uint64_t last_version = state.last_header().version.value;
   const wire::Restore& previous = state.restore();
@@ -31,7 +57,7 @@ std::optional<Error> CheckRestore(const LogState& state, const wire::Restore& re
   }
   const bool is_resumed = previous.backup_checksum() == restore.backup_checksum() &&
                           last_version <= state.GetRestoredVersion().value;
-  if (last_version == 0 || is_resumed) return std::nullopt;
+  if (IsUnused(state) || is_resumed) return std::nullopt;
   return Error{
       wire::INVALID_ARGUMENT,
       fmt::format("a restore needs a new cluster, but this one is at version {}{}", last_version,
@@ -50,9 +76,11 @@ void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore)
   wire::LogCommand command;
   *command.mutable_restore() = restore;
   command.mutable_restore()->clear_skipped_version_count();
+  const bool is_first = IsUnused(tail_);
+  if (is_first) RaiseBaseVersion(*command.mutable_restore(), tail_.last_header().version + 1);
   Entry entry = MakeEntry(tail_.last_header(), EntryKind::kCommand, command.SerializeAsString());
-  if (entry.header.version == Version(0)) {
-    entry.header.version = entry.header.epoch_version = Version(restore.base_version());
+  if (is_first) {
+    entry.header.version = entry.header.epoch_version = Version(command.restore().base_version());
   }
   AppendEntry(std::move(entry));
 

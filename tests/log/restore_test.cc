@@ -19,6 +19,15 @@ class RestoreTest : public testing::Test {
         cluster.StartCall<wire::Restore>(&LogClient::StartRestore, restore));
   }
 
+  void ForceRecovery() {
+    for (const bool has_flag : {false, true}) {
+      for (const NodeId node : {0, 1, 2}) cluster.GetMachine(node).CutPower();
+      cluster.options().force_recovery = has_flag;
+      for (const NodeId node : {0, 1}) cluster.GetMachine(node).Start();
+      cluster.world().RunFor(std::chrono::seconds(4));
+    }
+  }
+
   LogCluster cluster{3, MakeOptionsWithoutEpochs()};
 };
 
@@ -41,6 +50,25 @@ TEST_F(RestoreTest, OnlyTheLatestSessionWritesUntilTheBackupIsStored) {
   EXPECT_EQ(GetErrorCode(cluster.Write(MakeSessionWrite(first_session, 2))), wire::SESSION_EXPIRED);
   EXPECT_EQ(cluster.Write(MakeWrite(9)).value(), MakeRange(1004, 1004));
   EXPECT_EQ(GetErrorCode(StartRestore(3000)), wire::INVALID_ARGUMENT);
+}
+
+TEST_F(RestoreTest, StartsAboveTheGapsOfForcedRecoveries) {
+  cluster.WaitUntilSettled();
+  ForceRecovery();
+  ForceRecovery();
+  const LogBounds bounds = cluster.ReadBounds().value();
+  ASSERT_EQ(bounds.forced_recovery_count, 2);
+  const wire::Restore restore = StartRestore(1000).value();
+  EXPECT_EQ(Version(restore.base_version()), bounds.last_version + 1);
+  EXPECT_EQ(restore.stored_update_count(), 0);
+  EXPECT_TRUE(cluster.ReadBounds().value().lost_versions.CheckVersion(bounds.last_version));
+  EXPECT_EQ(GetErrorCode(StartRestore(1000, /*backup_checksum=*/8)), wire::INVALID_ARGUMENT);
+}
+
+TEST_F(RestoreTest, WriteBeforeAForcedRecoveryStillPreventsIt) {
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  ForceRecovery();
+  EXPECT_EQ(GetErrorCode(StartRestore(1000)), wire::INVALID_ARGUMENT);
 }
 
 TEST_F(RestoreTest, DelayedStartOfAnOlderSessionHasNoEffect) {

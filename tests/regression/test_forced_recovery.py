@@ -1,5 +1,6 @@
 """What a forced recovery loses."""
 
+import subprocess
 import time
 
 import pytest
@@ -8,6 +9,7 @@ import fault_cluster
 from cluster_processes import copy_as_disk_image, restore_disk_image
 from fault_cluster import make_put, poll_until, wait_for_result
 from fault_proxy import get_route_host
+from known_issues import check_promise, mark_known_issue
 
 
 def test_lost_version_is_refused_also_after_a_backup_and_restore(make_cluster, tmp_path):
@@ -114,12 +116,28 @@ def has_stored_force_flag(cluster, node):
     return b"\xa0\x01\x01" in (cluster.get_data_directory(node) / "gateway/membership").read_bytes()
 
 
-def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster):
+@pytest.mark.parametrize(
+    "old_directories",
+    [
+        pytest.param([], id="log_has_the_record"),
+        pytest.param(["log"], id="only_the_map_has_the_record"),
+        pytest.param(
+            ["log", "gateway", "forest", "shard"],
+            id="no_running_node_has_the_record",
+            marks=mark_known_issue("the inputs equal those of a first forced recovery"),
+        ),
+    ],
+)
+def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster, old_directories):
+    """In `old_directories`, node 1 has missed the use of the flag."""
     cluster = make_cluster(3, ["--checkpoint-interval", 600], uses_proxy=False)
     cluster.start_and_wait(range(3))
     cluster.put_link(0, 1)
     cluster.kill_nodes([0])
     old_disk = cluster.copy_disk(0, "copy")
+    cluster.pause_node(1)
+    image = cluster.copy_disk(1, "image", copy_as_disk_image)
+    cluster.resume_node(1)
     cluster.node_flags[0] = ["--force-log-recovery"]
     cluster.start_and_wait(range(3))
     wait_for_result(lambda: has_stored_force_flag(cluster, 1), "node 1 has stored the flag")
@@ -131,8 +149,16 @@ def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster):
 
     cluster.kill_nodes([2])
     cluster.replace_disk(0, old_disk)
+    for name in old_directories:
+        restore_disk_image(image / name, cluster.get_data_directory(1) / name)
     cluster.start_nodes([0, 1])
-    wait_for_result(lambda: "has no effect" in cluster.read_log(1), "node 1 reports the flag")
+
+    def get_final_status():
+        status, body = cluster.send_request(1, "/v1/tree")
+        return (status == 200 or "has no effect" in str(body)) and status
+
+    status = wait_for_result(get_final_status, "the flag is reported, or the log has a leader")
+    check_promise(status == 503, "the flag has forced a recovery")
     cluster.start_and_wait(range(3))
     cluster.put_link(0, 3)
     fail_if_link_is_lost(cluster, 2, 2)
@@ -264,3 +290,44 @@ def test_version_of_a_retry_after_a_forced_recovery_is_readable(make_cluster):
     assert cluster.fetch_json(0, f"/v1/links/1?min_version={reply['version']}")["link"] is not None
     assert cluster.fetch_json(0, *request) == reply
     assert cluster.put_link(0, 2) == reply["version"] + 1
+
+
+def test_cluster_without_writes_accepts_a_restore_after_a_forced_recovery(make_cluster, tmp_path):
+    source, target = [make_cluster(1, uses_proxy=False) for _ in range(2)]
+    source.start_and_wait([0])
+    backup_version = source.put_link(0, 1, cost=7)
+    assert source.run_command("backup", tmp_path / "backup").returncode == 0
+    source.kill_nodes([0])
+    target.start_and_wait([0])
+    move_directories(target)
+    gap_end = wait_for_result(lambda: target.fetch_json(0)["version"], "versions were skipped")
+    result = target.run_command("restore", tmp_path / "backup")
+    assert result.returncode == 0, result.stderr
+
+    target.put_link(0, 2, cost=1)
+    target.kill_nodes([0])
+    target.start_and_wait([0])
+    assert target.fetch_json(0, f"/v1/links/1?min_version={backup_version}")["link"] is not None
+    assert target.send_request(0, f"/v1/tree?min_version={gap_end}")[0] == 410
+    assert target.run_command("restore", tmp_path / "backup").returncode != 0
+
+
+def test_import_does_not_call_rows_stored_that_a_forced_recovery_has_lost(make_cluster):
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+    cluster.kill_nodes([0])
+    old_disk = cluster.copy_disk(0, "copy")
+    cluster.start_and_wait([0])
+    command = cluster.make_command("import", "-", "--job", "", "--no-bulk")
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen(command, text=True, **pipes) as process:
+        process.stdin.write("link_id,site_a,site_b,cost\n")
+        process.stdin.writelines(f"{link_id},1,2,1\n" for link_id in range(450_000))
+        process.stdin.flush()
+        wait_for_result(lambda: cluster.fetch_json(0)["version"], "the first rows are stored")
+        cluster.kill_nodes([0])
+        cluster.replace_disk(0, old_disk)
+        cluster.start_nodes([0], ["--force-log-recovery"])
+        _, error = process.communicate(timeout=60)
+    assert process.returncode != 0
+    assert "may have been lost" in error and "continue with" not in error, error

@@ -551,6 +551,41 @@ TEST(ForcedRecoveryTest, FlagThatStaysSetDoesNotForceAfterARollback) {
   }
 }
 
+// Only nodes without a log know that node 0 has used its flag.
+TEST(ForcedRecoveryTest, FlagDoesNotForceAfterARollbackUntilAStartWithoutIt) {
+  for (const bool forces_again : {false, true}) {
+    SCOPED_TRACE(forces_again);
+    ClusterConfig config = MakeConfigWithoutCheckpoints(7);
+    config.options.replacement_timeout = 600s;
+    ReturningDiskScenario scenario(config);
+    ASSERT_THAT(scenario.GetVoters(), ElementsAre(0, 1, 2, 3, 4));
+    scenario.world().RunFor(1s);
+    scenario.StopNodes({0, 1});
+    const DiskImage old_disk = scenario.CopyDisk(0);
+    scenario.cluster().StartWithForcedRecovery(0);
+    scenario.world().RunFor(3s);
+    if (!forces_again) scenario.CommitRandomRequests(3);
+
+    scenario.StopNodes({3, 4});
+    scenario.ReplaceDisk(0, old_disk);
+    scenario.ReplaceDisk(2, {});
+    scenario.cluster().StartWithForcedRecovery(0);
+    scenario.StartNodes({1, 2});
+    scenario.ExpectRefusals({0, 1}, HasSubstr("waits for its members"));
+    if (forces_again) {
+      scenario.StopNodes({0});
+      scenario.StartNodes({0});
+      scenario.world().RunFor(2s);
+      scenario.StopNodes({0});
+      scenario.cluster().StartWithForcedRecovery(0);
+      scenario.world().RunFor(5s);
+      EXPECT_GT(scenario.CommitRandomRequests(1), Version(1'000'000'000));
+    }
+    scenario.StartNodes({3, 4});
+    scenario.CheckFinalState();
+  }
+}
+
 TEST(ForcedRecoveryTest, FormerMembersDoNotReplaceTheRunningLog) {
   ReturningDiskScenario scenario(MakeAutomaticConfig(5));
   for (const NodeId node : {0, 1}) {

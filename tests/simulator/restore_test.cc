@@ -15,13 +15,16 @@ constexpr uint64_t kLinkCount = 20;
 
 class RestoreSimulation {
  public:
-  RestoreSimulation(uint64_t seed, bool records_lost_versions)
-      : cluster_(seed, {ChooseRoles(1 + seed % 8), {.checkpoint_interval = 500ms}}),
-        records_lost_versions_(records_lost_versions) {}
+  RestoreSimulation(uint64_t seed, bool records_lost_versions, bool follows_forced_recovery = false)
+      : cluster_(seed, {ChooseRoles(follows_forced_recovery ? 3 : 1 + seed % 8),
+                        {.checkpoint_interval = 500ms}}),
+        records_lost_versions_(records_lost_versions),
+        follows_forced_recovery_(follows_forced_recovery) {}
 
   void Run() {
     cluster_.StartAllNodes();
     cluster_.world().RunFor(1s);
+    if (follows_forced_recovery_) ForceRecovery();
     session_ = CallUntilSuccess<SessionId>(&Api::CreateSession);
     wire::BackupRequest request;
     request.mutable_restore()->set_base_version(kBaseVersion);
@@ -55,6 +58,18 @@ class RestoreSimulation {
   }
 
  private:
+  void ForceRecovery() {
+    for (const NodeId node : {0, 2}) cluster_.GetMachine(node).CutPower();
+    cluster_.StartWithForcedRecovery(0);
+    Version version;
+    while (version == Version(0)) {
+      ReadTotal(0, Version(0),
+                [&](const auto& answer) { version = answer ? answer->version : version; });
+      cluster_.world().RunFor(5s);
+    }
+    empty_version_ = version;
+  }
+
   void ReadTotal(NodeId node, Version min_version, Callback<QueryResults> on_answer) {
     cluster_.Call<QueryResults>(
         node,
@@ -73,8 +88,8 @@ class RestoreSimulation {
     EXPECT_TRUE(!is_lost || answer->error().code == wire::HISTORY_TRUNCATED);
   }
 
-  static void CheckAnswer(const Result<QueryResults>& answer) {
-    if (!answer || answer->version == Version(0)) return;
+  void CheckAnswer(const Result<QueryResults>& answer) const {
+    if (!answer || answer->version == Version(0) || answer->version == empty_version_) return;
     EXPECT_GE(answer->version, Version(kBaseVersion + kLinkCount));
     EXPECT_EQ(std::get<TreeSummary>(answer->results.at(0)).link_count, kLinkCount / 2);
   }
@@ -96,7 +111,8 @@ class RestoreSimulation {
   Value CallUntilSuccess(Method method, const Arguments&... arguments) {
     for (int attempt = 0; attempt < 300; ++attempt) {
       if (cluster_.random().DrawBool(0.2)) ReplaceFault();
-      ReadTotal(cluster_.DrawNode(), Version(0), CheckAnswer);
+      ReadTotal(cluster_.DrawNode(), Version(0),
+                std::bind_front(&RestoreSimulation::CheckAnswer, this));
       ReadTotal(cluster_.DrawNode(), kBackupVersion + 1,
                 [](const auto& answer) { EXPECT_FALSE(answer); });
       std::optional<Result<Value>> result;
@@ -114,6 +130,8 @@ class RestoreSimulation {
 
   SimulatedCluster cluster_;
   const bool records_lost_versions_;  // Release 0.1.0 does not.
+  const bool follows_forced_recovery_;
+  Version empty_version_;
   SessionId session_;
   uint64_t sequence_ = 0;
 };
@@ -121,6 +139,13 @@ class RestoreSimulation {
 TEST(RestoreSimulationTest, NoAnswerShowsAPartOfTheGraphOrAcceptsALostVersion) {
   SetMinimumSeverity(Severity::kOff);
   RunSeeds(40, [](uint64_t seed) { RestoreSimulation(seed, seed % 3 != 0).Run(); });
+}
+
+TEST(RestoreSimulationTest, StartsAfterAForcedRecoveryOfAClusterWithoutWrites) {
+  SetMinimumSeverity(Severity::kOff);
+  RunSeeds(10, [](uint64_t seed) {
+    RestoreSimulation(seed, /*records_lost_versions=*/true, /*follows_forced_recovery=*/true).Run();
+  });
 }
 
 }  // namespace

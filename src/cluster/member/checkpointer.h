@@ -32,7 +32,7 @@ std::vector<Address> GetAddresses(const wire::ReplicaSet& replicas, ServiceKind 
 // Where a replica starts replaying the log.
 struct RecoveryPoint {
   CheckpointHeader GetHeader() const {
-    return reader ? reader->header() : CheckpointHeader{Epoch(0), bounds.base_version};
+    return reader ? reader->header() : CheckpointHeader{bounds.base_epoch, bounds.base_version};
   }
 
   std::shared_ptr<CheckpointReader> reader;  // Null for the empty state at the base version.

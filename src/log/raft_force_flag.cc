@@ -1,0 +1,62 @@
+// --force-log-recovery acts once, until the member has started without it. HardState records the
+// use, but a rollback of the disk removes that record. The cluster map has it too, so a flag also
+// has no effect while it is in a map that the member has not seen in a start without it.
+#include "log/raft.h"
+
+namespace spantree {
+namespace {
+
+// Members that are started together with the forcing one get this long to take part. The notices of
+// the other nodes bring their cluster map within that time too.
+constexpr uint64_t kForcedRecoveryDelayTicks = 40;
+
+wire::UsedForceFlags ListUsedForceFlags(const wire::Placement& placement) {
+  wire::UsedForceFlags flags;
+  flags.set_placement_revision(placement.revision());
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (node.has_force_flag()) flags.add_nodes(node.id());
+  }
+  return flags;
+}
+
+bool ContainsNode(const wire::UsedForceFlags& flags, NodeId node) {
+  return std::ranges::find(flags.nodes(), node) != flags.nodes().end();
+}
+
+}  // namespace
+
+wire::UsedForceFlags Raft::GetKnownForceFlags() const {
+  const auto placement = config_.get_known_placement ? config_.get_known_placement() : nullptr;
+  return placement ? ListUsedForceFlags(*placement) : wire::UsedForceFlags();
+}
+
+// With a leader, the map drops the flag instead.
+void Raft::RecordForceFlagReset() {
+  if (config_.force_flag != ForceFlag::kOff || leader_) return;
+  const wire::UsedForceFlags flags = GetKnownForceFlags();
+  if (!ContainsNode(flags, config_.self)) return;
+  hard_state_.force_flag_reset_revision =
+      std::max(hard_state_.force_flag_reset_revision, flags.placement_revision());
+}
+
+void Raft::FillForceFlags(wire::VoteResponse& response) const {
+  *response.mutable_used_force_flags() = GetKnownForceFlags();
+  if (!can_force_recovery_ || !is_rejoining_ || uptime_ticks_ < kForcedRecoveryDelayTicks) return;
+  response.set_forces_recovery(true);
+  // A log that has a map is from a disk that has recorded every use through that map.
+  response.set_force_flag_reset_revision(
+      std::max(hard_state_.force_flag_reset_revision, log_.FindLastPlacement().revision()));
+}
+
+bool Raft::IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const {
+  if (!response.is_granted() || !response.forces_recovery()) return false;
+  wire::UsedForceFlags newest = ListUsedForceFlags(log_.FindLastPlacement());
+  for (const auto& [other_voter, vote] : votes_) {
+    const wire::UsedForceFlags& flags = vote.response.used_force_flags();
+    if (flags.placement_revision() > newest.placement_revision()) newest = flags;
+  }
+  return ContainsNode(newest, voter) &&
+         newest.placement_revision() > response.force_flag_reset_revision();
+}
+
+}  // namespace spantree
