@@ -139,8 +139,12 @@ bool CheckBackupUpdates(std::string_view input) {
   std::vector<uint64_t> checksums;
   for (const std::string& name :
        std::vector<std::string>{GetBackupSlotName(0), kBackupUpdatesName, kBackupSiteNamesName}) {
-    WriteBackupFile(
-        name, EncodeCheckpoint({}, {std::string(name == kBackupUpdatesName ? input : "")}, name));
+    std::vector<std::string> blocks = {""};
+    // A version gap leads to the version of the manifest.
+    if (name == kBackupUpdatesName) {
+      blocks = {std::string(input), EncodeArray(std::array<uint64_t, 1>{UINT32_MAX})};
+    }
+    WriteBackupFile(name, EncodeCheckpoint({}, blocks, name));
     checksums.push_back(ScanBlocks(OpenBackupFile(GetBackupDirectory() / name)));
   }
   WriteBackupFile("manifest.json",
