@@ -208,6 +208,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-memory-full-lapses-at-election](bug-memory-full-lapses-at-election.md): Each new leader accepted puts while a node was full
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
 - [bug-mixed-units-under-unit-name](bug-mixed-units-under-unit-name.md): Costs in mixed units were stored if the column's title was `unit_name`
+- [bug-move-gives-memory-full](bug-move-gives-memory-full.md): An import that outgrew a small forest node exceeded its limit and got `memory_full`
 - [bug-name-lookup-ends-watch-or-delays-reply](bug-name-lookup-ends-watch-or-delays-reply.md): A name lookup ended a watch early, or delayed a reply beyond 6 s
 - [bug-name-readers-depose-leader](bug-name-readers-depose-leader.md): Readers of all site names slowed writes and deposed the leader
 - [bug-named-job-skips-next-file](bug-named-job-skips-next-file.md): A job skipped rows that it had not stored
@@ -244,6 +245,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
 - [bug-repeated-remove-by-address-fails](bug-repeated-remove-by-address-fails.md): A repeated removal by address failed
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
+- [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
+- [bug-request-exceeds-memory](bug-request-exceeds-memory.md): One request took a small node beyond its memory limit
 - [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes

@@ -15,5 +15,5 @@
 | The lowest estimate among the forest replicas, as moves use it | The roles changed 21 to 26 times in two imports, since a replica that is behind in a bulk run counts fewer sites. With the highest, 8 times, which is the minimum. |
 
 **Cost.** An import that outgrows the small nodes waits for the move. With nodes of 4 GiB and 600 MiB on a loaded machine, 2 million links between 4 million
-sites took 4.6 to 6.8 s as a bulk run and 8.6 to 9.6 s with `--no-bulk` in three runs; one run before took 1.8 and 2.8 s. With `--no-bulk` the small nodes
-peaked at 592 to 677 MiB, which is the [memory of epochs in progress](bug-puts-outrun-memory.md). A small node may also apply epochs more slowly.
+sites took 4.6 to 6.8 s as a bulk run and 8.6 to 9.6 s with `--no-bulk` in three runs; one run before took 1.8 and 2.8 s. That wait [also exceeded the memory limit, and gave
+`memory_full`](bug-move-gives-memory-full.md), until a later fix. A small node may also apply epochs more slowly.

@@ -29,9 +29,7 @@ Each figure is one run. A graph with ten links per site filled its slots first, 
 | Counting replicas that catch up, as a bulk run does | A restart would stop all puts. `ReplicaThatCatchesUpDelaysNoPut` fails with it. |
 | Letting a serving replica wait for its rebuild too | Not built. Its shards leave it after a second without the log. |
 
-**Open.** One request is always admitted, and the epoch of 100,000 puts takes about 100 MB. A node with all roles reached 178 MiB at a limit of 150, also
-after a restart, and up to 428 at 400. Refusing large requests at small nodes would stop the released clients, which do not split them. The buffers
-of clients do not shrink with the limit either. `test_ordinary_import_stays_within_a_small_memory_limit` is expected to fail.
+One request was still always admitted, which [a later fix](bug-request-exceeds-memory.md) changed.
 
 **Tests.** `tests/simulator/put_limit_test.cc`.
 

@@ -89,6 +89,14 @@ std::vector<Update> DecodeUpdates(std::string_view encoded) {
   return updates;
 }
 
+size_t CountEncodedPuts(std::string_view encoded) {
+  size_t put_count = 0;
+  while (!encoded.empty()) {
+    put_count += static_cast<Operation>(PopUpdate(encoded).front()) == Operation::kPut ? 1 : 0;
+  }
+  return put_count;
+}
+
 bool EncodesOnlyPuts(std::string_view encoded) {
   for (size_t offset = 0; offset < encoded.size(); offset += 1 + sizeof(Fields)) {
     if (static_cast<Operation>(encoded[offset]) != Operation::kPut) return false;

@@ -78,6 +78,7 @@ void AppendDecodedUpdates(std::string_view encoded, std::vector<Update>& output)
 // Appends each encoded update to the string of its slot.
 void AppendUpdatesBySlot(std::string_view encoded, std::span<std::string> slot_updates);
 std::vector<Update> DecodeUpdates(std::string_view encoded);
+size_t CountEncodedPuts(std::string_view encoded);
 bool EncodesOnlyPuts(std::string_view encoded);
 // For untrusted input, which the functions above do not accept. Returns the number of updates.
 // Throws InputError for an unknown operation, an invalid cost key or a truncated update.

@@ -1,15 +1,26 @@
 #pragma once
 
+#include <vector>
+
 #include "graph/ids.h"
 #include "io/runtime.h"
 
 namespace spantree {
 
+// `node` has the memory for `put_count` puts after `accounted_version`.
+struct PutBudget {
+  Version accounted_version;
+  uint64_t put_count = 0;
+  NodeId node = 0;
+  bool is_losing_replica = false;
+};
+
 // How many puts the replicas have the memory for. A stored put can never be refused, so a replica
 // that lacks its memory would fail again at each start.
 struct PutLimit {
-  Version version;  // Puts are refused beyond it. 0 while the reports of the replicas are missing.
-  uint64_t fallback_backlog_updates = UINT64_MAX;  // The limit for puts while `version` is 0.
+  std::vector<PutBudget> budgets;
+  bool is_complete = false;  // The forest and each slot have a budget of a serving replica.
+  uint64_t fallback_put_count = UINT64_MAX;  // The puts that may await their epoch otherwise.
 };
 
 struct LogOptions {

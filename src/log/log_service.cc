@@ -171,7 +171,7 @@ void LogService::SetCheckpointReserve(uint64_t byte_count) {
   context_->options.checkpoint_reserve_bytes = byte_count;
 }
 
-void LogService::SetPutLimit(PutLimit limit) { context_->options.put_limit = limit; }
+void LogService::SetPutLimit(PutLimit limit) { context_->options.put_limit = std::move(limit); }
 
 void LogService::SetPutRefusal(std::optional<Error> refusal) {
   context_->put_refusal = std::move(refusal);

@@ -104,4 +104,16 @@ std::vector<Update> DecodePayload(std::string_view payload) {
   return updates;
 }
 
+uint64_t CountPayloadPuts(std::string_view payload) {
+  if (!payload.starts_with(kPackedMarker)) return CountEncodedPuts(payload);
+  ColumnReader reader(payload.substr(1));
+  const size_t update_count = reader.ReadCount();
+  reader.ReadValue();  // The exponent of the costs.
+  uint64_t put_count = 0;
+  reader.ReadColumn(update_count, [&](size_t /*index*/, uint64_t value) {
+    put_count += value == static_cast<uint8_t>(Operation::kPut) ? 1 : 0;
+  });
+  return put_count;
+}
+
 }  // namespace spantree

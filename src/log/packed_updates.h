@@ -17,5 +17,7 @@ std::string PackUpdates(std::string encoded_updates);
 // The inverse of PackUpdates.
 std::string UnpackUpdates(std::string payload);
 std::vector<Update> DecodePayload(std::string_view payload);
+// Reads only the operations.
+uint64_t CountPayloadPuts(std::string_view payload);
 
 }  // namespace spantree

@@ -11,6 +11,7 @@
 #include "log/backlog_limit.h"
 #include "log/bulk_admission.h"
 #include "log/look_alike_guard.h"
+#include "log/put_admission.h"
 #include "log/reply_queue.h"
 
 namespace spantree {
@@ -83,8 +84,8 @@ class Sequencer {
   // sequencer_writes.cc
   void HandleWrite(const Caller& caller, wire::WriteProposal write);
   bool CheckSequence(const Caller& caller, const wire::WriteProposal& write);
-  std::optional<Error> CheckAdmission(const wire::WriteProposal& write);
-  void AppendWrite(const Caller& caller, wire::WriteProposal write);
+  std::optional<Error> CheckAdmission(const wire::WriteProposal& write, uint64_t put_count);
+  void AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count);
   void ReplyToWrite(const Caller& caller, bool is_bulk_request, VersionRange versions);
   void AcknowledgeCommittedWrite(const Caller& caller, const wire::CommittedWrite& write);
   void HoldEarlyWrite(const Caller& caller, wire::WriteProposal write);
@@ -106,6 +107,7 @@ class Sequencer {
   BulkAdmission bulk_admission_;
   BacklogLimit backlog_limit_{options_};
   LookAlikeGuard look_alike_guard_;
+  PutAdmission put_admission_{options_.put_limit};
   ReplyQueue replies_;
   EarlyWrites early_writes_;
   size_t early_write_bytes_ = 0;

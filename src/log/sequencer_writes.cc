@@ -11,17 +11,12 @@ constexpr Duration kEarlyWriteTimeout = std::chrono::milliseconds(500);
 constexpr size_t kMaxEarlyWrites = 16'384;
 constexpr size_t kMaxEarlyWriteBytes = 128 << 20;
 
-bool ContainsPut(std::string_view encoded_updates) {
-  return std::ranges::any_of(DecodePayload(encoded_updates), [](const Update& update) {
-    return update.operation == Operation::kPut;
-  });
-}
-
 }  // namespace
 
 void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write) {
   if (write.has_session() && !CheckSequence(caller, write)) return;
-  if (const std::optional<Error> error = CheckAdmission(write)) {
+  const uint64_t put_count = CountPayloadPuts(write.encoded_updates());
+  if (const std::optional<Error> error = CheckAdmission(write, put_count)) {
     return rpc_.ReplyWithError(caller, *error);
   }
   if (write.has_session() &&
@@ -33,7 +28,7 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write) {
   if (const auto error = AddSiteNames(write.site_names(), write.look_alike_keys()))
     return RefuseFinally(caller, *error);
   RecordWriteInCatalog(write);
-  AppendWrite(caller, std::move(write));
+  AppendWrite(caller, std::move(write), put_count);
 }
 
 // Returns true if `write` is new and within its session's window. Otherwise it answers `caller`.
@@ -65,7 +60,8 @@ bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& w
   return false;
 }
 
-std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write) {
+std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
+                                               uint64_t put_count) {
   if (std::optional<Error> error = CheckStorage()) return error;
   const EntryHeader& last = raft_.log().GetLastHeader();
   if (static_cast<BulkRole>(write.bulk_role()) == BulkRole::kContinuation &&
@@ -90,21 +86,11 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write)
   // The requests of a run are answered at their commit, and a pause of 3 s would end it.
   if (outage_refusal_ && !(write.bulk_role() != 0 && bulk_admission_.IsRunOpen()))
     return outage_refusal_;
-  if (put_refusal_ && ContainsPut(write.encoded_updates())) return put_refusal_;
-  // A limit from before a version gap is as good as none.
-  const PutLimit& limit = options_.put_limit;
-  const bool exceeds_put_limit = limit.version > gap_end
-                                     ? last.version > limit.version
-                                     : backlog_updates > limit.fallback_backlog_updates;
-  if (exceeds_put_limit && ContainsPut(write.encoded_updates())) {
-    return Error{wire::OVERLOADED,
-                 "further puts might not fit into the memory of a replica; they are accepted once "
-                 "it has counted the earlier ones"};
-  }
-  return std::nullopt;
+  if (put_refusal_ && put_count > 0) return put_refusal_;
+  return put_admission_.CheckPuts(put_count, last, gap_end);
 }
 
-void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write) {
+void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count) {
   const EntryHeader& last = raft_.log().GetLastHeader();
   const VersionRange versions = {last.version + 1, last.version + write.update_count()};
   Entry entry = MakeEntry(last, EntryKind::kUpdates, std::move(*write.mutable_encoded_updates()));
@@ -114,6 +100,7 @@ void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write) {
   entry.header.sequence = write.sequence();
   entry.header.bulk_role = bulk_admission_.AdmitEntry(
       entry.header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
+  put_admission_.RecordRequest(entry.header, put_count);
   AppendEntry(std::move(entry));
   ReplyToWrite(caller, write.bulk_role() != 0, versions);
 }

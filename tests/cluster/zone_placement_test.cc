@@ -138,6 +138,14 @@ TEST_F(SmallZoneTest, ForestLeavesSmallNodesBeforeTheyAreFullAndReturnsWithAMarg
   ExpectEachSetInAllZones(placement);
 }
 
+TEST_F(SmallZoneTest, ForestLeavesANodeThatLacksTheMemoryForOneRequest) {
+  FoundCluster("aaabbcc");
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+    if (node.zone() == "b") node.set_memory_bytes(uint64_t{150} << 20);
+  }
+  EXPECT_EQ(PlanForestZones(0), "aac");
+}
+
 TEST_F(SmallZoneTest, SlotsOfAZonesOnlyNodeCountTowardItsMemory) {
   FoundCluster("aaaabbc");
   ASSERT_EQ(placement.slots_size(), 5);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 
 namespace spantree {
@@ -24,6 +25,8 @@ double CheckRoundTrip(const std::vector<Update>& updates) {
   const std::string payload = PackUpdates(EncodeUpdates(updates));
   EXPECT_EQ(DecodePayload(payload), updates);
   EXPECT_EQ(UnpackUpdates(payload), EncodeUpdates(updates));
+  EXPECT_EQ(CountPayloadPuts(payload),
+            std::ranges::count(updates, Operation::kPut, &Update::operation));
   return static_cast<double>(payload.size()) / static_cast<double>(updates.size());
 }
 

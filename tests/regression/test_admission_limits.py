@@ -1,15 +1,22 @@
 """Writes that a promise requires the log to refuse."""
 
+import http.client
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 from cluster_processes import run_command
-from fault_cluster import make_put
+from fault_cluster import make_put, wait_for_result
 from known_issues import check_promise, mark_known_issue
 
 MEMORY_LIMIT_MIB = 150
+
+
+def read_peak_mib(cluster):
+    status = Path(f"/proc/{cluster.processes[0].pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
 
 
 def test_write_just_after_the_loss_of_the_majority_is_refused(make_cluster):
@@ -46,13 +53,53 @@ def test_write_in_progress_at_the_loss_of_the_majority_is_refused(make_cluster, 
     check_promise(status == 503, f"status={status} body={body}")
 
 
-@mark_known_issue("the epoch of one request needs more than the margin", is_strict=False)
 def test_ordinary_import_stays_within_a_small_memory_limit(make_cluster, tmp_path):
     generation = run_command("generate", "random", "--sites", 150_000, "--output-dir", tmp_path)
     assert generation.returncode == 0, generation.stderr
     cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
-    cluster.run_command("import", tmp_path / "graph.csv", "--no-bulk", "--timeout", 2)
-    status = Path(f"/proc/{cluster.processes[0].pid}/status").read_text()
-    peak_mib = int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
+    result = cluster.run_command("import", tmp_path / "graph.csv", "--no-bulk", "--timeout", 2)
+    assert "send smaller requests" in result.stderr, result.stderr
+    assert cluster.fetch_json(0)["version"] >= 100_000
+    cluster.put_link(0, 1)
+    assert read_peak_mib(cluster) <= MEMORY_LIMIT_MIB
+
+
+def test_silent_forest_node_with_less_memory_limits_the_puts(make_cluster):
+    cluster = make_cluster(2, uses_proxy=False)
+    cluster.node_flags = {
+        0: ["--role", "log+forest+shard", "--memory-limit", "4GiB"],
+        1: ["--role", "forest", "--memory-limit", "60MiB"],
+    }
+    cluster.start_and_wait(cluster.members)
+    cluster.wait_until_settled()
+    cluster.pause_node(1)
+    wait_for_result(
+        lambda: "unreachable" in str(cluster.fetch_json(0, "/v1/status")), "it is silent"
+    )
+    # At 1,000 bytes each, the puts of seven requests exceed the memory of node 1.
+    for first_id in range(0, 70_000, 10_000):
+        puts = [
+            make_put(each, 2 * each, 2 * each + 1, 1) for each in range(first_id, first_id + 10_000)
+        ]
+        status, body = cluster.send_updates(0, *puts)
+        if status != 200:
+            break
+    assert status == 429, body
+    cluster.resume_node(1)
+    cluster.put_link(0, 100_000)
+
+
+@mark_known_issue("the limit on buffered bytes does not follow the memory limit")
+def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
+    cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    body = b" " * (30 << 20)
+    with ExitStack() as stack:
+        for _ in range(6):
+            connection = http.client.HTTPConnection("127.0.0.1", cluster.get_http_port(0))
+            stack.enter_context(closing(connection))
+            # The node buffers the body while it waits for the last byte.
+            connection.request("POST", "/v1/updates", body, {"Content-Length": len(body) + 1})
+        peak_mib = read_peak_mib(cluster)
     check_promise(peak_mib <= MEMORY_LIMIT_MIB, f"peak_mib={peak_mib}")

@@ -60,12 +60,54 @@ TEST(PutLimitTest, BacklogFitsIntoTheReportedMemory) {
   });
   scenario.world().RunFor(1s);
   // 5% of 4 GiB hold 214,748 puts.
-  EXPECT_EQ(WriteUntilOverloaded(scenario, 50'000), 250'000);
+  EXPECT_EQ(WriteUntilOverloaded(scenario, 50'000), 200'000);
   EXPECT_EQ(StartWrite(scenario, {Update::MakeDelete(LinkId(1000))}), std::nullopt);
 
   scenario.cluster().SetMessageFilter(nullptr);
   scenario.CommitUpdates(MakePuts(2000, 1, 1));
   scenario.CheckAllLinks();
+}
+
+TEST(PutLimitTest, DeletesAndRepricesUseNoneOfTheLimit) {
+  Scenario scenario(MakeConfig());
+  scenario.GetMachine(kForest).SetMemoryUtilization(0.89999);
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.cluster().has_slot_result() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.world().RunFor(1s);
+  for (const Update& update :
+       {Update::MakeDelete(LinkId(1000)), Update::MakeReprice(LinkId(1000), Cost())}) {
+    for (int index = 0; index < 2; ++index) {
+      ASSERT_EQ(StartWrite(scenario, std::vector(60'000, update)), std::nullopt);
+    }
+  }
+  EXPECT_EQ(WriteUntilOverloaded(scenario, 50'000), 200'000);
+}
+
+TEST(PutLimitTest, FullNodeOnlyDelaysPutsWhileItsReplicaMovesAway) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(3, 4, 4)));
+  constexpr NodeId kFullNode = 7;
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(3));
+  scenario.GetMachine(kFullNode).SetMemoryUtilization(0.95);
+  scenario.world().RunFor(1s);
+  ASSERT_EQ(GetErrorCode(scenario.WriteOnce(0, MakePuts(1000, 1, 1))), wire::MEMORY_FULL);
+
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.has_checkpoint() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  wire::AdminRequest drain;
+  drain.set_action(wire::AdminRequest::DRAIN);
+  drain.add_nodes(kFullNode);
+  ASSERT_TRUE(scenario.Administer(drain));
+  scenario.world().RunFor(500ms);
+  const Result<VersionRange> refusal = scenario.WriteOnce(0, MakePuts(1000, 1, 1));
+  ASSERT_EQ(GetErrorCode(refusal), wire::OVERLOADED);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("node 7"));
+
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.WaitUntilSettled();
+  scenario.world().RunFor(1s);
+  EXPECT_TRUE(scenario.WriteOnce(0, MakePuts(1000, 1, 1)));
 }
 
 TEST(PutLimitTest, BacklogFitsIntoTheMarginWhileAReportIsMissing) {
@@ -80,7 +122,7 @@ TEST(PutLimitTest, BacklogFitsIntoTheMarginWhileAReportIsMissing) {
   });
   scenario.world().RunFor(3s);
   // 10% of 4 GiB hold 1,073,741 puts.
-  EXPECT_EQ(WriteUntilOverloaded(scenario, 90'000), 1'080'000);
+  EXPECT_EQ(WriteUntilOverloaded(scenario, 90'000), 990'000);
 }
 
 TEST(PutLimitTest, ReplicaThatCatchesUpDelaysNoPut) {
@@ -97,6 +139,34 @@ TEST(PutLimitTest, ReplicaThatCatchesUpDelaysNoPut) {
     ASSERT_TRUE(scenario.WriteOnce(0, MakePuts(1000, 50'000, 10))) << index;
     scenario.world().RunFor(500ms);
   }
+}
+
+TEST(PutLimitTest, LeavingReplicaThatIsBusyLimitsThePuts) {
+  Scenario scenario(MakeConfig(/*forest_count=*/4));
+  constexpr NodeId kLeavingNode = kForest + 3;
+  scenario.GetMachine(kLeavingNode).SetMemoryUtilization(0.89999);
+  // A replica is dropped only once all others serve.
+  scenario.GetMachine(kForest + 2).Crash();
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.sender == Address{kForest + 2, ServiceKind::kForest} &&
+                   envelope.message.log().has_read_request()
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
+  scenario.GetMachine(kForest + 2).Start();
+  scenario.world().RunFor(2s);
+  wire::AdminRequest drain;
+  drain.set_action(wire::AdminRequest::DRAIN);
+  drain.add_nodes(kLeavingNode);
+  ASSERT_TRUE(scenario.Administer(drain));
+  scenario.GetMachine(kLeavingNode).Pause();
+  scenario.world().RunFor(3s);
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_TRUE(scenario.WriteOnce(0, MakePuts(1000, 50'000, 10))) << index;
+  }
+  EXPECT_EQ(GetErrorCode(scenario.WriteOnce(0, MakePuts(1000, 50'000, 10))), wire::OVERLOADED);
+  scenario.world().RunFor(8s);
+  EXPECT_TRUE(scenario.WriteOnce(0, MakePuts(1000, 50'000, 10)));
 }
 
 TEST(PutLimitTest, ForestAtItsSiteLimitRefusesPuts) {

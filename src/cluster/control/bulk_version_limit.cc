@@ -7,14 +7,18 @@ namespace {
 
 // The part of a node's memory above the default max_memory_utilization.
 constexpr double kMarginFraction = 0.1;
-// What a forest node needs during an ordinary epoch, for each put between two new sites.
-constexpr double kEpochBytesPerPut = 600;
+// A service may be silent for this long because it is busy with a backlog. A dead one delays puts
+// no longer.
+constexpr Duration kMaxReportAge = std::chrono::seconds(10);
 
-struct Accounting {
-  bool requires_serving = false;
-  double extra_fraction = 0;      // Of a node's memory, which counts as free too.
-  double extra_forest_bytes = 0;  // Per put.
-};
+// A node releases its free pages only when it is short of memory, so one with room may report
+// little. Half of the margin therefore counts as free, or more if the largest request needs it. A
+// leaving node keeps the memory of that request, since it may be loading other replicas.
+double GetUsableMarginBytes(const wire::NodeInfo& node, bool is_leaving) {
+  const double margin_bytes = kMarginFraction * node.memory_bytes();
+  if (is_leaving) return std::clamp(margin_bytes - kMaxRequestMemoryBytes, 0.0, margin_bytes / 2);
+  return std::clamp<double>(kMaxRequestMemoryBytes, margin_bytes / 2, margin_bytes);
+}
 
 std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
                                             double extra_forest_bytes) {
@@ -29,51 +33,90 @@ std::map<NodeId, double> ComputeBytesPerPut(const wire::Placement& placement,
   return bytes_per_put;
 }
 
-Version ComputeVersionLimit(const ReportTable& reports, const Accounting& accounting) {
-  const wire::Placement& placement = reports.placement();
-  const std::map<NodeId, double> bytes_per_put =
-      ComputeBytesPerPut(placement, accounting.extra_forest_bytes);
-  Version limit(UINT64_MAX);
+// The budgets of the other forest nodes say nothing about these.
+std::set<NodeId> FindSmallForestNodes(const wire::Placement& placement) {
+  const auto get_bytes = [&](NodeId node) { return FindNode(placement, node)->memory_bytes(); };
+  std::set<NodeId> nodes(placement.forest().nodes().begin(), placement.forest().nodes().end());
+  uint64_t max_bytes = 0;
+  for (const NodeId node : nodes) max_bytes = std::max(max_bytes, get_bytes(node));
+  std::erase_if(nodes, [&](NodeId node) { return get_bytes(node) >= max_bytes / 4 * 3; });
+  return nodes;
+}
+
+// Calls `visit(node, state, report)` for each replica that has reported an accounted version.
+// Returns true if that has returned true for a replica of the forest and of each slot.
+template <class Visitor>
+bool VisitAccountedReplicas(const ReportTable& reports, Visitor visit) {
+  bool is_complete = true;
   VisitReplicaSets(
-      placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+      reports.placement(), [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
         bool has_report = false;
         for (const NodeId node : replicas.nodes()) {
           const wire::ReplicaReport* report = reports.FindReport({node, service}, slot);
           if (report == nullptr || !report->has_accounted_version()) continue;
-          const ReportTable::ServiceState& state = reports.services().at({node, service});
-          if (!reports.IsReachable(state) || (accounting.requires_serving && !report->is_serving()))
-            continue;
-          const double byte_count =
-              state.report.free_memory_bytes() +
-              accounting.extra_fraction * FindNode(placement, node)->memory_bytes();
-          const auto put_count = static_cast<uint64_t>(byte_count / bytes_per_put.at(node));
-          limit = std::min(limit, Version(report->accounted_version() + put_count));
-          has_report = true;
+          has_report |= visit(node, reports.services().at({node, service}), *report);
         }
-        if (!has_report) limit = Version(0);
+        is_complete &= has_report;
       });
-  return limit;
+  return is_complete;
 }
 
 }  // namespace
 
 Version ComputeBulkVersionLimit(const ReportTable& reports) {
-  return ComputeVersionLimit(reports, {});
+  const std::map<NodeId, double> bytes_per_put =
+      ComputeBytesPerPut(reports.placement(), /*extra_forest_bytes=*/0);
+  Version limit(UINT64_MAX);
+  const auto lower_limit = [&](NodeId node, const ReportTable::ServiceState& state,
+                               const wire::ReplicaReport& report) {
+    if (!reports.IsReachable(state)) return false;
+    const auto put_count =
+        static_cast<uint64_t>(state.report.free_memory_bytes() / bytes_per_put.at(node));
+    limit = std::min(limit, Version(report.accounted_version() + put_count));
+    return true;
+  };
+  return VisitAccountedReplicas(reports, lower_limit) ? limit : Version(0);
 }
 
-// A node releases its free pages only when it would be full, so one with room may report none.
-Version ComputePutVersionLimit(const ReportTable& reports) {
-  return ComputeVersionLimit(reports, {.requires_serving = true,
-                                       .extra_fraction = kMarginFraction / 2,
-                                       .extra_forest_bytes = kEpochBytesPerPut});
+PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_leaving,
+                         TimePoint now) {
+  const wire::Placement& placement = reports.placement();
+  const std::map<NodeId, double> bytes_per_put = ComputeBytesPerPut(placement, kEpochBytesPerPut);
+  const std::set<NodeId> small_nodes = FindSmallForestNodes(placement);
+  std::vector<PutBudget> budgets;
+  const auto add_budget = [&](NodeId node, const ReportTable::ServiceState& state,
+                              const wire::ReplicaReport& report) {
+    const bool is_serving = report.is_serving() && reports.IsReachable(state);
+    const bool may_be_outgrown = is_leaving(node) || small_nodes.contains(node);
+    if (is_serving || (may_be_outgrown && now - *state.report_time < kMaxReportAge)) {
+      const double byte_count = state.report.free_memory_bytes() +
+                                GetUsableMarginBytes(*FindNode(placement, node), is_leaving(node));
+      budgets.push_back({Version(report.accounted_version()),
+                         static_cast<uint64_t>(byte_count / bytes_per_put.at(node)), node,
+                         is_leaving(node)});
+    }
+    return is_serving;
+  };
+  PutLimit limit = ComputeFallbackPutLimit(placement);
+  limit.is_complete = VisitAccountedReplicas(reports, add_budget);
+  std::ranges::sort(budgets, {}, [](const PutBudget& budget) {
+    return std::pair(budget.accounted_version, budget.put_count);
+  });
+  for (const PutBudget& budget : budgets) {
+    if (limit.budgets.empty() || budget.put_count < limit.budgets.back().put_count) {
+      limit.budgets.push_back(budget);
+    }
+  }
+  return limit;
 }
 
-uint64_t ComputeFallbackBacklogLimit(const wire::Placement& placement) {
-  uint64_t limit = UINT64_MAX;
+PutLimit ComputeFallbackPutLimit(const wire::Placement& placement) {
+  PutLimit limit;
   for (const auto& [node, bytes_per_put] :
        ComputeBytesPerPut(placement, /*extra_forest_bytes=*/0)) {
     const double byte_count = kMarginFraction * FindNode(placement, node)->memory_bytes();
-    limit = std::min(limit, static_cast<uint64_t>(byte_count / bytes_per_put));
+    limit.fallback_put_count =
+        std::min(limit.fallback_put_count, static_cast<uint64_t>(byte_count / bytes_per_put));
   }
   return limit;
 }

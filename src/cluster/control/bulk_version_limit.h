@@ -10,9 +10,15 @@ namespace spantree {
 // of every reachable replica. It is 0 while the forest or a slot has no such report.
 Version ComputeBulkVersionLimit(const ReportTable& reports);
 
-// These return the fields of PutLimit. A replica that catches up delays no write, so the first
-// counts only those that serve.
-Version ComputePutVersionLimit(const ReportTable& reports);
-uint64_t ComputeFallbackBacklogLimit(const wire::Placement& placement);
+// Whether the node is about to drop a replica, or has just dropped one.
+using LeavingNodeCheck = std::function<bool(NodeId)>;
+
+// A replica that catches up delays no write, so this counts only those that serve, and those of
+// leaving nodes and small forest nodes, which the graph may outgrow. It omits each budget that
+// another one implies.
+PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_leaving,
+                         TimePoint now);
+// The limit without any report.
+PutLimit ComputeFallbackPutLimit(const wire::Placement& placement);
 
 }  // namespace spantree

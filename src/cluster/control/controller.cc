@@ -6,6 +6,7 @@
 #include "cluster/member/checkpointer.h"
 #include "io/logging.h"
 #include "log/members.h"
+#include "log/put_admission.h"
 
 namespace spantree {
 namespace {
@@ -16,6 +17,8 @@ constexpr uint64_t kMemoryPerRetainedByte = 32;
 constexpr int kMaxIntervalsWithoutNotice = 8;
 // Above the round trip and the silence after which a running leader steps down.
 constexpr int64_t kMaxMajorityAgeMs = 1000;
+// Until a node has received the map, freed a dropped replica and reported its memory.
+constexpr int kIntervalsToReleaseReplica = 6;
 
 ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
   ApplyTotals totals;
@@ -67,6 +70,7 @@ bool Controller::RefreshLeadership() {
     inherited_version_ = log_.GetBounds().last_version;
     reports_.StartTerm(term);
     health_.reset();
+    leaving_nodes_.clear();
   }
   context_.map.Update(rpc_.runtime(), log_.GetPlacement());
   reports_.SetPlacement(context_.map.GetPlacement());
@@ -110,14 +114,19 @@ void Controller::RunPeriodicTasks() {
                           [this] { RunPeriodicTasks(); });
   PublishOwnStatus();
   const bool is_leader = RefreshLeadership();
-  // A follower needs the fallback for the first writes after its election.
-  log_.SetPutLimit({is_leader ? ComputePutVersionLimit(reports_) : Version(0),
-                    ComputeFallbackBacklogLimit(*context_.map.GetPlacement())});
-  if (!is_leader) return ExpireOutages();
+  if (!is_leader) {
+    // A follower needs it for the first writes after its election.
+    log_.SetPutLimit(ComputeFallbackPutLimit(*context_.map.GetPlacement()));
+    return ExpireOutages();
+  }
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
   TruncateLog();
   reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
                         std::bind_front(&Controller::GetCondition, this));
+  UpdateLeavingNodes();
+  log_.SetPutLimit(ComputePutLimit(
+      reports_, [this](NodeId node) { return leaving_nodes_.contains(node); },
+      rpc_.runtime().GetTime()));
   UpdateLogRetention();
   RefreshHealth();
   PublishOutages();
@@ -190,14 +199,29 @@ void Controller::UpdateLogRetention() {
                   status.is_full ? "disk" : "memory", *retained_node)});
 }
 
+void Controller::UpdateLeavingNodes() {
+  for (auto& [node, interval_count] : leaving_nodes_) ++interval_count;
+  for (const NodeId node :
+       FindNodesLosingReplicas(reports_.placement(), !reconciler_.is_blocked_by_memory())) {
+    leaving_nodes_[node] = 0;
+  }
+  std::erase_if(leaving_nodes_,
+                [](const auto& entry) { return entry.second > kIntervalsToReleaseReplica; });
+}
+
 void Controller::UpdatePutRefusal() {
   const std::set<Address>& full_services = reconciler_.outages().full_services();
   if (full_services.empty()) return log_.SetPutRefusal(std::nullopt);
+  const auto staying = std::ranges::find_if(
+      full_services, [this](Address address) { return !leaving_nodes_.contains(address.node); });
+  if (staying == full_services.end()) {
+    return log_.SetPutRefusal(MakeMovingReplicaError(full_services.begin()->node));
+  }
   log_.SetPutRefusal(
       Error{wire::MEMORY_FULL,
             fmt::format("node {} uses more than {:.0f}% of its memory, or its forest has {} sites; "
                         "only deletes and reprices are accepted",
-                        full_services.begin()->node, 100 * context_.options.max_memory_utilization,
+                        staying->node, 100 * context_.options.max_memory_utilization,
                         context_.options.max_site_count)});
 }
 

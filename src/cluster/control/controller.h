@@ -40,6 +40,7 @@ class Controller {
   // For a replica that is in the report of a reachable service.
   bool IsStalledForTimeout(Address address, const wire::ReplicaReport& report) const;
   void TruncateLog();
+  void UpdateLeavingNodes();
   void UpdatePutRefusal();
   void PublishOutages();
   void ExpireOutages();
@@ -75,6 +76,8 @@ class Controller {
   std::optional<Health> health_;
   ReplicaOutageMonitor outage_monitor_;
   std::set<Address> requested_targets_;  // Further ones, for the next round of probes.
+  // The report intervals since FindNodesLosingReplicas last returned each node.
+  std::map<NodeId, int> leaving_nodes_;
   size_t probing_change_count_ = 0;
   int intervals_without_notice_ = 0;  // While another member leads.
   HealthProber prober_{rpc_, [this] { return TakeProbeTargets(); }};

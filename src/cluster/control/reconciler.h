@@ -40,6 +40,8 @@ class Reconciler {
   OutageTable::Outages ListLogOutages() const;
   // FindRetainedNode of the map that the last Reconcile has planned.
   std::optional<NodeId> retained_node() const { return retained_node_; }
+  // As of the last check, a replica is not moved or rebuilt because no node has the memory.
+  bool is_blocked_by_memory() const { return memory_block_count_ > 0; }
   OutageTable& outages() { return outages_; }
   // True while the nodes are to release their free pages, which count as used until then.
   bool NeedsFreeMemory() const { return rpc_.runtime().GetTime() < memory_request_end_; }

@@ -5,6 +5,7 @@
 
 #include "cluster/member/checkpointer.h"
 #include "cluster/topology/placement.h"
+#include "cluster/topology/sizing.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
 #include "io/temporary_file.h"
@@ -188,8 +189,9 @@ void Member::FillResourceState(wire::ServiceReport& report) const {
   const MemoryReserve reserve = GetMemoryReserve();
   uint64_t max_bytes = options().max_memory_utilization * runtime().GetMemoryLimitBytes();
   max_bytes -= std::min(max_bytes, reserve.staged_bytes);
-  const uint64_t required_bytes =
-      runtime().MeasureRequiredMemory(reserve.peak_array_bytes, max_bytes);
+  // Free pages must neither make the node full, nor take the memory of the largest request.
+  const uint64_t required_bytes = runtime().MeasureRequiredMemory(
+      reserve.peak_array_bytes, max_bytes - std::min(max_bytes, kMaxRequestMemoryBytes));
   report.set_is_memory_full(required_bytes > max_bytes);
   report.set_free_memory_bytes(max_bytes - std::min(max_bytes, required_bytes));
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/topology/rebalancer.h"
+#include "cluster/topology/sizing.h"
 #include "graph/check.h"
 #include "log/members.h"
 
@@ -16,10 +17,13 @@ constexpr int kMinConcurrentMoves = 2;
 constexpr int kSlotsPerConcurrentMove = 8;
 constexpr int kMaxLogMemberAddressCount = 32;
 constexpr int kMaxRemovedNodeCount = 128;
-// The fractions of a small node's usable memory that the forest and its slots may need. The gap
-// keeps the role from alternating, and the rest is for the puts while the replica moves away.
-constexpr double kMaxUtilizationToGainForest = 1.0 / 2;
+// The fraction of a small node's usable memory that the forest and its slots may need. The rest is
+// for the puts while the replica moves away.
 constexpr double kMaxUtilizationToKeepForest = 2.0 / 3;
+// The least memory that must remain: for one request, the end of the log and the process.
+constexpr double kMinRemainingBytes = kMaxRequestMemoryBytes + (96 << 20);
+// A node gains the forest only up to this part of that size, so that the role does not alternate.
+constexpr double kGainFraction = 3.0 / 4;
 
 void AssignHomeNodes(wire::Placement& placement) {
   *placement.mutable_forest()->mutable_nodes() = placement.forest().home_nodes();
@@ -102,10 +106,12 @@ ForestCapacityCheck MakeForestCapacityCheck(const wire::Placement& placement,
   const bool are_sizes_known = is_forest_size_known && AreSlotSizesKnown(placement, get_condition);
   return [are_sizes_known, forest_bytes, max_memory_utilization = health.max_memory_utilization,
           slot_bytes = SumSlotBytesByNode(placement, get_condition)](const wire::NodeInfo& node) {
-    const double usable_bytes = max_memory_utilization * node.memory_bytes();
+    const double max_bytes =
+        std::min(kMaxUtilizationToKeepForest * max_memory_utilization * node.memory_bytes(),
+                 node.memory_bytes() - kMinRemainingBytes);
     const double required_bytes = forest_bytes + slot_bytes[node.id()];
-    if (GetRoles(node).forest) return required_bytes <= kMaxUtilizationToKeepForest * usable_bytes;
-    return are_sizes_known && required_bytes <= kMaxUtilizationToGainForest * usable_bytes;
+    if (GetRoles(node).forest) return required_bytes <= max_bytes;
+    return are_sizes_known && required_bytes <= kGainFraction * max_bytes;
   };
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/topology/node_table.h"
@@ -82,6 +83,10 @@ bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
 // so that the log continues its checkpoint, unless the log depends on the other replicas' disks
 // too.
 void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition);
+
+// The nodes that will drop a replica once another node has loaded it. Without
+// `can_start_moves`, only those of the sets in which a move is in progress.
+std::set<NodeId> FindNodesLosingReplicas(const wire::Placement& placement, bool can_start_moves);
 
 // Returns the node of a failed slot replica that is assigned and has no substitute.
 std::optional<NodeId> FindRetainedNode(const wire::Placement& placement,

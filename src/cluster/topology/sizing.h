@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/topology/roles.h"
+#include "graph/update.h"
 
 namespace spantree {
 
@@ -13,6 +14,11 @@ inline constexpr uint64_t kMemoryBytesPerLink = 100;
 // The large arrays of a link store, which a rebuild holds twice.
 inline constexpr uint64_t kArrayBytesPerLink = 64;
 inline constexpr uint64_t kCheckpointBytesPerSite = 64;
+// What a forest node needs during an ordinary epoch, for each put between two new sites.
+inline constexpr uint64_t kEpochBytesPerPut = 600;
+// What a node with all roles needs for the largest request of such puts.
+inline constexpr uint64_t kMaxRequestMemoryBytes =
+    kMaxUpdatesPerRequest * (kEpochBytesPerPut + 2 * kMemoryBytesPerSite + kMemoryBytesPerLink);
 
 struct SizingRequest {
   uint64_t site_count = 0;

@@ -1,0 +1,68 @@
+#include "log/put_admission.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace spantree {
+namespace {
+
+constexpr size_t kMaxRequestCount = 1 << 18;  // 4 MiB.
+
+Error MakePendingPutsError() {
+  return {wire::OVERLOADED,
+          "further puts might not fit into the memory of a replica; they are accepted once it has "
+          "counted the earlier ones"};
+}
+
+}  // namespace
+
+Error MakeMovingReplicaError(NodeId node) {
+  return {wire::OVERLOADED,
+          fmt::format("node {} lacks the memory for further puts until a replica has moved to "
+                      "another node",
+                      node)};
+}
+
+std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const EntryHeader& last,
+                                             Version gap_end) const {
+  if (put_count == 0) return std::nullopt;
+  bool is_complete = limit_.is_complete;
+  for (const PutBudget& budget : limit_.budgets) {
+    // A budget from before a version gap is as good as none.
+    if (budget.accounted_version < gap_end) {
+      is_complete = false;
+      continue;
+    }
+    const uint64_t pending_count = CountPutsAfter(budget.accounted_version, last.version);
+    if (pending_count + put_count <= budget.put_count) continue;
+    if (budget.is_losing_replica) return MakeMovingReplicaError(budget.node);
+    // The report may include the memory that the epochs of the pending puts will release.
+    if (put_count <= budget.put_count + pending_count) return MakePendingPutsError();
+    return Error{wire::MEMORY_FULL,
+                 fmt::format("the request has {} puts, but node {} has the memory for {} at once; "
+                             "give it more memory, or send smaller requests (--batch-rows)",
+                             put_count, budget.node, budget.put_count)};
+  }
+  if (is_complete) return std::nullopt;
+  const uint64_t pending_count =
+      CountPutsAfter(std::max(last.epoch_version, gap_end), last.version);
+  if (pending_count + put_count > limit_.fallback_put_count) return MakePendingPutsError();
+  return std::nullopt;
+}
+
+void PutAdmission::RecordRequest(const EntryHeader& entry, uint64_t put_count) {
+  if (put_count >= entry.update_count) return;
+  if (requests_.size() == kMaxRequestCount) requests_.pop_front();
+  requests_.push_back({entry.version, non_put_count_});
+  non_put_count_ += entry.update_count - put_count;
+}
+
+uint64_t PutAdmission::CountPutsAfter(Version version, Version last_version) const {
+  const uint64_t update_count = last_version - std::min(version, last_version);
+  const auto first = std::ranges::upper_bound(requests_, version, {}, &Request::last_version);
+  if (first == requests_.end()) return update_count;
+  return update_count - std::min(update_count, non_put_count_ - first->earlier_non_put_count);
+}
+
+}  // namespace spantree

@@ -1,0 +1,43 @@
+// Admits only the puts that the replicas have the memory for (PutLimit), during one term of
+// leadership. Deletes and reprices add no link, so they use none of that limit.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "io/rpc.h"
+#include "log/entry.h"
+#include "log/log_options.h"
+
+namespace spantree {
+
+// Refuses puts for a node that has too little memory only until it has dropped a replica.
+Error MakeMovingReplicaError(NodeId node);
+
+class PutAdmission {
+ public:
+  explicit PutAdmission(const PutLimit& limit) : limit_(limit) {}
+
+  // Returns the refusal of a request with `put_count` puts that would follow the entry `last`.
+  // `gap_end` is the result of GetGapEnd.
+  std::optional<Error> CheckPuts(uint64_t put_count, const EntryHeader& last,
+                                 Version gap_end) const;
+  // Call it for each request that is appended.
+  void RecordRequest(const EntryHeader& entry, uint64_t put_count);
+
+ private:
+  // A request with a delete or a reprice.
+  struct Request {
+    Version last_version;
+    uint64_t earlier_non_put_count = 0;
+  };
+
+  // An upper bound: each update of an earlier term, or of an evicted Request, counts as a put.
+  uint64_t CountPutsAfter(Version version, Version last_version) const;
+
+  const PutLimit& limit_;
+  std::deque<Request> requests_;
+  uint64_t non_put_count_ = 0;
+};
+
+}  // namespace spantree

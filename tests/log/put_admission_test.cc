@@ -1,0 +1,68 @@
+#include "log/put_admission.h"
+
+#include <gtest/gtest.h>
+
+namespace spantree {
+namespace {
+
+class PutAdmissionTest : public testing::Test {
+ protected:
+  void AppendRequest(uint32_t update_count, uint64_t put_count) {
+    last.version = last.version + update_count;
+    last.update_count = update_count;
+    admission.RecordRequest(last, put_count);
+  }
+
+  std::optional<wire::ErrorCode> GetRefusal(uint64_t put_count, Version gap_end = {}) const {
+    const std::optional<Error> error = admission.CheckPuts(put_count, last, gap_end);
+    return error ? std::optional(error->code) : std::nullopt;
+  }
+
+  PutLimit limit;
+  PutAdmission admission{limit};
+  EntryHeader last;
+};
+
+TEST_F(PutAdmissionTest, RequestMustFitWithThePendingPuts) {
+  limit.budgets = {{Version(0), 100}};
+  EXPECT_EQ(GetRefusal(100), std::nullopt);
+  EXPECT_EQ(GetRefusal(101), wire::MEMORY_FULL);
+  AppendRequest(500, 40);
+  EXPECT_EQ(GetRefusal(60), std::nullopt);
+  EXPECT_EQ(GetRefusal(61), wire::OVERLOADED);
+  EXPECT_EQ(GetRefusal(141), wire::MEMORY_FULL);
+  limit.budgets[0].is_losing_replica = true;
+  EXPECT_EQ(GetRefusal(141), wire::OVERLOADED);
+  limit.budgets[0].put_count = 0;
+  EXPECT_EQ(GetRefusal(0), std::nullopt);
+}
+
+TEST_F(PutAdmissionTest, EachBudgetCountsThePutsAfterItsOwnVersion) {
+  AppendRequest(100, 10);
+  AppendRequest(100, 20);
+  limit.budgets = {{Version(0), 100}, {Version(100), 95}};
+  EXPECT_EQ(GetRefusal(70), std::nullopt);
+  EXPECT_EQ(GetRefusal(71), wire::OVERLOADED);
+  limit.budgets[1].put_count = 50;
+  EXPECT_EQ(GetRefusal(30), std::nullopt);
+  EXPECT_EQ(GetRefusal(31), wire::OVERLOADED);
+}
+
+TEST_F(PutAdmissionTest, UpdatesOfEarlierTermsCountAsPuts) {
+  last.version = Version(80);
+  last.epoch_version = Version(50);
+  limit.fallback_put_count = 100;
+  AppendRequest(100, 0);
+  EXPECT_EQ(GetRefusal(70), std::nullopt);
+  EXPECT_EQ(GetRefusal(71), wire::OVERLOADED);
+}
+
+TEST_F(PutAdmissionTest, VersionGapIsNoBacklog) {
+  last.version = Version(1'000'000);
+  limit = {{{Version(0), 10}}, /*is_complete=*/true, /*fallback_put_count=*/100};
+  EXPECT_EQ(GetRefusal(100, last.version), std::nullopt);
+  EXPECT_EQ(GetRefusal(101, last.version), wire::OVERLOADED);
+}
+
+}  // namespace
+}  // namespace spantree
