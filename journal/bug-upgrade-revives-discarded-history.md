@@ -17,9 +17,7 @@ had all been down during a recovery that lost nothing: all 12 checkpoints were r
 The second version used the file if every other replica had none. Another tester (a model) emptied those replicas, and got the wrong tree again. The offer also relied on the node's map, which is outdated just after its
 start: in 17 of 20 runs of a new test, another replica downloaded the discarded file. A node now offers no such file until a leader has told it the count.
 
-**What remains.** A node that returned while it still ran 0.1.0, or the release after it, has stored the newer map. Nothing on its disk then shows
-which history its checkpoints are from. 0.1.0 has also loaded them, so its later checkpoints and the committed tree can contain the discarded links. Comparing the replicas would show a difference, but not
-which is right, since two of three can have missed the recovery. `test_node_that_returned_before_the_upgrade_has_no_discarded_link` is the expected failure.
+**What remains.** A node that returned while it still ran 0.1.0 has stored the newer map. That is [a bug of its own](bug-returned-node-keeps-discarded-links.md), whose fix also replaced the count from the leader by that of the witness.
 
 **Test.** `FirstReleaseCheckpointTest`, and the archive `release-1-forced.tar.xz` in `test_stored_formats.py`. `test_first_release_recovery.py` covers the emptied replicas. The testers' scripts, which need the 0.1.0
 program, pass too.

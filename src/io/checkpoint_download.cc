@@ -50,6 +50,10 @@ void VerifyCheckpoint(const TemporaryFile& file, const std::string& name,
 
 }  // namespace
 
+std::string GetComparisonFileName(const std::string& name) {
+  return fmt::format("{}.comparison{}", name, TemporaryFile::kSuffix);
+}
+
 // Collects offers from all sources, then copies the newest file. It ends by calling Finish or
 // AbandonSource, which destroy it.
 class CheckpointDownload::Attempt {
@@ -100,6 +104,8 @@ class CheckpointDownload::Attempt {
   void RequestOffer(Address source) {
     wire::Message request = CreateRequest();
     request.mutable_checkpoint()->mutable_open()->set_name(download_.name_);
+    request.mutable_checkpoint()->mutable_open()->set_is_for_comparison(
+        download_.is_for_comparison_);
     download_.rpc_.Call(source, std::move(request), kRequestTimeout,
                         lifetime_.Guard([this, source](const Result<wire::Message>& reply) {
                           HandleOffer(source, reply);
@@ -288,7 +294,10 @@ class CheckpointDownload::Attempt {
         [name = download_.name_, header = offer_->header, check_block = download_.check_block_](
             TemporaryFile& file) { VerifyCheckpoint(file, name, header, check_block); },
         [this] {
-          RunOnOutput([name = download_.name_](TemporaryFile& file) { file.Commit(name); },
+          const std::string name = download_.is_for_comparison_
+                                       ? GetComparisonFileName(download_.name_)
+                                       : download_.name_;
+          RunOnOutput([name](TemporaryFile& file) { file.Commit(name); },
                       [this] { Finish(offer_->header); });
         });
   }
@@ -355,14 +364,15 @@ class CheckpointDownload::Attempt {
 CheckpointDownload::CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources,
                                        std::string name, CheckpointHeader minimum,
                                        uint64_t min_free_bytes, BlockSink check_block,
-                                       Callback<CheckpointHeader> callback)
+                                       Callback<CheckpointHeader> callback, bool is_for_comparison)
     : rpc_(rpc),
       unrefused_sources_(sources.begin(), sources.end()),
       name_(std::move(name)),
       minimum_(minimum),
       min_free_bytes_(min_free_bytes),
       check_block_(std::move(check_block)),
-      callback_(std::move(callback)) {
+      callback_(std::move(callback)),
+      is_for_comparison_(is_for_comparison) {
   for (const Address source : sources) remaining_attempts_[source] = kAttemptsPerSource;
   StartAttempt();
 }

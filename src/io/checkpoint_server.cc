@@ -11,12 +11,15 @@ struct OpenedFile {
   wire::Message offer;
 };
 
-OpenedFile OpenCheckpointFile(FileSystem& file_system, const std::string& name,
+OpenedFile OpenCheckpointFile(FileSystem& file_system, const wire::OpenCheckpoint& request,
                               const CheckpointServer::Filter& can_offer) {
+  const std::string& name = request.name();
   OpenedFile opened{file_system.OpenFile(name)};
   if (!opened.file) throw IoError(fmt::format("checkpoint {} does not exist", name));
   const CheckpointReader reader(opened.file, name);
-  if (!can_offer(reader)) throw IoError(fmt::format("checkpoint {} is of another history", name));
+  if (!can_offer(reader, request.is_for_comparison())) {
+    throw IoError(fmt::format("checkpoint {} may be of another history", name));
+  }
   const CheckpointHeader& header = reader.header();
   wire::CheckpointOffer& offer = *opened.offer.mutable_checkpoint()->mutable_offer();
   offer.set_epoch(header.epoch.value);
@@ -31,7 +34,7 @@ void CheckpointServer::HandleRequest(const Caller& caller, const wire::Checkpoin
   const uint64_t transfer_id = request.transfer_id();
   const auto entry = pins_.find(transfer_id);
   if (entry == pins_.end()) {
-    if (request.has_open()) OpenFile(caller, transfer_id, request.open().name());
+    if (request.has_open()) OpenFile(caller, transfer_id, request.open());
     if (request.has_read()) {
       rpc_.ReplyWithError(
           caller, {wire::UNAVAILABLE, fmt::format("transfer {} has no pinned file", transfer_id)});
@@ -54,7 +57,7 @@ void CheckpointServer::HandleRequest(const Caller& caller, const wire::Checkpoin
 }
 
 void CheckpointServer::OpenFile(const Caller& caller, uint64_t transfer_id,
-                                const std::string& name) {
+                                const wire::OpenCheckpoint& request) {
   if (pins_.size() == kMaxPinCount) {
     rpc_.ReplyWithError(
         caller, {wire::OVERLOADED, fmt::format("{} transfers are in progress", kMaxPinCount)});
@@ -66,8 +69,8 @@ void CheckpointServer::OpenFile(const Caller& caller, uint64_t transfer_id,
   ScheduleExpiry(transfer_id);
   RunDiskTask<OpenedFile>(
       runtime, wire::NOT_FOUND,
-      [&file_system = runtime.GetFileSystem(), name, can_offer = can_offer_] {
-        return OpenCheckpointFile(file_system, name, can_offer);
+      [&file_system = runtime.GetFileSystem(), request, can_offer = can_offer_] {
+        return OpenCheckpointFile(file_system, request, can_offer);
       },
       pin.lifetime.Guard([this, &pin, caller, transfer_id](Result<OpenedFile> opened) {
         if (!opened) {

@@ -22,7 +22,7 @@ class CheckpointServer {
   static constexpr size_t kMaxPinCount = 64;
 
   // Runs on another thread.
-  using Filter = std::function<bool(const CheckpointReader&)>;
+  using Filter = std::function<bool(const CheckpointReader&, bool is_for_comparison)>;
 
   CheckpointServer(Rpc& rpc, Filter can_offer) : rpc_(rpc), can_offer_(std::move(can_offer)) {}
 
@@ -39,7 +39,7 @@ class CheckpointServer {
     Lifetime lifetime;
   };
 
-  void OpenFile(const Caller& caller, uint64_t transfer_id, const std::string& name);
+  void OpenFile(const Caller& caller, uint64_t transfer_id, const wire::OpenCheckpoint& request);
   void ReadChunk(const Caller& caller, Pin& pin, uint64_t offset);
   void ScheduleExpiry(uint64_t transfer_id);
   void ReleasePin(uint64_t transfer_id);
@@ -48,6 +48,9 @@ class CheckpointServer {
   const Filter can_offer_;
   std::map<uint64_t, Pin> pins_;  // By transfer id.
 };
+
+// A start removes a file of this name.
+std::string GetComparisonFileName(const std::string& name);
 
 // One download. Destroying it cancels it, also from within its callback.
 class CheckpointDownload {
@@ -58,9 +61,11 @@ class CheckpointDownload {
   // that responds has a usable file, and DISK_FULL if the file cannot be stored, or would leave
   // less than `min_free_bytes` free.
   // `check_block` runs on another thread, and refuses a file by throwing CorruptionError.
+  // With `is_for_comparison`, sources offer unverified files too, and `name` stays unchanged: the
+  // copy is GetComparisonFileName(name).
   CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources, std::string name,
                      CheckpointHeader minimum, uint64_t min_free_bytes, BlockSink check_block,
-                     Callback<CheckpointHeader> callback);
+                     Callback<CheckpointHeader> callback, bool is_for_comparison = false);
   ~CheckpointDownload();
 
   // Of all attempts.
@@ -83,6 +88,7 @@ class CheckpointDownload {
   uint64_t min_free_bytes_;
   BlockSink check_block_;
   Callback<CheckpointHeader> callback_;
+  bool is_for_comparison_;
   uint64_t written_chunk_count_ = 0;
   std::unique_ptr<Attempt> attempt_;
 };

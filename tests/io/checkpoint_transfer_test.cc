@@ -17,7 +17,7 @@ using testing::IsEmpty;
 
 struct TransferService : Service {
   explicit TransferService(Runtime& runtime)
-      : rpc(runtime), server(rpc, [](const CheckpointReader&) { return true; }) {}
+      : rpc(runtime), server(rpc, [](const CheckpointReader&, bool) { return true; }) {}
 
   void HandleMessage(Address sender, wire::Message message) override {
     if (rpc.HandleReply(message)) return;

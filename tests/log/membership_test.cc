@@ -163,9 +163,11 @@ TEST(TransferTest, StoppingMembersRefuseTheLeadership) {
   cluster.GetService(leader).TransferLeadership(stopping_member);
   EXPECT_FALSE(cluster.GetService(stopping_member).HandOverLeadership());
   const Duration start_time = cluster.world().GetTime();
-  while (cluster.GetService(leader).HandOverLeadership()) cluster.world().RunFor(10ms);
-  EXPECT_THAT(cluster.world().GetTime() - start_time,
-              testing::AllOf(testing::Ge(450ms), testing::Lt(700ms)));
+  while (cluster.GetService(leader).HandOverLeadership()) {
+    ASSERT_LT(cluster.world().GetTime() - start_time, 700ms);
+    cluster.world().RunFor(10ms);
+  }
+  EXPECT_GE(cluster.world().GetTime() - start_time, 450ms);
 
   const NodeId successor = cluster.WaitForLeader();
   EXPECT_THAT(successor, testing::AllOf(testing::Ne(leader), testing::Ne(stopping_member)));

@@ -12,23 +12,30 @@ import time
 from pathlib import Path
 
 from cluster_processes import find_free_ports
-from fault_cluster import FaultCluster, wait_for_result
+from fault_cluster import FaultCluster, make_put, wait_for_result
 
 KEPT_LINK_IDS = [1, *range(100, 140)]
 DISCARDED_LINK_IDS = range(10, 30)
+SHARD_NODES = [3, 4, 5]  # Of the clusters with separate roles.
 
 
 class FirstReleaseCluster(FaultCluster):
     def __init__(self, binary, directory):
         super().__init__(
-            binary, find_free_ports(9), directory, 3, max_node_count=4, uses_proxy=False
+            binary, find_free_ports(13), directory, 3, max_node_count=6, uses_proxy=False
         )
-        for node in range(4):
+        for node in range(6):
             route = f"{self.get_address(node)}=127.0.0.1:{self.get_peer_port(node)}"
             self.flags += ["--connect-to", route]
 
     def get_address(self, node):
         return f"node-{node}.invalid:7000"
+
+    def separate_roles(self):
+        self.members = set(range(6))
+        self.founding_flags[1] = 6
+        for node in self.members:
+            self.node_flags[node] = ["--role", "shard" if node in SHARD_NODES else "log+forest"]
 
 
 def copy_directories(cluster, name):
@@ -101,7 +108,53 @@ def write_directories_with_replaced_member(cluster):
     copy_directories(cluster, "replaced")
 
 
+def write_directories_with_separate_roles(cluster):
+    """`sparse` has one link, so most slots are empty, and no forced recovery.
+
+    In `merged`, shard node 3 has missed one, has returned, and has checkpointed the discarded links
+    with the later ones. One of them has replaced link 4 in the committed tree, in place of link 1.
+    """
+
+    def send_update(node, update):
+        return cluster.fetch_json(node, "/v1/updates", {"updates": [update]})["version"]
+
+    def wait_until_truncated(version):
+        wait_for_result(
+            lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version,
+            "truncation",
+        )
+
+    cluster.separate_roles()
+    cluster.flags += ["--checkpoint-interval", 0.3]
+    cluster.start_nodes(range(6))
+    wait_until_truncated(send_update(0, make_put(4, 1, 2, 1)))
+    copy_directories(cluster, "sparse")
+
+    cluster.start_nodes(range(6))
+    wait_for_result(lambda: cluster.are_nodes_ready(range(6)), "the nodes are ready")
+    cluster.kill_nodes([0, 4, 5])
+    for link_id in DISCARDED_LINK_IDS:
+        send_update(2, make_put(link_id, 1, 2, 5))
+    time.sleep(2)
+    cluster.kill_nodes([3])
+    cluster.replace_disk(2)
+    force_recovery_without_node_2(cluster)
+    cluster.start_nodes([2, 4, 5])
+    for link_id in KEPT_LINK_IDS * 2:
+        cluster.put_link(0, link_id, cost=9)
+        cluster.fetch_json(0)
+    cluster.start_nodes([3])
+    wait_for_result(lambda: cluster.are_nodes_ready(range(6)), "the nodes are ready")
+    cluster.kill_nodes([4, 5])
+    version = send_update(0, {"op": "delete", "link_id": 4})
+    assert cluster.fetch_json(0)["total_cost"] == str(9 * len(KEPT_LINK_IDS) - 4)
+    cluster.start_nodes([4, 5])
+    wait_until_truncated(version)
+    copy_directories(cluster, "merged")
+
+
 WRITERS = {
+    "release-1-roles.tar.xz": write_directories_with_separate_roles,
     "release-1-missed.tar.xz": write_directories,
     "release-1-replaced.tar.xz": write_directories_with_replaced_member,
 }

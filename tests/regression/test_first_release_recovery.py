@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from cluster_processes import BINARY
-from fault_cluster import wait_for_result
+from fault_cluster import poll_until, wait_for_result
 from first_release_cluster import DISCARDED_LINK_IDS, KEPT_LINK_IDS, WRITERS, FirstReleaseCluster
 from known_issues import check_promise, mark_known_issue
 
@@ -48,6 +48,8 @@ def test_discarded_log_is_renamed(cluster):
 
 
 def test_discarded_log_does_not_win_a_forced_recovery(cluster):
+    # The checkpoints of node 0 wait that long for a comparison with those of node 1.
+    cluster.flags += ["--replacement-timeout", 3]
     cluster.node_flags[0] = ["--force-log-recovery"]
     cluster.start_nodes([0, 2])
     cluster.fetch_json(0)
@@ -98,13 +100,53 @@ def test_discarded_checkpoints_are_not_used_if_the_other_replicas_are_empty(clus
     check_recovered_graph(cluster)
 
 
-@mark_known_issue("release 0.1.0 has loaded the discarded checkpoints", is_strict=False)
 @pytest.mark.parametrize("cluster", ["returned"], indirect=True)
 def test_node_that_returned_before_the_upgrade_has_no_discarded_link(cluster):
-    cluster.start_nodes(range(3))
-    wait_for_result(
-        lambda: cluster.list_exited_nodes() or cluster.are_nodes_ready(range(3)), "the nodes run"
-    )
-    check_promise(not cluster.list_exited_nodes(), "a forest replica differs from the others")
+    check_recovered_graph(cluster)
+
+
+def check_merged_graph(cluster):
+    """The kept links cost 9 each, and a discarded one in place of link 1 costs 5."""
+    for node in cluster.processes:
+        assert cluster.fetch_json(node)["total_cost"] == str(9 * len(KEPT_LINK_IDS))
+    assert list_stored_link_ids(cluster) == KEPT_LINK_IDS
+
+
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_majority_of_the_replicas_corrects_a_slot_and_the_committed_tree(cluster):
+    cluster.separate_roles()
+    cluster.start_and_wait(range(6))
+    check_merged_graph(cluster)
+    cluster.kill_nodes([4, 5])
+    check_merged_graph(cluster)
+
+
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_two_differing_replicas_wait_for_the_third(cluster):
+    cluster.separate_roles()
+    cluster.start_nodes(range(5))
+    wait_for_result(lambda: "no majority confirms it" in cluster.read_log(3), "node 3 has compared")
+    assert cluster.send_request(0, "/v1/tree")[0] == 503
+    cluster.start_nodes([5])
+    check_merged_graph(cluster)
+
+
+@mark_known_issue("no file tells the discarded history from the kept one")
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_discarded_links_of_two_replicas_are_removed(cluster):
+    shutil.rmtree(cluster.get_data_directory(4) / "shard")
+    shutil.copytree(*[cluster.get_data_directory(node) / "shard" for node in (3, 4)])
+    cluster.separate_roles()
+    cluster.start_and_wait(range(6))
     link_ids = list_stored_link_ids(cluster)
     check_promise(link_ids == KEPT_LINK_IDS, link_ids)
+
+
+@mark_known_issue("an empty checkpoint of an earlier release may be that of another slot")
+@pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
+def test_empty_slot_loads_without_its_other_replicas(cluster):
+    cluster.separate_roles()
+    cluster.start_nodes(range(4))
+    assert cluster.fetch_json(0)["total_cost"] == "1"
+    status, reply = cluster.send_updates(0, {"op": "delete", "link_id": 4})
+    check_promise(status == 200 or poll_until(lambda: cluster.are_nodes_ready([3]), 3), reply)

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kRevisionAfterRecovery = uint64_t{1} << kRevisionBitsPerRecovery;
 
 // The node is upgraded with a map of `stored_revision`, stores the current map, and restarts.
+// Returns whether it offers its checkpoint for a comparison.
 bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_count) {
   Disk disk(1);
   const auto files = disk.OpenDirectory();
@@ -26,6 +27,7 @@ bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_coun
   wire::Timeline& timeline = *membership.history.add_timelines();
   timeline.set_number(1);
   timeline.set_forced_count(timeline_forced_count);
+  membership.history.set_first_release_recovery_count(1 - timeline_forced_count);
   WriteMembership(*files, membership);
 
   membership = ReadMembership(*files).value_or(Membership());
@@ -33,9 +35,9 @@ bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_coun
                             .map = ClusterMap(membership.placement),
                             .witness = Witness(membership.history, /*is_confirmed=*/true)};
   const auto checkpoint = CheckpointReader::Open(*files, "slot-0.checkpoint");
-  EXPECT_FALSE(CanOfferCheckpoint(context, *checkpoint)) << "before a leader has answered";
-  context.first_release_recovery_count = 1 - timeline_forced_count;
-  return CanOfferCheckpoint(context, *checkpoint);
+  EXPECT_EQ(CanOfferCheckpoint(context, *checkpoint, /*is_for_comparison=*/false),
+            timeline_forced_count == 1);
+  return CanOfferCheckpoint(context, *checkpoint, /*is_for_comparison=*/true);
 }
 
 TEST(FirstReleaseCheckpointTest, OnlyANodeThatMissedAForcedRecoveryDistrustsIt) {

@@ -1,10 +1,7 @@
 #include "cluster/epoch/forest_rebuild.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "cluster/epoch/forest_replica.h"
 #include "forest/streaming_kruskal.h"
-#include "graph/array_codec.h"
 #include "io/disk_task.h"
 #include "io/slot_checkpoint.h"
 
@@ -12,25 +9,9 @@ namespace spantree {
 
 class ForestRebuild::TreeBuilder {
  public:
-  // Adds the links of a slot checkpoint, as they are after `updates`.
-  void AddSlot(CheckpointReader& reader, std::span<const Update> updates) {
-    boost::unordered_flat_map<LinkId, std::optional<Link>> updated_links;
-    for (const Update& update : updates) updated_links.try_emplace(update.link.id);
-    while (const std::optional<std::string> block = reader.ReadBlock()) {
-      std::vector<Link> links = DecodeArray<Link>(*block);
-      std::erase_if(links, [&](const Link& link) {
-        const auto entry = updated_links.find(link.id);
-        if (entry != updated_links.end()) entry->second = link;
-        return entry != updated_links.end();
-      });
-      AddLinks(links);
-    }
-    for (const Update& update : updates) ApplyUpdate(update, updated_links[update.link.id]);
-    std::vector<Link> links;
-    for (const auto& [id, link] : updated_links) {
-      if (link) links.push_back(*link);
-    }
-    AddLinks(links);
+  void AddLinks(std::span<const Link> links) {
+    kruskal_.AddLinks(links);
+    if (kruskal_.batch_size() >= kruskal_.site_count()) MergeBatch();
   }
 
   std::unique_ptr<Forest> BuildForest(Epoch epoch, Version version) {
@@ -39,11 +20,6 @@ class ForestRebuild::TreeBuilder {
   }
 
  private:
-  void AddLinks(std::span<const Link> links) {
-    kruskal_.AddLinks(links);
-    if (kruskal_.batch_size() >= kruskal_.site_count()) MergeBatch();
-  }
-
   // All link ids are distinct, so no link is replaced.
   void MergeBatch() { kruskal_.MergeBatch(StreamingKruskal::ReplacedLinks::kSelect); }
 
@@ -71,36 +47,23 @@ void ForestRebuild::DownloadSlot() {
           return FinishRebuild(
               Error{wire::STALE_EPOCH, "another forest replica is committing epochs"});
         }
-        ReadSlotUpdates(header->version, std::make_shared<std::string>());
+        ReadSlotUpdates(member_, lifetime_, slot_, header->version, bounds_.last_epoch_version,
+                        std::bind_front(&ForestRebuild::MergeSlot, this));
       });
 }
 
-void ForestRebuild::ReadSlotUpdates(Version after_version,
-                                    const std::shared_ptr<std::string>& updates) {
-  if (after_version == bounds_.last_epoch_version) return MergeSlot(updates);
-  const ReadRequest request{.after_version = after_version,
-                            .through_version = bounds_.last_epoch_version,
-                            .filter = SlotFilter{slot_, member_.slot_count()}};
-  member_.log().Read(
-      request, lifetime_.Guard([this, after_version, updates](const Result<ReadResult>& records) {
-        if (!records && records.error().code == wire::HISTORY_TRUNCATED) {
-          return FinishRebuild(records.error());
-        }
-        if (!records || records->updates.empty()) return ReadSlotUpdates(after_version, updates);
-        for (const UpdateRecord& record : records->updates) *updates += record.encoded_updates;
-        ReadSlotUpdates(records->updates.back().version, updates);
-      }));
-}
-
-void ForestRebuild::MergeSlot(const std::shared_ptr<std::string>& updates) {
+void ForestRebuild::MergeSlot(const Result<EncodedUpdates>& updates) {
+  if (!updates) return FinishRebuild(updates.error());
   const bool is_last_slot = slot_ + 1 == member_.slot_count();
   RunDiskTask<std::unique_ptr<Forest>>(
       member_.runtime(), wire::INTERNAL,
       [&files = member_.runtime().GetFileSystem(), name = GetSlotCheckpointName(slot_),
-       builder = builder_, updates, is_last_slot, bounds = bounds_] {
+       slot = slot_, slot_count = member_.slot_count(), builder = builder_, updates = *updates,
+       is_last_slot, bounds = bounds_] {
         const auto reader = CheckpointReader::Open(files, name);
         if (!reader) throw IoError(fmt::format("{} became obsolete", name));
-        builder->AddSlot(*reader, DecodeUpdates(*updates));
+        ReplaySlot(*reader, slot, slot_count, *updates,
+                   std::bind_front(&TreeBuilder::AddLinks, builder));
         files.RemoveFile(name);
         return is_last_slot ? builder->BuildForest(bounds.last_epoch + 1, bounds.last_epoch_version)
                             : nullptr;

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "cluster/member/checkpointer.h"
+#include "cluster/member/slot_replay.h"
 #include "forest/forest.h"
 
 namespace spantree {
@@ -24,8 +25,7 @@ class ForestRebuild {
   class TreeBuilder;
 
   void DownloadSlot();
-  void ReadSlotUpdates(Version after_version, const std::shared_ptr<std::string>& updates);
-  void MergeSlot(const std::shared_ptr<std::string>& updates);
+  void MergeSlot(const Result<EncodedUpdates>& updates);
   void CommitTourReset();
   void AwaitNextDelta();
   void FinishRebuild(Result<std::unique_ptr<Forest>> result);

@@ -1,5 +1,6 @@
 #include "cluster/member/checkpointer.h"
 
+#include "cluster/member/checkpoint_comparison.h"
 #include "io/disk_task.h"
 #include "io/diverged_file.h"
 #include "io/logging.h"
@@ -31,9 +32,14 @@ bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
 }
 
 // A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history.
-uint64_t CountMissedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint) {
+// The witness has the count once it has heard from a leader, or from a node that has.
+uint64_t CountUnrecordedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint) {
   if (!checkpoint.history().timelines().empty()) return 0;
-  return context.CountMissedRecoveries(context.first_release_recovery_count);
+  return context.witness.GetHistory().first_release_recovery_count();
+}
+
+uint64_t CountMissedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint) {
+  return context.CountMissedRecoveries(CountUnrecordedRecoveries(context, checkpoint));
 }
 
 bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoint,
@@ -47,9 +53,11 @@ bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoi
 
 }  // namespace
 
-bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint) {
-  return IsInHistory(context.witness, checkpoint) &&
-         CountMissedRecoveries(context, checkpoint) == 0;
+bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
+                        bool is_for_comparison) {
+  const uint64_t count = is_for_comparison ? CountMissedRecoveries(context, checkpoint)
+                                           : CountUnrecordedRecoveries(context, checkpoint);
+  return count == 0 && IsInHistory(context.witness, checkpoint);
 }
 
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
@@ -96,9 +104,12 @@ Checkpointer::Checkpointer(Member& member, std::string name, std::optional<Slot>
   RestartInterval();
 }
 
+Checkpointer::~Checkpointer() = default;
+
 void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
   lifetime_.Renew();
   download_.reset();
+  comparison_.reset();
   is_writing_ = false;
   Claim({});
   member_.log().ReadBounds(lifetime_.Guard([this, callback](const Result<LogBounds>& bounds) {
@@ -107,9 +118,6 @@ void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
           50ms, lifetime_.Guard([this, callback] { FindRecoveryPoint(callback); }));
       return;
     }
-    const uint64_t count = bounds->forced_recovery_count;
-    member_.context().first_release_recovery_count =
-        count - std::min(count, GetLastTimeline(member_.witness().GetHistory()).forced_count());
     if (local_retry_time_ && member_.runtime().GetTime() < *local_retry_time_) {
       Download(*bounds, callback);
     } else {
@@ -142,20 +150,22 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
         const CheckpointHeader minimum = GetMinimumHeader(bounds);
         if (!reader || !*reader || (*reader)->header().version < minimum.version ||
             (*reader)->header().epoch < minimum.epoch ||
-            (!trusts_local_file_ && MayBeDiscarded(member_.context(), **reader, bounds))) {
+            MayBeDiscarded(member_.context(), **reader, bounds)) {
           Download(bounds, callback);
+        } else if (CountUnrecordedRecoveries(member_.context(), **reader) > 0) {
+          // A slot of the discarded history may have changed the tree, so that is recomputed.
+          Download(bounds, callback, slot_ ? Fallback::kCompareLocalFile : Fallback::kNone);
         } else if (!trusts_local_file_ && (*reader)->IsUnnamedAndEmpty()) {
-          Download(bounds, callback, /*has_unverified_file=*/true);
+          Download(bounds, callback, Fallback::kUseOnlyFile);
         } else {
-          must_rewrite_ = (*reader)->IsUnnamedAndEmpty() ||
-                          CountMissedRecoveries(member_.context(), **reader) > 0;
+          must_rewrite_ = (*reader)->IsUnnamedAndEmpty();
           callback(RecoveryPoint{*reader, bounds});
         }
       }));
 }
 
 void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
-                            bool has_unverified_file) {
+                            Fallback fallback) {
   if (bounds.truncated_version == bounds.base_version) {
     return callback(RecoveryPoint{nullptr, bounds});
   }
@@ -175,9 +185,9 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     if (slot) CheckSlotBlock(*slot, count, block);
   };
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds),
+      member_.rpc(), peers, name_, GetMinimumHeader(bounds),
       GetCheckpointMarginBytes(member_.options()), check_block,
-      [this, has_unverified_file,
+      [this, fallback, peers, bounds,
        callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (header) {
           LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
@@ -186,11 +196,29 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }
-        if (has_unverified_file && download_->HasEverySourceRefused()) {
+        if (fallback == Fallback::kUseOnlyFile && download_->HasEverySourceRefused()) {
           trusts_local_file_ = true;
           return FindRecoveryPoint(callback);
         }
+        if (fallback == Fallback::kCompareLocalFile && header.error().code == wire::NOT_FOUND) {
+          return CompareLocalFile(peers, bounds, callback);
+        }
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
+        callback(header.error());
+      });
+}
+
+void Checkpointer::CompareLocalFile(std::vector<Address> peers, const LogBounds& bounds,
+                                    Callback<RecoveryPoint> callback) {
+  const TimePoint now = member_.runtime().GetTime();
+  if (!first_comparison_time_) first_comparison_time_ = now;
+  comparison_ = std::make_unique<CheckpointComparison>(
+      member_, *slot_, name_, std::move(peers), bounds, GetCheckpointMarginBytes(member_.options()),
+      now - *first_comparison_time_ > member_.options().replacement_timeout,
+      [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
+        if (header) return FindRecoveryPoint(callback);
+        if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
+        RejectRecoveryPoint(header.error().message);
         callback(header.error());
       });
 }

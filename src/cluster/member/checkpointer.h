@@ -15,8 +15,9 @@ namespace spantree {
 inline constexpr std::string_view kForestCheckpointName = "forest.checkpoint";
 std::string GetSlotCheckpointName(Slot slot);
 
-// Thread-safe. It relies on the node's map for the count of forced recoveries.
-bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint);
+// Thread-safe. A file that needs a CheckpointComparison is offered only for one.
+bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
+                        bool is_for_comparison);
 
 // Blocking. Leaves damaged files to their replicas.
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
@@ -39,11 +40,14 @@ struct RecoveryPoint {
   LogBounds bounds;                          // Read after the search began.
 };
 
+class CheckpointComparison;
+
 class Checkpointer {
  public:
   using BlockWriter = std::function<void(const BlockSink&)>;
 
   Checkpointer(Member& member, std::string name, std::optional<Slot> slot);
+  ~Checkpointer();
 
   // Voids the claim, then finds a checkpoint that the log continues: on this disk, or else on a
   // peer. Waits for the log; fails if there is no such checkpoint.
@@ -67,10 +71,18 @@ class Checkpointer {
   void FillClaim(wire::ReplicaReport& report) const;
 
  private:
+  // What follows a download that has found no file.
+  enum class Fallback : uint8_t {
+    kNone,
+    kUseOnlyFile,  // The local file is used if every replica has answered that it has none.
+    kCompareLocalFile,
+  };
+
   void OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint> callback);
-  // With `has_unverified_file`, the local file is used if no replica has another.
   void Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
-                bool has_unverified_file = false);
+                Fallback fallback = Fallback::kNone);
+  void CompareLocalFile(std::vector<Address> peers, const LogBounds& bounds,
+                        Callback<RecoveryPoint> callback);
   CheckpointHeader GetMinimumHeader(const LogBounds& bounds) const;
   void Claim(const CheckpointHeader& header);
   void RestartInterval();
@@ -89,8 +101,8 @@ class Checkpointer {
   TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
-  bool trusts_local_file_ = false;  // Although MayBeDiscarded may hold for it.
-  bool must_rewrite_ = false;  // It is of an earlier release, and not offered or not verifiable.
+  bool trusts_local_file_ = false;         // Although it may be empty and have no name.
+  bool must_rewrite_ = false;              // It is of an earlier release, and not verifiable.
   std::optional<TimePoint> failure_time_;  // Of the first failure to store since the last success.
   uint64_t progress_count_ = 0;            // Without the chunks of `download_`.
   uint64_t estimated_bytes_ = 0;           // Of the next checkpoint.
@@ -98,6 +110,8 @@ class Checkpointer {
   std::shared_ptr<std::atomic<uint64_t>> written_bytes_;  // Of the last write.
   std::optional<TimePoint> local_retry_time_;             // Of a local file that was rejected.
   std::unique_ptr<CheckpointDownload> download_;
+  std::unique_ptr<CheckpointComparison> comparison_;
+  std::optional<TimePoint> first_comparison_time_;
   Lifetime lifetime_;
 };
 

@@ -49,8 +49,6 @@ struct NodeContext {
   ClusterMap map;
   Witness witness;
   NodeStatusStore status;
-  // Of the forced recoveries of release 0.1.0. The maximum until a leader has told a replica.
-  mutable std::atomic<uint64_t> first_release_recovery_count = UINT64_MAX;
 };
 
 }  // namespace spantree
