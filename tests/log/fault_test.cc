@@ -274,6 +274,7 @@ TEST(CorruptionTest, MemberWithoutALeaderDoesNotCompactItsCorruptLog) {
     cluster.RestartAll();
     cluster.world().RunFor(5s);
     EXPECT_EQ(disk.TakeSnapshot().at(ServiceKind::kLog).contains(kSnapshotFileName), is_intact);
+    EXPECT_FALSE(disk.TakeSnapshot().at(ServiceKind::kLog).contains(kRepairSnapshotFileName));
     ASSERT_EQ(cluster.FindLeader().has_value(), is_intact);
   }
   EXPECT_THAT(cluster.ReadLinkIds(Version(1)), ElementsAre(2, 3));
