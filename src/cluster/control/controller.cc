@@ -285,7 +285,7 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
                        : HasTimedOut(address),
       .is_healthy = reports_.IsHealthy(state) && !state.report.has_recent_stall(),
       .is_stalled = reports_.IsReachable(state) &&
-                    (HasStalledReplica(state.report) || state.report.has_storage_failure() ||
+                    (state.has_stalled_replica || state.report.has_storage_failure() ||
                      state.report.has_recent_stall()),
       .free_memory_bytes = state.report.free_memory_bytes(),
       .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&

@@ -163,7 +163,7 @@ Controller::Health Controller::ComputeHealth() const {
   };
   VisitReplicaSets(reports_.placement(), check_replicas);
   for (const auto& [address, state] : reports_.services()) {
-    if (HasStalledReplica(state.report) && health.is_serving.contains(address)) {
+    if (state.has_stalled_replica && health.is_serving.contains(address)) {
       health.is_healthy = false;
     }
     if (address.service != ServiceKind::kForest || state.report.replicas().empty() ||
@@ -237,7 +237,7 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
     // The first report of a boot has no replicas, and may be newer than `health_`.
     const char* name = !reports_.IsReachable(state)                        ? "unreachable"
                        : !is_assigned                                      ? "replaced"
-                       : HasStalledReplica(state.report)                   ? "stalled"
+                       : state.has_stalled_replica                         ? "stalled"
                        : entry->second && !state.report.replicas().empty() ? "serving"
                                                                            : "recovering";
     auto& metrics = AddService(status, address, name);

@@ -1,5 +1,7 @@
 #include "cluster/control/report_table.h"
 
+#include "cluster/member/progress_monitor.h"
+
 #include "cluster/member/member.h"
 
 namespace spantree {
@@ -68,6 +70,7 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
       continue;
     }
     state.report = std::move(report);
+    state.has_stalled_replica = HasStalledReplica(state.report);
     state.estimated_bytes = 0;
     for (const auto& replica : state.report.replicas())
       state.estimated_bytes += replica.memory_bytes();

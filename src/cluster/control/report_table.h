@@ -19,11 +19,12 @@ class ReportTable {
   struct ServiceState {
     wire::ServiceReport report;
     std::optional<TimePoint> report_time;
-    std::optional<NodeId> hub;      // That relayed the report.
-    TimePoint healthy_time;         // Of the last report without a storage failure, to any leader.
-    TimePoint start_time;           // Of the entry.
-    uint64_t estimated_bytes = 0;   // The memory of all replicas in `report`.
-    uint64_t min_batch_number = 0;  // Of the stamps that are not superseded.
+    std::optional<NodeId> hub;     // That relayed the report.
+    TimePoint healthy_time;        // Of the last report without a storage failure, to any leader.
+    TimePoint start_time;          // Of the entry.
+    uint64_t estimated_bytes = 0;  // The memory of all replicas in `report`.
+    bool has_stalled_replica = false;  // In `report`, which can have thousands.
+    uint64_t min_batch_number = 0;     // Of the stamps that are not superseded.
   };
 
   ReportTable(const Runtime& runtime, const OutageTable& outages)
