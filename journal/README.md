@@ -247,6 +247,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
 - [bug-request-exceeds-memory](bug-request-exceeds-memory.md): One request took a small node beyond its memory limit
+- [bug-promises-contradict](bug-promises-contradict.md): Twelve statements of the documents contradicted others
 - [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes

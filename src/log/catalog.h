@@ -23,6 +23,9 @@ class Catalog {
   LinkIdGuards& link_id_guards() { return link_id_guards_; }
   const LinkIdGuards& link_id_guards() const { return link_id_guards_; }
   const SiteNameTable& GetSiteNames() const;
+  size_t CountSiteNameBytes() const {
+    return site_names_.lines().size() + unindexed_site_names_.size();
+  }
   Duration next_bulk_run_time() const { return next_bulk_run_time_; }
 
  private:

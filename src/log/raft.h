@@ -152,6 +152,8 @@ class Raft {
   int64_t GetMajorityUnixTimeMs() const;
   std::vector<NodeId> GetActiveMembers() const;
   std::vector<NodeId> ListStalledMembers() const;
+  // Only the leader's storage is known to be degraded. It steps down once the others confirm that.
+  bool MustYieldToFollowers() const;
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
   // True if every majority of responsive voters includes one whose disk is stalled.

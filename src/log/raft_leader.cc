@@ -10,6 +10,10 @@ namespace {
 
 constexpr size_t kMaxRequestBytes = 1 << 20;
 
+bool CanSucceedLeader(const Progress& progress) {
+  return progress.is_active && !progress.is_storage_degraded && !progress.is_storage_stalled;
+}
+
 }  // namespace
 
 void Raft::BecomeLeader(bool is_forced) {
@@ -74,6 +78,16 @@ void Raft::Propose(Entry entry) {
   log_.Append(std::move(entry));
 }
 
+bool Raft::MustYieldToFollowers() const {
+  if (!IsStorageDegraded()) return false;
+  size_t successor_count = 0;
+  for (const auto& [follower, progress] : followers_) {
+    successor_count += IsVoter(GetMembers(), follower) && progress.IsResponsive() &&
+                       (progress.boot_nonce == 0 || CanSucceedLeader(progress));
+  }
+  return successor_count >= GetQuorumSize();
+}
+
 void Raft::CheckQuorum() {
   size_t live_count = 1;
   size_t successor_count = 0;
@@ -86,8 +100,7 @@ void Raft::CheckQuorum() {
     if (!IsVoter(GetMembers(), follower)) continue;
     // An admitted follower needs only time to catch up, and a new election would not help it.
     live_count += progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0;
-    if (!progress.is_active || progress.is_storage_degraded || progress.is_storage_stalled)
-      continue;
+    if (!CanSucceedLeader(progress)) continue;
     ++successor_count;
     idle_successor_count += progress.match_index == progress.received_index;
   }

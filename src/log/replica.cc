@@ -88,6 +88,7 @@ LogStatus Replica::GetStatus() const {
   status.entry_header_bytes =
       (raft_.log().GetLastIndex() - raft_.log().GetSnapshotIndex()) * sizeof(Entry);
   status.min_slot_version = committed_.min_slot_version();
+  status.site_name_bytes = committed_.catalog().CountSiteNameBytes();
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
@@ -188,7 +189,9 @@ void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
 
 void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (!replay_filter_.Admit(proposal.client_id(), proposal.send_number())) return;
-  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership()) {
+  // The successor will have the space that this leader lacks. A delta needs none.
+  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership() &&
+      (proposal.has_delta() || !raft_.MustYieldToFollowers())) {
     sequencer_->HandleProposal(caller, std::move(proposal));
     ScheduleFlush();
     return;

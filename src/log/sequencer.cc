@@ -93,12 +93,14 @@ void Sequencer::HandleTick() {
     request.set_next_bulk_run_time_us(bulk_admission_.backoff_end_time().count());
     AppendCatalogCommand(request);
   }
-  if (++tick_count_ % kCleanupIntervalTicks != 0) return;
+  ++tick_count_;
+  RecordLogTime();
+  // A term may end before its second cleanup.
+  if (tick_count_ % kCleanupIntervalTicks != 1) return;
   replies_.DropExpiredRequests();
   const auto is_expired = [this](const auto& session) { return IsExpired(session.second); };
   if (std::ranges::any_of(tail.sessions(), is_expired)) ExpireSessions();
   EvictSessions();
-  RecordLogTime();
 }
 
 // The next leader continues from the log time of the last entry. Entries are more frequent early in

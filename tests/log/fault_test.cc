@@ -306,6 +306,16 @@ TEST_F(FaultTest, LeaderWithAFullDiskStepsDownAndCatchesUpWhenSpaceReturns) {
   EXPECT_EQ(cluster.GetMachine(node_a).incarnation(), 0);
 }
 
+TEST_F(FaultTest, NearlyFullLeaderRefusesNoWriteForSpaceThatTheOthersHave) {
+  FillDisk(node_a, LogOptions().min_free_disk_bytes - 1);
+  // Only node_a can then win an election.
+  cluster.network().Partition(std::array{node_b}, std::array{node_c});
+  for (uint64_t link_id = 1; link_id <= 30; ++link_id) {
+    EXPECT_NE(GetErrorCode(cluster.Write(MakeWrite(link_id))), wire::DISK_FULL);
+    cluster.world().RunFor(100ms);
+  }
+}
+
 TEST_F(FaultTest, NearlyFullMajorityRefusesWritesButStillTruncates) {
   WriteLinks(20);
   for (const NodeId member : {node_b, node_c})

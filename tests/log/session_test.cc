@@ -118,6 +118,20 @@ TEST_F(SessionTest, IdleSessionExpiresAlthoughTheLeaderKeepsChanging) {
   EXPECT_EQ(GetErrorCode(Write(2)), wire::SESSION_EXPIRED);
 }
 
+TEST(ShortTermTest, IdleSessionExpiresAlthoughNoTermLastsASecond) {
+  LogOptions options = MakeOptionsWithoutEpochs();
+  options.session_timeout = 10s;
+  LogCluster cluster(3, options);
+  ASSERT_TRUE(cluster.CreateSession());
+  for (int term = 0; term < 30; ++term) {
+    const NodeId leader = cluster.WaitUntilSettled();
+    cluster.world().RunFor(500ms);
+    cluster.GetService(leader).TransferLeadership(cluster.GetOtherMember(leader));
+    cluster.WaitUntil([&] { return cluster.FindLeader().value_or(leader) != leader; });
+  }
+  EXPECT_EQ(cluster.GetService(cluster.WaitUntilSettled()).GetStatus().session_count, 0);
+}
+
 TEST_F(SessionTest, ClockOfANewLeaderDoesNotExpireSessions) {
   const NodeId leader = cluster.WaitForLeader();
   for (const size_t distance : {1, 2}) {

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import time
 
 from cluster_processes import TIMEOUT_S
 from fault_cluster import make_put, wait_for_result
@@ -81,3 +82,19 @@ def test_connection_reads_in_a_partition_after_its_write(make_cluster):
             lambda: fetch_version(connection, "GET", "/v1/tree?min_version=0") is not None,
             "the isolated node answers",
         )
+
+
+def test_isolated_node_resolves_names_that_it_has_not_been_asked_for(make_cluster):
+    cluster = make_cluster(3)
+    cluster.start_and_wait(cluster.members)
+    cluster.wait_until_settled()
+    # They take more than one page of the leader's list.
+    sites = [{"name": f"{index} {'x' * 200}"} for index in range(2000)]
+    cluster.fetch_json(0, "/v1/sites/add", {"sites": sites})
+    body = {"updates": [make_put(1, "Bonn", "Jena", 1)]}
+    version = cluster.fetch_json(0, "/v1/updates?names=true", body)["version"]
+    time.sleep(3)
+    cluster.add_partition([2], [0, 1])
+    target = f"/v1/tree/path-max?site_a=Bonn&site_b=Jena&names=true&min_version={version}"
+    status, reply = cluster.send_request(2, target)
+    assert status == 200 and reply["link"]["site_b"] == "Jena", reply

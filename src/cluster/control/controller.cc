@@ -93,6 +93,7 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   reply.set_last_epoch_version(bounds.last_epoch_version.value);
   const LogStatus status = log_.GetStatus();
   reply.set_is_log_full(status.is_full);
+  reply.set_site_name_bytes(status.site_name_bytes);
   if (rpc_.runtime().GetUnixTimeMs() - status.majority_unix_time_ms < kMaxMajorityAgeMs) {
     reply.set_majority_unix_time_ms(status.majority_unix_time_ms);
   }

@@ -4,6 +4,7 @@
 #include "cluster/codec/query_codec.h"
 #include "cluster/control/founder_table.h"
 #include "cluster/control/health_prober.h"
+#include "cluster/topology/placement.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
 #include "log/members.h"
@@ -141,6 +142,13 @@ void Gateway::FillReport(wire::ServiceReport& report) {
   AddMetric(metrics, "memory_limit_bytes", limit_bytes);
   AddMetric(metrics, "free_disk_bytes", runtime().GetFileSystem().GetFreeBytes());
   AddResourceMetrics(metrics, runtime().GetResourceUsage());
+}
+
+void Gateway::HandleReportReply(const wire::ReportReply& reply) {
+  membership_.RecordReportReply(reply);
+  // The leader of a large cluster cannot send up to 8 MiB to every node.
+  if (!layout().is_large() || FindReplica(placement().forest(), node()))
+    site_names_.PrefetchNames(reply.site_name_bytes());
 }
 
 void Gateway::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {

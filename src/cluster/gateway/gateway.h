@@ -51,9 +51,7 @@ class Gateway : public Member, public Api {
  private:
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& report) override;
-  void HandleReportReply(const wire::ReportReply& reply) override {
-    membership_.RecordReportReply(reply);
-  }
+  void HandleReportReply(const wire::ReportReply& reply) override;
   std::optional<Address> ChooseForwarder(const wire::Message& request);
   // These concern the clients' calls to the log that may go through a hub.
   void RecordClientCall();

@@ -12,12 +12,22 @@ constexpr int kMaxIdsPerCall = 1024;
 
 }  // namespace
 
-void SiteNameCache::FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback) {
+void SiteNameCache::DropEarlierGeneration() {
   const uint64_t generation = witness_.generation();
   if (std::exchange(generation_, generation) != generation) {
     listed_lines_.clear();
     names_ = {};
   }
+}
+
+void SiteNameCache::PrefetchNames(uint64_t byte_count) {
+  DropEarlierGeneration();
+  prefetch_byte_count_ = byte_count;
+  FetchNextPage();
+}
+
+void SiteNameCache::FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback) {
+  DropEarlierGeneration();
   wire::CatalogReply cached;
   if (AppendSiteNames(names_, sites, *cached.mutable_site_names()))
     return callback(std::move(cached));
@@ -42,7 +52,8 @@ void SiteNameCache::FindNames(const wire::SiteIds& sites, Callback<wire::Catalog
 }
 
 void SiteNameCache::FetchNextPage() {
-  if (lookups_.empty() || std::exchange(is_fetching_, true)) return;
+  if (lookups_.empty() && listed_lines_.size() >= prefetch_byte_count_) return;
+  if (std::exchange(is_fetching_, true)) return;
   ++call_count_;
   wire::CatalogRequest request;
   request.mutable_find_site_names()->set_known_byte_count(listed_lines_.size());
@@ -53,7 +64,8 @@ void SiteNameCache::FetchNextPage() {
 void SiteNameCache::HandlePage(const Result<wire::CatalogReply>& page) {
   is_fetching_ = false;
   const uint64_t call_number = call_count_;  // A callback may start the next call.
-  // FindNames has cleared the lines that this page continues.
+  if (!page || !page->has_more_site_names()) prefetch_byte_count_ = 0;
+  // A new generation has cleared the lines that this page continues.
   if (page && page->site_name_offset() > listed_lines_.size()) return FetchNextPage();
   if (page) {
     // A forced recovery has dropped some of them.

@@ -18,6 +18,9 @@ class SiteNameCache {
 
   // Linearizable. Without ids, it finds all names, or with a known_checksum their next page.
   void FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback);
+  // Extends the copy to the `byte_count` of the leader's list, so that names resolve in a
+  // partition.
+  void PrefetchNames(uint64_t byte_count);
 
  private:
   struct Lookup {
@@ -26,6 +29,7 @@ class SiteNameCache {
     uint64_t min_call_number = 0;           // An earlier call was sent before it arrived.
   };
 
+  void DropEarlierGeneration();
   void FetchNextPage();
   void HandlePage(const Result<wire::CatalogReply>& page);
   void IndexNames(std::string_view lines);
@@ -38,6 +42,7 @@ class SiteNameCache {
   std::string listed_lines_;                     // A prefix of the leader's SiteNameTable::lines().
   SiteNameTable names_;                          // These, and the results of small lookups.
   std::vector<std::shared_ptr<Lookup>> lookups_;
+  uint64_t prefetch_byte_count_ = 0;
   uint64_t call_count_ = 0;
   bool is_fetching_ = false;
 };
