@@ -15,13 +15,14 @@ never 410, and the connection closes. So each connection fails at most once, and
 
 **Second fix.** An independent tester of the API (a model) refuted the argument for stopping there: in a healthy cluster, 2 to 3 of 1,500 reads missed a write
 that the same node had acknowledged on another connection. The node now keeps the highest floor of its connections (`http/version_floor.h`), and a read is repeated at
-the value that it had when the request arrived. If that repetition fails, the node drops its floor, and the first answer stands unless it is below the connection's floor.
+the value that it had when the request arrived. If that repetition fails, the first answer stands unless it is below the connection's floor, and the node waives its floor for answers up to that version.
 A refusal for overload is passed on instead. Exports, analysis and large batches are too expensive to repeat, so they get their version from an empty batch first.
 
 | Rejected | Why |
 |---|---|
 | A floor per node that binds every read | In a partition no new connection could escape it |
 | Keeping an unreadable floor of the node | Every read in the partition would wait 1.5 s for it |
+| Resetting that floor to 0, which was built first | An independent tester of recoveries (a model) found that each `/healthz` raised it again at a node that still reached the log, so 8 of 8 reads took 1.55 s |
 | Comparing with the node's floor at the time of the answer | Under a steady load of writes, a read would be repeated for writes that are concurrent with it |
 | Answering below the connection's floor in a partition | That is the bug |
 

@@ -16,7 +16,7 @@ std::optional<QueryResults> TryAnswerLocally(Connection& connection, std::span<c
   ServerContext& context = connection.context();
   if (!min_version || !context.try_answer_locally) return std::nullopt;
   std::optional<QueryResults> results = context.try_answer_locally(queries, *min_version);
-  if (!results || results->version < connection.version_floor().GetHighestFloor())
+  if (!results || results->version < connection.version_floor().GetFloor(results->version))
     return std::nullopt;
   connection.RaiseVersionFloor(results->version);
   context.counters.local_query_count += queries.size();
@@ -32,12 +32,13 @@ Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, QueriesRe
   };
   VersionFloor& floor = connection.version_floor();
   Result<QueryResults> results = co_await read(batch.min_version);
-  while (results && batch.min_version &&
-         std::max(*batch.min_version, results->version) < floor.GetHighestFloor()) {
-    const bool is_binding = floor.GetHighestFloor() == floor.connection_floor();
-    Result<QueryResults> repeated = co_await read(floor.GetHighestFloor());
+  while (results && batch.min_version) {
+    const Version floor_version = floor.GetFloor(results->version);
+    if (std::max(*batch.min_version, results->version) >= floor_version) break;
+    const bool is_binding = floor_version == floor.connection_floor();
+    Result<QueryResults> repeated = co_await read(floor_version);
     const bool is_floor_unreadable = !repeated && repeated.error().code != wire::OVERLOADED;
-    if (is_floor_unreadable) floor.DropNodeFloor();
+    if (is_floor_unreadable) floor.WaiveNodeFloor(results->version);
     if (is_floor_unreadable && !is_binding) continue;
     if (is_binding) connection.RecordReadAtVersionFloor();
     results = std::move(repeated);

@@ -10,6 +10,7 @@
 #include "http/http_options.h"
 #include "http/look_alike_cache.h"
 #include "http/permit_queue.h"
+#include "http/version_floor.h"
 
 namespace spantree {
 
@@ -20,7 +21,7 @@ struct ServerContext {
   LocalQueryFunction try_answer_locally;
   HttpCounters counters;
   std::atomic<bool> is_draining = false;
-  std::atomic<Version> version_floor;  // See http/version_floor.h.
+  NodeVersionFloor version_floor;
   // Used on the Api's thread, whose callbacks may outlive the server.
   std::shared_ptr<ChangeCache> change_cache =
       std::make_shared<ChangeCache>(options.max_change_bytes);

@@ -123,11 +123,24 @@ TEST(VersionFloorTest, UnreadableFloorOfAnotherConnectionFailsNoRead) {
       for (int index = 0; index < 3; ++index) {
         RawConnection reader(*server);
         EXPECT_EQ(ReadVersion(reader, read), "0");
+        ASSERT_THAT(RawConnection(*server).Call("GET /healthz"), StartsWith("200"));
       }
       // In a partition, each of these errors takes the timeout of a read.
       EXPECT_EQ(api.error_count, 1);
     }
   }
+}
+
+TEST(VersionFloorTest, FloorOfAnotherConnectionAppliesAgainOnceTheReplicaAdvances) {
+  LaggingApi api;
+  const auto server = api.StartServer();
+  ASSERT_THAT(RawConnection(*server).Call("POST /v1/updates", kWriteBody), StartsWith("200"));
+  api.error_code = wire::UNAVAILABLE;
+  RawConnection reader(*server);
+  ASSERT_EQ(ReadVersion(reader), "0");
+  api.error_code = std::nullopt;
+  ASSERT_THAT(RawConnection(*server).Call("POST /v1/updates", kWriteBody), StartsWith("200"));
+  EXPECT_EQ(ReadVersion(reader, kReads[0], "min_version=1"), "2");
 }
 
 TEST(VersionFloorTest, OverloadKeepsTheFloorOfAnotherConnection) {
