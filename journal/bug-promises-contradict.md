@@ -28,8 +28,8 @@ wherever it broke the stronger one.
 
 **Cause.** Admission and the step-down judged the leader's disk separately.
 
-**Fix.** A leader that expects to step down redirects requests, so that they wait for its successor. A first version counted only the followers that had answered in the new term,
-and still refused the writes that arrived between their answers. Stepping down at once was rejected: if only that member
+**Fix.** A leader that expects to step down redirects requests, so that they wait for its successor.
+Stepping down at once was rejected: if only that member
 can win elections, its short terms still commit the deltas that free its disk.
 
 **Test.** `FaultTest.NearlyFullLeaderRefusesNoWriteForSpaceThatTheOthersHave`. **Cost:** none is known.

@@ -88,14 +88,26 @@ std::string ReadVersion(RawConnection& connection, const Read& read = kReads[0],
   return response.starts_with("200") ? connection.GetHeader("Spantree-Version") : response;
 }
 
+// Only a connection's own floor then applies to answers at version 0.
+void WaiveNodeFloor(LaggingApi& api, const HttpServer& server) {
+  ASSERT_THAT(RawConnection(server).Call("GET /healthz"), StartsWith("200"));
+  api.error_code = wire::UNAVAILABLE;
+  RawConnection connection(server);
+  ASSERT_EQ(ReadVersion(connection), "0");
+  api.error_code = std::nullopt;
+}
+
 TEST(VersionFloorTest, EveryReadIncludesTheWriteOfItsConnection) {
   for (const Read& read : kReads) {
     SCOPED_TRACE(read.request_line);
     LaggingApi api;
     const auto server = api.StartServer();
+    WaiveNodeFloor(api, *server);
     RawConnection writer(*server);
     ASSERT_THAT(writer.Call("POST /v1/updates", kWriteBody), StartsWith("200"));
     EXPECT_EQ(ReadVersion(writer, read), "1");
+    RawConnection other_connection(*server);
+    EXPECT_EQ(ReadVersion(other_connection, read), "0");
   }
 }
 
@@ -166,6 +178,7 @@ TEST(VersionFloorTest, EveryResponseWithAVisibleVersionRaisesIt) {
     ASSERT_THAT(connection.Call(read.request_line, read.body), StartsWith("200"));
     RawConnection other_connection(*server);
     EXPECT_EQ(ReadVersion(other_connection), "1");
+    WaiveNodeFloor(api, *server);
     EXPECT_EQ(ReadVersion(connection), "1");
     EXPECT_EQ(ReadVersion(connection, kReads[0], "min_version=2"), "2");
     EXPECT_EQ(ReadVersion(connection), "2");

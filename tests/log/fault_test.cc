@@ -309,7 +309,11 @@ TEST_F(FaultTest, LeaderWithAFullDiskStepsDownAndCatchesUpWhenSpaceReturns) {
 TEST_F(FaultTest, NearlyFullLeaderRefusesNoWriteForSpaceThatTheOthersHave) {
   FillDisk(node_a, LogOptions().min_free_disk_bytes - 1);
   // Only node_a can then win an election.
-  cluster.network().Partition(std::array{node_b}, std::array{node_c});
+  cluster.network().SetFilter([this](const sim::Envelope& envelope) {
+    return envelope.message.log().raft().has_vote_request() && envelope.sender.node != node_a
+               ? sim::Verdict::kDrop
+               : sim::Verdict::kDeliver;
+  });
   for (uint64_t link_id = 1; link_id <= 30; ++link_id) {
     EXPECT_NE(GetErrorCode(cluster.Write(MakeWrite(link_id))), wire::DISK_FULL);
     cluster.world().RunFor(100ms);
