@@ -18,5 +18,7 @@ was only in Raft messages, which a replaced member does not get, and which do no
 A node whose map from 0.1.0 shows a lower count reports no checkpoint version to the census. Only logs supply the count, since a map can lag behind its node's log.
 
 **Tests.** The two `test_longer_discarded_history_*` cases of `test_first_release_recovery.py`, on directories that 0.1.0 wrote, and the `FirstRelease` cases of `HistoryTest`.
+Neither the simulator nor the models have the case: the first runs no code that writes the entry of 0.1.0, and the others identify entries by id, so two at one position never pass for equal.
+In 24 random runs of both programs on six nodes, one or two replaced members returned before, after or without the others, in 10 runs after a forced recovery. All links remained.
 
 **Cost.** Two bytes in each peer message of a cluster that has had a forced recovery under 0.1.0, and none in others. Speed was not measured.

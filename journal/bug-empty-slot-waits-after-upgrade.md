@@ -1,10 +1,23 @@
-# An empty slot of 0.1.0 waits for its other replicas
+# An empty slot of an earlier release waits for its other replicas
 
 **Found by** an independent tester of the operator's tools (a model), on real processes.
 
 **Symptom.** At the first start after the upgrade, with two of an empty slot's three replicas down, the service was unavailable for about 60 s. d7e3101 serves.
 
-**Probable cause,** from reading. An empty checkpoint of 0.1.0 does not name its slot, so it [may be another slot's](bug-foreign-slot-checkpoint.md), and is used only
-after every source has refused a download.
+**Cause.** An empty checkpoint of an earlier release does not name its slot, so it [may be another slot's](bug-foreign-slot-checkpoint.md), and is used only
+after every source has refused a download. At the replacement timeout a substitute downloads the file and offers it back, which ends the wait.
 
-**Open;** no fix has been tried. The wait stays, because it prevents a wrong tree. It has no test yet: that needs an archive of 0.1.0 with separate shard nodes.
+**Failed attempt.** The replica used its file once a download had found no other, which takes about 3 s with silent sources. That ended the wait, but with another slot's empty file and
+replicas that start 20 s later, the committed tree was wrong: 7 links were missing and 6 surplus. Nodes that start some seconds apart are usual in an upgrade.
+
+**Why it remains.** The two cases differ only on the disks that are down. The file has the same bytes in both, and the log is truncated at its version.
+
+| Other evidence | Why it is not enough |
+|---|---|
+| The tree has a link of the slot. | That proves the file wrong, but a slot can have only links outside the tree. |
+| A count of the links | No earlier release stored one outside the slots. |
+| The file's times or inode | A restored or moved directory changes them as a misplaced file does. |
+
+So a shorter wait trades a delay for a wrong answer. Starting one more replica ends it at once.
+
+**Tests.** `test_empty_slot_loads_without_its_other_replicas` is the expected failure. `ForeignFileTest.EmptyCheckpointWithoutANameWaitsForReplicasThatStartLater` fails with the attempt.

@@ -70,6 +70,20 @@ TEST(ForeignFileTest, EmptyCheckpointWithoutANameIsReplaced) {
   CheckFinalState(scenario);
 }
 
+TEST(ForeignFileTest, EmptyCheckpointWithoutANameWaitsForReplicasThatStartLater) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 3));
+  config.options.replacement_timeout = std::chrono::seconds(60);
+  Scenario scenario(config);
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
+  for (const NodeId node : {2, 3, 4}) scenario.GetMachine(node).Crash();
+  WriteUnnamedEmptyCheckpoint(*scenario.GetMachine(2).disk().OpenDirectory(ServiceKind::kShard),
+                              GetSlotCheckpointName(0));
+  scenario.GetMachine(2).Start();
+  scenario.world().RunFor(std::chrono::seconds(20));
+  for (const NodeId node : {3, 4}) scenario.GetMachine(node).Start();
+  CheckFinalState(scenario);
+}
+
 TEST(ForeignFileTest, EmptyCheckpointsWithoutANameLoadOnAllReplicas) {
   for (const size_t node_count : {1, 3}) {
     Scenario scenario(MakeScenarioConfig(ChooseRoles(node_count)));
