@@ -40,3 +40,12 @@ In a healthy cluster the node could ask the leader what other nodes have returne
 
 **Cost.** Such a read runs twice, and waits for its replica to apply one epoch. At the start of a partition, a connection that is ahead of its node's replica gets one 503,
 and other connections of a node that is ahead wait 1.5 s once.
+
+The floor of the node against the commit before it, in three alternating runs of `bench/run.sh metro --duration 10` on 32 shared cores, all verified. The host delayed some runs, so the latencies show no difference;
+the processor time per query probably rose.
+
+| | Before | After |
+|---|---|---|
+| Median of a `min_version` query, ms | 0.61, 0.39, 1.55 | 0.52, 0.42, 0.40 |
+| Its p99, ms | 332, 2.3, 223 | 40, 3.1, 1.8 |
+| Queries per CPU second of the forest nodes | 4,581, 3,741, 3,784 | 3,303, 3,669, 3,268 |
