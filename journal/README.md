@@ -298,6 +298,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-upgrade-revives-discarded-history](bug-upgrade-revives-discarded-history.md): An upgrade revived checkpoints that a forced recovery had discarded
 - [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
 - [bug-returned-node-keeps-discarded-links](bug-returned-node-keeps-discarded-links.md): A node that had returned under 0.1.0 kept the discarded links
+- [bug-upgrade-soon-after-force](bug-upgrade-soon-after-force.md): An upgrade directly after a forced recovery left no usable checkpoint
 - [bug-upgrade-revives-discarded-log](bug-upgrade-revives-discarded-log.md): After an upgrade, a log that a forced recovery had discarded replaced the real one
 - [bug-version-decrease-without-floor](bug-version-decrease-without-floor.md): A client that passed a low `min_version` saw an older version
 - [bug-version-gap-covers-applied-writes](bug-version-gap-covers-applied-writes.md): The version gap of a forced recovery is mistaken for writes

@@ -77,6 +77,9 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   LogIndex decided_index = GetDecidedIndex(raft);
   if (!first_release_recovery_count_) {
     first_release_recovery_count_ = CountFirstReleaseRecoveries(log);
+    if (log.GetTimeline(log.GetLastIndex()).number() == 0) {
+      witness_.RecordOwnRecoveryCount(*first_release_recovery_count_);
+    }
     decided_index = std::max(decided_index, FindLastIndexInEpoch(log));
   }
   const LogPosition committed = log.GetHeader(decided_index).GetPosition();

@@ -33,6 +33,7 @@ class Witness {
  public:
   Witness(wire::History history, bool is_confirmed)
       : cluster_id_(history.cluster_id()),
+        had_timeline_(!history.timelines().empty()),
         history_(std::move(history)),
         is_confirmed_(is_confirmed) {}
 
@@ -43,6 +44,11 @@ class Witness {
   // no leader has answered it since.
   bool is_confirmed() const { return is_confirmed_; }
   void MarkConfirmed() { is_confirmed_ = true; }
+  // Of the forced recoveries in the node's log as release 0.1.0 left it; 0 at any later start.
+  uint64_t own_recovery_count() const { return own_recovery_count_; }
+  void RecordOwnRecoveryCount(uint64_t count) {
+    if (!had_timeline_) own_recovery_count_ = std::max(own_recovery_count(), count);
+  }
 
   wire::History GetHistory() const;
   void FillStamp(wire::HistoryStamp& stamp) const;
@@ -85,12 +91,14 @@ class Witness {
   void SetHistory(wire::History history);
 
   const uint64_t cluster_id_;
+  const bool had_timeline_;  // At the node's start.
   mutable std::mutex mutex_;
   wire::History history_;
   LogIndex contact_index_ = 0;  // At the last RecordLeaderContact.
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
   std::atomic<bool> is_confirmed_;
+  std::atomic<uint64_t> own_recovery_count_ = 0;
   std::atomic<bool> is_log_recorded_ = false;
   std::atomic<uint64_t> contested_forced_count_ = 0;
   std::atomic<TimePoint> leader_expiry_time_ = TimePoint::min();

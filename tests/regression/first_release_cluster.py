@@ -153,7 +153,33 @@ def write_directories_with_separate_roles(cluster):
     copy_directories(cluster, "merged")
 
 
+def write_directories_with_outdated_maps(cluster):
+    """In `outdated`, nodes 0 and 1 have checkpointed after their recovery, and node 2 is empty.
+
+    Their maps are from before the recovery, as after a stop within 0.5 s of it.
+    """
+    cluster.flags += ["--checkpoint-interval", 0.3]
+    cluster.start_nodes(range(3))
+    cluster.put_link(0, KEPT_LINK_IDS[0])
+    wait_for_result(lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"], "truncation")
+    cluster.kill_nodes(range(3))
+    copies = [
+        shutil.copytree(cluster.get_data_directory(node), cluster.directory / f"copy-{node}")
+        for node in (0, 1)
+    ]
+    cluster.replace_disk(2)
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_nodes([1])
+    for link_id in KEPT_LINK_IDS[1:]:
+        cluster.put_link(0, link_id)
+    copy_directories(cluster, "outdated")
+    for node, copy in enumerate(copies):
+        directory = cluster.directory / f"archive/outdated/node-{node}/gateway"
+        shutil.copytree(copy / "gateway", directory, dirs_exist_ok=True)
+
+
 WRITERS = {
+    "release-1-outdated.tar.xz": write_directories_with_outdated_maps,
     "release-1-roles.tar.xz": write_directories_with_separate_roles,
     "release-1-missed.tar.xz": write_directories,
     "release-1-replaced.tar.xz": write_directories_with_replaced_member,

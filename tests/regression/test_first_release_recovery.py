@@ -105,6 +105,11 @@ def test_node_that_returned_before_the_upgrade_has_no_discarded_link(cluster):
     check_recovered_graph(cluster)
 
 
+@pytest.mark.parametrize("cluster", ["outdated"], indirect=True)
+def test_log_shows_a_recovery_that_the_stored_map_lacks(cluster):
+    check_recovered_graph(cluster)
+
+
 def check_merged_graph(cluster):
     """The kept links cost 9 each, and a discarded one in place of link 1 costs 5."""
     for node in cluster.processes:

@@ -21,7 +21,7 @@ void MembershipStore::StoreChanges() {
   RunDiskTask<std::monostate>(
       member_.runtime(), wire::DISK_FULL,
       [=, &files = member_.runtime().GetFileSystem(), node = member_.node(),
-       first_release_revision = context_.first_release_revision] {
+       first_release_revision = context_.GetFirstReleaseRevision()] {
         if (has_new_map) {
           WriteMembership(files, {.node = node,
                                   .placement = *placement,

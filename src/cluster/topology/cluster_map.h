@@ -30,12 +30,18 @@ class ClusterMap {
 struct NodeContext {
   // A copy of the data directory may predate any change of the cluster, so it is no evidence.
   bool IsUnconfirmedCopy() const { return is_restored_copy && !witness.is_confirmed(); }
+  // Release 0.1.0 stored the map of a forced recovery up to a second after the log's entry.
+  std::optional<uint64_t> GetFirstReleaseRevision() const {
+    if (!first_release_revision) return std::nullopt;
+    return std::max(*first_release_revision, witness.own_recovery_count()
+                                                 << kRevisionBitsPerRecovery);
+  }
   // Returns how many of the `recovery_count` forced recoveries of release 0.1.0 this directory has
-  // missed. Only the revision of the map that 0.1.0 stored shows that.
+  // missed.
   uint64_t CountMissedRecoveries(uint64_t recovery_count) const {
-    if (!first_release_revision) return 0;
-    return recovery_count -
-           std::min(recovery_count, *first_release_revision >> kRevisionBitsPerRecovery);
+    const std::optional<uint64_t> revision = GetFirstReleaseRevision();
+    if (!revision) return 0;
+    return recovery_count - std::min(recovery_count, *revision >> kRevisionBitsPerRecovery);
   }
 
   const ClusterOptions options;
