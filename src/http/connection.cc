@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/beast/http/read.hpp>
+#include <ranges>
 
 #include "format/fields.h"
 #include "graph/malloc_arenas.h"
@@ -45,6 +46,21 @@ UpdateEncoding FindEncoding(std::string_view content_type) {
     if (boost::beast::iequals(content_type.substr(0, name.size()), name)) return encoding;
   }
   return UpdateEncoding::kJson;
+}
+
+// True if `Via` shows that a proxy has received the request in HTTP/1.0. That proxy would remove
+// the chunks of the response, and with them the evidence of a truncation.
+bool HasHttp10Sender(const http::fields& fields) {
+  for (auto [field, end] = fields.equal_range(http::field::via); field != end; ++field) {
+    const std::string_view value = field->value();
+    for (const auto part : std::views::split(value, ',')) {
+      std::string_view hop(part.begin(), part.end());
+      hop.remove_prefix(std::min(hop.find_first_not_of(" \t"), hop.size()));
+      const std::string_view protocol = hop.substr(0, hop.find_first_of(" \t"));
+      if (protocol == "1.0" || protocol == "HTTP/1.0") return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -218,7 +234,7 @@ Awaitable<bool> Connection::ServeRequest() {
   active_request_.emplace(context_.counters.active_request_count);
   Parser::value_type& message = parser.get();
   keep_alive_ = message.keep_alive();
-  supports_chunks_ = message.version() >= 11;
+  supports_chunks_ = message.version() >= 11 && !HasHttp10Sender(message);
   is_head_request_ = message.method() == http::verb::head;
   Result<RequestTarget> target = AdmitRequest(parser);
   if (!target) co_return co_await RejectRequest(target.error());

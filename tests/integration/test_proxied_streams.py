@@ -10,8 +10,8 @@ import threading
 
 import pytest
 import spantree
-from api_client import ApiClient, send_request
-from cluster_processes import run_command
+from api_client import ApiClient, open_connection, send_request
+from cluster_processes import REPOSITORY, run_command
 
 MAX_REQUEST_LINE_BYTES = 8192
 
@@ -134,3 +134,26 @@ def test_json_error_of_a_proxy_is_classified_by_its_status(start_cluster, status
     with run_http10_proxy(cluster, lambda _, response: next(errors, response)) as address:
         result = run_command("total", "--endpoints", address)
     assert "version: 0" in result.stdout, result.stderr
+
+
+def test_export_has_a_length_if_a_proxy_serves_an_http10_client(start_cluster):
+    cluster = start_cluster(1)
+    put_path(cluster, 40_000)
+    expected = send_request(cluster.endpoints[0], "/v1/tree/links").text.encode()
+    manual = (REPOSITORY / "docs/proxies.md").read_text()
+    (nginx_value,) = re.findall(r'proxy_set_header Via "(.*)";', manual)
+    for via_values, expects_length in [
+        ([nginx_value.replace("$server_protocol", "HTTP/1.0")], True),
+        (["1.1 first, 1.0 second"], True),
+        (["1.1 first", "1.0 second"], True),
+        ([nginx_value.replace("$server_protocol", "HTTP/1.1")], False),
+        (["2.0 first (proxy 1.0 beta),, ", ""], False),
+    ]:
+        with contextlib.closing(open_connection(cluster.endpoints[0])) as connection:
+            connection.putrequest("GET", "/v1/tree/links")
+            for value in via_values:
+                connection.putheader("Via", value)
+            connection.endheaders()
+            response = connection.getresponse()
+            assert response.length == (len(expected) if expects_length else None), via_values
+            assert response.read() == expected
