@@ -24,15 +24,19 @@ void AddFormatOptions(CLI::App& command, ImportOptions& options) {
                      "The input's encoding, such as windows-1252 or utf-16; by default UTF-8");
   command.add_flag("--ignore-extra-columns", options.csv.ignores_extra_columns,
                    "Ignore other columns even if they seem to change a row's meaning");
-  command.add_option_function<std::string>(
-      "--cost", [&](const std::string& text) { options.csv.constant_cost = Cost::Parse(text); },
-      "The cost of every link, for an input without a cost column");
   command.add_flag("--round-costs", options.csv.rounds_costs,
                    "Round costs to 17 significant digits, half to even");
   command.add_option_function<std::string>(
       "--decimal-separator",
       [&](const std::string& text) { options.csv.decimal_separator = ParseDecimalSeparator(text); },
       "point or comma; by default it is detected, and an ambiguous cost is an error");
+  // CLI11 runs the callbacks in the order of their definition, so the separator is known here.
+  command.add_option_function<std::string>(
+      "--cost",
+      [&csv = options.csv](const std::string& text) {
+        csv.constant_cost = ParseConstantCost(text, csv.decimal_separator);
+      },
+      "The cost of every link, for an input without a cost column");
   command.add_flag_function(
       "--site-names,!--no-site-names", [&](int64_t count) { options.has_site_names = count > 0; },
       "Sites may be names; by default if both sites of the first link are");

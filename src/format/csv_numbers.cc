@@ -125,6 +125,19 @@ DecimalSeparator ParseDecimalSeparator(std::string_view text) {
   throw InputError(fmt::format("decimal_separator {} is not point or comma", QuoteValue(text)));
 }
 
+Cost ParseConstantCost(std::string_view text, DecimalSeparator separator) {
+  if (separator != DecimalSeparator::kComma) return Cost::Parse(text);
+  if (text.find('.') != text.npos && HasAmbiguousSeparator(text)) {
+    throw InputError(fmt::format(
+        "--cost {} is ambiguous with --decimal-separator comma; write a fraction with a comma, or "
+        "omit the thousands separator (HTTP: cost, decimal_separator)",
+        QuoteValue(text)));
+  }
+  std::string normalized_text(text);
+  if (text.find('.') == text.npos) std::ranges::replace(normalized_text, ',', '.');
+  return Cost::Parse(normalized_text);
+}
+
 bool MayBeFormattedInteger(std::string_view text) {
   const std::optional<NumberParts> parts = SplitNumber(text);
   return parts && parts->sign != "-" && !MayBeIpAddress(text) &&

@@ -9,12 +9,18 @@
 #include <string>
 #include <string_view>
 
+#include "graph/cost.h"
+
 namespace spantree {
 
 enum class DecimalSeparator : uint8_t { kDetect, kPoint, kComma };
 
 // Accepts "point" and "comma". Throws InputError.
 DecimalSeparator ParseDecimalSeparator(std::string_view text);
+
+// Parses the option `cost`. With kComma it may have a decimal comma, and a point that could group
+// thousands is refused. Throws InputError.
+Cost ParseConstantCost(std::string_view text, DecimalSeparator separator);
 
 // True if `text` is a non-negative integer in some locale, as "12.0", "1,234" and "1e5" are.
 bool MayBeFormattedInteger(std::string_view text);

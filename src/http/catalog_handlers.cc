@@ -39,8 +39,10 @@ SitesRequest ParseSitesRequest(std::string_view body, bool is_dry_run, SiteNameC
 HandlerResult HandleGetSites(Connection& connection, Request& request) {
   wire::CatalogRequest call;
   wire::SiteIds& sites = *call.mutable_find_site_names();
-  const std::string_view site_ids = request.target.FindParameter("site_ids").value_or("");
-  for (const auto id : std::views::split(site_ids, ',')) {
+  const std::optional<std::string_view> site_ids = request.target.FindParameter("site_ids");
+  // The log would take an empty list for a request of all names.
+  if (site_ids && site_ids->empty()) co_return FormatSites("");
+  for (const auto id : std::views::split(site_ids.value_or(""), ',')) {
     sites.add_ids(ParseUnsigned("site_ids", {id.begin(), id.end()}));
   }
   if (sites.ids().empty()) {

@@ -22,7 +22,9 @@ CsvOptions ParseCsvOptions(const RequestTarget& target, SiteNameCollector& names
     options.layout.delimiter = ParseDelimiter(*text);
   options.layout.has_header = !target.FindParameter("header") || target.GetFlag("header");
   options.encoding = target.FindParameter("encoding").value_or("");
-  if (const auto cost = target.FindParameter("cost")) options.constant_cost = Cost::Parse(*cost);
+  if (const auto cost = target.FindParameter("cost")) {
+    options.constant_cost = ParseConstantCost(*cost, options.decimal_separator);
+  }
   options.rounds_costs = target.GetFlag("round_costs");
   options.ignores_extra_columns = target.GetFlag("ignore_extra_columns");
   return options;

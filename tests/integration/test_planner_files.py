@@ -238,3 +238,31 @@ def test_geojson_has_a_feature_per_tree_link(start_cluster, tmp_path):
         "7": [[2, 1], [4, 3]],
         FORMULA_NAME: None,
     }
+
+
+def test_constant_cost_follows_the_decimal_separator(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph.csv"
+    path.write_text("link_id;site_a;site_b\n1;5;6\n")
+    flags = ["--cost", "1.250", "--decimal-separator", "comma"]
+    for arguments in (flags, flags[2:] + flags[:2]):
+        assert "is ambiguous" in cluster.run_client_command("import", path, *arguments).stderr
+    target = "/v1/updates?cost=1.250&decimal_separator=comma"
+    response = send_request(cluster.endpoints[0], target, path.read_text(), "text/csv")
+    assert response.status == 400 and "is ambiguous" in response.text
+    assert get_stored_version(cluster) == 0
+    for cost, separator, expected in [
+        ("1,250", "comma", "1.25"),
+        ("2.5", "comma", "2.5"),
+        ("0.125", "comma", "0.125"),
+        ("3.250", "point", "3.25"),
+    ]:
+        flags = ["--cost", cost, "--decimal-separator", separator]
+        assert cluster.run_json_command("import", path, *flags)["total_cost"] == expected
+
+
+def test_empty_site_id_list_selects_no_site(start_cluster):
+    client = start_cluster(1).client
+    sites = client.fetch_json("/v1/sites/add", {"sites": [{"name": "Aue"}]})
+    assert client.fetch_json("/v1/sites")["sites"] == sites["sites"] != []
+    assert client.fetch_json("/v1/sites?site_ids=") == {"sites": []}
