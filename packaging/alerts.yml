@@ -54,10 +54,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A node uses or reserves over 80% of its memory; at 90% puts are refused."}
       - alert: SpantreeDiskLow
-        expr: spantree_node_free_disk_bytes < 2^30
+        expr: >-
+          spantree_node_free_disk_bytes < 2^30
+          or spantree_node_free_disk_bytes - spantree_node_reserved_disk_bytes < 768 * 2^20
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "A node has less than 1 GiB of free disk space."}
+        annotations: {summary: "A node has less than 1 GiB of free disk space, or less than 768 MiB besides its reserve."}
       - alert: SpantreeCheckpointsFailing
         expr: spantree_forest_has_storage_failure == 1 or spantree_shard_has_storage_failure == 1
         labels: {severity: warning}

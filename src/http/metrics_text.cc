@@ -23,6 +23,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"gateway", "peak_resident_bytes", "Highest resident memory of the process."},
     {"gateway", "memory_limit_bytes", "Memory that the process may use."},
     {"gateway", "free_disk_bytes", "Free space in the data directory."},
+    {"gateway", "reserved_disk_bytes", "Free space below which a log member's disk is full."},
     {"gateway", "recent_peers", "Nodes with which this node exchanged data in the last 30 s."},
     {"log", "term", "Raft term; it increases with each election."},
     {"log", "commit_index", "Index of the last entry that is known to be committed."},

@@ -26,6 +26,7 @@ HEALTHY_SERIES = {
     "spantree_forest_free_memory_bytes{}": "15x30",
     "spantree_shard_free_memory_bytes{}": "15x30",
     "spantree_node_free_disk_bytes{}": "2000000000x30",
+    "spantree_node_reserved_disk_bytes{}": "300000000x30",
     "spantree_shard_has_storage_failure{}": "0x30",
     "spantree_node_certificate_remaining_seconds{}": "3000000x30",
 }
@@ -78,9 +79,23 @@ def test_each_alert_fires_for_its_fault_and_no_other(tmp_path):
         describe_alert_test({f"spantree_{role}_free_memory_bytes{{}}": "5x30"}, ["MemoryHigh"])
         for role in ("forest", "shard")
     ]
+    large_reserve_series = {"spantree_node_reserved_disk_bytes{}": "1500000000x30"}
+    tests.append(describe_alert_test(large_reserve_series, ["DiskLow"]))
     test_path = tmp_path / "tests.yml"
     test_path.write_text(yaml.dump({"rule_files": [str(ALERTS_PATH)], "tests": tests}))
     run_promtool("test", "rules", test_path)
+
+
+def test_disk_reserve_includes_the_minimum_and_the_next_checkpoints(start_cluster):
+    cluster = start_cluster(1, "--min-free-disk", "100MiB")
+    cluster.write_random_updates()
+
+    def get_checkpoint_reserve():
+        return fetch_samples(cluster.endpoints[0])["spantree_node_reserved_disk_bytes"] - (
+            100 << 20
+        )
+
+    wait_until(lambda: 0 < get_checkpoint_reserve() < 50 << 20, "the checkpoints are reserved")
 
 
 def test_metrics_are_valid_complete_and_outlast_the_leader(start_cluster):

@@ -141,6 +141,8 @@ void Gateway::FillReport(wire::ServiceReport& report) {
   AddMetric(metrics, "resident_bytes", runtime().GetMemoryUtilization() * limit_bytes);
   AddMetric(metrics, "memory_limit_bytes", limit_bytes);
   AddMetric(metrics, "free_disk_bytes", runtime().GetFileSystem().GetFreeBytes());
+  AddMetric(metrics, "reserved_disk_bytes",
+            options().log.min_free_disk_bytes + status_.GetCheckpointReserve());
   AddResourceMetrics(metrics, runtime().GetResourceUsage());
 }
 
