@@ -1,13 +1,32 @@
 #include "cli/node_flags.h"
 
+#include <cmath>
 #include <map>
+#include <regex>
 
+#include "format/fields.h"
 #include "io/logging.h"
 
 namespace spantree {
 namespace {
 
 constexpr uint64_t kMaxValue = uint64_t{1} << 50;
+
+// CLI::AsSizeValue alone refuses a fraction, as `spantree plan` prints it, and reads 010 as octal.
+std::string ConvertSizeToBytes(const std::string& text) {
+  static const std::regex size_pattern(R"(\s*(\d+(\.\d+)?)\s*([A-Za-z]*)\s*)");
+  std::smatch match;
+  if (!std::regex_match(text, match, size_pattern) || (match[2].matched && match.length(3) == 0)) {
+    throw CLI::ValidationError(fmt::format(
+        "{} is not a size; expected whole bytes, or a number with a unit, such as 1.5GiB",
+        QuoteValue(text)));
+  }
+  // The validator replaces its argument by the byte count, and throws for an unknown unit.
+  std::string unit_bytes = "1" + match.str(3);
+  CLI::AsSizeValue(/*kb_is_1000=*/false)(unit_bytes);
+  const double number = std::strtod(match.str(1).c_str(), nullptr);
+  return fmt::format("{:.0f}", std::ceil(number * std::stod(unit_bytes)));
+}
 
 void AddCountFlag(CLI::App& group, const std::string& name, uint64_t& count,
                   const std::string& help) {
@@ -97,7 +116,7 @@ void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
 CLI::Option* AddSizeFlag(CLI::App& group, const std::string& name, uint64_t& byte_count,
                          const std::string& help) {
   return group.add_option(name, byte_count, help)
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->transform(ConvertSizeToBytes)
       ->check(CLI::Range(uint64_t{0}, kMaxValue).description(""))
       ->type_name("SIZE")
       ->default_str(byte_count == 0 ? "" : fmt::format("{}MiB", byte_count >> 20));

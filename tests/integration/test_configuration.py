@@ -1,4 +1,4 @@
-"""--config and --log-format."""
+"""--config, --log-format and the notation of sizes."""
 
 import json
 import os
@@ -56,3 +56,18 @@ def test_json_log_escapes_any_bytes(tmp_path):
     flags = ["--log-format", "json", "--seeds", "127.0.0.1", "--data-dir", directory]
     line = json.loads(subprocess.run([BINARY, "node", *flags], capture_output=True).stderr.decode())
     assert line["level"] == "error" and name.decode(errors="replace") in line["message"]
+
+
+@pytest.mark.parametrize(
+    "size, expected_bytes", [("1.5GiB", 3 << 29), ("1.9 GiB", 2040109466), ("010GiB", 10 << 30)]
+)
+def test_size_is_a_decimal_number_with_a_unit(start_cluster, size, expected_bytes):
+    cluster = start_cluster(1, "--memory-limit", size)
+    metrics = send_request(cluster.endpoints[0], "/metrics").text
+    assert f"memory_limit_bytes {expected_bytes}\n" in metrics
+
+
+@pytest.mark.parametrize("size", ["1.500", "1,5GiB", "1.2.3GiB", "GiB", "1-5GiB", "-1"])
+def test_malformed_size_is_refused(size):
+    result = run_command("plan", "--sites", 10, "--links", 10, f"--memory={size}")
+    assert result.returncode != 0 and f'--memory: "{size}" is not a size' in result.stderr
