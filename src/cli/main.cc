@@ -14,11 +14,12 @@ namespace spantree {
 namespace {
 
 // The next file or socket would take a closed standard descriptor, and be read as the input or get
-// the messages. The substitute is opened in the wrong direction, so each use of it fails.
+// the messages. A read of the input or a write of a result then fails, because its substitute is
+// opened in the wrong direction. Messages are discarded: their loss must not fail a command.
 void ReserveStandardDescriptors() {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(descriptor, F_GETFD) == -1)
-      open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+      open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY);
   }
 }
 
