@@ -155,6 +155,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle connections ended a node that had few descriptors
 - [bug-console-after-forced-recovery](bug-console-after-forced-recovery.md): The console kept lost answers after a forced recovery
 - [bug-console-stale-answers](bug-console-stale-answers.md): The console showed another cluster's, another site's or outdated values as current
+- [bug-constant-cost-ignores-separator](bug-constant-cost-ignores-separator.md): `--cost` ignored `--decimal-separator`
+- [bug-copy-lists-original-urls](bug-copy-lists-original-urls.md): A copied local cluster listed the URLs of the original
 - [bug-cpp-client-floor-after-forced-recovery](bug-cpp-client-floor-after-forced-recovery.md): The C++ client's floor passed the versions that a forced recovery had lost
 - [bug-cpp-client-write-after-restore](bug-cpp-client-write-after-restore.md): The C++ client continued after a restore had lost its writes
 - [bug-cpp-client-write-order](bug-cpp-client-write-order.md): The C++ client's failed write could apply after its next write
@@ -166,12 +168,15 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-data-directory-entry-not-synced](bug-data-directory-entry-not-synced.md): The entry of an existing data directory was never synced
 - [bug-dead-learner-cannot-be-removed](bug-dead-learner-cannot-be-removed.md): A dead learner blocked every later member change
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
+- [bug-disk-alert-follows-refusal](bug-disk-alert-follows-refusal.md): Writes could be refused without the disk alert firing
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
 - [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
+- [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
 - [bug-export-saved-with-crlf](bug-export-saved-with-crlf.md): An export lost its markers when it was saved with CRLF
 - [bug-export-truncated-behind-tls-proxy](bug-export-truncated-behind-tls-proxy.md): Behind a proxy, a truncated export looked complete
+- [bug-export-truncated-for-http10-client](bug-export-truncated-for-http10-client.md): Behind nginx, a truncated export looked complete to an HTTP/1.0 client
 - [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows
 - [bug-fixed-role-founder-keeps-one-log-member](bug-fixed-role-founder-keeps-one-log-member.md): A founder with fixed roles kept one log member for life
 - [bug-force-elects-other-history](bug-force-elects-other-history.md): A forced recovery elected the log of the other history
@@ -262,6 +267,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
 - [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member
+- [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
 - [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member

@@ -16,11 +16,22 @@ struct NodeArguments {
   std::string seed_list;
   std::string advertised_address;
   std::vector<std::string> redirections;
+  std::vector<std::string> url_replacements;
   std::string zone;
   std::string role = "auto";
   uint32_t expected_node_count = 0;
   uint32_t core_count = GetCoreCount();
 };
+
+std::pair<std::string_view, std::string_view> SplitPair(std::string_view flag,
+                                                        std::string_view text,
+                                                        std::string_view type_name) {
+  const size_t index = text.find('=');
+  if (index == text.npos) {
+    throw InputError(fmt::format("{0} {1} is not {2}={2}", flag, QuoteValue(text), type_name));
+  }
+  return {text.substr(0, index), text.substr(index + 1)};
+}
 
 NodeServerOptions ParseOptions(const NodeArguments& arguments) {
   NodeServerOptions options = arguments.options;
@@ -44,12 +55,12 @@ NodeServerOptions ParseOptions(const NodeArguments& arguments) {
 
   std::map<HostPort, HostPort> redirections;
   for (const std::string_view text : arguments.redirections) {
-    const size_t index = text.find('=');
-    if (index == text.npos) {
-      throw InputError(fmt::format("--connect-to {} is not ADDRESS=ADDRESS", QuoteValue(text)));
-    }
-    redirections[ToHostPort(ParseAddress("--connect-to", text.substr(0, index), port))] =
-        ToHostPort(ParseAddress("--connect-to", text.substr(index + 1), port));
+    const auto [advertised, actual] = SplitPair("--connect-to", text, "ADDRESS");
+    redirections[ToHostPort(ParseAddress("--connect-to", advertised, port))] =
+        ToHostPort(ParseAddress("--connect-to", actual, port));
+  }
+  for (const std::string_view text : arguments.url_replacements) {
+    options.url_replacements.emplace(SplitPair("--replace-url", text, "URL"));
   }
   options.runtime.peers = std::make_shared<AddressBook>(std::move(redirections));
   return options;
@@ -79,6 +90,10 @@ void AddJoinFlags(CLI::App& command, NodeArguments& arguments) {
   command
       .add_option("--connect-to", arguments.redirections,
                   "ADVERTISED=ACTUAL: reach a node through another address, such as a proxy")
+      ->delimiter(',');
+  command
+      .add_option("--replace-url", arguments.url_replacements,
+                  "OLD=NEW: list a node's HTTP URL as NEW while the cluster map has OLD")
       ->delimiter(',');
   CLI::App& founding_flags =
       AddFoundingFlags(command, *arguments.options.identity.mutable_plan()->mutable_settings());

@@ -19,14 +19,14 @@ const char* GetStateName(const wire::NodeList::Entry& entry) {
                                                                                : "drained";
 }
 
-std::string FormatNodeList(const wire::NodeList& list) {
+std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& options) {
   json::array nodes;
   for (const wire::NodeList::Entry& entry : list.entries()) {
     const wire::NodeInfo& node = entry.node();
     nodes.push_back(json::object{
         {"id", node.id()},
         {"address", FormatAddress(node.address())},
-        {"http", node.http_url()},
+        {"http", GetCurrentUrl(options.url_replacements, node.http_url())},
         {"zone", node.zone()},
         {"cores", node.core_count()},
         {"memory_bytes", node.memory_bytes()},
@@ -87,7 +87,7 @@ HandlerResult SendAdminRequest(Connection& connection, wire::AdminRequest reques
   const auto list =
       co_await connection.CallApi<wire::NodeList>(&Api::AdministerNodes, std::move(request));
   if (!list) co_return MakeWriteErrorResponse(list.error());
-  co_return Response{FormatNodeList(*list)};
+  co_return Response{FormatNodeList(*list, connection.context().options)};
 }
 
 }  // namespace
@@ -105,7 +105,8 @@ HandlerResult HandleInit(Connection& connection, Request& request) {
 
 HandlerResult HandleListNodes(Connection& connection, Request&) {
   const auto list = co_await FetchNodeList(connection);
-  co_return list ? Response{FormatNodeList(*list)} : MakeErrorResponse(list.error());
+  co_return list ? Response{FormatNodeList(*list, connection.context().options)}
+                 : MakeErrorResponse(list.error());
 }
 
 HandlerResult HandleDrainNodes(Connection& connection, Request& request) {

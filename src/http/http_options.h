@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 
@@ -9,6 +10,14 @@
 #include "security/tokens.h"
 
 namespace spantree {
+
+// The current HTTP URLs of nodes, by the outdated ones that the cluster map may still have.
+using UrlReplacements = std::map<std::string, std::string>;
+
+inline std::string GetCurrentUrl(const UrlReplacements& replacements, const std::string& url) {
+  const auto entry = replacements.find(url);
+  return entry == replacements.end() ? url : entry->second;
+}
 
 struct HttpServerOptions {
   std::string listen_address = "127.0.0.1";
@@ -21,6 +30,7 @@ struct HttpServerOptions {
   Reloadable<TokenTable> tokens;  // Without it, every request has admin access.
   // Without TLS, a Host header with any other domain name is refused.
   std::vector<std::string> allowed_hosts;
+  UrlReplacements url_replacements;
 
   // docs/limits.md describes these.
   size_t max_connections = std::min<size_t>(4096, GetDescriptorLimit() / 2);

@@ -52,9 +52,14 @@ HandlerResult HandleStatus(Connection& connection, Request& request) {
 HandlerResult HandleEndpoints(Connection& connection, Request&) {
   const auto endpoints = co_await connection.CallApi<ClusterEndpoints>(&Api::GetEndpoints);
   if (!endpoints) co_return MakeErrorResponse(endpoints.error());
+  const UrlReplacements& replacements = connection.context().options.url_replacements;
+  json::array urls;
+  for (const std::string& url : endpoints->active_urls) {
+    urls.emplace_back(GetCurrentUrl(replacements, url));
+  }
   const json::object document = {{"cluster_id", std::to_string(endpoints->cluster_id)},
-                                 {"own_endpoint", endpoints->own_url},
-                                 {"endpoints", json::value_from(endpoints->active_urls)}};
+                                 {"own_endpoint", GetCurrentUrl(replacements, endpoints->own_url)},
+                                 {"endpoints", std::move(urls)}};
   co_return Response{json::serialize(document) + '\n'};
 }
 

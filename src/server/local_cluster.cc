@@ -11,6 +11,7 @@
 #include <set>
 #include <span>
 
+#include "cluster/topology/node_table.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
 #include "server/child_process.h"
@@ -66,6 +67,29 @@ void CheckPorts(uint16_t base_port, size_t port_count) {
   for (size_t index = 0; index < port_count; ++index) CheckPortIsFree(base_port + index);
 }
 
+// Each node corrects its own URL in the cluster map, once there is a leader. Until then the map has
+// those of an earlier base port, where the original of a copied directory may serve with the same
+// cluster id. `peers` has the advertised address of each of `nodes`.
+void AddUrlReplacements(std::span<const std::string> peers, std::span<LocalNode> nodes) {
+  std::set<std::string> replacements;
+  for (const LocalNode& node : nodes) {
+    const auto path = node.data_directory / GetServiceName(ServiceKind::kGateway);
+    if (!std::filesystem::exists(path)) continue;
+    const std::optional<Membership> membership = ReadMembership(*OpenPosixFileSystem(path));
+    if (!membership) continue;
+    for (const wire::NodeInfo& stored : membership->placement.nodes()) {
+      const auto peer = std::ranges::find(peers, FormatAddress(stored.address()));
+      const bool is_current =
+          std::ranges::count(nodes, stored.http_url(), &LocalNode::http_url) > 0;
+      if (peer == peers.end() || is_current) continue;
+      replacements.insert(stored.http_url() + "=" + nodes[peer - peers.begin()].http_url);
+    }
+  }
+  if (replacements.empty()) return;
+  const std::string value = fmt::to_string(fmt::join(replacements, ","));
+  for (LocalNode& node : nodes) node.command.insert(node.command.end(), {"--replace-url", value});
+}
+
 std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
                                      const ClusterIdentity& identity) {
   const size_t node_count = identity.nodes.size();
@@ -105,6 +129,7 @@ std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
     }
     node.command.insert(node.command.end(), options.node_flags.begin(), options.node_flags.end());
   }
+  AddUrlReplacements(peers, nodes);
   return nodes;
 }
 

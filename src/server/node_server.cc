@@ -122,7 +122,8 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .cluster_id = cluster_id,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
-          .allowed_hosts = std::move(allowed_hosts)};
+          .allowed_hosts = std::move(allowed_hosts),
+          .url_replacements = options.url_replacements};
 }
 
 HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,

@@ -18,6 +18,7 @@ struct NodeServerOptions {
   NodeRuntimeOptions runtime;  // Without the ids, which the cluster assigns.
   SecurityOptions security;
   uint16_t http_port = 8000;
+  UrlReplacements url_replacements;
   size_t http_thread_count = 0;     // 0 selects a count from the number of cores.
   size_t compute_thread_count = 0;  // 0 selects the number of cores.
 };

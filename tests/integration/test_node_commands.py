@@ -1,17 +1,22 @@
 """The contract of `spantree cluster up` and `spantree node`."""
 
+import contextlib
+import json
+import shutil
 import signal
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from api_client import ApiClient
+from api_client import ApiClient, send_request
 from cluster_processes import (
     BINARY,
     REPOSITORY,
     TIMEOUT_S,
+    Cluster,
     find_free_ports,
     is_port_free,
     is_process_running,
@@ -57,6 +62,35 @@ def test_directory_is_reopened_only_once_and_with_its_node_count(start_cluster):
     assert_error(run_command(*arguments, "--nodes", 3), "--nodes is 3, but the cluster in")
     cluster.start()
     cluster.verify_state()
+
+
+def test_copy_on_another_base_port_never_lists_the_original_urls(start_cluster, tmp_path):
+    original = start_cluster(3)
+    original.stop()
+    copy = Cluster(shutil.copytree(original.directory, tmp_path / "copy"), 3)
+    expected_urls = [f"http://127.0.0.1:{copy.base_port + index}" for index in range(3)]
+
+    def fetch_first_answer(url, path):
+        responses = []
+
+        def try_fetch():
+            with contextlib.suppress(OSError):
+                responses.append(send_request(url, path))
+            return responses and responses[-1].status == 200
+
+        wait_until(try_fetch, f"{url} answers {path}")
+        return json.loads(responses[-1].text)
+
+    with ThreadPoolExecutor(4) as executor:
+        answers = executor.map(fetch_first_answer, expected_urls, ["/v1/endpoints"] * 3)
+        node_list = executor.submit(fetch_first_answer, expected_urls[0], "/v1/admin/nodes")
+        try:
+            copy.start()
+            for url, answer in zip(expected_urls, answers):
+                assert (answer["own_endpoint"], answer["endpoints"]) == (url, expected_urls)
+            assert [node["http"] for node in node_list.result()["nodes"]] == expected_urls
+        finally:
+            copy.stop()
 
 
 def test_node_refuses_the_directory_of_another_node(start_cluster):
@@ -128,3 +162,29 @@ def test_demo_runs_to_its_verification():
     assert result.returncode == 0, result.stderr
     assert "$ spantree verify" in result.stdout
     assert all(is_port_free(base_port + index) for index in range(12))
+
+
+def add_redirections(redirections, *command):
+    return ["sh", "-c", f'exec "$@" {redirections}', "sh", *map(str, command)]
+
+
+def test_closed_standard_error_fails_no_command(start_cluster):
+    cluster = start_cluster(1)
+    cluster.write_random_updates()
+    command = add_redirections("2>&-", BINARY, "export", "--endpoints", cluster.endpoints[0])
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert (result.returncode, result.stdout) == (0, cluster.run_client_command("export").stdout)
+
+
+@pytest.mark.parametrize("redirections, descriptors", [("2>&-", "2"), ("<&- >&- 2>&-", "012")])
+def test_no_file_of_a_node_takes_a_standard_descriptor(start_cluster, redirections, descriptors):
+    cluster = start_cluster(1)
+    cluster.stop()
+    with subprocess.Popen(add_redirections(redirections, *cluster.nodes[0]["command"])) as node:
+        try:
+            cluster.write_random_updates()
+            paths = {Path(f"/proc/{node.pid}/fd/{number}").resolve() for number in descriptors}
+            assert paths == {Path("/dev/null")}
+        finally:
+            node.terminate()
+    assert node.returncode == 0
