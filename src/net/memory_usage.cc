@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <string>
 
 #include "graph/control_group.h"
 #include "graph/large_array.h"
@@ -15,6 +16,15 @@ uint64_t GetResidentBytes() {
   uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
   return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+uint64_t GetPeakResidentBytes() {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "VmHWM:") continue;
+  uint64_t kibibyte_count = 0;
+  status >> kibibyte_count;
+  return kibibyte_count << 10;
 }
 
 uint64_t GetMemoryLimitBytes() {

@@ -5,6 +5,8 @@
 namespace spantree {
 
 uint64_t GetResidentBytes();
+// Unlike ru_maxrss, it excludes the memory of the process that has started this program.
+uint64_t GetPeakResidentBytes();
 
 // The machine's memory, or the limit of this process's control group if that is lower.
 uint64_t GetMemoryLimitBytes();

@@ -129,10 +129,8 @@ ResourceUsage ServiceRuntime::GetResourceUsage() {
   const auto convert = [](timeval time) {
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec);
   };
-  // ru_maxrss is in KiB.
-  return {convert(usage.ru_utime) + convert(usage.ru_stime),
-          static_cast<uint64_t>(usage.ru_maxrss) << 10, options_.recent_peers->CountPeers(),
-          local_.counters};
+  return {convert(usage.ru_utime) + convert(usage.ru_stime), GetPeakResidentBytes(),
+          options_.recent_peers->CountPeers(), local_.counters};
 }
 
 }  // namespace spantree
