@@ -228,6 +228,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-partial-snapshot-discarded](bug-partial-snapshot-discarded.md): A large log snapshot never installed over a lossy link
 - [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
 - [bug-paused-node-supersedes-recovery](bug-paused-node-supersedes-recovery.md): A paused node stopped the cluster after a forced recovery
+- [bug-peak-memory-of-parent](bug-peak-memory-of-parent.md): The peak memory in the status was that of the parent process
 - [bug-planned-transfer-unknown-outcome](bug-planned-transfer-unknown-outcome.md): A transfer of the leadership gave writes an unknown outcome
 - [bug-proxy-json-error-not-retried](bug-proxy-json-error-not-retried.md): The commands took a proxy's JSON error for a node's
 - [bug-puts-outrun-memory](bug-puts-outrun-memory.md): Stored puts outran the memory, and ended a node at every start
@@ -251,6 +252,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-repeated-remove-by-address-fails](bug-repeated-remove-by-address-fails.md): A repeated removal by address failed
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
+- [bug-reprices-exceed-memory](bug-reprices-exceed-memory.md): Reprices took a full node beyond its memory limit, again at each start
 - [bug-request-exceeds-memory](bug-request-exceeds-memory.md): One request took a small node beyond its memory limit
 - [bug-promises-contradict](bug-promises-contradict.md): Twelve statements of the documents contradicted others
 - [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage

@@ -187,7 +187,11 @@ void ForestService::HandleRunUpdatesRequest(const Caller& caller,
 MemoryReserve ForestService::GetMemoryReserve() const {
   if (!components_) return {};
   // A rebuild holds two bases and the layers, and so does the replay of its epochs after a restart.
-  return {kMemoryBytesPerSite * components_->replica.CountSites()};
+  const ForestReplica& replica = components_->replica;
+  const uint64_t site_count = replica.CountSites();
+  // After a bulk run the history is empty, and the graph must not take its memory.
+  return {kMemoryBytesPerSite * site_count + replica.history().GetUnusedBytes(site_count) +
+          GetEpochReserveBytes(runtime().GetMemoryLimitBytes())};
 }
 
 void ForestService::LimitSiteCount(wire::ServiceReport& report) const {

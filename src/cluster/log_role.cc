@@ -5,6 +5,7 @@
 #include "cluster/history/census.h"
 #include "cluster/member/checkpointer.h"
 #include "cluster/member/member.h"
+#include "cluster/topology/sizing.h"
 #include "io/disk_task.h"
 
 namespace spantree {
@@ -25,9 +26,14 @@ std::vector<Address> GetLogClients(const wire::Placement& placement,
   return clients;
 }
 
-LogOptions GetLogOptions(const ClusterOptions& options, const NodeRoles& roles) {
+LogOptions GetLogOptions(const ClusterOptions& options, const wire::NodeInfo& node) {
+  const NodeRoles roles = GetRoles(node);
   LogOptions log = options.log;
-  if (roles.shard || roles.forest) log.checkpoint_bytes_per_bulk_put = 3 * sizeof(Link);
+  if (roles.shard || roles.forest) {
+    log.checkpoint_bytes_per_bulk_put = 3 * sizeof(Link);
+    // The log's cached end must fit into the margin of a full node.
+    log.segment_bytes = std::min(log.segment_bytes, GetMaxLogCacheBytes(node.memory_bytes()));
+  }
   log.min_backlog_limit_updates = options.min_backlog_limit_epochs * options.max_epoch_updates;
   return log;
 }
@@ -50,8 +56,8 @@ class LogRole : public Service {
         census_(rpc_, context),
         log_(rpc_, context.witness, census_, context.map.GetPlacement()->log_members(),
              GetLogClients(*context.map.GetPlacement(), context.options),
-             GetLogOptions(context.options, GetRoles(*FindNode(*context.map.GetPlacement(),
-                                                               runtime.GetAddress().node)))),
+             GetLogOptions(context.options,
+                           *FindNode(*context.map.GetPlacement(), runtime.GetAddress().node))),
         reconciler_(rpc_, log_, context),
         controller_(rpc_, log_, context, reconciler_),
         connectivity_monitor_(rpc_, log_, context) {

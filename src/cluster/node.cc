@@ -5,12 +5,17 @@
 #include "cluster/history/fenced_service.h"
 #include "cluster/log_role.h"
 #include "cluster/slot/shard_service.h"
+#include "cluster/topology/sizing.h"
 
 namespace spantree {
 namespace {
 
-NodeContext CreateContext(const ClusterOptions& options, wire::JoinRequest identity,
+NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
                           Membership membership) {
+  if (options.history_bytes == ClusterOptions().history_bytes) {
+    options.history_bytes =
+        std::min(options.history_bytes, GetMaxHistoryBytes(identity.node().memory_bytes()));
+  }
   membership.history.set_cluster_id(membership.placement.cluster_id());
   identity.mutable_node()->set_has_force_flag(options.log.force_recovery);
   return {options,

@@ -1,6 +1,7 @@
 """Writes that a promise requires the log to refuse."""
 
 import http.client
+import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -59,10 +60,49 @@ def test_ordinary_import_stays_within_a_small_memory_limit(make_cluster, tmp_pat
     cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
     result = cluster.run_command("import", tmp_path / "graph.csv", "--no-bulk", "--timeout", 2)
-    assert "send smaller requests" in result.stderr, result.stderr
+    assert "memory" in result.stderr, result.stderr
     assert cluster.fetch_json(0)["version"] >= 100_000
     cluster.put_link(0, 1)
     assert read_peak_mib(cluster) <= MEMORY_LIMIT_MIB
+
+
+def test_reprices_on_a_full_node_stay_within_its_memory_limit(make_cluster, tmp_path):
+    limit_mib = 768
+    generator = random.Random(1)
+
+    def write_csv(name, header, row_count, format_row):
+        rows = (format_row(index, generator.getrandbits) for index in range(row_count))
+        (tmp_path / name).write_text(header + "\n" + "\n".join(rows) + "\n")
+        return tmp_path / name
+
+    cluster = make_cluster(1, ["--memory-limit", f"{limit_mib}MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    graph_file = write_csv(
+        "graph.csv",
+        "link_id,site_a,site_b,cost",
+        3_000_000,
+        lambda index, draw: f"{index},{draw(21)},{draw(21)},{draw(20)}",
+    )
+    result = cluster.run_command("import", graph_file, "--timeout", 5)
+    assert "memory" in result.stderr, result.stderr
+    updates_file = write_csv(
+        "updates.csv",
+        "op,link_id,site_a,site_b,cost",
+        2_000_000,
+        lambda _, draw: f"reprice,{draw(20)},,,{draw(20)}",
+    )
+    result = cluster.run_command("apply", updates_file)
+    assert result.returncode == 0, result.stderr
+    assert read_peak_mib(cluster) <= limit_mib
+
+
+def test_reported_peak_memory_excludes_that_of_the_parent_process(make_cluster):
+    parent_memory = b"x" * (200 << 20)
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+    services = cluster.fetch_json(0, "/v1/status")["services"]
+    peak_bytes = max(service["metrics"].get("peak_resident_bytes", 0) for service in services)
+    assert 0 < peak_bytes < len(parent_memory)
 
 
 def test_silent_forest_node_with_less_memory_limits_the_puts(make_cluster):

@@ -45,12 +45,15 @@ TEST(BackpressureTest, FullMemoryRefusesPutsAndAcceptsDeletes) {
 
 TEST(BackpressureTest, ReplicasReserveTheMemoryOfARebuild) {
   constexpr uint64_t kLinkCount = 10;
-  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
+  constexpr uint64_t kEpochBytes = GetEpochReserveBytes(uint64_t{4} << 30);
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
+  config.options.history_bytes = 0;
+  Scenario scenario(config);
   const Machine& forest = scenario.GetMachine(1);
   const Machine& shard = scenario.GetMachine(2);
   scenario.CheckAllLinks();
   scenario.world().RunFor(2s);
-  EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest), 0);
+  EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest), kEpochBytes);
   // CheckAllLinks deletes all links except self-loops.
   const uint64_t self_loop_bytes = shard.GetPeakArrayBytes(ServiceKind::kShard);
 
@@ -58,9 +61,23 @@ TEST(BackpressureTest, ReplicasReserveTheMemoryOfARebuild) {
     scenario.CommitUpdates({Update::MakePut({LinkId(id), SiteId(id), SiteId(id + 1), Cost()})});
   }
   scenario.world().RunFor(2s);
-  EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest), (kLinkCount + 1) * kMemoryBytesPerSite);
+  EXPECT_EQ(forest.GetPeakArrayBytes(ServiceKind::kForest),
+            kEpochBytes + (kLinkCount + 1) * kMemoryBytesPerSite);
   EXPECT_EQ(shard.GetPeakArrayBytes(ServiceKind::kShard),
             self_loop_bytes + 2 * kLinkCount * kArrayBytesPerLink);
+}
+
+TEST(BackpressureTest, ForestReservesTheUnusedPartOfItsHistory) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
+  const auto get_reserved_bytes = [&] {
+    scenario.world().RunFor(1s);
+    return scenario.GetMachine(1).GetPeakArrayBytes(ServiceKind::kForest) -
+           GetEpochReserveBytes(uint64_t{4} << 30);
+  };
+  const uint64_t initial_bytes = get_reserved_bytes();
+  EXPECT_NEAR(initial_bytes, ClusterOptions().history_bytes, 100'000);
+  scenario.CommitUpdates(std::vector(50'000, Update::MakeDelete(LinkId(1000))));
+  EXPECT_LT(get_reserved_bytes(), initial_bytes - 50'000 * sizeof(LinkId));
 }
 
 TEST(BackpressureTest, ExportOfASupersededBaseEndsOnlyWhenMemoryIsFull) {

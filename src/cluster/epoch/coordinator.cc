@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cluster/member/stage_timer.h"
+#include "cluster/topology/sizing.h"
 
 namespace spantree {
 namespace {
@@ -112,8 +113,9 @@ Version Coordinator::ChooseVersion() const {
   const Attempt* attempt = cell_.attempt();
   if (attempt != nullptr && !cell_.is_anticipated_attempt()) return attempt->version();
   const ForestView& view = *replica_.view();
-  return replica_.history().FindBoundary(view.GetVersion(),
-                                         limit_.GetUpdateLimit(view.GetSummary().site_count));
+  const uint64_t update_count = std::min(limit_.GetUpdateLimit(view.GetSummary().site_count),
+                                         GetMaxEpochUpdateCount(member_.placement()));
+  return replica_.history().FindBoundary(view.GetVersion(), update_count);
 }
 
 NodeId Coordinator::GetIncumbent() const {

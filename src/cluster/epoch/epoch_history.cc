@@ -38,6 +38,14 @@ uint64_t EpochHistory::GetByteCount(const UpdateRecord& record) {
   return sizeof(record) + record.encoded_updates.size();
 }
 
+uint64_t EpochHistory::GetMaxBytes(uint64_t site_count) const {
+  return max_bytes_ * std::max<uint64_t>(site_count / kSitesPerHistorySize, 1);
+}
+
+uint64_t EpochHistory::GetUnusedBytes(uint64_t site_count) const {
+  return GetMaxBytes(site_count) - std::min(GetMaxBytes(site_count), byte_count_);
+}
+
 void EpochHistory::AddUpdates(UpdateRecord record) {
   SPANTREE_CHECK(record.from_version == last_version_, "from_version={} last_version={}",
                  record.from_version, last_version_);
@@ -71,8 +79,7 @@ void EpochHistory::AddEpoch(const ForestView& view, const Splice* splice, const 
     reset_epoch_ = epoch_;
   }
   byte_count_ += GetByteCount(encoded) + GetByteCount(entry);
-  const uint64_t max_bytes =
-      max_bytes_ * std::max<uint64_t>(view.GetSummary().site_count / kSitesPerHistorySize, 1);
+  const uint64_t max_bytes = GetMaxBytes(view.GetSummary().site_count);
   // The backlog of an overload can exceed max_bytes, just when shards and watches lag most.
   const uint64_t exempt_bytes = backlog_bytes_ - std::min(backlog_bytes_, max_bytes / 3);
   // Shards are normally one epoch behind, and the slower replicas of a slot two.

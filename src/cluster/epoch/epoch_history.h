@@ -27,6 +27,9 @@ class EpochHistory {
   Version first_version() const { return std::max(first_version_, gap_end_version_); }
   Version last_version() const { return last_version_; }
 
+  // By how much it can grow in a forest of `site_count` sites.
+  uint64_t GetUnusedBytes(uint64_t site_count) const;
+
   void AddUpdates(UpdateRecord record);
   // Records the epoch that led to `view`. `splice` is null if that epoch reset the tour.
   void AddEpoch(const ForestView& view, const Splice* splice, const TreeChange& change,
@@ -60,6 +63,7 @@ class EpochHistory {
   static uint64_t GetByteCount(const SpliceEntry& entry);
   static uint64_t GetByteCount(const UpdateRecord& record);
   std::deque<UpdateRecord>::const_iterator FindRecordAfter(Version version) const;
+  uint64_t GetMaxBytes(uint64_t site_count) const;
   const SpliceEntry& GetSpliceOfOldestEpoch() const;
   void DropOldestEpoch();
 

@@ -16,6 +16,9 @@ constexpr uint64_t kPeakMemoryBytesPerSite = kMemoryBytesPerSite + 56;
 constexpr uint64_t kDiskBytesPerSite = 2 * kCheckpointBytesPerSite;
 // Two of the longest checkpoint intervals, of 32 million updates each, and the reserve.
 constexpr uint64_t kLogDiskBytes = uint64_t{3} << 30;
+// An epoch may then take a sixteenth of a node, and one request more, at 1,000 bytes per update.
+constexpr uint64_t kNodeBytesPerEpochUpdate = 16'000;
+constexpr uint64_t kMinEpochUpdateCount = 10'000;
 
 std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_count) {
   const std::vector<NodeRoles> nodes = ChooseRoles(node_count, request.core_count);
@@ -42,6 +45,15 @@ std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_coun
 }
 
 }  // namespace
+
+uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement) {
+  uint64_t update_count = UINT64_MAX;
+  for (const NodeId node : placement.forest().nodes()) {
+    update_count = std::min(update_count,
+                            FindNode(placement, node)->memory_bytes() / kNodeBytesPerEpochUpdate);
+  }
+  return std::max(update_count, kMinEpochUpdateCount);
+}
 
 std::vector<NodeGroup> SizeCluster(const SizingRequest& request) {
   // The steps grow by 1%, because each takes time proportional to the node count.

@@ -1,6 +1,7 @@
 // Estimates the nodes that a graph needs, from the peaks in docs/performance.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "cluster/topology/roles.h"
@@ -19,6 +20,16 @@ inline constexpr uint64_t kEpochBytesPerPut = 600;
 // What a node with all roles needs for the largest request of such puts.
 inline constexpr uint64_t kMaxRequestMemoryBytes =
     kMaxUpdatesPerRequest * (kEpochBytesPerPut + 2 * kMemoryBytesPerSite + kMemoryBytesPerLink);
+
+// Updates other than puts are never refused for memory, so what they need follows a node's limit.
+// These bound the default history, the log's cached end, and the reserve for an epoch.
+constexpr uint64_t GetMaxHistoryBytes(uint64_t memory_bytes) { return memory_bytes / 16; }
+constexpr uint64_t GetMaxLogCacheBytes(uint64_t memory_bytes) { return memory_bytes / 32; }
+constexpr uint64_t GetEpochReserveBytes(uint64_t memory_bytes) {
+  return std::min<uint64_t>(memory_bytes / 4, 192 << 20);
+}
+// The epoch size for which each forest node has the memory.
+uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement);
 
 struct SizingRequest {
   uint64_t site_count = 0;
