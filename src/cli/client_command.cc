@@ -104,24 +104,28 @@ boost::json::value ClientCommand::SendRequest(const std::string& method, const s
       [&](const auto& callback) { client_.SendRequest(method, target, body, callback); });
 }
 
-Result<QueryResults> ClientCommand::TryReadTotal(Version min_version) const {
+ClientCommand::TotalReply ClientCommand::TryReadTotal(Version min_version) const {
   ClientOptions options = options_;
   options.retry_timeout = std::min(options.retry_timeout, kReplicaVersionTimeout);
   boost::asio::io_context io_context(1);
   Client client(io_context, std::move(options));
-  return RunUntilComplete<QueryResults>(io_context, [&](const auto& callback) {
+  auto results = RunUntilComplete<QueryResults>(io_context, [&](const auto& callback) {
     client.AnswerQueries({TotalQuery{}}, min_version, callback);
   });
+  return {std::move(results), client.GetFirstClusterId()};
 }
 
 std::optional<Version> ClientCommand::FindReplicaVersion() const {
-  const Result<QueryResults> results = TryReadTotal(Version(0));
+  const Result<QueryResults> results = TryReadTotal(Version(0)).results;
   return results ? std::optional(results->version) : std::nullopt;
 }
 
 bool ClientCommand::IsVersionLost(Version version) const {
-  const Result<QueryResults> results = TryReadTotal(version);
-  return !results && results.error().code == wire::HISTORY_TRUNCATED;
+  const TotalReply reply = TryReadTotal(version);
+  if (!reply.results && reply.results.error().code == wire::HISTORY_TRUNCATED) return true;
+  // A cluster that lacks `version` waits for it, instead of responding.
+  const auto cluster_id = reply.cluster_id ? reply.cluster_id : TryReadTotal(Version(0)).cluster_id;
+  return cluster_id && client_.GetFirstClusterId().value_or(*cluster_id) != *cluster_id;
 }
 
 void ClientCommand::ThrowError(const Error& error) const {

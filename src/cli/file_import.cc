@@ -216,14 +216,14 @@ class FileImport {
   // The count of a job is in the log, and is lost together with the rows.
   std::optional<std::string> DescribeLostRows() const {
     if (!report_.versions || !command_.IsVersionLost(report_.versions->last)) return std::nullopt;
-    return fmt::format("rows 1 to {} may have been lost by a restore or a forced log recovery; {}",
-                       GetLastStoredRow(),
-                       job_ ? job_->DescribeResumption() : "send them again, without --skip-rows");
+    return fmt::format(
+        "rows 1 to {} may have been lost by a restore, a forced log recovery or a new cluster; {}",
+        GetLastStoredRow(),
+        job_ ? job_->DescribeResumption() : "send them again, without --skip-rows");
   }
 
   std::string DescribeStoredRows() const {
-    if (const auto loss = report_.has_failed_write ? DescribeLostRows() : std::nullopt)
-      return *loss;
+    if (const auto loss = DescribeLostRows()) return *loss;
     if (report_.stored_row_count + report_.unknown_row_count == 0) return "no row was stored";
     const uint64_t last_row = GetLastStoredRow();
     std::string text =

@@ -121,7 +121,6 @@ class BulkWriter {
 
   void RecordError(uint64_t last_row, const Error& error) {
     if (!report_.error) report_.error = error.message;
-    report_.has_failed_write = true;
     if (source_.interrupt) source_.interrupt();
     if (error.code == wire::OUTCOME_UNKNOWN) last_unknown_row_ = last_row;
   }

@@ -203,6 +203,8 @@ void Client::PostBytes(std::string target, std::string body, Callback<std::strin
 
 std::optional<Version> Client::GetVersionFloor() const { return transport_->version_floor(); }
 
+std::optional<uint64_t> Client::GetFirstClusterId() const { return transport_->first_cluster_id(); }
+
 uint64_t Client::GetRetryCount() const { return transport_->retry_count(); }
 
 }  // namespace spantree

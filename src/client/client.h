@@ -84,6 +84,8 @@ class Client {
 
   // The highest version of any response so far.
   std::optional<Version> GetVersionFloor() const;
+  // The first Spantree-Cluster-Id of any response, also of an error.
+  std::optional<uint64_t> GetFirstClusterId() const;
   // The number of attempts that failed and were repeated.
   uint64_t GetRetryCount() const;
 

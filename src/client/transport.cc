@@ -238,6 +238,7 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
   }
   *options_.has_connected = pool.is_tried = true;
   pool.timed_out_phase.reset();
+  if (!first_cluster_id_) first_cluster_id_ = response->cluster_id;
   // An endpoint that has never responded is assumed to be as distant as the first that has.
   if (!std::exchange(has_response_, true)) {
     for (const Pool& other : pools_) other.monitor->RecordResponse(response->latency);

@@ -68,6 +68,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   boost::asio::io_context& io_context() { return io_context_; }
   const ClientOptions& options() const { return options_; }
   std::optional<Version> version_floor() const { return floor_; }
+  std::optional<uint64_t> first_cluster_id() const { return first_cluster_id_; }
   uint64_t retry_count() const { return retry_count_; }
   bool is_closed() const { return is_closed_; }
 
@@ -114,6 +115,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   size_t running_read_count_ = 0;
   std::optional<Version> floor_;
   std::set<Version> unverified_floors_;  // The floor before each large jump.
+  std::optional<uint64_t> first_cluster_id_;
   uint64_t retry_count_ = 0;
   bool has_response_ = false;
   bool is_closed_ = false;
