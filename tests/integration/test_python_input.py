@@ -205,6 +205,8 @@ def test_column_that_changes_the_meaning_of_a_row_is_refused(client):
         ("change", ["put", None], "DELETE", {"op": None}),
         ("is_deleted", [False, 0], True, {"op": None}),
         ("deleted_at", [None, pandas.NaT], pandas.Timestamp("2026-05-01"), {"op": None}),
+        ("to_delete", ["nein", "-"], "x", {"op": None}),
+        ("change_type", ["I", "U"], "D", {"op": None}),
         ("Active", [True, "x"], False, {"op": None}),
         ("reverse_cost", [9.1, -1], 2, {"cost": "cost"}),
         ("currency", ["EUR", "eur"], "HUF", {"cost": "cost"}),
@@ -217,6 +219,18 @@ def test_column_that_changes_the_meaning_of_a_row_is_refused(client):
             assert_refused(client, client.put_links, create_table(rows), f"index 2: '{title}' is")
             client.put_links(create_table(rows[:2]))
             client.put_links(create_table(rows), columns=columns)
+
+
+def test_extra_columns_are_checked_beside_a_mapped_cost_and_a_repeated_title(client):
+    frame = pandas.DataFrame({"id": [1, 2], "from": 1, "to": 2, "price": 5, "status": "open"})
+    frame = pandas.concat([frame, frame[["status"]]], axis=1)
+
+    def put_priced_links(table):
+        client.put_links(table, columns={"cost": "price"})
+
+    put_priced_links(frame)
+    assert_refused(client, put_priced_links, frame.assign(currency=["EUR", "HUF"]), "earlier row")
+    assert_refused(client, put_priced_links, frame.assign(reverse_cost=1), "less than the cost")
 
 
 def test_link_ids_without_a_title_are_not_replaced_by_numbers(client):

@@ -9,18 +9,23 @@ from typing import Any
 # Takes the value of an ignored column and the row's cost. Returns a defect, or an empty text.
 FindDefect = Callable[[str, Any], str]
 
-_MISSING_VALUES = {"", "none", "nan", "nat", "<na>", "na", "null", "\\n"}
+_MISSING_VALUES = {"", "none", "nan", "nat", "<na>", "na", "n/a", "null", "\\n", "-"}
 _FALSE_VALUES = {"0", "0.0", "f", "false", "n", "no", "off", "falsch", "faux", "falso"}
+_FALSE_VALUES |= {"nein", "non", "nee"}
 _OTHER_OPERATIONS = {"del", "delete", "deleted", "remove", "removed", "reprice"}
 _OPERATION_REMEDY = (
     "but the row would be stored as a put; remove it, give it an op for apply_updates, or pass "
     "columns={'op': None} to store it"
 )
-_COST_REMEDY = "or pass columns={'cost': TITLE} to store the costs as they are"
+_COST_REMEDY = "or remove that column to store the costs as they are"
 
 
 def _find_other_operation(value: str, cost: Any) -> str:
     return _OPERATION_REMEDY if value in _OTHER_OPERATIONS else ""
+
+
+def _find_other_change(value: str, cost: Any) -> str:
+    return _OPERATION_REMEDY if value == "d" else _find_other_operation(value, cost)
 
 
 def _find_deleted_link(value: str, cost: Any) -> str:
@@ -28,7 +33,8 @@ def _find_deleted_link(value: str, cost: Any) -> str:
 
 
 def _find_inactive_link(value: str, cost: Any) -> str:
-    return _OPERATION_REMEDY if value in _FALSE_VALUES else ""
+    is_inactive = value in _FALSE_VALUES or value in ("inactive", "disabled")
+    return _OPERATION_REMEDY if is_inactive else ""
 
 
 def _find_lower_reverse_cost(value: str, cost: Any) -> str:
@@ -36,6 +42,17 @@ def _find_lower_reverse_cost(value: str, cost: Any) -> str:
         if 0 <= Decimal(value) < Decimal(str(cost)):
             return f"which is less than the cost {cost}; use the lower one, {_COST_REMEDY}"
     return ""
+
+
+_OPERATION_CHECKS = [
+    (
+        "(is|to|fivetran)?(deleted?|removed?|disabled|inactive)(at|on|date|flag)?",
+        _find_deleted_link,
+    ),
+    ("(is)?(active|enabled)(flag)?", _find_inactive_link),
+    ("(change|op|operation|action|event)(type|code)?|cmd|command|diff", _find_other_change),
+    ("status|state", _find_other_operation),
+]
 
 
 class ExtraColumnChecks:
@@ -47,21 +64,14 @@ class ExtraColumnChecks:
 
     def select_check(self, normalized_title: str, has_op: bool) -> FindDefect | None:
         if not has_op and "op" not in self._columns:
-            if re.fullmatch(
-                "(is)?(deleted|removed|disabled|inactive)(at|on|flag)?", normalized_title
-            ):
-                return _find_deleted_link
-            if re.fullmatch("(is)?(active|enabled)(flag)?", normalized_title):
-                return _find_inactive_link
-            if re.fullmatch(
-                "(change|op|operation|action|event)(type|code)?|cmd|command|diff|status|state",
-                normalized_title,
-            ):
-                return _find_other_operation
-        if "cost" not in self._columns:
+            for pattern, find_defect in _OPERATION_CHECKS:
+                if re.fullmatch(pattern, normalized_title):
+                    return find_defect
+        # A mapping that the title does not need confirms the costs.
+        if str(self._columns.get("cost")).lower() not in ("cost", "weight"):
             if re.fullmatch("reverse(cost|weight)", normalized_title):
                 return _find_lower_reverse_cost
-            if re.fullmatch("(cost|weight)?(currency(code)?|unit)", normalized_title):
+            if re.fullmatch("(cost|weight|price)?(currency(code)?|units?)", normalized_title):
                 return lambda value, _: self._find_other_unit(normalized_title, value)
         return None
 

@@ -160,9 +160,14 @@ class Reader:
         return model.Tree(version, links)
 
     def watch_tree(self, from_version: int | None) -> Iterator[model.TreeChange]:
-        if from_version is not None:
-            return self._iterate_changes(convert_id("from_version", from_version), None)
-        return self._iterate_changes(self.read_json("/v1/tree")["version"], self._floor_cluster_id)
+        if from_version is None:
+            return self._iterate_changes(
+                self.read_json("/v1/tree")["version"], self._floor_cluster_id
+            )
+        # A version up to the floor, such as an export's, belongs to the cluster that was last used.
+        version = convert_id("from_version", from_version)
+        is_known = 0 < version <= (self.version_floor or 0)
+        return self._iterate_changes(version, self._floor_cluster_id if is_known else None)
 
     def _iterate_changes(self, version: int, cluster_id: str | None) -> Iterator[model.TreeChange]:
         decode_change = make_decoder(model.TreeChange)

@@ -113,7 +113,7 @@ class _Layout:
         # Each takes the value of that ignored column and the cost, and returns the cost.
         self.extra_checks = [
             (title, functools.partial(check_extra_value, check, title))
-            for title in titles
+            for title in dict.fromkeys(titles)
             if title not in found_titles
             and (check := checks.select_check(_normalize_title(title), found_titles[0] is not None))
         ]
@@ -125,9 +125,11 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
     index_titles = [title for title in frame.index.names if title and title not in frame]
     layout = _Layout([*index_titles, *frame.columns], columns, is_graph, ExtraColumnChecks(columns))
 
-    def read_values(title: Any, is_cost: bool) -> list[Any]:
-        column = frame.index.get_level_values(title) if title in index_titles else frame[title]
-        return read_column(column, is_cost)
+    def get_columns(title: Any) -> list[Any]:
+        """Ignored columns may share a title."""
+        if title in index_titles:
+            return [frame.index.get_level_values(title)]
+        return [column for _, column in frame[[title]].items()]
 
     # Column by column, because pandas converts the ids of a row to the cost's float type.
     series: list[Iterable[Any]] = []
@@ -135,11 +137,12 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
         if title is None:
             series.append([default] * len(frame))
         else:
-            series.append(read_values(title, is_cost=name == "cost"))
+            series.append(read_column(get_columns(title)[0], is_cost=name == "cost"))
     if layout.is_routing_table:
         series[4] = map(_check_routing_cost, series[4])
     for title, check_value in layout.extra_checks:
-        series[4] = map(check_value, read_values(title, is_cost=False), series[4])
+        for column in get_columns(title):
+            series[4] = map(check_value, read_column(column, is_cost=False), series[4])
     return zip(*series)
 
 
