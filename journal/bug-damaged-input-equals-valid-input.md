@@ -10,6 +10,7 @@ that without an option. A reader must treat both alike, so it either stores the 
 | A spreadsheet has replaced the digits of an id after the 15th by zeros | The export of a cluster with the site 1234567890123450 | The default notation of a spreadsheet, `1.23457E+15`; separators in so long an id; two link ids that have become equal |
 | A row has an unquoted `2,5`, and omits the number after it | A link with the cost 2 and the capacity 5 | A row that keeps its empty last field; a next column that holds text, by its title or by any other row |
 | Every cost is from 1,000 to 999,999, with a thousands point, between commas | The output of `%.3f` | Any integer cost, or one with two points, anywhere in the file |
+| Between single spaces, a row name or a second word makes up for an empty cell | A row with one word per title | [Any padding that is out of place](bug-space-delimiter-shifts-columns.md) |
 | An R table has unquoted row names and an empty last column, and its rows mostly have gaps, or all have words among their ids | Rows that end with a delimiter, with a sparse numeric column, or a text column before the cost | [Every other such table](bug-row-names-with-gaps.md) |
 
 | Rejected | Why |

@@ -6,9 +6,11 @@
 namespace spantree {
 namespace {
 
-bool HasSingleSpaces(const std::vector<WordSpan>& words) {
-  const auto has_padding = [](WordSpan left, WordSpan right) { return right.start > left.end + 1; };
-  return std::ranges::adjacent_find(words, has_padding) == words.end();
+bool HasOnlyGapsOfSize(const std::vector<WordSpan>& words, size_t gap_size) {
+  const auto has_other_gap = [&](WordSpan left, WordSpan right) {
+    return right.start != left.end + gap_size;
+  };
+  return std::ranges::adjacent_find(words, has_other_gap) == words.end();
 }
 
 // A header may have lost its indent, but all lines of a right-aligned table end in one column.
@@ -51,8 +53,11 @@ bool AreFieldsUnderTitles(const std::vector<WordSpan>& titles,
     shares_suffixes &= MeasureSuffix(fields, index) == MeasureSuffix(titles, index);
     overlaps &= field.start < title.end && title.start < field.end;
   }
-  return shares_edges || shares_suffixes ||
-         (HasSingleSpaces(fields) && (overlaps || HasSingleSpaces(titles)));
+  if (shares_edges || shares_suffixes) return true;
+  const size_t gap_size = titles[1].start - titles[0].end;
+  if (HasOnlyGapsOfSize(titles, gap_size) && HasOnlyGapsOfSize(fields, gap_size)) return true;
+  // Under R's header, which has no padding, a row with an empty field can overlap by chance.
+  return overlaps && (HasOnlyGapsOfSize(fields, 1) || !HasOnlyGapsOfSize(titles, 1));
 }
 
 size_t FindTitleThatHidesRowName(const std::vector<WordSpan>& titles,

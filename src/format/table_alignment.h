@@ -16,9 +16,9 @@ struct WordSpan {
 // A quoted text is one word.
 std::vector<WordSpan> FindWordSpans(std::string_view line);
 
-// These take equally many spans, and at least one.
+// These take equally many spans, and at least two.
 
-// True if both lines have single spaces, or each field is under its title.
+// True if all gaps of both lines are equal, or each field is under its title.
 bool AreFieldsUnderTitles(const std::vector<WordSpan>& titles, const std::vector<WordSpan>& fields);
 // With the ends of both lines aligned: if the first field precedes the header and each other ends
 // where a title does, returns the index of the title without a field. Otherwise returns SIZE_MAX.

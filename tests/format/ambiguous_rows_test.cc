@@ -86,11 +86,14 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
   for (const char* text :
        {"from  to  cost  type\n   5   6     1 fiber\n   6   7     2 fiber\n",
         "from to cost type\n5    6  1    underground\n6    7  2    underground\n",
-        "from to cost type\n5    6  1 submarine\n6 7 2 fiber\n",
+        "from  to  cost  type\n5  6  1  fiber\n6  7  2  x\n",
+        "  from    to    cost  type\n     5     6    1.00  a\n     6     7     2    b\n",
         "name  from  to  cost\nab       5   6     1\ncd       6   7     2\n",
         "from to cost  type\n5    6  1 submarine\n6    7  2 submarine\n"}) {
-    EXPECT_EQ(ConvertCsv(text, {.layout = {"", ' '}}), "1,5,6,1\n2,6,7,2\n") << text;
+    EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,6,7,2\n") << text;
   }
+  EXPECT_EQ(ConvertCsv("from to cost type\n5    6  1 submarine\n6 7 2 x\n", {.layout = {"", ' '}}),
+            "1,5,6,1\n2,6,7,2\n");
 }
 
 TEST(AmbiguousRowsTest, RefusesFieldsBetweenSpacesThatAreNotUnderTheirTitles) {

@@ -57,6 +57,8 @@ def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluste
         ("id;from;to;capacity;cost;note\n1;7;101;Aue;48;5;\n2;8;102;Hof;96;7;\n", "12"),
         # The rows have names, and their link ids and sites are words.
         ("id;from;to;capacity;cost;note\n1;L1;Aue;Hof;48;5;\n2;L2;Hof;Ulm;96;7;\n", "12"),
+        # The rows have names, and have lost the space before their empty note.
+        ("from to cost note\n1 101 201 4\n2 102 202 5\n", "9"),
         # The rows have names, and most have no second site.
         ("from;to;capacity;cost;note\n1;101;;48;5;\n2;102;;24;6;\n3;103;203;96;7;\n", "7"),
     ],
@@ -66,6 +68,7 @@ def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluste
         "thousands_point",
         "row_names_and_mixed_sites",
         "row_names_and_text_link_ids",
+        "row_names_between_single_spaces",
         "row_names_and_missing_sites",
     ],
 )
