@@ -76,7 +76,8 @@ def run_script(script: str, directory: Path) -> tuple[int, str]:
     """Returns the exit status and the output. The script has its own ports and its own output
     directories under `build`, and its processes end with it."""
     (directory / "build").mkdir()
-    (directory / "build/release").symlink_to(REPOSITORY / "build/release")
+    for name in ("build/release", "build/tools"):
+        (directory / name).symlink_to(REPOSITORY / name)
     for path in REPOSITORY.iterdir():
         if path.name != "build" and path.is_dir() or path.name in ("Makefile", "CMakePresets.json"):
             (directory / path.name).symlink_to(path)
