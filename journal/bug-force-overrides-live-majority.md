@@ -64,6 +64,7 @@ An upper bound that is stored in advance, like a lease, was rejected: the first 
 
 **Tests.** `test_only_write_after_the_force_survives_a_crash_of_its_log`, `ForcedRecoveryTest.LogAloneShowsAWriteAfterTheForce` and
 `WitnessTest.ForcedRecoveryWaitsForTheEvidenceInTheLog`. `ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal` had made its uncommitted write by acknowledging one and
-removing the witness's files. It now removes the delta too.
+removing the witness's files. It now removes the delta too. With the delta, the other side lacks a known commit and is superseded, as it always was once the witness
+had been stored (`ImageWithAnAcknowledgedWriteSupersedesTheHistoryThatHasLostIt`).
 
 **Cost.** No bytes on disk and no format version; earlier releases ignore the field. A returning node joins a forced history only after the replay of its log.

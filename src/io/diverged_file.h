@@ -1,4 +1,5 @@
-// A file of a history that the cluster has left is kept for the operator, and never loaded.
+// A file of a history that the cluster has left is kept for the operator, and is not loaded in
+// another.
 #pragma once
 
 #include "io/file_system.h"
@@ -7,12 +8,16 @@ namespace spantree {
 
 inline constexpr std::string_view kDivergedSuffix = ".diverged";
 
+// `number` counts from 1.
+inline std::string GetDivergedName(const std::string& name, int number) {
+  return name + (number == 1 ? "" : '.' + std::to_string(number)) + std::string(kDivergedSuffix);
+}
+
 // Blocking and durable. Returns the new name, which no earlier diverged file has.
 inline std::string RenameDivergedFile(FileSystem& file_system, const std::string& name) {
-  std::string new_name = name + std::string(kDivergedSuffix);
-  for (int number = 2; file_system.OpenFile(new_name); ++number) {
-    new_name = name + '.' + std::to_string(number).append(kDivergedSuffix);
-  }
+  int number = 1;
+  while (file_system.OpenFile(GetDivergedName(name, number))) ++number;
+  std::string new_name = GetDivergedName(name, number);
   file_system.RenameFile(name, new_name);
   file_system.SyncDirectory();
   return new_name;

@@ -39,7 +39,9 @@ std::optional<Error> Witness::GetRefusal() const {
       fmt::format("this node's history (timeline {:016x}, log index {}) is superseded by another "
                   "(timeline {:016x}, log index {}). Each may have acknowledged writes that the "
                   "other lacks, so keep all data directories. To join the other, stop this node, "
-                  "rename its data directory and start it with a new one. To continue this history "
+                  "rename its data directory and start it with a new one, into which you copy the "
+                  "subdirectories forest and shard: they can hold the other's only checkpoints. To "
+                  "continue this history "
                   "instead, copy all directories, stop a majority of the other's log members, and "
                   "restart a log member of this one with --force-log-recovery",
                   GetLastTimeline(history_).id(), history_.last_position().index(),

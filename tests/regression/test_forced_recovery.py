@@ -1,5 +1,6 @@
 """What a forced recovery loses."""
 
+import shutil
 import subprocess
 import time
 
@@ -249,6 +250,55 @@ def test_only_write_after_the_force_survives_a_crash_of_its_log(make_cluster, mo
     fail_if_link_is_lost(cluster, 2, 3)
 
 
+def test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints(
+    make_cluster, monkeypatch
+):
+    """Node 3 replaces the running node 1. Node 4 has the only replicas, and no log."""
+    cluster = make_cluster(4, ["--checkpoint-interval", 1], max_node_count=5)
+    cluster.members = {0, 1, 2, 4}
+    cluster.node_flags = {node: ["--role", "log"] for node in range(4)}
+    cluster.node_flags[4] = ["--role", "forest+shard"]
+    get_address = cluster.get_address
+    monkeypatch.setattr(cluster, "get_address", lambda node: get_address(1 if node == 3 else node))
+    resolve_shared_address(monkeypatch, 1)
+    cluster.start_and_wait(cluster.members)
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([0])
+    cluster.add_partition([0, 3], [1, 2, 4])
+    version = cluster.put_link(2, 2)
+    wait_for_result(
+        lambda: cluster.fetch_json(2, "/v1/status")["truncated_version"] >= version,
+        "the log is truncated",
+    )
+    image = cluster.copy_disk(4, "image", copy_as_disk_image)
+    resolve_shared_address(monkeypatch, 3)
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_nodes([3])
+    cluster.fetch_json(0, "/v1/sessions", {})
+    cluster.put_link(2, 3)
+    # As if they had crashed before node 4 stored anything of link 3.
+    cluster.kill_nodes([1, 2, 4])
+    restore_disk_image(image, cluster.get_data_directory(4))
+
+    cluster.set_modes({})
+    resolve_shared_address(monkeypatch, 1)
+    cluster.start_nodes([4])
+    directory = cluster.get_data_directory(4)
+    wait_for_result(lambda: list(directory.glob("shard/*.diverged")), "node 4 has renamed a slot")
+    cluster.start_nodes([1, 2])
+    wait_for_result(lambda: "is superseded" in cluster.read_log(4), "node 4 is superseded")
+
+    cluster.kill_nodes([0, 3, 4])
+    former_directory = directory.rename(directory.with_name("superseded"))
+    for name in ("forest", "shard"):
+        shutil.copytree(former_directory / name, directory / name)
+    cluster.replace_disk(0)
+    cluster.start_nodes([0, 4])
+    assert poll_until(lambda: cluster.are_nodes_ready([4]), 30)
+    for link_id in (1, 2, 3):
+        fail_if_link_is_lost(cluster, 4, link_id)
+
+
 def move_directories(cluster):
     cluster.kill_nodes(cluster.members)
     for node in cluster.members:
@@ -280,8 +330,8 @@ def test_version_of_a_retry_after_a_forced_recovery_is_readable(make_cluster):
     # Without a forest node no epoch covers the write.
     cluster.node_flags = {0: ["--role", "log"], 1: ["--role", "forest"], 2: ["--role", "shard"]}
     cluster.start_and_wait(range(3))
-    cluster.kill_nodes([1])
     session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
+    cluster.kill_nodes([1])
     request = f"/v1/updates?session={session}&sequence=1", {"updates": [make_put(1, 1, 2, 1)]}
     wait_for_result(lambda: cluster.send_request(0, *request)[0] == 504, "the write times out")
     move_directories(cluster)

@@ -735,14 +735,15 @@ void RemoveLastDelta(Machine& machine) {
   ASSERT_TRUE(store.Write(batch, /*reserved_bytes=*/0));
 }
 
-TEST(OneHistoryTest, ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal) {
-  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(1));
+// A sole voter loses a write, and grows to three nodes. Then node 0 runs from an image that has the
+// write, and meets the others.
+void ForkFromImageWithALostWrite(ReturningDiskScenario& scenario, bool keeps_delta) {
   scenario.world().RunFor(1s);
   const DiskImage earlier_disk = scenario.CopyDisk(0);
-  // Only the image's log has the write, and no evidence of its commit, such as its delta.
+  // Only the image's log has the write, and only its delta shows the commit.
   scenario.cluster().SetUncheckedNodes({0});
   scenario.WriteUnchecked(0);
-  RemoveLastDelta(scenario.GetMachine(0));
+  if (!keeps_delta) RemoveLastDelta(scenario.GetMachine(0));
   DiskImage image = scenario.CopyDisk(0);
   image[ServiceKind::kGateway] = earlier_disk.at(ServiceKind::kGateway);
   scenario.ReplaceDisk(0, earlier_disk);
@@ -758,8 +759,19 @@ TEST(OneHistoryTest, ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal) {
   scenario.world().Isolate({0});
   scenario.StartNodes({0});
   scenario.WriteUnchecked(0);
-
   scenario.client().HealNetwork();
+}
+
+TEST(OneHistoryTest, ImageWithAnAcknowledgedWriteSupersedesTheHistoryThatHasLostIt) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(1));
+  ForkFromImageWithALostWrite(scenario, /*keeps_delta=*/true);
+  scenario.ExpectRefusals({1, 2}, HasSubstr("is superseded"));
+  scenario.WriteUnchecked(0);
+}
+
+TEST(OneHistoryTest, ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(1));
+  ForkFromImageWithALostWrite(scenario, /*keeps_delta=*/false);
   scenario.ExpectRefusals({0}, HasSubstr("is superseded"));
   scenario.CommitRandomRequests(2);
   scenario.CheckAllLinks();

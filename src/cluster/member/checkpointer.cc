@@ -1,6 +1,7 @@
 #include "cluster/member/checkpointer.h"
 
 #include "cluster/member/checkpoint_comparison.h"
+#include "cluster/member/diverged_checkpoint.h"
 #include "io/disk_task.h"
 #include "io/diverged_file.h"
 #include "io/logging.h"
@@ -63,12 +64,17 @@ bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& chec
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
 
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
-                             const std::set<std::string>& kept_names) {
+                             const std::set<std::string>& kept_names, const Witness& witness) {
   for (const std::string& name : file_system.ListFiles()) {
     if (!name.ends_with(".checkpoint") || kept_names.contains(name)) continue;
     try {
       const auto reader = CheckpointReader::Open(file_system, name);
-      if (reader && reader->header().version < version) file_system.RemoveFile(name);
+      if (!reader || reader->header().version >= version) continue;
+      if (IsInHistory(witness, *reader)) {
+        file_system.RemoveFile(name);
+      } else {
+        RenameDivergedFile(file_system, name);
+      }
     } catch (const IoError&) {
       continue;
     }
@@ -136,8 +142,12 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
   RunDiskTask<Reader>(
       member_.runtime(), wire::INTERNAL,
       [&files = member_.runtime().GetFileSystem(), name = name_, &witness = member_.witness(),
-       bounds] {
+       bounds, minimum = GetMinimumHeader(bounds)] {
         Reader reader = CheckpointReader::Open(files, name);
+        if ((!reader || !IsInHistory(witness, *reader) || !IsAtLeast(reader->header(), minimum)) &&
+            RestoreDivergedCheckpoint(files, name, witness, minimum)) {
+          reader = CheckpointReader::Open(files, name);
+        }
         if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
           return reader;
         }

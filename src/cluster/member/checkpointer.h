@@ -19,9 +19,9 @@ std::string GetSlotCheckpointName(Slot slot);
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
                         bool is_for_comparison);
 
-// Blocking. Leaves damaged files to their replicas.
+// Blocking. Leaves damaged files to their replicas, and only renames those of another history.
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
-                             const std::set<std::string>& kept_names);
+                             const std::set<std::string>& kept_names, const Witness& witness);
 
 // What checkpoints leave free. Filling the disk would stop a log replica that shares it.
 uint64_t GetCheckpointMarginBytes(const ClusterOptions& options);

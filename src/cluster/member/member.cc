@@ -340,8 +340,9 @@ void Member::RemoveObsoleteCheckpoints(Version truncated_version) {
   }
   runtime().RunInBackground(
       Lane::kBulkDisk,
-      [&files = runtime().GetFileSystem(), truncated_version, assigned_names] {
-        RemoveCheckpointsBefore(files, truncated_version, assigned_names);
+      [&files = runtime().GetFileSystem(), truncated_version, assigned_names,
+       &witness = witness()] {
+        RemoveCheckpointsBefore(files, truncated_version, assigned_names, witness);
       },
       [] {});
 }

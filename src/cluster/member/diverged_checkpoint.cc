@@ -1,0 +1,38 @@
+#include "cluster/member/diverged_checkpoint.h"
+
+#include "io/diverged_file.h"
+
+namespace spantree {
+namespace {
+
+// `file` has been written as `name`.
+bool IsUsable(std::shared_ptr<File> file, const std::string& name, const wire::History& history,
+              const CheckpointHeader& minimum) {
+  try {
+    const CheckpointReader reader(std::move(file), name);
+    // A file without timelines may be of a history that release 0.1.0 has discarded.
+    return IsAtLeast(reader.header(), minimum) &&
+           reader.history().cluster_id() == history.cluster_id() &&
+           !reader.history().timelines().empty() && ContainsHistory(history, reader.history());
+  } catch (const IoError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+bool RestoreDivergedCheckpoint(FileSystem& file_system, const std::string& name,
+                               const Witness& witness, const CheckpointHeader& minimum) {
+  for (int number = 1;; ++number) {
+    const std::string diverged_name = GetDivergedName(name, number);
+    std::shared_ptr<File> file = file_system.OpenFile(diverged_name);
+    if (!file) return false;
+    if (!IsUsable(std::move(file), name, witness.GetHistory(), minimum)) continue;
+    if (file_system.OpenFile(name)) RenameDivergedFile(file_system, name);
+    file_system.RenameFile(diverged_name, name);
+    file_system.SyncDirectory();
+    return true;
+  }
+}
+
+}  // namespace spantree

@@ -1,0 +1,64 @@
+#include "cluster/member/diverged_checkpoint.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/member/checkpointer.h"
+#include "io/diverged_file.h"
+#include "sim_runtime/disk.h"
+
+namespace spantree::sim {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+constexpr const char* kName = "slot-0.checkpoint";
+
+// Histories with different ids have diverged at version 0.
+wire::History MakeHistory(uint64_t timeline_id) {
+  wire::History history;
+  history.set_cluster_id(7);
+  wire::Timeline& timeline = *history.add_timelines();
+  timeline.set_number(1);
+  timeline.set_id(timeline_id);
+  return history;
+}
+
+class DivergedCheckpointTest : public testing::Test {
+ protected:
+  void WriteFile(const std::string& name, uint64_t version, const wire::History& history) {
+    WriteCheckpoint(*files, name, {.version = Version(version)}, [](const BlockSink&) {}, history);
+  }
+
+  void WriteDivergedFile(uint64_t version, const wire::History& history) {
+    WriteFile(kName, version, history);
+    RenameDivergedFile(*files, kName);
+  }
+
+  Disk disk{1};
+  std::unique_ptr<FileSystem> files = disk.OpenDirectory();
+  Witness witness{MakeHistory(1), /*is_confirmed=*/true};
+};
+
+TEST_F(DivergedCheckpointTest, OnlyARecentFileOfTheCurrentHistoryIsRestored) {
+  const CheckpointHeader minimum{.version = Version(5)};
+  WriteDivergedFile(8, MakeHistory(2));
+  WriteDivergedFile(7, {});
+  WriteDivergedFile(4, MakeHistory(1));
+  EXPECT_FALSE(RestoreDivergedCheckpoint(*files, kName, witness, minimum));
+
+  WriteDivergedFile(6, MakeHistory(1));
+  WriteFile(kName, 9, MakeHistory(2));
+  EXPECT_TRUE(RestoreDivergedCheckpoint(*files, kName, witness, minimum));
+  EXPECT_EQ(CheckpointReader::Open(*files, kName)->header().version, Version(6));
+  EXPECT_EQ(files->ListFiles().size(), 5);
+}
+
+TEST_F(DivergedCheckpointTest, TruncationRemovesNoFileOfAnotherHistory) {
+  WriteFile(kName, 3, MakeHistory(2));
+  WriteFile("slot-1.checkpoint", 3, MakeHistory(1));
+  RemoveCheckpointsBefore(*files, Version(5), /*kept_names=*/{}, witness);
+  EXPECT_THAT(files->ListFiles(), UnorderedElementsAre("slot-0.checkpoint.diverged"));
+}
+
+}  // namespace
+}  // namespace spantree::sim
