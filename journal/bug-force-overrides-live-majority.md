@@ -68,3 +68,15 @@ removing the witness's files. It now removes the delta too. With the delta, the 
 had been stored (`ImageWithAnAcknowledgedWriteSupersedesTheHistoryThatHasLostIt`).
 
 **Cost.** No bytes on disk and no format version; earlier releases ignore the field. A returning node joins a forced history only after the replay of its log.
+
+## The same, if that write has no delta
+
+**Found by** an independent tester of the fix (a model), by reading. Real processes showed it for a site name and for a bulk request, whose `202` promises durability.
+
+**Fix.** Once such an entry is committed, the leader appends a *commit record* with its commit index and the time of its majority, and replies after that has committed too. One record serves all waiting replies.
+A time in the entry itself would not do: without a known commit after the fork, the history is a prefix of the forced one and is simply extended.
+
+**Tests.** `test_write_without_an_epoch_survives_a_crash_of_its_log` and `ForcedRecoveryTest.LogAloneShowsASiteNameAfterTheForce`.
+
+**Cost.** A second commit for those replies. `import --bulk` of `metro` graphs with 500,000 sites into three nodes took 8.1, 4.9 and 4.4 s, against 6.9, 4.2 and 4.0 s without the record: 9 to 17% more.
+The runs alternated on a machine that other work overloaded about twofold, and gave equal total costs.

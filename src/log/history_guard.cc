@@ -80,7 +80,8 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
     if (log.GetTimeline(log.GetLastIndex()).number() == 0) {
       witness_.RecordOwnRecoveryCount(*first_release_recovery_count_);
     }
-    decided_index = std::max(decided_index, FindLastIndexInEpoch(log));
+    decided_index =
+        std::max({decided_index, FindLastIndexInEpoch(log), log.recorded_commit_index()});
   }
   const LogPosition committed = log.GetHeader(decided_index).GetPosition();
   const uint64_t timeline_id = log.GetTimeline(committed.index).id();

@@ -190,6 +190,9 @@ void LogState::ApplyCommand(const Entry& entry) {
     first_release_recovery_->set_version(entry.header.epoch_version.value);
   } else if (command.has_restore()) {
     ApplyRestore(entry.header, command.restore());
+  } else if (command.has_commit_record()) {
+    history_.set_commit_unix_time_ms(
+        std::max(history_.commit_unix_time_ms(), command.commit_record().majority_unix_time_ms()));
   } else if (command.has_placement()) {
     placement_ = command.placement();
   } else if (command.has_truncation()) {

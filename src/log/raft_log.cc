@@ -29,6 +29,9 @@ void RaftLog::RecordEntry(const Entry& entry) {
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
   if (command.has_members()) member_lists_[entry.header.index] = command.members();
   if (command.has_timeline()) timelines_[entry.header.index] = command.timeline();
+  const wire::LogCommand::CommitRecord& record = command.commit_record();
+  majority_unix_time_ms_ = std::max(majority_unix_time_ms_, record.majority_unix_time_ms());
+  recorded_commit_index_ = std::max(recorded_commit_index_, record.commit_index());
 }
 
 const wire::LogMembers& RaftLog::GetMembers(LogIndex index) const {

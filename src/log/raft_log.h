@@ -68,8 +68,9 @@ class RaftLog {
   const Snapshot& snapshot() const { return *snapshot_; }
   LogIndex durable_index() const { return durable_index_; }
   uint64_t undurable_bytes() const { return undurable_bytes_; }
-  // The highest GetMajorityUnixTimeMs of any entry that this log has had, committed or not.
+  // The highest of any delta or CommitRecord that this log has had, committed or not.
   int64_t majority_unix_time_ms() const { return majority_unix_time_ms_; }
+  LogIndex recorded_commit_index() const { return recorded_commit_index_; }
   LogIndex GetSnapshotIndex() const { return snapshot_->last_header.index; }
   LogIndex GetLastIndex() const { return GetSnapshotIndex() + entries_.size(); }
   const EntryHeader& GetLastHeader() const { return GetHeader(GetLastIndex()); }
@@ -136,6 +137,7 @@ class RaftLog {
   uint64_t undurable_bytes_ = 0;  // Of the entries after durable_index_.
   uint64_t cached_bytes_ = 0;     // Of the entries in (evicted_index_, durable_index_].
   int64_t majority_unix_time_ms_ = snapshot_->history.commit_unix_time_ms();
+  LogIndex recorded_commit_index_ = 0;
 };
 
 }  // namespace spantree

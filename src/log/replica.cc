@@ -299,6 +299,7 @@ void Replica::ScheduleFlush() {
 void Replica::Flush() {
   if (!CheckHistory()) return;
   raft_.SetUnixTimeMs(runtime_.GetUnixTimeMs());
+  if (sequencer_) sequencer_->RecordCommits();
   RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
   if (output.next_round_time) ScheduleRound(*output.next_round_time);
   for (RaftOutput::Message& message : output.messages) {

@@ -20,12 +20,28 @@ wire::Message MakeWriteReply(VersionRange versions) {
 }  // namespace
 
 bool ReplyQueue::IsFull() const {
-  return replies_.size() + writes_.size() + reads_.size() + majority_checks_.size() >=
+  return replies_.size() + unrecorded_replies_.size() + writes_.size() + reads_.size() +
+             majority_checks_.size() >=
          kMaxPendingReplies;
 }
 
 void ReplyQueue::ReplyAfterCommit(const Caller& caller, wire::Message reply) {
   replies_.push_back({caller, raft_.log().GetLastIndex(), std::move(reply)});
+}
+
+void ReplyQueue::ReplyAfterCommitRecord(const Caller& caller, wire::Message reply) {
+  unrecorded_replies_.push_back({caller, raft_.log().GetLastIndex(), std::move(reply)});
+}
+
+bool ReplyQueue::NeedsCommitRecord() const {
+  return !unrecorded_replies_.empty() && unrecorded_replies_.front().index <= raft_.commit_index();
+}
+
+void ReplyQueue::HandleCommitRecord() {
+  for (; NeedsCommitRecord(); unrecorded_replies_.pop_front()) {
+    PendingReply& pending = unrecorded_replies_.front();
+    ReplyAfterCommit(pending.caller, std::move(pending.reply));
+  }
 }
 
 void ReplyQueue::AcknowledgeWrite(const Caller& caller, VersionRange versions) {
@@ -34,7 +50,7 @@ void ReplyQueue::AcknowledgeWrite(const Caller& caller, VersionRange versions) {
 }
 
 void ReplyQueue::ConfirmBulkWrite(const Caller& caller, VersionRange versions) {
-  ReplyAfterCommit(caller, MakeWriteReply(versions));
+  ReplyAfterCommitRecord(caller, MakeWriteReply(versions));
 }
 
 void ReplyQueue::ReplyAfterConfirmation(const Caller& caller, uint64_t round, size_t request_bytes,
@@ -109,9 +125,11 @@ void ReplyQueue::DropExpiredRequests() {
 }
 
 void ReplyQueue::RedirectAll(const wire::LeaderHint& hint, const LogState& committed) {
-  for (const PendingReply& pending : replies_) {
-    const bool is_refusal = pending.reply.has_error();
-    rpc_.Reply(pending.caller, MakeRedirect(hint, /*is_outcome_unknown=*/!is_refusal));
+  for (const auto* queue : {&replies_, &unrecorded_replies_}) {
+    for (const PendingReply& pending : *queue) {
+      const bool is_refusal = pending.reply.has_error();
+      rpc_.Reply(pending.caller, MakeRedirect(hint, /*is_outcome_unknown=*/!is_refusal));
+    }
   }
   for (const auto& [last_version, write] : writes_) {
     wire::Message message = MakeRedirect(hint, /*is_outcome_unknown=*/true);

@@ -24,6 +24,11 @@ class ReplyQueue {
   // Sends `reply` once the last entry of the log is committed. It must be small, since only the
   // number of these is limited, and a full disk delays the commit without a bound.
   void ReplyAfterCommit(const Caller& caller, wire::Message reply);
+  // The same, but then `reply` also waits for the commit of a CommitRecord.
+  void ReplyAfterCommitRecord(const Caller& caller, wire::Message reply);
+  bool NeedsCommitRecord() const;
+  // The last entry of the log is a CommitRecord with the current commit index.
+  void HandleCommitRecord();
   // Acknowledges a write once an epoch that covers it is committed.
   void AcknowledgeWrite(const Caller& caller, VersionRange versions);
   // Tells a write of a bulk run its versions once it is committed. That is no acknowledgement.
@@ -70,6 +75,7 @@ class ReplyQueue {
   const LogOptions& options_;
   const Version inherited_version_;
   std::deque<PendingReply> replies_;
+  std::deque<PendingReply> unrecorded_replies_;
   std::multimap<Version, PendingWrite> writes_;  // By last version.
   std::deque<PendingRead> reads_;
   size_t read_bytes_ = 0;                    // The sum of their request_bytes.

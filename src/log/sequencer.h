@@ -35,6 +35,8 @@ class Sequencer {
   void SetOutageRefusal(std::optional<Error> refusal) { outage_refusal_ = std::move(refusal); }
 
   void HandleTick();
+  // Appends a CommitRecord if a reply waits for one. Call it before Raft::TakeOutput.
+  void RecordCommits();
   void SendFinalReplies() { replies_.SendFinalReplies(committed_); }
   // Answers every open request at the end of the term.
   void RedirectAll(const wire::LeaderHint& hint);

@@ -96,7 +96,19 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRe
   if (!result) return RefuseFinally(caller, result.error());
   wire::Message message;
   *message.mutable_log()->mutable_catalog_reply() = *result;
+  if (request.has_add_site_names() && !request.is_dry_run()) {
+    return replies_.ReplyAfterCommitRecord(caller, std::move(message));
+  }
   replies_.ReplyAfterCommit(caller, std::move(message));
+}
+
+void Sequencer::RecordCommits() {
+  if (!replies_.NeedsCommitRecord()) return;
+  wire::LogCommand command;
+  command.mutable_commit_record()->set_commit_index(raft_.commit_index());
+  command.mutable_commit_record()->set_majority_unix_time_ms(raft_.GetMajorityUnixTimeMs());
+  AppendCommand(command);
+  replies_.HandleCommitRecord();
 }
 
 Result<wire::CatalogReply> Sequencer::ChangeCatalog(const wire::CatalogRequest& request) {

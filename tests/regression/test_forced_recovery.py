@@ -174,10 +174,12 @@ def resolve_shared_address(monkeypatch, destination):
     )
 
 
-def force_beside_running_majority(make_cluster, monkeypatch, hides_commit_time=False):
+def force_beside_running_majority(
+    make_cluster, monkeypatch, hides_commit_time=False, write=lambda cluster: cluster.put_link(2, 3)
+):
     """Node 0 forces a recovery with node 3, an empty node with the advertised address of node 1.
 
-    Nodes 1 and 2 are cut off from both, and acknowledge link 2 before and link 3 after that.
+    Nodes 1 and 2 are cut off from both, and acknowledge link 2 before and `write` after that.
     With `hides_commit_time` they then crash, as if before their next store of gateway/history.
     """
     flags = ["--checkpoint-interval", 600] if hides_commit_time else []
@@ -195,7 +197,7 @@ def force_beside_running_majority(make_cluster, monkeypatch, hides_commit_time=F
     cluster.start_nodes([0], ["--force-log-recovery"])
     cluster.start_nodes([3])
     cluster.fetch_json(0)
-    cluster.put_link(2, 3)
+    write(cluster)
     if image:
         cluster.kill_nodes([1, 2])
         restore_disk_image(image / "gateway", cluster.get_data_directory(2) / "gateway")
@@ -248,6 +250,29 @@ def test_only_write_after_the_force_survives_a_crash_of_its_log(make_cluster, mo
     cluster.replace_disk(0)
     cluster.start_nodes([0, 1])
     fail_if_link_is_lost(cluster, 2, 3)
+
+
+@pytest.mark.parametrize(
+    "target, body, expected_status",
+    [
+        ("/v1/sites/add", {"sites": [{"name": "Oslo"}]}, 200),
+        ("/v1/updates?bulk=stage", {"updates": [make_put(3, 3, 4, 1)]}, 202),
+    ],
+    ids=["site_name", "bulk_request"],
+)
+def test_write_without_an_epoch_survives_a_crash_of_its_log(
+    make_cluster, monkeypatch, target, body, expected_status
+):
+    def send_write(cluster):
+        assert cluster.send_request(2, target, body)[0] == expected_status
+
+    cluster = force_beside_running_majority(
+        make_cluster, monkeypatch, hides_commit_time=True, write=send_write
+    )
+    cluster.set_modes({})
+    cluster.start_nodes([2])
+    wait_for_history_exchange(cluster)
+    assert "history has been replaced" not in cluster.read_log(2)
 
 
 def test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints(

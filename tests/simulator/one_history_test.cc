@@ -659,7 +659,7 @@ TEST(ForcedRecoveryTest, StoppedLogThatHasCommittedAfterTheForceIsNotReplaced) {
 }
 
 // As above, but only the log of node 2 shows its single write, whose commit no node has stored.
-TEST(ForcedRecoveryTest, LogAloneShowsAWriteAfterTheForce) {
+void ExpectLogAloneToShowAWrite(const std::function<void(ReturningDiskScenario&)>& write) {
   const DiskImage forced_disk = [] {
     ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
     scenario.ForceRecoveryThatLosesAWrite();
@@ -671,7 +671,7 @@ TEST(ForcedRecoveryTest, LogAloneShowsAWriteAfterTheForce) {
   const DirectoryImage gateway_files = scenario.CopyDisk(2).at(ServiceKind::kGateway);
   scenario.ReplaceDisk(0, forced_disk);
   scenario.world().RunFor(10s);
-  scenario.CommitRandomRequests(1);
+  write(scenario);
   scenario.StopNodes({1, 2});
   DiskImage image = scenario.CopyDisk(2);
   image[ServiceKind::kGateway] = gateway_files;
@@ -686,6 +686,25 @@ TEST(ForcedRecoveryTest, LogAloneShowsAWriteAfterTheForce) {
   scenario.cluster().SetUncheckedNodes({});
   scenario.StartNodes({0, 1});
   scenario.CheckFinalState();
+}
+
+TEST(ForcedRecoveryTest, LogAloneShowsAWriteAfterTheForce) {
+  ExpectLogAloneToShowAWrite([](auto& scenario) { scenario.CommitRandomRequests(1); });
+}
+
+TEST(ForcedRecoveryTest, LogAloneShowsASiteNameAfterTheForce) {
+  ExpectLogAloneToShowAWrite([](ReturningDiskScenario& scenario) {
+    wire::CatalogRequest request;
+    request.set_add_site_names("Oslo\n");
+    EXPECT_TRUE(scenario.Await<wire::CatalogReply>([&](const auto& callback) {
+      scenario.cluster().Call<wire::CatalogReply>(
+          1,
+          [request](Node& target, const auto& respond) {
+            target.GetApi().CallCatalog(request, respond);
+          },
+          callback);
+    }));
+  });
 }
 
 // Node 2 took the forced history, which was superseded before that node had renamed its log.
