@@ -38,6 +38,10 @@ struct OutputFile {
   std::atomic<bool> is_abandoned = false;
 };
 
+double ComputeSecondsPerByte(Duration duration, uint64_t byte_count) {
+  return byte_count == 0 ? 0 : std::chrono::duration<double>(duration).count() / byte_count;
+}
+
 void VerifyCheckpoint(const TemporaryFile& file, const std::string& name,
                       const CheckpointHeader& expected_header, const BlockSink& check_block) {
   CheckpointReader reader(file.file(), name);
@@ -52,6 +56,32 @@ void VerifyCheckpoint(const TemporaryFile& file, const std::string& name,
 
 std::string GetComparisonFileName(const std::string& name) {
   return fmt::format("{}.comparison{}", name, TemporaryFile::kSuffix);
+}
+
+void SourceSpeedTable::RecordChunk(Address source, uint64_t byte_count, Duration duration) {
+  Entry& entry = entries_[source];
+  entry.sample_byte_count += byte_count;
+  entry.sample_duration += duration;
+  if (entry.sample_duration <= kChunkTimeout) return;
+  entry = {.seconds_per_byte =
+               ComputeSecondsPerByte(entry.sample_duration, entry.sample_byte_count)};
+}
+
+double SourceSpeedTable::GetSecondsPerByte(Address source) const {
+  const auto entry = entries_.find(source);
+  return entry == entries_.end() ? 0 : entry->second.seconds_per_byte;
+}
+
+std::optional<Duration> SourceSpeedTable::EstimateDuration(Address source,
+                                                           uint64_t byte_count) const {
+  if (IsUnused(source)) return std::nullopt;
+  const Entry& entry = entries_.at(source);
+  const double seconds_per_byte =
+      entry.seconds_per_byte > 0
+          ? entry.seconds_per_byte
+          : ComputeSecondsPerByte(entry.sample_duration, entry.sample_byte_count);
+  if (seconds_per_byte == 0) return std::nullopt;
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds_per_byte * byte_count));
 }
 
 // Collects offers from all sources, then copies the newest file. It ends by calling Finish or
@@ -134,7 +164,9 @@ class CheckpointDownload::Attempt {
     if (is_usable) usable_sources_.push_back(offer.source);
     // Sources without a measurement first, then the fastest.
     const auto get_rank = [this](const Offer& each) {
-      return std::tuple(-download_.chunk_durations_[each.source], each.header.epoch,
+      return std::tuple(-download_.chunk_durations_[each.source],
+                        download_.source_speeds_.IsUnused(each.source),
+                        -download_.source_speeds_.GetSecondsPerByte(each.source), each.header.epoch,
                         each.header.version);
     };
     if (!is_usable || (offer_ && get_rank(offer) <= get_rank(*offer_))) {
@@ -171,7 +203,8 @@ class CheckpointDownload::Attempt {
       return;
     }
     is_copying_ = true;
-    progress_time_ = runtime_.GetTime();
+    download_.source_speeds_.RecordStart(offer_->source);
+    progress_time_ = chunk_time_ = runtime_.GetTime();
     StartRateSample();
     FillWindow();
   }
@@ -204,6 +237,9 @@ class CheckpointDownload::Attempt {
     } else if (reply) {
       requested_offsets_.erase(offset);
       progress_time_ = runtime_.GetTime();
+      download_.source_speeds_.RecordChunk(
+          offer_->source, reply->checkpoint().chunk().size(),
+          progress_time_ - std::exchange(chunk_time_, progress_time_));
       WriteChunk(offset, std::move(*reply->mutable_checkpoint()->mutable_chunk()));
     } else if (reply.error().code != wire::OVERLOADED) {
       AbandonSource(reply.error());
@@ -237,6 +273,16 @@ class CheckpointDownload::Attempt {
     const Duration remaining_duration = estimate_duration(
         offer_->source, offer_->byte_count - std::min(next_offset_, offer_->byte_count));
     return std::ranges::any_of(usable_sources_, [&](Address source) {
+      if (source == offer_->source) return false;
+      // Other downloads can show that this node's link is not the bottleneck.
+      const std::optional<Duration> known_duration =
+          download_.source_speeds_.EstimateDuration(source, offer_->byte_count);
+      if (known_duration &&
+          kMinSpeedupFactor * *known_duration <
+              estimate_duration(offer_->source,
+                                offer_->byte_count - received_bytes_ + kCheckpointChunkBytes - 1)) {
+        return true;
+      }
       Duration duration = estimate_duration(source, offer_->byte_count);
       if (duration == Duration::zero()) duration = runtime_.GetTime() - download_.start_time_;
       return kMinSpeedupFactor * duration < remaining_duration;
@@ -355,17 +401,20 @@ class CheckpointDownload::Attempt {
   size_t queued_write_count_ = 0;
   int silent_copy_intervals_ = 0;
   TimePoint progress_time_;
+  TimePoint chunk_time_;  // Of the last chunk, or of the start of the copy.
   TimePoint sample_start_time_;
   uint64_t sample_start_bytes_ = 0;
 
   Lifetime lifetime_;
 };
 
-CheckpointDownload::CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources,
-                                       std::string name, CheckpointHeader minimum,
-                                       uint64_t min_free_bytes, BlockSink check_block,
-                                       Callback<CheckpointHeader> callback, bool is_for_comparison)
+CheckpointDownload::CheckpointDownload(Rpc& rpc, SourceSpeedTable& source_speeds,
+                                       const std::vector<Address>& sources, std::string name,
+                                       CheckpointHeader minimum, uint64_t min_free_bytes,
+                                       BlockSink check_block, Callback<CheckpointHeader> callback,
+                                       bool is_for_comparison)
     : rpc_(rpc),
+      source_speeds_(source_speeds),
       unrefused_sources_(sources.begin(), sources.end()),
       name_(std::move(name)),
       minimum_(minimum),

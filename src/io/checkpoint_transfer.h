@@ -52,6 +52,28 @@ class CheckpointServer {
 // A start removes a file of this name.
 std::string GetComparisonFileName(const std::string& name);
 
+// The speed of each source over all downloads of one service. Small files end before their own
+// download has measured it.
+class SourceSpeedTable {
+ public:
+  void RecordStart(Address source) { entries_.try_emplace(source); }
+  void RecordChunk(Address source, uint64_t byte_count, Duration duration);
+  bool IsUnused(Address source) const { return !entries_.contains(source); }
+  // An incomplete first sample counts too. Returns nullopt if `source` has delivered no chunk.
+  std::optional<Duration> EstimateDuration(Address source, uint64_t byte_count) const;
+  // Of the last complete sample, or 0.
+  double GetSecondsPerByte(Address source) const;
+
+ private:
+  struct Entry {
+    uint64_t sample_byte_count = 0;
+    Duration sample_duration{};
+    double seconds_per_byte = 0;
+  };
+
+  std::map<Address, Entry> entries_;
+};
+
 // One download. Destroying it cancels it, also from within its callback.
 class CheckpointDownload {
  public:
@@ -63,9 +85,10 @@ class CheckpointDownload {
   // `check_block` runs on another thread, and refuses a file by throwing CorruptionError.
   // With `is_for_comparison`, sources offer unverified files too, and `name` stays unchanged: the
   // copy is GetComparisonFileName(name).
-  CheckpointDownload(Rpc& rpc, const std::vector<Address>& sources, std::string name,
-                     CheckpointHeader minimum, uint64_t min_free_bytes, BlockSink check_block,
-                     Callback<CheckpointHeader> callback, bool is_for_comparison = false);
+  CheckpointDownload(Rpc& rpc, SourceSpeedTable& source_speeds, const std::vector<Address>& sources,
+                     std::string name, CheckpointHeader minimum, uint64_t min_free_bytes,
+                     BlockSink check_block, Callback<CheckpointHeader> callback,
+                     bool is_for_comparison = false);
   ~CheckpointDownload();
 
   // Of all attempts.
@@ -79,6 +102,7 @@ class CheckpointDownload {
   void StartAttempt();
 
   Rpc& rpc_;
+  SourceSpeedTable& source_speeds_;
   std::map<Address, int> remaining_attempts_;    // By source; always positive.
   std::map<Address, Duration> chunk_durations_;  // By source; 0 without a measurement.
   const TimePoint start_time_ = rpc_.runtime().GetTime();

@@ -26,6 +26,7 @@ struct TransferService : Service {
 
   Rpc rpc;
   CheckpointServer server;
+  SourceSpeedTable source_speeds;
   std::unique_ptr<CheckpointDownload> download;
 };
 
@@ -58,8 +59,8 @@ class CheckpointTransferTest : public testing::TestWithParam<uint64_t> {
     TransferService& service = GetService(0);
     result_.reset();
     service.download = std::make_unique<CheckpointDownload>(
-        service.rpc, std::vector<Address>{{1}, {2}}, kCheckpointName, minimum, min_free_bytes,
-        check_block, [this, &service](Result<CheckpointHeader> result) {
+        service.rpc, service.source_speeds, std::vector<Address>{{1}, {2}}, kCheckpointName,
+        minimum, min_free_bytes, check_block, [this, &service](Result<CheckpointHeader> result) {
           service.download.reset();
           EXPECT_FALSE(result_.has_value());
           result_ = std::move(result);
@@ -172,6 +173,19 @@ TEST_P(CheckpointTransferTest, MovesOnFromASlowSource) {
   GetDisk(2).options().bytes_per_second = 50'000;
   StartDownload();
   EXPECT_TRUE(world.RunUntil([&] { return has_result(); }, seconds(25)));
+  ExpectDownload(older);
+}
+
+TEST_P(CheckpointTransferTest, SmallFilesAddUpToAMeasurementOfASlowSource) {
+  const TestCheckpoint older = StoreCheckpoint(1, 5);
+  StoreCheckpoint(2, 6);
+  GetDisk(2).options().bytes_per_second = 100'000;
+  // Each file takes 10 s from node 2.
+  for (int count = 0; count < 10; ++count) {
+    StartDownload();
+    ASSERT_TRUE(world.RunUntil([&] { return has_result(); }, minutes(1)));
+  }
+  EXPECT_LT(world.GetTime(), seconds(30));
   ExpectDownload(older);
 }
 

@@ -5,8 +5,9 @@ import json
 import random
 import re
 import struct
+import time
 
-from fault_cluster import wait_for_result
+from fault_cluster import poll_until, wait_for_result
 
 BINARY_UPDATES = {"Content-Type": "application/vnd.spantree.updates"}
 COST_KEY_OF_ONE = 1 + 20 * 9 * 10**16
@@ -128,3 +129,35 @@ def test_checkpoint_download_completes_although_a_chunk_exceeds_the_silence_time
     cluster.kill_nodes([1])
     assert cluster.put_link(0, 1) > version
     assert cluster.fetch_json(0)["link_count"] == 17_001
+
+
+def test_concurrent_downloads_leave_a_slow_source(make_cluster):
+    slot_count = 16
+    cluster = make_cluster(4, ["--slots", slot_count])
+    for node in range(4):
+        role = "shard" if node else "log+forest"
+        cluster.node_flags[node] = ["--role", role, "--checkpoint-interval", 1]
+    cluster.start_and_wait(range(4))
+    version = put_path(cluster, 0, 100_000, cost_seed=2)
+    wait_for_result(
+        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version,
+        "the log is truncated",
+    )
+    cluster.kill_nodes([2, 3])
+    cluster.replace_disk(3)
+    # Node 1 gets the newer checkpoints. Each has 200 KB, and takes 20 s on its link.
+    cluster.node_flags[2][-1] = 3600
+    cluster.start_nodes([2])
+    write_time = time.time()
+    put_path(cluster, 0, 1000, cost_seed=3)
+    paths = list(cluster.get_data_directory(1).glob("shard/*.checkpoint"))
+    wait_for_result(
+        lambda: all(path.stat().st_mtime > write_time for path in paths), "node 1 has checkpointed"
+    )
+    cluster.set_modes({(1, 3): [1e4, "uplink"]})
+    cluster.start_nodes([3])
+
+    def count_checkpoints():
+        return len(list(cluster.get_data_directory(3).glob("shard/*.checkpoint")))
+
+    assert poll_until(lambda: count_checkpoints() == slot_count, 60)

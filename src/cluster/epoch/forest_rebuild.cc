@@ -37,7 +37,8 @@ ForestRebuild::ForestRebuild(Member& member, Callback<std::unique_ptr<Forest>> c
 
 void ForestRebuild::DownloadSlot() {
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), GetAddresses(member_.placement().slots(slot_), ServiceKind::kShard),
+      member_.rpc(), member_.source_speeds(),
+      GetAddresses(member_.placement().slots(slot_), ServiceKind::kShard),
       GetSlotCheckpointName(slot_), CheckpointHeader{Epoch(0), bounds_.truncated_version},
       GetCheckpointMarginBytes(member_.options()),
       std::bind_front(CheckSlotBlock, slot_, member_.slot_count()),

@@ -86,7 +86,7 @@ void CheckpointComparison::CompareNextPeer() {
                     fmt::join(silent_nodes_, " "))});
   }
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), std::vector{remaining_peers_.back()}, name_,
+      member_.rpc(), member_.source_speeds(), std::vector{remaining_peers_.back()}, name_,
       CheckpointHeader{Epoch(0), bounds_.truncated_version}, min_free_bytes_,
       std::bind_front(CheckSlotBlock, slot_, member_.slot_count()),
       [this](const Result<CheckpointHeader>& header) {

@@ -195,7 +195,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     if (slot) CheckSlotBlock(*slot, count, block);
   };
   download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), peers, name_, GetMinimumHeader(bounds),
+      member_.rpc(), member_.source_speeds(), peers, name_, GetMinimumHeader(bounds),
       GetCheckpointMarginBytes(member_.options()), check_block,
       [this, fallback, peers, bounds,
        callback = std::move(callback)](const Result<CheckpointHeader>& header) {

@@ -43,6 +43,7 @@ class Member : public Service {
   Runtime& runtime() const { return rpc_.runtime(); }
   NodeId node() const { return runtime().GetAddress().node; }
   Rpc& rpc() { return rpc_; }
+  SourceSpeedTable& source_speeds() { return source_speeds_; }
   LogClient& log() { return log_; }
   const ClusterOptions& options() const { return context_.options; }
   const NodeContext& context() const { return context_; }
@@ -106,6 +107,7 @@ class Member : public Service {
   Rpc rpc_;
   LogClient log_;
   CheckpointServer checkpoint_server_;
+  SourceSpeedTable source_speeds_;
   std::shared_ptr<const wire::Placement> placement_;
   CellLayout layout_;
   std::map<NodeId, double> serving_forests_;  // With their apply durations.
