@@ -3,7 +3,7 @@ spantree_add_library(
 
 # With sanitizers, g++ 12 inlines the operator new of an Asio coroutine frame but not its operator
 # delete, and reports them as mismatched.
-set_source_files_properties(connection.cc PROPERTIES COMPILE_OPTIONS -Wno-mismatched-new-delete)
+target_compile_options(spantree_http PRIVATE -Wno-mismatched-new-delete)
 
 # Beast 1.81 has a wrong assertion, which a valid chunked request can trigger
 # (journal/library-assumptions-network.md). Only this file instantiates the request parser.
