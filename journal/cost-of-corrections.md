@@ -20,4 +20,16 @@ The [majority check before each write](bug-write-without-majority-applied.md) ca
 | CPU time of the whole run, s | 368, 365, 365 | 358, 358, 356 |
 
 That check is the probable cause of the higher lag; it was not measured alone.
+
+With all later corrections, among them the node's version floor and the admission by memory:
+
+| | d7e3101 | 74496e5 |
+|---|---|---|
+| Median lag, ms | 17.4, 17.4, 16.4 | 24.2, 22.5, 23.6 |
+| p99.9 lag, ms | 60.9, 41.5, 62.0 | 60.9, 58.9, 71.2 |
+| p99 of a query with `min_version`, ms | 14.4, 12.6, 12.9 | 34.8, 46.9, 17.5 |
+| CPU time of the whole run, s | 367, 365, 371 | 360, 364, 362 |
+
+The median lag is 6 ms higher, as it was at 539d0ee. The slowest 1% of the queries are slower; the cause was not isolated.
+
 Overload, failover times and larger graphs were not measured. Each bug's entry has its cost in availability, format and protocol.
