@@ -227,6 +227,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-package-example-collides](bug-package-example-collides.md): The test of the package example failed by chance
 - [bug-partial-snapshot-discarded](bug-partial-snapshot-discarded.md): A large log snapshot never installed over a lossy link
 - [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
+- [bug-paused-node-loses-forest](bug-paused-node-loses-forest.md): A paused node of a full cluster did not get its forest replica back
 - [bug-paused-node-supersedes-recovery](bug-paused-node-supersedes-recovery.md): A paused node stopped the cluster after a forced recovery
 - [bug-peak-memory-of-parent](bug-peak-memory-of-parent.md): The peak memory in the status was that of the parent process
 - [bug-planned-transfer-unknown-outcome](bug-planned-transfer-unknown-outcome.md): A transfer of the leadership gave writes an unknown outcome
@@ -264,9 +265,11 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-resumed-restore-hangs](bug-resumed-restore-hangs.md): A resumed restore took quadratic time
 - [bug-retained-log-stalls-import](bug-retained-log-stalls-import.md): The retained log stalled imports and grew in memory
 - [bug-role-exchange-deadlock](bug-role-exchange-deadlock.md): Two nodes that exchanged roles waited for each other's memory
+- [bug-role-exchange-leaves-two-replicas](bug-role-exchange-leaves-two-replicas.md): An exchange of roles could leave the forest with two replicas
 - [bug-role-state-serving-without-replicas](bug-role-state-serving-without-replicas.md): Without a leader, `/metrics` called an unloaded shard role serving
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
 - [bug-row-names-with-gaps](bug-row-names-with-gaps.md): Tables with row names were stored shifted if they had a gap, or had lost their indent
+- [bug-second-substitute-delays-repair](bug-second-substitute-delays-repair.md): A substitute that had loaded waited for a second one
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
 - [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member

@@ -89,6 +89,7 @@ class ClusterModel {
   std::set<NodeId> failed_nodes;
   uint64_t slot_bytes = 0;
   uint64_t forest_bytes = 0;  // Unless it is 0, the free memory follows the assigned replicas.
+  std::map<NodeId, uint64_t> other_bytes;  // Memory that a node uses besides its replicas.
   size_t slot_load_count = 0;
 
  private:
@@ -109,6 +110,7 @@ class ClusterModel {
   uint64_t GetFreeBytes(NodeId node) const {
     if (forest_bytes == 0) return 4 * kGibibyte - 3 * slot_bytes;
     uint64_t used_bytes = FindReplica(placement.forest(), node) ? forest_bytes : 0;
+    if (other_bytes.contains(node)) used_bytes += other_bytes.at(node);
     for (const wire::ReplicaSet& replicas : placement.slots()) {
       used_bytes += FindReplica(replicas, node) ? slot_bytes : 0;
     }
@@ -253,19 +255,46 @@ TEST(MapPlannerTest, LargeNodesGetTheForestAndNoOtherRole) {
   EXPECT_EQ(std::ranges::count(ChooseRoles(64, 32), true, &NodeRoles::forest), 8);
 }
 
-TEST(MapPlannerTest, NodesExchangeRolesAlthoughNeitherHasTheMemoryForBoth) {
-  ClusterModel model(1, 6);
-  model.slot_bytes = kGibibyte;
-  model.forest_bytes = 7 * kGibibyte / 2;
+class RoleExchangeTest : public testing::Test {
+ protected:
+  RoleExchangeTest() {
+    model.slot_bytes = kGibibyte;
+    model.forest_bytes = 7 * kGibibyte / 2;
+    for (wire::NodeInfo& node : *model.placement.mutable_nodes()) {
+      node.set_has_fixed_roles(true);
+      if (node.id() != forest_node && node.id() != shard_node) continue;
+      NodeRoles roles = GetRoles(node);
+      std::swap(roles.forest, roles.shard);
+      SetRoles(node, roles);
+    }
+  }
+
+  ClusterModel model{1, 6};
   const NodeId forest_node = FindNodes(model.placement, &NodeRoles::forest).front();
   const NodeId shard_node = FindNodes(model.placement, &NodeRoles::shard).front();
-  for (wire::NodeInfo& node : *model.placement.mutable_nodes()) {
-    node.set_has_fixed_roles(true);
-    if (node.id() != forest_node && node.id() != shard_node) continue;
-    NodeRoles roles = GetRoles(node);
-    std::swap(roles.forest, roles.shard);
-    SetRoles(node, roles);
-  }
+};
+
+TEST_F(RoleExchangeTest, ForestKeepsThreeReplicasIfThatWouldMoveNoSlot) {
+  model.slot_bytes = 13 * kGibibyte / 10;
+  model.forest_bytes = kGibibyte / 2;
+  model.other_bytes[forest_node] = 3 * kGibibyte;
+  for (int step = 0; step < 100; ++step) model.RunStep();
+  EXPECT_EQ(model.placement.forest().nodes_size(), 3);
+}
+
+TEST_F(RoleExchangeTest, ForestRegainsThreeReplicasIfItsNewNodeFails) {
+  model.slot_bytes = kGibibyte / 2;
+  model.forest_bytes = 3 * kGibibyte;
+  model.other_bytes[forest_node] = 3 * kGibibyte / 4;
+  model.RunStep();
+  ASSERT_EQ(model.placement.forest().nodes_size(), 2);
+  model.failed_nodes = {shard_node};
+  model.forest_bytes = kGibibyte;
+  for (int step = 0; step < 100; ++step) model.RunStep();
+  EXPECT_EQ(model.placement.forest().nodes_size(), 3);
+}
+
+TEST_F(RoleExchangeTest, CompletesAlthoughNeitherNodeHasTheMemoryForBothRoles) {
   model.RunUntilSettled();
   EXPECT_EQ(model.placement.forest().nodes_size(), 3);
   EXPECT_TRUE(FindReplica(model.placement.forest(), shard_node));

@@ -55,9 +55,30 @@ TEST(PlanReplicaSetsTest, GivesTheForestOnlyToANodeAsLargeAsItsOwn) {
       ReplicaCondition condition;
       condition.is_failed = address.node == 0;
       condition.is_healthy = !condition.is_failed;
+      condition.free_memory_bytes = 400;
       return condition;
     });
     EXPECT_EQ(FindReplica(placement.forest(), 2).has_value(), shard_memory_bytes == 1600);
+  }
+}
+
+TEST(PlanReplicaSetsTest, ForestSubstituteNeedsTheReserveForAnEpoch) {
+  for (const uint64_t free_mebibytes : {1100, 1200}) {
+    wire::Placement placement;
+    for (const bool is_forest : {true, true, false}) {
+      wire::NodeInfo& node = *placement.add_nodes();
+      SetRoles(node, {.log = !is_forest, .forest = is_forest, .shard = !is_forest});
+      node.set_has_fixed_roles(true);
+      node.set_memory_bytes(uint64_t{4} << 30);
+    }
+    InitializePlacement(placement);
+    PlanReplicaSets(placement, [&](Address address, Slot) {
+      return ReplicaCondition{.is_failed = address.node == 0,
+                              .is_healthy = address.node != 0,
+                              .free_memory_bytes = free_mebibytes << 20,
+                              .memory_bytes = 1000 << 20};
+    });
+    EXPECT_EQ(FindReplica(placement.forest(), 2).has_value(), free_mebibytes == 1200);
   }
 }
 
@@ -88,6 +109,14 @@ TEST_F(PlanReplicaSetTest, DropsAFailedNodeOnlyAfterTheLeastLoadedSubstituteHasT
               ElementsAre(1, 2, 4, 0));
   EXPECT_THAT(PlanNodes({1, 2, 4, 0}, {kFailed, kServing, kServing, loaded, kServing}),
               ElementsAre(1, 2, 4));
+}
+
+// Node 3 counted as failed during its long load, so node 4 was added.
+TEST_F(PlanReplicaSetTest, KeepsTheSubstituteThatHasLoadedFirst) {
+  EXPECT_THAT(PlanNodes({1, 2, 3, 0}, {kFailed, kServing, kServing, kFailed, kEmpty}),
+              ElementsAre(1, 2, 4, 3, 0));
+  EXPECT_THAT(PlanNodes({1, 2, 4, 3, 0}, {kFailed, kServing, kServing, kServing, kEmpty}),
+              ElementsAre(1, 2, 3));
 }
 
 TEST_F(PlanReplicaSetTest, MovesTheReplicaBackWhenItsHomeNodeReturns) {

@@ -24,14 +24,14 @@ wire::Placement MakeFounders(std::string_view zones) {
 
 // Every replica on a running node loads at once.
 void PlanUntilStable(wire::Placement& placement, const std::set<NodeId>& failed_nodes = {}) {
-  const ClusterHealth health{[&](NodeId node) {
-                               return failed_nodes.contains(node) ? NodeHealth::kFailed
-                                                                  : NodeHealth::kHealthy;
-                             },
-                             [&](Address address, Slot) -> ReplicaCondition {
-                               if (failed_nodes.contains(address.node)) return {.is_failed = true};
-                               return {.is_healthy = true, .has_replica = true};
-                             }};
+  const ClusterHealth health{
+      [&](NodeId node) {
+        return failed_nodes.contains(node) ? NodeHealth::kFailed : NodeHealth::kHealthy;
+      },
+      [&](Address address, Slot) -> ReplicaCondition {
+        if (failed_nodes.contains(address.node)) return {.is_failed = true};
+        return {.is_healthy = true, .free_memory_bytes = 1 << 30, .has_replica = true};
+      }};
   for (int step = 0; step < 100; ++step) PlanNextMap(placement, health, /*starts_moves=*/true);
 }
 

@@ -85,3 +85,23 @@ def test_dead_member_is_replaced_after_the_removal_of_another_dead_node(make_clu
     cluster.start_nodes([4])
     is_replaced = poll_until(lambda: not (cluster.list_nodes() or table)[member]["log_member"], 12)
     assert is_replaced, f"node {member} was not replaced: {cluster.list_nodes()}"
+
+
+def test_paused_node_of_a_full_cluster_gets_its_forest_replica_back(make_cluster, tmp_path):
+    rows = (f"{each},{2 * each},{2 * each + 1},1\n" for each in range(1_500_000))
+    (tmp_path / "graph.csv").write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
+    flags = ["--memory-limit", "640MiB", "--replacement-timeout", 5]
+    cluster = make_cluster(3, flags, uses_proxy=False)
+    cluster.start_and_wait(cluster.members)
+    result = cluster.run_command(
+        "import", tmp_path / "graph.csv", "--no-bulk", "--batch-rows", 50_000, "--timeout", 5
+    )
+    assert "memory" in result.stderr, result.stderr
+    cluster.pause_node(2)
+    wait_for_result(
+        lambda: (table := cluster.list_nodes()) and not table[2]["forest_replica"],
+        "node 2 has lost its forest replica",
+    )
+    cluster.resume_node(2)
+    assert poll_until(lambda: (table := cluster.list_nodes()) and table[2]["forest_replica"], 30)
+    cluster.wait_until_settled()

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/topology/sizing.h"
 #include "log/members.h"
 
 namespace spantree {
@@ -117,8 +118,14 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   for (const NodeId node : current.home_nodes()) {
     if (is_eligible(node)) next.add_nodes(node);
   }
-  for (const NodeId node : current.nodes()) {
-    if (is_eligible(node) && !get_condition(node).is_last_resort) next.add_nodes(node);
+  // A substitute whose load outlasted the timeout may have it before the one that was added then.
+  for (const bool needs_replica : {true, false}) {
+    for (const NodeId node : current.nodes()) {
+      if (!is_eligible(node)) continue;
+      const NodeCondition condition = get_condition(node);
+      if (!condition.is_last_resort && (condition.has_replica || !needs_replica))
+        next.add_nodes(node);
+    }
   }
   while (next.nodes_size() < current.home_nodes_size()) {
     std::vector<NodeId> eligible;
@@ -199,11 +206,16 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
           !has_shard_role && service == ServiceKind::kShard && !FindReplica(current, node);
       const ReplicaCondition condition =
           get_condition({node, uses_forest_report ? ServiceKind::kForest : service}, slot);
-      const bool has_memory = condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
+      const bool is_home = std::ranges::count(current.home_nodes(), node) > 0;
+      // The forest's reserve must not make a substitute full.
+      const uint64_t epoch_bytes = service == ServiceKind::kForest && !is_home
+                                       ? GetEpochReserveBytes(info.memory_bytes())
+                                       : 0;
+      const bool has_memory =
+          condition.free_memory_bytes >= reserved_bytes[node] + required_bytes + epoch_bytes;
       // A substitute that has lost its role is replaced like a failed one.
-      const bool must_leave = std::ranges::count(current.home_nodes(), node) == 0 &&
-                              !has_shard_role &&
-                              !(service == ServiceKind::kShard && GetRoles(info).forest);
+      const bool must_leave =
+          !is_home && !has_shard_role && !(service == ServiceKind::kShard && GetRoles(info).forest);
       return NodeCondition{condition.is_failed || must_leave,
                            condition.is_healthy && has_memory,
                            condition.has_replica,

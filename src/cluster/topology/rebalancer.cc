@@ -230,7 +230,12 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
   bool has_new_node = false;
   for (const NodeId node : FindNodes(placement, &NodeRoles::forest)) {
     const ReplicaCondition condition = get_forest(node);
-    if (std::ranges::count(homes, node) > 0 || condition.is_failed) continue;
+    if (std::ranges::count(homes, node) > 0) continue;
+    if (condition.is_failed) {
+      // Only a home node gets a substitute.
+      if (std::cmp_less(homes.size(), kReplicaCount)) homes.Add(node);
+      continue;
+    }
     has_new_node = true;
     const bool has_memory =
         FindReplica(forest, node) || condition.free_memory_bytes >= required_bytes;
@@ -270,14 +275,30 @@ void UnblockRoleExchange(wire::Placement& placement, const ConditionSource& get_
                    [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
                      is_settled &= IsSettled(replicas, service, slot, get_condition);
                    });
-  const std::vector<uint64_t> slot_bytes = SumSlotBytesByNode(placement, get_condition);
   const uint64_t forest_bytes =
       GetReplicaBytes(placement.forest(), ServiceKind::kForest, 0, get_condition);
+  // The memory of the slots of `node` that the leaving node could take instead of the forest.
+  const auto count_movable_bytes = [&](NodeId node) {
+    const ReplicaCondition target = get_condition({*leaving_node, ServiceKind::kShard}, 0);
+    const uint64_t max_bytes = target.is_healthy ? target.free_memory_bytes + forest_bytes : 0;
+    uint64_t movable_bytes = 0;
+    for (int slot = 0; slot < placement.slots_size(); ++slot) {
+      const wire::ReplicaSet& replicas = placement.slots(slot);
+      if (!FindReplica(replicas, node) || FindReplica(replicas, *leaving_node)) continue;
+      const uint64_t byte_count =
+          GetReplicaBytes(replicas, ServiceKind::kShard, slot, get_condition);
+      if (movable_bytes + byte_count <= max_bytes) movable_bytes += byte_count;
+    }
+    return movable_bytes;
+  };
   const auto waits_for_own_slots = [&](const wire::NodeInfo& node) {
     const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, 0);
-    return GetRoles(node).forest && !GetRoles(node).shard && slot_bytes[node.id()] > 0 &&
-           !FindReplica(placement.forest(), node.id()) && condition.is_healthy &&
-           condition.free_memory_bytes + slot_bytes[node.id()] >= forest_bytes;
+    if (!GetRoles(node).forest || GetRoles(node).shard || !condition.is_healthy ||
+        FindReplica(placement.forest(), node.id())) {
+      return false;
+    }
+    const uint64_t movable_bytes = count_movable_bytes(node.id());
+    return movable_bytes > 0 && condition.free_memory_bytes + movable_bytes >= forest_bytes;
   };
   if (!is_settled || std::ranges::none_of(placement.nodes(), waits_for_own_slots)) return;
   *leaving_node = *homes.rbegin();
