@@ -15,6 +15,10 @@ One whose slot the forced history did not assign to the node was even deleted at
 | Such a node waits for the former log members | After a legitimate forced recovery they never return, and the recovered cluster may need its replicas. |
 | It returns to its former history by itself | It has served the forced graph and stored that map. Which history to keep is the operator's choice, and the forced side needs the remedy anyway. |
 
+**That was incomplete.** A second independent tester (a model) ran it with the default checkpoint interval. The checkpoints were then from before the fork, and so in both
+histories. The forced one loaded and overwrote them, and no remedy was left (2 of 2 runs). A replica now renames its last checkpoint from before a forced recovery, instead of
+replacing or deleting it. That keeps one more copy of the checkpoints after every forced recovery, also after a move of the directories, until the operator deletes it.
+
 **Test.** `test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints`, and `DivergedCheckpointTest`.
 
 **Cost.** The remedy has one more step. Until it is applied, the continuing history has no replica of those slots.

@@ -275,8 +275,9 @@ def test_write_without_an_epoch_survives_a_crash_of_its_log(
     assert "history has been replaced" not in cluster.read_log(2)
 
 
+@pytest.mark.parametrize("is_checkpoint_in_both_histories", [False, True])
 def test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints(
-    make_cluster, monkeypatch
+    make_cluster, monkeypatch, is_checkpoint_in_both_histories
 ):
     """Node 3 replaces the running node 1. Node 4 has the only replicas, and no log."""
     cluster = make_cluster(4, ["--checkpoint-interval", 1], max_node_count=5)
@@ -287,14 +288,24 @@ def test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints(
     monkeypatch.setattr(cluster, "get_address", lambda node: get_address(1 if node == 3 else node))
     resolve_shared_address(monkeypatch, 1)
     cluster.start_and_wait(cluster.members)
-    cluster.put_link(0, 1)
+
+    def wait_for_truncation(node, version):
+        wait_for_result(
+            lambda: cluster.fetch_json(node, "/v1/status")["truncated_version"] >= version,
+            "the log is truncated",
+        )
+
+    version = cluster.put_link(0, 1)
+    if is_checkpoint_in_both_histories:
+        wait_for_truncation(0, version)
+        cluster.kill_nodes([4])
+        cluster.flags[-1] = 3600
+        cluster.start_and_wait([4])
     cluster.kill_nodes([0])
     cluster.add_partition([0, 3], [1, 2, 4])
     version = cluster.put_link(2, 2)
-    wait_for_result(
-        lambda: cluster.fetch_json(2, "/v1/status")["truncated_version"] >= version,
-        "the log is truncated",
-    )
+    if not is_checkpoint_in_both_histories:
+        wait_for_truncation(2, version)
     image = cluster.copy_disk(4, "image", copy_as_disk_image)
     resolve_shared_address(monkeypatch, 3)
     cluster.start_nodes([0], ["--force-log-recovery"])

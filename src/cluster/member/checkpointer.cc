@@ -70,7 +70,7 @@ void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
     try {
       const auto reader = CheckpointReader::Open(file_system, name);
       if (!reader || reader->header().version >= version) continue;
-      if (IsInHistory(witness, *reader)) {
+      if (IsInHistory(witness, *reader) && !PrecedesForcedRecovery(*reader, witness.GetHistory())) {
         file_system.RemoveFile(name);
       } else {
         RenameDivergedFile(file_system, name);
@@ -149,6 +149,10 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
           reader = CheckpointReader::Open(files, name);
         }
         if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
+          // A download replaces it.
+          if (reader && !IsAtLeast(reader->header(), minimum)) {
+            KeepCheckpointBeforeForcedRecovery(files, name, witness.GetHistory());
+          }
           return reader;
         }
         throw CorruptionError(fmt::format("its version {} is of another history; renamed to {}",
@@ -300,6 +304,8 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
             sink(block);
             *written_bytes += block.size();
           });
+          // As late as possible. After a crash, RestoreDivergedCheckpoint takes it back.
+          KeepCheckpointBeforeForcedRecovery(files, name, *history);
         };
         WriteCheckpoint(files, name, state, write_counted_blocks, *history);
         return state;

@@ -19,7 +19,8 @@ std::string GetSlotCheckpointName(Slot slot);
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
                         bool is_for_comparison);
 
-// Blocking. Leaves damaged files to their replicas, and only renames those of another history.
+// Blocking. Leaves damaged files to their replicas, and only renames those that another history may
+// need.
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
                              const std::set<std::string>& kept_names, const Witness& witness);
 

@@ -21,6 +21,24 @@ bool IsUsable(std::shared_ptr<File> file, const std::string& name, const wire::H
 
 }  // namespace
 
+bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history) {
+  return !checkpoint.history().timelines().empty() &&
+         GetLastTimeline(checkpoint.history()).forced_count() <
+             GetLastTimeline(history).forced_count();
+}
+
+void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::string& name,
+                                        const wire::History& history) {
+  if (GetLastTimeline(history).forced_count() == 0) return;
+  try {
+    const auto reader = CheckpointReader::Open(file_system, name);
+    if (!reader || !PrecedesForcedRecovery(*reader, history)) return;
+  } catch (const IoError&) {
+    return;  // An unreadable file must not prevent its replacement.
+  }
+  RenameDivergedFile(file_system, name);
+}
+
 bool RestoreDivergedCheckpoint(FileSystem& file_system, const std::string& name,
                                const Witness& witness, const CheckpointHeader& minimum) {
   for (int number = 1;; ++number) {

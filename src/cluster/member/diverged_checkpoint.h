@@ -11,6 +11,14 @@ inline bool IsAtLeast(const CheckpointHeader& header, const CheckpointHeader& mi
   return header.version >= minimum.version && header.epoch >= minimum.epoch;
 }
 
+// True if `history` has a forced recovery that the writer of `checkpoint` had not heard of. The
+// file is then also of the history that the recovery gave up, which can continue.
+bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history);
+
+// Renames the file `name` if it is intact and PrecedesForcedRecovery. Blocking and durable.
+void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::string& name,
+                                        const wire::History& history);
+
 // Gives `name` back to a diverged checkpoint that was written in a prefix of the history of
 // `witness`, and reaches `minimum`. An existing file `name` becomes a diverged one. Returns false
 // if there is no such checkpoint. Blocking and durable.
