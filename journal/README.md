@@ -245,6 +245,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-python-write-errors](bug-python-write-errors.md): Errors of Python writes misstated what was stored
 - [bug-python-write-order](bug-python-write-order.md): An earlier write of the Python client overwrote a later one
 - [bug-quoted-cost-splits-site](bug-quoted-cost-splits-site.md): `--literal-names` with quoted costs stored a name in NFD as a second site
+- [bug-rebuild-waits-for-dead-source](bug-rebuild-waits-for-dead-source.md): A recomputation of the forest waited for a dead node once per slot
 - [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
 - [bug-refused-request-applied](bug-refused-request-applied.md): A request got 503 and took effect
 - [bug-removal-beside-dead-node](bug-removal-beside-dead-node.md): A removal left two running nodes

@@ -143,6 +143,9 @@ class CheckpointDownload::Attempt {
   }
 
   void HandleOffer(Address source, const Result<wire::Message>& reply) {
+    if (reply || reply.error().code != wire::TIMEOUT) {
+      download_.source_speeds_.RecordOfferReply(source);
+    }
     if (!silent_intervals_.contains(source)) return;
     if (reply) {
       const wire::CheckpointOffer& offer = reply->checkpoint().offer();
@@ -154,6 +157,13 @@ class CheckpointDownload::Attempt {
       return;
     }
     silent_intervals_.erase(source);
+    // Otherwise each of many sequential downloads would wait for the same dead node.
+    if (offer_ && std::ranges::all_of(silent_intervals_, [this](const auto& entry) {
+          return download_.source_speeds_.IsSilent(entry.first);
+        })) {
+      for (const auto& [silent_source, count] : silent_intervals_) SendClose(silent_source);
+      silent_intervals_.clear();
+    }
     if (silent_intervals_.empty()) StartCopy();
   }
 
@@ -184,6 +194,7 @@ class CheckpointDownload::Attempt {
       if (download_.rpc_.IsTransferring(entry->first)) entry->second = 0;
       if (is_expired || ++entry->second > kMaxSilentIntervals) {
         SendClose(entry->first);
+        download_.source_speeds_.RecordSilence(entry->first);
         entry = silent_intervals_.erase(entry);
       } else {
         RequestOffer((entry++)->first);

@@ -58,6 +58,10 @@ class SourceSpeedTable {
  public:
   void RecordStart(Address source) { entries_.try_emplace(source); }
   void RecordChunk(Address source, uint64_t byte_count, Duration duration);
+  // A source is silent from an offer that it has not made in time, until its next reply to one.
+  void RecordSilence(Address source) { silent_sources_.insert(source); }
+  void RecordOfferReply(Address source) { silent_sources_.erase(source); }
+  bool IsSilent(Address source) const { return silent_sources_.contains(source); }
   bool IsUnused(Address source) const { return !entries_.contains(source); }
   // An incomplete first sample counts too. Returns nullopt if `source` has delivered no chunk.
   std::optional<Duration> EstimateDuration(Address source, uint64_t byte_count) const;
@@ -72,6 +76,7 @@ class SourceSpeedTable {
   };
 
   std::map<Address, Entry> entries_;
+  std::set<Address> silent_sources_;
 };
 
 // One download. Destroying it cancels it, also from within its callback.

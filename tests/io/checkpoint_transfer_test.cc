@@ -189,6 +189,17 @@ TEST_P(CheckpointTransferTest, SmallFilesAddUpToAMeasurementOfASlowSource) {
   ExpectDownload(older);
 }
 
+TEST_P(CheckpointTransferTest, OnlyTheFirstOfSequentialDownloadsWaitsForADeadSource) {
+  const TestCheckpoint checkpoint = StoreCheckpoint(1, 5);
+  world.GetMachine(2).Pause();
+  for (int count = 0; count < 20; ++count) {
+    StartDownload();
+    ASSERT_TRUE(world.RunUntil([&] { return has_result(); }, minutes(1)));
+  }
+  EXPECT_LT(world.GetTime(), seconds(4));
+  ExpectDownload(checkpoint);
+}
+
 TEST_P(CheckpointTransferTest, ChangesOnlyOnceBetweenEquallySlowSources) {
   const TestCheckpoint older = StoreCheckpoint(1, 5, 12);
   StoreCheckpoint(2, 6, 12);
