@@ -15,8 +15,8 @@ from known_issues import check_promise, mark_known_issue
 MEMORY_LIMIT_MIB = 150
 
 
-def read_peak_mib(cluster):
-    status = Path(f"/proc/{cluster.processes[0].pid}/status").read_text()
+def read_peak_mib(cluster, node=0):
+    status = Path(f"/proc/{cluster.processes[node].pid}/status").read_text()
     return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
 
 
@@ -105,7 +105,7 @@ def test_reported_peak_memory_excludes_that_of_the_parent_process(make_cluster):
     assert 0 < peak_bytes < len(parent_memory)
 
 
-def test_silent_forest_node_with_less_memory_limits_the_puts(make_cluster):
+def start_with_paused_small_forest_node(make_cluster):
     cluster = make_cluster(2, uses_proxy=False)
     cluster.node_flags = {
         0: ["--role", "log+forest+shard", "--memory-limit", "4GiB"],
@@ -117,6 +117,29 @@ def test_silent_forest_node_with_less_memory_limits_the_puts(make_cluster):
     wait_for_result(
         lambda: "unreachable" in str(cluster.fetch_json(0, "/v1/status")), "it is silent"
     )
+    return cluster
+
+
+@mark_known_issue("a node that is silent for 10 s no longer limits the puts")
+def test_small_forest_node_stays_within_its_limit_after_a_long_pause(make_cluster, tmp_path):
+    rows = (f"{each},{2 * each},{2 * each + 1},1\n" for each in range(400_000))
+    (tmp_path / "graph.csv").write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
+    cluster = start_with_paused_small_forest_node(make_cluster)
+    result = cluster.run_command("import", tmp_path / "graph.csv", "--batch-rows", 5000)
+    assert result.returncode == 0, result.stderr
+    cluster.resume_node(1)
+
+    def has_caught_up():
+        services = cluster.fetch_json(0, "/v1/status")["services"]
+        return sum(each["metrics"].get("sites") == 800_000 for each in services) == 2
+
+    wait_for_result(has_caught_up, "both forest replicas have all sites")
+    peak_mib = read_peak_mib(cluster, 1)
+    check_promise(peak_mib <= 60, f"peak_mib={peak_mib}")
+
+
+def test_silent_forest_node_with_less_memory_limits_the_puts(make_cluster):
+    cluster = start_with_paused_small_forest_node(make_cluster)
     # At 1,000 bytes each, the puts of seven requests exceed the memory of node 1.
     for first_id in range(0, 70_000, 10_000):
         puts = [
