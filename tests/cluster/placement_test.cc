@@ -119,6 +119,14 @@ TEST_F(PlanReplicaSetTest, KeepsTheSubstituteThatHasLoadedFirst) {
               ElementsAre(1, 2, 3));
 }
 
+// Each revision voids the claims, which then return in any order.
+TEST_F(PlanReplicaSetTest, OrderOfTheClaimsChangesNothing) {
+  EXPECT_THAT(PlanNodes({2, 3, 4}, {kFailed, kFailed, kServing, kEmpty, kServing}),
+              ElementsAre(2, 3, 4));
+  EXPECT_THAT(PlanNodes({1, 2, 3, 4}, {kFailed, kEmpty, kServing, kEmpty, kServing}),
+              ElementsAre(1, 2, 3, 4));
+}
+
 TEST_F(PlanReplicaSetTest, MovesTheReplicaBackWhenItsHomeNodeReturns) {
   EXPECT_THAT(PlanNodes({1, 2, 4}, {kEmpty, kServing, kServing, kEmpty, kServing}),
               ElementsAre(0, 1, 2, 4));

@@ -118,14 +118,23 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   for (const NodeId node : current.home_nodes()) {
     if (is_eligible(node)) next.add_nodes(node);
   }
-  // A substitute whose load outlasted the timeout may have it before the one that was added then.
-  for (const bool needs_replica : {true, false}) {
-    for (const NodeId node : current.nodes()) {
-      if (!is_eligible(node)) continue;
-      const NodeCondition condition = get_condition(node);
-      if (!condition.is_last_resort && (condition.has_replica || !needs_replica))
-        next.add_nodes(node);
-    }
+  const auto is_substitute = [&](NodeId node) {
+    return is_eligible(node) && !get_condition(node).is_last_resort;
+  };
+  const auto is_loaded = [&](NodeId node) {
+    return FindReplica(current, node) && get_condition(node).has_replica;
+  };
+  const auto is_loaded_substitute = [&](NodeId node) {
+    return is_substitute(node) && is_loaded(node);
+  };
+  // A substitute whose load outlasted the timeout may finish before the one that was added then. It
+  // is preferred only if that completes the set: a mere change of the order would void the claims.
+  const bool can_complete =
+      std::ranges::all_of(next.nodes(), is_loaded) &&
+      next.nodes_size() + std::ranges::count_if(current.nodes(), is_loaded_substitute) >=
+          current.home_nodes_size();
+  for (const NodeId node : current.nodes()) {
+    if (can_complete ? is_loaded_substitute(node) : is_substitute(node)) next.add_nodes(node);
   }
   while (next.nodes_size() < current.home_nodes_size()) {
     std::vector<NodeId> eligible;
@@ -142,9 +151,7 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
 
   const bool is_complete =
       next.nodes_size() >= std::min(min_replica_count, current.home_nodes_size()) &&
-      std::ranges::all_of(next.nodes(), [&](NodeId node) {
-        return FindReplica(current, node) && get_condition(node).has_replica;
-      });
+      std::ranges::all_of(next.nodes(), is_loaded);
   if (!is_complete) {
     for (const NodeId node : current.nodes()) {
       if (!FindReplica(next, node)) next.add_nodes(node);
