@@ -10,7 +10,8 @@
 so that other columns, which may hold geometries, are not converted to text.
 
 A second tester (a model) showed that any `columns={"cost": TITLE}` disabled the checks of the costs, although a title such as `price` needs that mapping. Now only a redundant one does.
-Two ignored columns with one title had raised `AttributeError`.
+Two ignored columns with one title had raised `AttributeError`. A third tester (a model) then showed a false refusal: `reverse_cost` was compared with a mapped
+cost although the table had its own, ignored `cost`. It is ignored with that column now.
 
 **Tests.** `test_extra_columns_are_checked_beside_a_mapped_cost_and_a_repeated_title`, `test_surplus_fields_of_a_dict_reader_are_refused` and `test_column_that_changes_the_meaning_of_a_row_is_refused`.
 

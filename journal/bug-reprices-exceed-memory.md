@@ -22,6 +22,9 @@ and the epochs shrink with the limit.
 **Cost.** A forest node holds up to about 290 MiB less of the graph; `spantree plan` had that slack already. With forest nodes under 3 GiB the epochs of an overload are
 smaller: the reprices took 39 to 50 s instead of 22 s, though under a higher load of the machine. Watches of small nodes have a shorter history.
 
+An independent tester of the memory limits (a model) found that `--memory-limit 1GiB --history-size 768MiB` now refuses the first put, with an error that named neither the
+reserve nor the flag. That history would exceed the limit once it is full, so the refusal stays, and the error names both.
+
 **Open.** An epoch cannot be smaller than one request. Nodes of 400 MiB whose links were all tree links reached 420 MiB under requests of 100,000
 reprices, and 449 MiB in the replay (before: not measured; with the smaller reserve, 472). That epoch alone takes over a third of such a node.
 

@@ -97,6 +97,7 @@ def test_import_whose_rows_are_refused_stores_no_names(start_cluster, tmp_path):
     (tmp_path / "graph.csv").write_text(format_named_rows("refused", 3))
     result = cluster.run_client_command("import", tmp_path / "graph.csv", "--timeout", 1)
     assert "of its memory" in result.stderr and "no row was stored" in result.stderr
+    assert "--history-size" in result.stderr
     assert fetch_names(cluster) == set()
 
 

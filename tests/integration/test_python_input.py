@@ -231,6 +231,7 @@ def test_extra_columns_are_checked_beside_a_mapped_cost_and_a_repeated_title(cli
     put_priced_links(frame)
     assert_refused(client, put_priced_links, frame.assign(currency=["EUR", "HUF"]), "earlier row")
     assert_refused(client, put_priced_links, frame.assign(reverse_cost=1), "less than the cost")
+    put_priced_links(frame.assign(cost=1, reverse_cost=1))  # The reverse of the ignored column.
 
 
 def test_link_ids_without_a_title_are_not_replaced_by_numbers(client):

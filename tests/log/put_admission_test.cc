@@ -1,6 +1,6 @@
 #include "log/put_admission.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace spantree {
 namespace {
@@ -26,7 +26,9 @@ class PutAdmissionTest : public testing::Test {
 TEST_F(PutAdmissionTest, RequestMustFitWithThePendingPuts) {
   limit.budgets = {{Version(0), 100}};
   EXPECT_EQ(GetRefusal(100), std::nullopt);
-  EXPECT_EQ(GetRefusal(101), wire::MEMORY_FULL);
+  ASSERT_EQ(GetRefusal(101), wire::MEMORY_FULL);
+  EXPECT_THAT(admission.CheckPuts(101, last, {}).value_or(Error{}).message,
+              testing::HasSubstr("send smaller requests"));
   AppendRequest(500, 40);
   EXPECT_EQ(GetRefusal(60), std::nullopt);
   EXPECT_EQ(GetRefusal(61), wire::OVERLOADED);

@@ -62,14 +62,18 @@ class ExtraColumnChecks:
         self._columns = columns
         self._first_units: dict[str, str] = {}
 
-    def select_check(self, normalized_title: str, has_op: bool) -> FindDefect | None:
+    def select_check(
+        self, normalized_title: str, has_op: bool, ignored_titles: set[str]
+    ) -> FindDefect | None:
+        """`ignored_titles` are the normalized titles of all ignored columns."""
         if not has_op and "op" not in self._columns:
             for pattern, find_defect in _OPERATION_CHECKS:
                 if re.fullmatch(pattern, normalized_title):
                     return find_defect
         # A mapping that the title does not need confirms the costs.
         if str(self._columns.get("cost")).lower() not in ("cost", "weight"):
-            if re.fullmatch("reverse(cost|weight)", normalized_title):
+            reverse_title = re.fullmatch("reverse(cost|weight)", normalized_title)
+            if reverse_title and reverse_title[1] not in ignored_titles:
                 return _find_lower_reverse_cost
             if re.fullmatch("(cost|weight|price)?(currency(code)?|units?)", normalized_title):
                 return lambda value, _: self._find_other_unit(normalized_title, value)

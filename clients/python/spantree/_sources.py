@@ -110,12 +110,14 @@ class _Layout:
         self.fields = list(zip(found_titles, _ABSENT_FIELD_VALUES))
         has_reverse_cost = "reversecost" in map(_normalize_title, titles)
         self.is_routing_table = has_reverse_cost and "cost" not in columns
+        ignored_titles = {_normalize_title(title) for title in titles if title not in found_titles}
+        has_op = found_titles[0] is not None
         # Each takes the value of that ignored column and the cost, and returns the cost.
         self.extra_checks = [
             (title, functools.partial(check_extra_value, check, title))
             for title in dict.fromkeys(titles)
             if title not in found_titles
-            and (check := checks.select_check(_normalize_title(title), found_titles[0] is not None))
+            and (check := checks.select_check(_normalize_title(title), has_op, ignored_titles))
         ]
 
 

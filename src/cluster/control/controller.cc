@@ -218,12 +218,13 @@ void Controller::UpdatePutRefusal() {
   if (staying == full_services.end()) {
     return log_.SetPutRefusal(MakeMovingReplicaError(full_services.begin()->node));
   }
-  log_.SetPutRefusal(
-      Error{wire::MEMORY_FULL,
-            fmt::format("node {} uses more than {:.0f}% of its memory, or its forest has {} sites; "
-                        "only deletes and reprices are accepted",
-                        staying->node, 100 * context_.options.max_memory_utilization,
-                        context_.options.max_site_count)});
+  log_.SetPutRefusal(Error{
+      wire::MEMORY_FULL,
+      fmt::format(
+          "node {} uses or reserves more than {:.0f}% of its memory (the reserve includes "
+          "--history-size), or its forest has {} sites; only deletes and reprices are accepted",
+          staying->node, 100 * context_.options.max_memory_utilization,
+          context_.options.max_site_count)});
 }
 
 void Controller::TruncateLog() {
