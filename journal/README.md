@@ -172,6 +172,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
 - [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
+- [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
 - [bug-export-saved-with-crlf](bug-export-saved-with-crlf.md): An export lost its markers when it was saved with CRLF

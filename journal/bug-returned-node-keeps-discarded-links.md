@@ -21,9 +21,11 @@ The offers now take the count from the witness. A node that had not yet asked th
 | Case | Why |
 |---|---|
 | Most replicas of a slot have the discarded links. | Their files, maps and logs equal those of a cluster in which these links were kept and the minority is wrong, so no rule is right in both. `test_discarded_links_of_two_replicas_are_removed` is the expected failure. |
-| The others have no file, or are down for the replacement timeout. | The only copy is used. |
-| The log was never truncated. | The slots are replayed from it, but so is the tree, with any wrong delta. |
-| Release d7e3101 has already rewritten the files. | They have a history. |
+| The others have no file, or are down for the replacement timeout. | The only copy is used. `test_discarded_links_of_the_only_replica_are_removed` is the expected failure. |
+| The log was never truncated. | The slots are replayed from it, but so is the tree, with any wrong delta. The expected failure is `test_discarded_link_is_removed_from_the_committed_tree[untruncated]`: the cost is 365 instead of 369. |
+| Release d7e3101 has already rewritten the files. | They have a history, so they are not compared. The expected failure is that test's `rewritten` case, with the same cost. |
+
+No fix has been tried for the last three cases.
 
 **Tests.** The `returned` and `merged` cases of `test_first_release_recovery.py`, on directories that 0.1.0 wrote.
 

@@ -10,6 +10,7 @@
 The first map that the node stores keeps the count, since a log that a leader has since repaired shows nothing.
 
 **Limit.** A shard node without a log has only its map. If every replica of a slot checkpoints within that second and stops, each file equals one of a node that missed the recovery, and the slot waits.
+`test_shard_nodes_with_maps_from_before_the_recovery_load_their_slots` is the expected failure. It gives the shard nodes the maps that 0.1.0 had stored before the recovery.
 
 **Test.** `test_log_shows_a_recovery_that_the_stored_map_lacks`, on directories that 0.1.0 wrote.
 

@@ -1,6 +1,7 @@
 """Nodes whose addresses do not depend on the free ports, for archived data directories.
 
-Run it with the program of release 0.1.0 and a path to write one of the archives in WRITERS.
+Run it with a program and a path to write one of the archives in WRITERS. The program is that of
+release 0.1.0 for `release-1-*`, and that of commit d7e3101 for `release-2-*`.
 """
 
 import shutil
@@ -14,6 +15,7 @@ from pathlib import Path
 from cluster_processes import find_free_ports
 from fault_cluster import FaultCluster, make_put, wait_for_result
 
+ARCHIVE_DIRECTORY = Path(__file__).parent.parent / "integration/archives"
 KEPT_LINK_IDS = [1, *range(100, 140)]
 DISCARDED_LINK_IDS = range(10, 30)
 SHARD_NODES = [3, 4, 5]  # Of the clusters with separate roles.
@@ -108,33 +110,25 @@ def write_directories_with_replaced_member(cluster):
     copy_directories(cluster, "replaced")
 
 
-def write_directories_with_separate_roles(cluster):
-    """`sparse` has one link, so most slots are empty, and no forced recovery.
+def send_update(cluster, node, update):
+    return cluster.fetch_json(node, "/v1/updates", {"updates": [update]})["version"]
 
-    In `merged`, shard node 3 has missed one, has returned, and has checkpointed the discarded links
-    with the later ones. One of them has replaced link 4 in the committed tree, in place of link 1.
+
+def wait_until_truncated(cluster, version):
+    wait_for_result(
+        lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version, "truncation"
+    )
+
+
+def commit_discarded_link(cluster):
+    """Shard node 3 misses a forced recovery, returns, and replaces link 4 by a discarded link.
+
+    Returns the version of the delete of link 4.
     """
-
-    def send_update(node, update):
-        return cluster.fetch_json(node, "/v1/updates", {"updates": [update]})["version"]
-
-    def wait_until_truncated(version):
-        wait_for_result(
-            lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version,
-            "truncation",
-        )
-
-    cluster.separate_roles()
-    cluster.flags += ["--checkpoint-interval", 0.3]
-    cluster.start_nodes(range(6))
-    wait_until_truncated(send_update(0, make_put(4, 1, 2, 1)))
-    copy_directories(cluster, "sparse")
-
-    cluster.start_nodes(range(6))
     wait_for_result(lambda: cluster.are_nodes_ready(range(6)), "the nodes are ready")
     cluster.kill_nodes([0, 4, 5])
     for link_id in DISCARDED_LINK_IDS:
-        send_update(2, make_put(link_id, 1, 2, 5))
+        send_update(cluster, 2, make_put(link_id, 1, 2, 5))
     time.sleep(2)
     cluster.kill_nodes([3])
     cluster.replace_disk(2)
@@ -146,11 +140,53 @@ def write_directories_with_separate_roles(cluster):
     cluster.start_nodes([3])
     wait_for_result(lambda: cluster.are_nodes_ready(range(6)), "the nodes are ready")
     cluster.kill_nodes([4, 5])
-    version = send_update(0, {"op": "delete", "link_id": 4})
+    version = send_update(cluster, 0, {"op": "delete", "link_id": 4})
     assert cluster.fetch_json(0)["total_cost"] == str(9 * len(KEPT_LINK_IDS) - 4)
     cluster.start_nodes([4, 5])
-    wait_until_truncated(version)
+    return version
+
+
+def write_directories_with_separate_roles(cluster):
+    """`sparse` has one link, so most slots are empty, and no forced recovery.
+
+    In `merged`, shard node 3 has missed one, has returned, and has checkpointed the discarded links
+    with the later ones. One of them has replaced link 4 in the committed tree, in place of link 1.
+    """
+    cluster.separate_roles()
+    cluster.flags += ["--checkpoint-interval", 0.3]
+    cluster.start_nodes(range(6))
+    wait_until_truncated(cluster, send_update(cluster, 0, make_put(4, 1, 2, 1)))
+    copy_directories(cluster, "sparse")
+
+    cluster.start_nodes(range(6))
+    wait_until_truncated(cluster, commit_discarded_link(cluster))
     copy_directories(cluster, "merged")
+
+
+def write_directories_with_untruncated_log(cluster):
+    """`untruncated` has the requests of `merged`, but only node 3 has written checkpoints."""
+    cluster.separate_roles()
+    for node in range(6):
+        cluster.node_flags[node] += ["--checkpoint-interval", 0.3 if node == 3 else 600]
+    cluster.start_nodes(range(6))
+    send_update(cluster, 0, make_put(4, 1, 2, 1))
+    time.sleep(2)  # Release 0.1.0 stores the map up to 1 s late.
+    commit_discarded_link(cluster)
+    assert cluster.fetch_json(0, "/v1/status")["truncated_version"] == 0
+    copy_directories(cluster, "untruncated")
+
+
+def write_rewritten_directories(cluster):
+    """`rewritten` is `merged` after the program of commit d7e3101 has replaced its checkpoints."""
+    with tarfile.open(ARCHIVE_DIRECTORY / "release-1-roles.tar.xz") as archive:
+        archive.extractall(cluster.directory)
+    shutil.copytree(cluster.directory / "merged", cluster.directory, dirs_exist_ok=True)
+    cluster.separate_roles()
+    cluster.flags += ["--checkpoint-interval", 0.3]
+    cluster.start_nodes(range(6))
+    wait_for_result(lambda: cluster.are_nodes_ready(range(6)), "the nodes are ready")
+    wait_until_truncated(cluster, cluster.put_link(0, KEPT_LINK_IDS[-1], cost=9))
+    copy_directories(cluster, "rewritten")
 
 
 def write_directories_with_outdated_maps(cluster):
@@ -183,6 +219,8 @@ WRITERS = {
     "release-1-roles.tar.xz": write_directories_with_separate_roles,
     "release-1-missed.tar.xz": write_directories,
     "release-1-replaced.tar.xz": write_directories_with_replaced_member,
+    "release-1-untruncated.tar.xz": write_directories_with_untruncated_log,
+    "release-2-rewritten.tar.xz": write_rewritten_directories,
 }
 
 

@@ -166,3 +166,25 @@ def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
             connection.request("POST", "/v1/updates", body, {"Content-Length": len(body) + 1})
         peak_mib = read_peak_mib(cluster)
     check_promise(peak_mib <= MEMORY_LIMIT_MIB, f"peak_mib={peak_mib}")
+
+
+@mark_known_issue("an epoch cannot be smaller than one request", is_strict=False)
+def test_largest_reprice_requests_stay_within_a_small_memory_limit(make_cluster, tmp_path):
+    limit_mib = 200
+    cluster = make_cluster(1, ["--memory-limit", f"{limit_mib}MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    # The graph is a path, so all links are tree links. The import ends at the memory limit.
+    rows = "".join(f"{index},{index},{index + 1},1\n" for index in range(1_500_000))
+    (tmp_path / "graph.csv").write_text("link_id,site_a,site_b,cost\n" + rows)
+    result = cluster.run_command("import", tmp_path / "graph.csv", "--timeout", 5)
+    link_count = cluster.fetch_json(0)["link_count"]
+    assert link_count > 0, result.stderr
+    generator = random.Random(1)
+    for _ in range(8):
+        updates = [
+            {"op": "reprice", "link_id": link_id, "cost": str(generator.getrandbits(20))}
+            for link_id in generator.choices(range(link_count), k=100_000)
+        ]
+        cluster.fetch_json(0, "/v1/updates", {"updates": updates})
+        peak_mib = read_peak_mib(cluster)
+        check_promise(peak_mib <= limit_mib, f"peak_mib={peak_mib}")

@@ -1,16 +1,22 @@
 """An upgrade from release 0.1.0, whose forced recovery node 2 has missed."""
 
+import re
 import shutil
 import tarfile
-from pathlib import Path
 
 import pytest
 from cluster_processes import BINARY
-from fault_cluster import poll_until, wait_for_result
-from first_release_cluster import DISCARDED_LINK_IDS, KEPT_LINK_IDS, WRITERS, FirstReleaseCluster
+from fault_cluster import make_put, poll_until, wait_for_result
+from first_release_cluster import (
+    ARCHIVE_DIRECTORY,
+    DISCARDED_LINK_IDS,
+    KEPT_LINK_IDS,
+    SHARD_NODES,
+    WRITERS,
+    FirstReleaseCluster,
+    send_update,
+)
 from known_issues import check_promise, mark_known_issue
-
-ARCHIVE_DIRECTORY = Path(__file__).parent.parent / "integration/archives"
 
 
 @pytest.fixture
@@ -147,6 +153,44 @@ def test_discarded_links_of_two_replicas_are_removed(cluster):
     check_promise(link_ids == KEPT_LINK_IDS, link_ids)
 
 
+@mark_known_issue("the only checkpoint of a slot has no other to be compared with")
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_discarded_links_of_the_only_replica_are_removed(cluster):
+    for node in (4, 5):
+        shutil.rmtree(cluster.get_data_directory(node) / "shard")
+    cluster.separate_roles()
+    cluster.start_and_wait(range(6))
+    link_ids = list_stored_link_ids(cluster)
+    check_promise(link_ids == KEPT_LINK_IDS, link_ids)
+
+
+@mark_known_issue("the tree is recomputed only in place of a checkpoint of 0.1.0")
+@pytest.mark.parametrize("cluster", ["untruncated", "rewritten"], indirect=True)
+def test_discarded_link_is_removed_from_the_committed_tree(cluster):
+    cluster.separate_roles()
+    cluster.start_and_wait(range(6))
+    total_cost = cluster.fetch_json(0)["total_cost"]
+    check_promise(total_cost == str(9 * len(KEPT_LINK_IDS)), f"total_cost={total_cost}")
+
+
+@mark_known_issue("only the stored map shows that a node without a log ran after the recovery")
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_shard_nodes_with_maps_from_before_the_recovery_load_their_slots(cluster):
+    # `sparse` is the same cluster before the recovery.
+    for node in SHARD_NODES:
+        shutil.copytree(
+            cluster.directory.parent / f"sparse/node-{node}/gateway",
+            cluster.get_data_directory(node) / "gateway",
+            dirs_exist_ok=True,
+        )
+    cluster.separate_roles()
+    cluster.start_nodes(range(6))
+    is_ready = poll_until(lambda: cluster.are_nodes_ready(range(6)), 15)
+    assert not cluster.list_exited_nodes()
+    check_promise(is_ready, "the nodes are not ready after 15 s")
+    check_merged_graph(cluster)
+
+
 @mark_known_issue("an empty checkpoint of an earlier release may be that of another slot")
 @pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
 def test_empty_slot_loads_without_its_other_replicas(cluster):
@@ -155,3 +199,25 @@ def test_empty_slot_loads_without_its_other_replicas(cluster):
     assert cluster.fetch_json(0)["total_cost"] == "1"
     status, reply = cluster.send_updates(0, {"op": "delete", "link_id": 4})
     check_promise(status == 200 or poll_until(lambda: cluster.are_nodes_ready([3]), 3), reply)
+
+
+@mark_known_issue("a node offers an empty checkpoint that it does not load itself", is_strict=False)
+@pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
+def test_emptied_replica_does_not_load_the_empty_checkpoint_of_another_slot(cluster):
+    """Link 4 is in slot 0, and node 5 has the only checkpoint with it."""
+    shard_directory = cluster.get_data_directory(3) / "shard"
+    shutil.copy(shard_directory / "slot-1.checkpoint", shard_directory / "slot-0.checkpoint")
+    cluster.replace_disk(4)
+    cluster.separate_roles()
+    cluster.start_nodes(range(5))
+    wait_for_result(
+        lambda: re.search("loaded slot 0|loading slot 0 failed", cluster.read_log(4)),
+        "node 4 has tried to load slot 0",
+    )
+    if not poll_until(lambda: cluster.are_nodes_ready([3, 4]), 15):
+        cluster.start_nodes([5])
+    # Link 5 replaces link 4 in the tree, so its delete searches the slots for link 4.
+    for update in (make_put(5, 1, 2, 0.5), {"op": "delete", "link_id": 5}):
+        version = send_update(cluster, 0, update)
+        tree = cluster.fetch_json(0, f"/v1/tree?min_version={version}")
+    check_promise(tree["total_cost"] == "1", tree)
