@@ -16,4 +16,7 @@ a superseded forced history. It now computes from the disks whether any former n
 That check failed in 2 of 2,000 seeds (9107352, 9107599), through a further bug. A witness learned a member revision only from a leader's answer, and not from its own log. The node
 therefore gave up its history and its replicas, and its log then superseded the forced one, which stopped both sides. `Witness::RecordCommit` now takes the revision. Seeds 9107000 to 9107999 then passed.
 
+Seed 35002565 failed later, 1 of 10,000. A delta now [proves the commit](bug-force-overrides-live-majority.md) of the updates that it covers, and so of a member list before them. The nodes rightly superseded the
+forced history, while the incident still counted that list as uncommitted. It now reads the same evidence from the disks, and again requires one outcome.
+
 **Cost.** None measured.

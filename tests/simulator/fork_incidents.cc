@@ -31,8 +31,16 @@ MembersRevisions ReadMembersRevisions(const DiskImage& image) {
           .log;
   const RaftLog log(std::move(stored.snapshot), std::move(stored.entries));
   const wire::LogMembers& last = log.GetMembers(log.GetLastIndex());
-  const uint64_t committed = std::max(membership.history.members_revision(),
-                                      log.GetMembers(last.commit_index()).revision());
+  LogIndex commit_index = std::max(last.commit_index(), log.recorded_commit_index());
+  // An epoch covers only committed updates.
+  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
+    const EntryHeader& header = log.GetHeader(index);
+    if (header.kind == EntryKind::kUpdates && header.version <= log.GetLastHeader().epoch_version) {
+      commit_index = std::max(commit_index, index);
+    }
+  }
+  const uint64_t committed =
+      std::max(membership.history.members_revision(), log.GetMembers(commit_index).revision());
   return {committed, std::max(committed, last.revision())};
 }
 
