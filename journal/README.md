@@ -256,6 +256,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-repeated-remove-by-address-fails](bug-repeated-remove-by-address-fails.md): A repeated removal by address failed
 - [bug-replicas-in-one-zone](bug-replicas-in-one-zone.md): All replicas of a set could end up in one zone
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
+- [bug-reprices-exceed-shard-memory](bug-reprices-exceed-shard-memory.md): Reprices took a full shard node beyond its memory limit
 - [bug-reprices-exceed-memory](bug-reprices-exceed-memory.md): Reprices took a full node beyond its memory limit, again at each start
 - [bug-request-exceeds-memory](bug-request-exceeds-memory.md): One request took a small node beyond its memory limit
 - [bug-promises-contradict](bug-promises-contradict.md): Twelve statements of the documents contradicted others

@@ -191,7 +191,7 @@ MemoryReserve ForestService::GetMemoryReserve() const {
   const uint64_t site_count = replica.CountSites();
   // After a bulk run the history is empty, and the graph must not take its memory.
   return {kMemoryBytesPerSite * site_count + replica.history().GetUnusedBytes(site_count) +
-          GetEpochReserveBytes(runtime().GetMemoryLimitBytes())};
+          GetEpochReserveBytes(ServiceKind::kForest, runtime().GetMemoryLimitBytes())};
 }
 
 void ForestService::LimitSiteCount(wire::ServiceReport& report) const {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cluster/topology/map_planner.h"
+#include "cluster/topology/sizing.h"
 
 namespace spantree {
 namespace {
@@ -63,6 +64,8 @@ TEST(PlanReplicaSetsTest, GivesTheForestOnlyToANodeAsLargeAsItsOwn) {
 }
 
 TEST(PlanReplicaSetsTest, ForestSubstituteNeedsTheReserveForAnEpoch) {
+  // The free memory that a shard node reports excludes its own reserve.
+  constexpr uint64_t kShardBytes = GetEpochReserveBytes(ServiceKind::kShard, uint64_t{4} << 30);
   for (const uint64_t free_mebibytes : {1100, 1200}) {
     wire::Placement placement;
     for (const bool is_forest : {true, true, false}) {
@@ -75,7 +78,7 @@ TEST(PlanReplicaSetsTest, ForestSubstituteNeedsTheReserveForAnEpoch) {
     PlanReplicaSets(placement, [&](Address address, Slot) {
       return ReplicaCondition{.is_failed = address.node == 0,
                               .is_healthy = address.node != 0,
-                              .free_memory_bytes = free_mebibytes << 20,
+                              .free_memory_bytes = (free_mebibytes << 20) - kShardBytes,
                               .memory_bytes = 1000 << 20};
     });
     EXPECT_EQ(FindReplica(placement.forest(), 2).has_value(), free_mebibytes == 1200);

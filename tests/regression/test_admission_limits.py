@@ -66,8 +66,7 @@ def test_ordinary_import_stays_within_a_small_memory_limit(make_cluster, tmp_pat
     assert read_peak_mib(cluster) <= MEMORY_LIMIT_MIB
 
 
-def test_reprices_on_a_full_node_stay_within_its_memory_limit(make_cluster, tmp_path):
-    limit_mib = 768
+def fill_cluster_and_reprice(cluster, tmp_path, link_count, site_id_bits, refusal_pattern):
     generator = random.Random(1)
 
     def write_csv(name, header, row_count, format_row):
@@ -75,16 +74,14 @@ def test_reprices_on_a_full_node_stay_within_its_memory_limit(make_cluster, tmp_
         (tmp_path / name).write_text(header + "\n" + "\n".join(rows) + "\n")
         return tmp_path / name
 
-    cluster = make_cluster(1, ["--memory-limit", f"{limit_mib}MiB"], uses_proxy=False)
-    cluster.start_and_wait([0])
     graph_file = write_csv(
         "graph.csv",
         "link_id,site_a,site_b,cost",
-        3_000_000,
-        lambda index, draw: f"{index},{draw(21)},{draw(21)},{draw(20)}",
+        link_count,
+        lambda index, draw: f"{index},{draw(site_id_bits)},{draw(site_id_bits)},{draw(20)}",
     )
     result = cluster.run_command("import", graph_file, "--timeout", 5)
-    assert "memory" in result.stderr, result.stderr
+    assert re.search(refusal_pattern, result.stderr), result.stderr
     updates_file = write_csv(
         "updates.csv",
         "op,link_id,site_a,site_b,cost",
@@ -93,7 +90,32 @@ def test_reprices_on_a_full_node_stay_within_its_memory_limit(make_cluster, tmp_
     )
     result = cluster.run_command("apply", updates_file)
     assert result.returncode == 0, result.stderr
+
+
+def test_reprices_on_a_full_node_stay_within_its_memory_limit(make_cluster, tmp_path):
+    limit_mib = 768
+    cluster = make_cluster(1, ["--memory-limit", f"{limit_mib}MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    fill_cluster_and_reprice(
+        cluster, tmp_path, link_count=3_000_000, site_id_bits=21, refusal_pattern="memory"
+    )
     assert read_peak_mib(cluster) <= limit_mib
+
+
+def test_reprices_on_a_full_shard_node_stay_within_its_memory_limit(make_cluster, tmp_path):
+    limit_mib = 512
+    cluster = make_cluster(2, uses_proxy=False)
+    cluster.node_flags = {
+        0: ["--role", "log+forest", "--memory-limit", "8GiB"],
+        1: ["--role", "shard", "--memory-limit", f"{limit_mib}MiB"],
+    }
+    cluster.start_and_wait(cluster.members)
+    # A bulk run that has used up the memory budget for pending puts is refused as a backlog.
+    refusal_pattern = "of its memory|await their epoch"
+    fill_cluster_and_reprice(
+        cluster, tmp_path, link_count=5_500_000, site_id_bits=23, refusal_pattern=refusal_pattern
+    )
+    assert read_peak_mib(cluster, node=1) <= limit_mib
 
 
 def test_reported_peak_memory_excludes_that_of_the_parent_process(make_cluster):

@@ -45,7 +45,7 @@ TEST(BackpressureTest, FullMemoryRefusesPutsAndAcceptsDeletes) {
 
 TEST(BackpressureTest, ReplicasReserveTheMemoryOfARebuild) {
   constexpr uint64_t kLinkCount = 10;
-  constexpr uint64_t kEpochBytes = GetEpochReserveBytes(uint64_t{4} << 30);
+  constexpr uint64_t kEpochBytes = GetEpochReserveBytes(ServiceKind::kForest, uint64_t{4} << 30);
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
   config.options.history_bytes = 0;
   Scenario scenario(config);
@@ -67,12 +67,24 @@ TEST(BackpressureTest, ReplicasReserveTheMemoryOfARebuild) {
             self_loop_bytes + 2 * kLinkCount * kArrayBytesPerLink);
 }
 
+TEST(BackpressureTest, ShardReservesForAnEpochOnlyWithoutAForestReplica) {
+  const auto measure_reserved_bytes = [](const std::vector<NodeRoles>& roles) {
+    Scenario scenario(MakeScenarioConfig(roles));
+    scenario.world().RunFor(2s);
+    return scenario.GetMachine(roles.size() - 1).GetPeakArrayBytes(ServiceKind::kShard);
+  };
+  const uint64_t link_bytes =
+      measure_reserved_bytes({{.log = true, .forest = true, .shard = true}});
+  EXPECT_EQ(measure_reserved_bytes(MakeSeparateRoles(1, 1, 1)),
+            link_bytes + GetEpochReserveBytes(ServiceKind::kShard, uint64_t{4} << 30));
+}
+
 TEST(BackpressureTest, ForestReservesTheUnusedPartOfItsHistory) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
   const auto get_reserved_bytes = [&] {
     scenario.world().RunFor(1s);
     return scenario.GetMachine(1).GetPeakArrayBytes(ServiceKind::kForest) -
-           GetEpochReserveBytes(uint64_t{4} << 30);
+           GetEpochReserveBytes(ServiceKind::kForest, uint64_t{4} << 30);
   };
   const uint64_t initial_bytes = get_reserved_bytes();
   EXPECT_NEAR(initial_bytes, ClusterOptions().history_bytes, 100'000);

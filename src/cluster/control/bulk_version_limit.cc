@@ -17,7 +17,8 @@ constexpr Duration kMaxReportAge = std::chrono::seconds(10);
 double GetUsableMarginBytes(const wire::NodeInfo& node, bool is_leaving) {
   const double margin_bytes = kMarginFraction * node.memory_bytes();
   if (is_leaving) return std::clamp(margin_bytes - kMaxRequestMemoryBytes, 0.0, margin_bytes / 2);
-  const double epoch_bytes = GetRoles(node).forest ? GetEpochReserveBytes(node.memory_bytes()) : 0;
+  const double epoch_bytes =
+      GetRoles(node).forest ? GetEpochReserveBytes(ServiceKind::kForest, node.memory_bytes()) : 0;
   return std::clamp<double>(kMaxRequestMemoryBytes, margin_bytes / 2, margin_bytes + epoch_bytes);
 }
 

@@ -203,6 +203,11 @@ MemoryReserve ShardService::GetMemoryReserve() const {
     reserve.staged_bytes += put_count * (kMemoryBytesPerLink - sizeof(Link));
   }
   reserve.peak_array_bytes += max_link_count * kArrayBytesPerLink;
+  // The epoch reserve of a forest replica covers the slots of its node too.
+  if (!FindReplica(placement().forest(), node())) {
+    reserve.peak_array_bytes +=
+        GetEpochReserveBytes(ServiceKind::kShard, runtime().GetMemoryLimitBytes());
+  }
   return reserve;
 }
 

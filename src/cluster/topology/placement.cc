@@ -215,9 +215,14 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
           get_condition({node, uses_forest_report ? ServiceKind::kForest : service}, slot);
       const bool is_home = std::ranges::count(current.home_nodes(), node) > 0;
       // The forest's reserve must not make a substitute full.
-      const uint64_t epoch_bytes = service == ServiceKind::kForest && !is_home
-                                       ? GetEpochReserveBytes(info.memory_bytes())
-                                       : 0;
+      uint64_t epoch_bytes = 0;
+      if (service == ServiceKind::kForest && !is_home) {
+        epoch_bytes = GetEpochReserveBytes(ServiceKind::kForest, info.memory_bytes());
+        // It replaces the shard's reserve, which free_memory_bytes excludes already.
+        if (has_shard_role && !FindReplica(current, node)) {
+          epoch_bytes -= GetEpochReserveBytes(ServiceKind::kShard, info.memory_bytes());
+        }
+      }
       const bool has_memory =
           condition.free_memory_bytes >= reserved_bytes[node] + required_bytes + epoch_bytes;
       // A substitute that has lost its role is replaced like a failed one.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/topology/config.h"
+#include "cluster/topology/placement.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -17,7 +18,9 @@ constexpr uint64_t kDiskBytesPerSite = 2 * kCheckpointBytesPerSite;
 // Two of the longest checkpoint intervals, of 32 million updates each, and the reserve.
 constexpr uint64_t kLogDiskBytes = uint64_t{3} << 30;
 // An epoch may then take a sixteenth of a node, and one request more, at 1,000 bytes per update.
-constexpr uint64_t kNodeBytesPerEpochUpdate = 16'000;
+constexpr uint64_t kForestNodeBytesPerEpochUpdate = 16'000;
+// A slot needs less per update. From 3 GiB on, a shard node permits the largest default epoch.
+constexpr uint64_t kShardNodeBytesPerEpochUpdate = 4'000;
 constexpr uint64_t kMinEpochUpdateCount = 10'000;
 
 std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_count) {
@@ -48,10 +51,15 @@ std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_coun
 
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement) {
   uint64_t update_count = UINT64_MAX;
-  for (const NodeId node : placement.forest().nodes()) {
-    update_count = std::min(update_count,
-                            FindNode(placement, node)->memory_bytes() / kNodeBytesPerEpochUpdate);
-  }
+  VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot) {
+    const uint64_t bytes_per_update = service == ServiceKind::kForest
+                                          ? kForestNodeBytesPerEpochUpdate
+                                          : kShardNodeBytesPerEpochUpdate;
+    for (const NodeId node : replicas.nodes()) {
+      update_count =
+          std::min(update_count, FindNode(placement, node)->memory_bytes() / bytes_per_update);
+    }
+  });
   return std::max(update_count, kMinEpochUpdateCount);
 }
 

@@ -25,10 +25,10 @@ inline constexpr uint64_t kMaxRequestMemoryBytes =
 // These bound the default history, the log's cached end, and the reserve for an epoch.
 constexpr uint64_t GetMaxHistoryBytes(uint64_t memory_bytes) { return memory_bytes / 16; }
 constexpr uint64_t GetMaxLogCacheBytes(uint64_t memory_bytes) { return memory_bytes / 32; }
-constexpr uint64_t GetEpochReserveBytes(uint64_t memory_bytes) {
-  return std::min<uint64_t>(memory_bytes / 4, 192 << 20);
+constexpr uint64_t GetEpochReserveBytes(ServiceKind service, uint64_t memory_bytes) {
+  return std::min<uint64_t>(memory_bytes / 4, (service == ServiceKind::kForest ? 192 : 128) << 20);
 }
-// The epoch size for which each forest node has the memory.
+// The epoch size for which each node with a replica has the memory.
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement);
 
 struct SizingRequest {
