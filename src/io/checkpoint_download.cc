@@ -172,6 +172,7 @@ class CheckpointDownload::Attempt {
     const bool is_usable =
         offer.header.epoch >= minimum.epoch && offer.header.version >= minimum.version;
     if (is_usable) usable_sources_.push_back(offer.source);
+    if (!is_usable) download_.unrefused_sources_.erase(offer.source);
     // Sources without a measurement first, then the fastest.
     const auto get_rank = [this](const Offer& each) {
       return std::tuple(-download_.chunk_durations_[each.source],

@@ -98,7 +98,7 @@ class CheckpointDownload {
 
   // Of all attempts.
   uint64_t written_chunk_count() const { return written_chunk_count_; }
-  // False if any source has offered a file, or has been silent.
+  // False if any source has offered a file at `minimum` or later, or has been silent.
   bool HasEverySourceRefused() const { return unrefused_sources_.empty(); }
 
  private:

@@ -164,13 +164,14 @@ def test_discarded_links_of_the_only_replica_are_removed(cluster):
     check_promise(link_ids == KEPT_LINK_IDS, link_ids)
 
 
-@mark_known_issue("the tree is recomputed only in place of a checkpoint of 0.1.0")
 @pytest.mark.parametrize("cluster", ["untruncated", "rewritten"], indirect=True)
 def test_discarded_link_is_removed_from_the_committed_tree(cluster):
     cluster.separate_roles()
     cluster.start_and_wait(range(6))
-    total_cost = cluster.fetch_json(0)["total_cost"]
-    check_promise(total_cost == str(9 * len(KEPT_LINK_IDS)), f"total_cost={total_cost}")
+    check_merged_graph(cluster)
+    cluster.kill_nodes(range(6))
+    cluster.start_and_wait(range(6))
+    check_merged_graph(cluster)
 
 
 @mark_known_issue("only the stored map shows that a node without a log ran after the recovery")
@@ -201,10 +202,33 @@ def test_empty_slot_loads_without_its_other_replicas(cluster):
     check_promise(status == 200 or poll_until(lambda: cluster.are_nodes_ready([3]), 3), reply)
 
 
-@mark_known_issue("a node offers an empty checkpoint that it does not load itself", is_strict=False)
 @pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
-def test_emptied_replica_does_not_load_the_empty_checkpoint_of_another_slot(cluster):
+@pytest.mark.parametrize("started_nodes", [range(5), range(6)], ids=["down", "emptied"])
+def test_empty_slots_load_with_one_node_down_or_emptied(cluster, started_nodes):
+    cluster.replace_disk(5)
+    cluster.separate_roles()
+    cluster.start_and_wait(started_nodes)
+    version = send_update(cluster, 0, {"op": "delete", "link_id": 4})
+    assert cluster.fetch_json(0, f"/v1/tree?min_version={version}")["total_cost"] == "0"
+
+
+@pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
+def test_node_with_an_empty_directory_ends_the_wait_for_an_empty_slot(cluster):
+    for node in (4, 5):
+        cluster.replace_disk(node)
+    cluster.separate_roles()
+    cluster.start_nodes(range(5))
+    wait_for_result(lambda: "empty data directory" in cluster.read_log(3), "node 3 has compared")
+    cluster.start_nodes([5])
+    wait_for_result(lambda: cluster.are_nodes_ready(range(6)), "the nodes are ready")
+    assert cluster.fetch_json(0, "/v1/links/4")["link"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--replacement-timeout", 3]], ids=["waiting", "replaced"])
+@pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
+def test_emptied_replica_does_not_load_the_empty_checkpoint_of_another_slot(cluster, flags):
     """Link 4 is in slot 0, and node 5 has the only checkpoint with it."""
+    cluster.flags += flags
     shard_directory = cluster.get_data_directory(3) / "shard"
     shutil.copy(shard_directory / "slot-1.checkpoint", shard_directory / "slot-0.checkpoint")
     cluster.replace_disk(4)
@@ -220,4 +244,4 @@ def test_emptied_replica_does_not_load_the_empty_checkpoint_of_another_slot(clus
     for update in (make_put(5, 1, 2, 0.5), {"op": "delete", "link_id": 5}):
         version = send_update(cluster, 0, update)
         tree = cluster.fetch_json(0, f"/v1/tree?min_version={version}")
-    check_promise(tree["total_cost"] == "1", tree)
+    assert tree["total_cost"] == "1"

@@ -36,6 +36,11 @@ ForestRebuild::ForestRebuild(Member& member, Callback<std::unique_ptr<Forest>> c
 }
 
 void ForestRebuild::DownloadSlot() {
+  if (HasWholeLog()) {
+    return ReadSlotUpdates(member_, lifetime_, slot_, bounds_.base_version,
+                           bounds_.last_epoch_version,
+                           std::bind_front(&ForestRebuild::MergeSlot, this));
+  }
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(),
       GetAddresses(member_.placement().slots(slot_), ServiceKind::kShard),
@@ -60,12 +65,12 @@ void ForestRebuild::MergeSlot(const Result<EncodedUpdates>& updates) {
       member_.runtime(), wire::INTERNAL,
       [&files = member_.runtime().GetFileSystem(), name = GetSlotCheckpointName(slot_),
        slot = slot_, slot_count = member_.slot_count(), builder = builder_, updates = *updates,
-       is_last_slot, bounds = bounds_] {
-        const auto reader = CheckpointReader::Open(files, name);
-        if (!reader) throw IoError(fmt::format("{} became obsolete", name));
-        ReplaySlot(*reader, slot, slot_count, *updates,
+       is_last_slot, has_checkpoint = !HasWholeLog(), bounds = bounds_] {
+        const auto reader = has_checkpoint ? CheckpointReader::Open(files, name) : nullptr;
+        if (has_checkpoint && !reader) throw IoError(fmt::format("{} became obsolete", name));
+        ReplaySlot(reader.get(), slot, slot_count, *updates,
                    std::bind_front(&TreeBuilder::AddLinks, builder));
-        files.RemoveFile(name);
+        if (has_checkpoint) files.RemoveFile(name);
         return is_last_slot ? builder->BuildForest(bounds.last_epoch + 1, bounds.last_epoch_version)
                             : nullptr;
       },

@@ -24,6 +24,7 @@ class ForestRebuild {
  private:
   class TreeBuilder;
 
+  bool HasWholeLog() const { return bounds_.truncated_version == bounds_.base_version; }
   void DownloadSlot();
   void MergeSlot(const Result<EncodedUpdates>& updates);
   void CommitTourReset();

@@ -1,5 +1,6 @@
 #include "cluster/member/checkpoint_comparison.h"
 
+#include "cluster/member/diverged_checkpoint.h"
 #include "io/checksum.h"
 #include "io/disk_task.h"
 #include "io/slot_checkpoint.h"
@@ -48,7 +49,7 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
         [&files = member_.runtime().GetFileSystem(), file_name, is_copy = file_name != name_,
          reader, slot = slot_, slot_count = member_.slot_count(), updates = *updates] {
           uint64_t digest = 0;
-          ReplaySlot(*reader, slot, slot_count, *updates, [&](std::span<const Link> links) {
+          ReplaySlot(reader.get(), slot, slot_count, *updates, [&](std::span<const Link> links) {
             for (const Link& link : links) digest += ComputeChecksum(GetStructBytes(link));
           });
           if (is_copy) files.RemoveFile(file_name);
@@ -60,8 +61,9 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
       member_.runtime(), wire::INTERNAL,
       std::bind_front(OpenCheckpoint, std::ref(member_.runtime().GetFileSystem()), file_name,
                       name_),
-      lifetime_.Guard([this, callback, sum_links](const Result<Reader>& reader) {
+      lifetime_.Guard([this, file_name, callback, sum_links](const Result<Reader>& reader) {
         if (!reader) return callback(reader.error());
+        if (file_name == name_) is_unnamed_and_empty_ = (*reader)->IsUnnamedAndEmpty();
         const Version version = (*reader)->header().version;
         if (version > bounds_.last_epoch_version) {
           return callback(Error{wire::STALE_EPOCH, "the checkpoint is beyond the last epoch"});
@@ -72,13 +74,23 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
 }
 
 void CheckpointComparison::CompareNextPeer() {
+  // In place of another slot's empty file, a silent replica may have the only copy of the links.
+  const bool counts_silent_nodes = is_unnamed_and_empty_ || !ignores_silent_replicas_;
   const size_t opposing_count = differing_nodes_.size() + remaining_peers_.size() +
-                                (ignores_silent_replicas_ ? 0 : silent_nodes_.size());
+                                (counts_silent_nodes ? silent_nodes_.size() : 0);
   if (equal_nodes_.size() > opposing_count) return RewriteFile();
+  if (remaining_peers_.empty() && is_unnamed_and_empty_ && differing_nodes_.empty()) {
+    return Finish(Error{
+        wire::NOT_FOUND,
+        fmt::format("it is an empty file of an earlier release, which may be another slot's, and "
+                    "the nodes [{}] have not answered. Start those nodes; if the disk of one is "
+                    "lost, start it with an empty data directory",
+                    fmt::join(silent_nodes_, " "))});
+  }
   if (remaining_peers_.empty()) {
     return Finish(Error{
         wire::NOT_FOUND,
-        fmt::format("release 0.1.0 wrote it after a forced recovery, and no majority confirms it: "
+        fmt::format("it follows a forced recovery of release 0.1.0, and no majority confirms it: "
                     "the nodes [{}] have its links, [{}] have others, and [{}] have not answered. "
                     "If that lasts, start those nodes, or rename the directory shard of each node "
                     "that was down during the recovery",
@@ -119,6 +131,7 @@ void CheckpointComparison::RewriteFile() {
         const Reader reader = OpenCheckpoint(files, name, name);
         const auto copy_blocks = [&](const BlockSink& sink) {
           while (const std::optional<std::string> block = reader->ReadBlock()) sink(*block);
+          KeepCheckpointBeforeForcedRecovery(files, name, history);
         };
         WriteCheckpoint(files, name, reader->header(), copy_blocks, history);
         return reader->header();

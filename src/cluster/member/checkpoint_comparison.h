@@ -1,5 +1,6 @@
-// Verifies a slot checkpoint of release 0.1.0 in a cluster that had a forced recovery under that
-// release. The file may continue the discarded history, and nothing on its node need show that.
+// Verifies a slot checkpoint of an earlier release. After a forced recovery under release 0.1.0 it
+// may continue the discarded history, and if it is empty it may be another slot's. Nothing on its
+// node need show that.
 //
 // It replays the files of the slot's replicas to one version, and compares their links. If a
 // majority has those of the local file, that file is rewritten with the current history.
@@ -13,7 +14,8 @@ namespace spantree {
 class CheckpointComparison {
  public:
   // A replica that has no file abstains. One that does not deliver its file counts as differing,
-  // unless `ignores_silent_replicas`. The callback gets the header of the rewritten file `name`.
+  // unless `ignores_silent_replicas` and the local file has links. The callback gets the header of
+  // the rewritten file `name`.
   CheckpointComparison(Member& member, Slot slot, std::string name, std::vector<Address> peers,
                        const LogBounds& bounds, uint64_t min_free_bytes,
                        bool ignores_silent_replicas, Callback<CheckpointHeader> callback);
@@ -34,6 +36,7 @@ class CheckpointComparison {
   const uint64_t min_free_bytes_;
   const bool ignores_silent_replicas_;
   Callback<CheckpointHeader> callback_;
+  bool is_unnamed_and_empty_ = false;  // The local file.
   uint64_t own_digest_ = 0;
   std::vector<NodeId> equal_nodes_;  // With this one.
   std::vector<NodeId> differing_nodes_;

@@ -34,13 +34,21 @@ bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
 
 // A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history.
 // The witness has the count once it has heard from a leader, or from a node that has.
-uint64_t CountUnrecordedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint) {
-  if (!checkpoint.history().timelines().empty()) return 0;
+uint64_t CountUnrecordedRecoveries(const NodeContext& context) {
   return context.witness.GetHistory().first_release_recovery_count();
 }
 
+// The file may be another slot's, or contain links that a forced recovery has discarded. Only a
+// release that verifies such files writes `first_release_recovery_count` into their history.
+bool IsUnverified(const NodeContext& context, const CheckpointReader& checkpoint) {
+  return checkpoint.IsUnnamedAndEmpty() ||
+         (CountUnrecordedRecoveries(context) > 0 &&
+          checkpoint.history().first_release_recovery_count() == 0);
+}
+
 uint64_t CountMissedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint) {
-  return context.CountMissedRecoveries(CountUnrecordedRecoveries(context, checkpoint));
+  if (!checkpoint.history().timelines().empty()) return 0;
+  return context.CountMissedRecoveries(CountUnrecordedRecoveries(context));
 }
 
 bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoint,
@@ -56,9 +64,9 @@ bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoi
 
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
                         bool is_for_comparison) {
-  const uint64_t count = is_for_comparison ? CountMissedRecoveries(context, checkpoint)
-                                           : CountUnrecordedRecoveries(context, checkpoint);
-  return count == 0 && IsInHistory(context.witness, checkpoint);
+  const bool is_withheld = is_for_comparison ? CountMissedRecoveries(context, checkpoint) > 0
+                                             : IsUnverified(context, checkpoint);
+  return !is_withheld && IsInHistory(context.witness, checkpoint);
 }
 
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
@@ -166,13 +174,10 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
             (*reader)->header().epoch < minimum.epoch ||
             MayBeDiscarded(member_.context(), **reader, bounds)) {
           Download(bounds, callback);
-        } else if (CountUnrecordedRecoveries(member_.context(), **reader) > 0) {
+        } else if (IsUnverified(member_.context(), **reader)) {
           // A slot of the discarded history may have changed the tree, so that is recomputed.
           Download(bounds, callback, slot_ ? Fallback::kCompareLocalFile : Fallback::kNone);
-        } else if (!trusts_local_file_ && (*reader)->IsUnnamedAndEmpty()) {
-          Download(bounds, callback, Fallback::kUseOnlyFile);
         } else {
-          must_rewrite_ = (*reader)->IsUnnamedAndEmpty();
           callback(RecoveryPoint{*reader, bounds});
         }
       }));
@@ -180,7 +185,10 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
 
 void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
                             Fallback fallback) {
-  if (bounds.truncated_version == bounds.base_version) {
+  // The log's updates are valid, but a slot with discarded links may have caused a wrong delta.
+  const bool needs_unverified_deltas = !slot_ && bounds.last_epoch > bounds.base_epoch &&
+                                       CountUnrecordedRecoveries(member_.context()) > 0;
+  if (bounds.truncated_version == bounds.base_version && !needs_unverified_deltas) {
     return callback(RecoveryPoint{nullptr, bounds});
   }
 
@@ -206,12 +214,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
         if (header) {
           LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
           local_retry_time_.reset();
-          trusts_local_file_ = true;
           // The file can be newer than `bounds`, so it is checked against current ones.
-          return FindRecoveryPoint(callback);
-        }
-        if (fallback == Fallback::kUseOnlyFile && download_->HasEverySourceRefused()) {
-          trusts_local_file_ = true;
           return FindRecoveryPoint(callback);
         }
         if (fallback == Fallback::kCompareLocalFile && header.error().code == wire::NOT_FOUND) {
@@ -282,7 +285,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
   const TimePoint now = runtime.GetTime();
   estimated_bytes_ = estimated_bytes;
   if (is_writing_ || now < retry_time_) return;
-  if (!must_rewrite_ && (state == claim_ || !IsDue(state.version, estimated_bytes))) return;
+  if (state == claim_ || !IsDue(state.version, estimated_bytes)) return;
 
   FileSystem& files = runtime.GetFileSystem();
   const uint64_t required_bytes = estimated_bytes + GetCheckpointMarginBytes(member_.options());
@@ -315,7 +318,6 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
         if (!header) return HandleWriteFailure(header.error().message);
         local_retry_time_.reset();
         failure_time_.reset();
-        must_rewrite_ = false;
         stored_bytes_ = *written_bytes_;
         Claim(*header);
         RestartInterval();

@@ -75,7 +75,6 @@ class Checkpointer {
   // What follows a download that has found no file.
   enum class Fallback : uint8_t {
     kNone,
-    kUseOnlyFile,  // The local file is used if every replica has answered that it has none.
     kCompareLocalFile,
   };
 
@@ -102,8 +101,6 @@ class Checkpointer {
   TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
-  bool trusts_local_file_ = false;         // Although it may be empty and have no name.
-  bool must_rewrite_ = false;              // It is of an earlier release, and not verifiable.
   std::optional<TimePoint> failure_time_;  // Of the first failure to store since the last success.
   uint64_t progress_count_ = 0;            // Without the chunks of `download_`.
   uint64_t estimated_bytes_ = 0;           // Of the next checkpoint.

@@ -31,13 +31,14 @@ void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version afte
   }));
 }
 
-void ReplaySlot(CheckpointReader& checkpoint, Slot slot, uint32_t slot_count,
+void ReplaySlot(CheckpointReader* checkpoint, Slot slot, uint32_t slot_count,
                 std::string_view encoded_updates,
                 const std::function<void(std::span<const Link>)>& sink) {
   const std::vector<Update> updates = DecodeUpdates(encoded_updates);
   boost::unordered_flat_map<LinkId, std::optional<Link>> updated_links;
   for (const Update& update : updates) updated_links.try_emplace(update.link.id);
-  while (const std::optional<std::string> block = checkpoint.ReadBlock()) {
+  while (const std::optional<std::string> block =
+             checkpoint ? checkpoint->ReadBlock() : std::nullopt) {
     CheckSlotBlock(slot, slot_count, *block);
     std::vector<Link> links = DecodeArray<Link>(*block);
     std::erase_if(links, [&](const Link& link) {

@@ -15,7 +15,8 @@ void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version afte
                      const EncodedUpdates& earlier_updates = std::make_shared<std::string>());
 
 // Blocking. Passes each link of `checkpoint`, as it is after `encoded_updates`, to `sink` once.
-void ReplaySlot(CheckpointReader& checkpoint, Slot slot, uint32_t slot_count,
+// A null `checkpoint` is the empty slot.
+void ReplaySlot(CheckpointReader* checkpoint, Slot slot, uint32_t slot_count,
                 std::string_view encoded_updates,
                 const std::function<void(std::span<const Link>)>& sink);
 
