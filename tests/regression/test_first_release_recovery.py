@@ -62,6 +62,19 @@ def test_discarded_log_does_not_win_a_forced_recovery(cluster):
     check_recovered_graph(cluster)
 
 
+@mark_known_issue("after a forced recovery of 0.1.0, the only file is used at the timeout")
+def test_empty_checkpoint_of_another_slot_is_not_used_at_the_replacement_timeout(cluster):
+    """Link 1 is in slot 2, and node 1 has the only usable checkpoint with it."""
+    shard_directory = cluster.get_data_directory(0) / "shard"
+    shutil.copy(shard_directory / "slot-0.checkpoint", shard_directory / "slot-2.checkpoint")
+    cluster.flags += ["--replacement-timeout", 3]
+    cluster.node_flags[0] = ["--force-log-recovery"]
+    cluster.start_nodes([0, 2])
+    if not poll_until(lambda: cluster.are_nodes_ready([0, 2]), 90):
+        cluster.start_nodes([1])
+    check_promise(cluster.fetch_json(0, "/v1/links/1")["link"], "link 1 is missing")
+
+
 def test_discarded_log_is_renamed_if_it_returns_after_the_upgrade(cluster):
     cluster.start_nodes([0], ["--force-log-recovery"])
     cluster.start_nodes([1])

@@ -75,7 +75,10 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
 
 void CheckpointComparison::CompareNextPeer() {
   // In place of another slot's empty file, a silent replica may have the only copy of the links.
-  const bool counts_silent_nodes = is_unnamed_and_empty_ || !ignores_silent_replicas_;
+  // After a forced recovery of release 0.1.0, the timeout applies to every file.
+  const bool counts_silent_nodes =
+      !ignores_silent_replicas_ ||
+      (is_unnamed_and_empty_ && member_.witness().GetHistory().first_release_recovery_count() == 0);
   const size_t opposing_count = differing_nodes_.size() + remaining_peers_.size() +
                                 (counts_silent_nodes ? silent_nodes_.size() : 0);
   if (equal_nodes_.size() > opposing_count) return RewriteFile();

@@ -14,8 +14,8 @@ namespace spantree {
 class CheckpointComparison {
  public:
   // A replica that has no file abstains. One that does not deliver its file counts as differing,
-  // unless `ignores_silent_replicas` and the local file has links. The callback gets the header of
-  // the rewritten file `name`.
+  // unless `ignores_silent_replicas` and release 0.1.0 has forced a recovery. The callback gets the
+  // header of the rewritten file `name`.
   CheckpointComparison(Member& member, Slot slot, std::string name, std::vector<Address> peers,
                        const LogBounds& bounds, uint64_t min_free_bytes,
                        bool ignores_silent_replicas, Callback<CheckpointHeader> callback);
