@@ -12,3 +12,6 @@ while `own_endpoint` is outdated, but not if only the other URLs are.
 and to the node list from their first answer on. Delaying `ready` instead would not protect a client that is already retrying.
 
 **Test.** `test_copy_on_another_base_port_never_lists_the_original_urls` checks each node's first answer. **Cost.** One more flag.
+
+**A regression of that fix.** An independent tester of placement (a model) let a new node join on a former port, and it was listed under another node's URL. A replacement now
+ends once the list has its new URL (`test_url_replacement_spares_the_next_owner_of_a_former_url`).

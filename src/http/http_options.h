@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <string>
@@ -14,9 +15,12 @@ namespace spantree {
 // The current HTTP URLs of nodes, by the outdated ones that the cluster map may still have.
 using UrlReplacements = std::map<std::string, std::string>;
 
-inline std::string GetCurrentUrl(const UrlReplacements& replacements, const std::string& url) {
+// Once `listed_urls` has a node's current URL, its former one is that of another node.
+inline std::string GetCurrentUrl(const UrlReplacements& replacements, const std::string& url,
+                                 const std::vector<std::string>& listed_urls) {
   const auto entry = replacements.find(url);
-  return entry == replacements.end() ? url : entry->second;
+  if (entry == replacements.end() || std::ranges::count(listed_urls, entry->second) > 0) return url;
+  return entry->second;
 }
 
 struct HttpServerOptions {

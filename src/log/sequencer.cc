@@ -152,7 +152,8 @@ std::optional<Error> Sequencer::CheckStorage() const {
     return Error{
         wire::DISK_FULL,
         fmt::format("no majority of log members has min_free_disk_bytes={} free, in addition to "
-                    "the space for its next checkpoints ({} bytes on the leader)",
+                    "the space for its next checkpoints ({} bytes on the leader). After a forced "
+                    "recovery, see *.diverged in docs/history.md",
                     options_.min_free_disk_bytes, options_.checkpoint_reserve_bytes)};
   }
   if (raft_.IsStorageDegraded()) {

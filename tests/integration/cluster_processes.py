@@ -70,8 +70,8 @@ def copy_as_disk_image(source: Path, destination: Path) -> Path:
     """Copies a data directory for restore_disk_image."""
 
     def copy_file(source_file: str, destination_file: str) -> None:
-        # A hard link keeps the file's identity. The files of gateway/ never change in place.
-        if Path(source_file).parent.name == "gateway":
+        # A hard link keeps the file's identity. These files never change in place.
+        if Path(source_file).parent.name == "gateway" or source_file.endswith(".checkpoint"):
             os.link(source_file, destination_file)
         else:
             shutil.copy2(source_file, destination_file)

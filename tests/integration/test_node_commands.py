@@ -164,6 +164,21 @@ def test_demo_runs_to_its_verification():
     assert all(is_port_free(base_port + index) for index in range(12))
 
 
+def test_url_replacement_spares_the_next_owner_of_a_former_url(nodes):
+    urls = [nodes.get_url(index) for index in range(2)]
+    nodes.start_node(0, [0], "--replace-url", f"{urls[1]}={urls[0]}")
+    nodes.found_cluster(0)
+    nodes.start_node(1, [0])
+    client = ApiClient(urls[:1])
+
+    def fetch_endpoints():
+        return client.fetch_json("/v1/endpoints")["endpoints"]
+
+    wait_until(lambda: len(fetch_endpoints()) == 2, "node 1 has joined")
+    assert fetch_endpoints() == urls
+    assert [node["http"] for node in client.fetch_json("/v1/admin/nodes")["nodes"]] == urls
+
+
 def add_redirections(redirections, *command):
     return ["sh", "-c", f'exec "$@" {redirections}', "sh", *map(str, command)]
 

@@ -22,7 +22,7 @@ bool IsUsable(std::shared_ptr<File> file, const std::string& name, const wire::H
 }  // namespace
 
 bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history) {
-  return !checkpoint.history().timelines().empty() &&
+  return !checkpoint.is_copy() && !checkpoint.history().timelines().empty() &&
          GetLastTimeline(checkpoint.history()).forced_count() <
              GetLastTimeline(history).forced_count();
 }

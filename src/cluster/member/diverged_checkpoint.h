@@ -12,7 +12,8 @@ inline bool IsAtLeast(const CheckpointHeader& header, const CheckpointHeader& mi
 }
 
 // True if `history` has a forced recovery that the writer of `checkpoint` had not heard of. The
-// file is then also of the history that the recovery gave up, which can continue.
+// file is then also of the history that the recovery gave up, which can continue. False for a copy,
+// since the node with the original keeps that, or a later one.
 bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history);
 
 // Renames the file `name` if it is intact and PrecedesForcedRecovery. Blocking and durable.
