@@ -11,4 +11,7 @@ Every other recomputation beside a dead node did so too.
 
 **Test.** `CheckpointTransferTest.OnlyTheFirstOfSequentialDownloadsWaitsForADeadSource`.
 
+**A regression of that fix.** An independent tester of placement (a model) showed that a source which had returned, and whose offer came second, was no alternative to a
+slow one. A late offer now counts as one (`MovesOnToASourceWhoseOfferWasLate`).
+
 **Cost.** The first download after such a source has returned may miss its newer file.

@@ -31,6 +31,11 @@ struct Offer {
   uint64_t byte_count = 0;
 };
 
+Offer DecodeOffer(Address source, const wire::Message& reply) {
+  const wire::CheckpointOffer& offer = reply.checkpoint().offer();
+  return {source, {Epoch(offer.epoch()), Version(offer.version())}, offer.byte_count()};
+}
+
 // Shared with the disk lane.
 struct OutputFile {
   TemporaryFile file;
@@ -104,6 +109,7 @@ class CheckpointDownload::Attempt {
   ~Attempt() {
     if (offer_) SendClose(offer_->source);
     for (const auto& [source, interval_count] : silent_intervals_) SendClose(source);
+    for (const Address source : late_sources_) SendClose(source);
     output_->is_abandoned = true;
     runtime_.RunInBackground(
         Lane::kBulkDisk, [output = output_] { output->file.Discard(); }, [] {});
@@ -146,10 +152,16 @@ class CheckpointDownload::Attempt {
     if (reply || reply.error().code != wire::TIMEOUT) {
       download_.source_speeds_.RecordOfferReply(source);
     }
-    if (!silent_intervals_.contains(source)) return;
+    if (!silent_intervals_.contains(source)) {
+      // A late offer is still an alternative to a slow source.
+      if (reply && late_sources_.erase(source) > 0) {
+        SendClose(source);
+        if (IsUsable(DecodeOffer(source, *reply))) usable_sources_.insert(source);
+      }
+      return;
+    }
     if (reply) {
-      const wire::CheckpointOffer& offer = reply->checkpoint().offer();
-      CompareOffer({source, {Epoch(offer.epoch()), Version(offer.version())}, offer.byte_count()});
+      CompareOffer(DecodeOffer(source, *reply));
     } else if (reply.error().code == wire::NOT_FOUND) {
       download_.unrefused_sources_.erase(source);
     } else {
@@ -161,17 +173,21 @@ class CheckpointDownload::Attempt {
     if (offer_ && std::ranges::all_of(silent_intervals_, [this](const auto& entry) {
           return download_.source_speeds_.IsSilent(entry.first);
         })) {
-      for (const auto& [silent_source, count] : silent_intervals_) SendClose(silent_source);
+      for (const auto& [silent_source, count] : silent_intervals_)
+        late_sources_.insert(silent_source);
       silent_intervals_.clear();
     }
     if (silent_intervals_.empty()) StartCopy();
   }
 
-  void CompareOffer(const Offer& offer) {
+  bool IsUsable(const Offer& offer) const {
     const CheckpointHeader& minimum = download_.minimum_;
-    const bool is_usable =
-        offer.header.epoch >= minimum.epoch && offer.header.version >= minimum.version;
-    if (is_usable) usable_sources_.push_back(offer.source);
+    return offer.header.epoch >= minimum.epoch && offer.header.version >= minimum.version;
+  }
+
+  void CompareOffer(const Offer& offer) {
+    const bool is_usable = IsUsable(offer);
+    if (is_usable) usable_sources_.insert(offer.source);
     if (!is_usable) download_.unrefused_sources_.erase(offer.source);
     // Sources without a measurement first, then the fastest.
     const auto get_rank = [this](const Offer& each) {
@@ -194,7 +210,7 @@ class CheckpointDownload::Attempt {
       // The offer may be queued behind the chunks of another download.
       if (download_.rpc_.IsTransferring(entry->first)) entry->second = 0;
       if (is_expired || ++entry->second > kMaxSilentIntervals) {
-        SendClose(entry->first);
+        late_sources_.insert(entry->first);
         download_.source_speeds_.RecordSilence(entry->first);
         entry = silent_intervals_.erase(entry);
       } else {
@@ -403,7 +419,8 @@ class CheckpointDownload::Attempt {
 
   std::map<Address, int> silent_intervals_;  // Of each source that has not answered yet.
   std::optional<Offer> offer_;               // The best usable one.
-  std::vector<Address> usable_sources_;
+  std::set<Address> usable_sources_;
+  std::set<Address> late_sources_;  // The copy does not wait for their offers.
   int offer_intervals_ = 0;
 
   bool is_copying_ = false;

@@ -200,6 +200,18 @@ TEST_P(CheckpointTransferTest, OnlyTheFirstOfSequentialDownloadsWaitsForADeadSou
   ExpectDownload(checkpoint);
 }
 
+TEST_P(CheckpointTransferTest, MovesOnToASourceWhoseOfferWasLate) {
+  const TestCheckpoint older = StoreCheckpoint(1, 5);
+  StoreCheckpoint(2, 6, 12);
+  GetDisk(2).options().bytes_per_second = 50'000;
+  world.GetMachine(1).Pause();
+  StartDownload();
+  world.RunFor(seconds(2));
+  world.GetMachine(1).Resume();
+  EXPECT_TRUE(world.RunUntil([&] { return has_result(); }, seconds(25)));
+  ExpectDownload(older);
+}
+
 TEST_P(CheckpointTransferTest, ChangesOnlyOnceBetweenEquallySlowSources) {
   const TestCheckpoint older = StoreCheckpoint(1, 5, 12);
   StoreCheckpoint(2, 6, 12);
