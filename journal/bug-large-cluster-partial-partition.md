@@ -9,7 +9,7 @@ answered. All of those were cells.
 **Fix.** One `FallbackCursor` moves the last of those peers on: at its first failure, and then after 2, 4, 8 and every 16 s. A node's order of
 replicas now has three cells, then the replicas without a cell, rotated by the node's rank, and then the other cells. In the old order, a node
 among 1,000 would have tried some 40 cells first, and all nodes would then have chosen the same replica. The scripts' writes resumed after
-14.2 s and 6.8 s. `NodeLossTest` measures at most 43 peers per node.
+14.2 s and 6.8 s. `NodeLossTest` measured at most 43 peers per node with this fix.
 
 In the same class, `CellSelector` indexed an empty list when only a dedicated candidate remained; a tester's sanitize build aborted there.
 The list now has at least one replica.

@@ -7,3 +7,4 @@
 | Cause | The forest's estimate, with a history of 96 MiB, was 456 MiB even after [scaling](bug-forest-replica-never-returns.md), and 427 MiB were free beside the slots. |
 | Fix | Since [the reserve for reprices](bug-reprices-exceed-memory.md), a full node has the room for its estimates. A home node needs only the estimate, and a substitute that reserve too. The tester's case then recovered in 3 to 5 s with 400, 640 and 1,024 MiB. |
 | Test | `test_paused_node_of_a_full_cluster_gets_its_forest_replica_back` |
+| Cost | None beyond that reserve. |

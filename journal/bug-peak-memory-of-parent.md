@@ -7,3 +7,4 @@
 | Cause | `ru_maxrss` is kept across `execve`. |
 | Fix | The metric is `VmHWM` of `/proc/self/status`. |
 | Test | `test_reported_peak_memory_excludes_that_of_the_parent_process` |
+| Cost | One read of that file per sample; not timed. |

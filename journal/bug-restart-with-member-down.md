@@ -25,6 +25,8 @@ A member that stops cleanly could tell the leader that its boot will never vote 
 
 **Cost.** Availability, until the operator starts C or an empty node at its address; the error says so. Five members tolerate one that is down and one that restarts.
 
+**Test.** `test_writes_continue_if_a_member_restarts_while_another_is_down`, which is expected to fail.
+
 **The argument's limit.** An independent tester (a model) agrees for two members that fall silent together. If C is down first, A and B could commit
 that C's boot is inactive, after which A could admit B's new boot alone.
 

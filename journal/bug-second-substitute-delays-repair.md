@@ -8,3 +8,4 @@
 | Fix | It keeps those that have the replica, if they complete the set. |
 | Failed attempt | Always putting them first reordered two substitutes whenever their claims returned in another order. Each revision voided the claims again, so the `NodeLossTest` with 1,000 nodes timed out. |
 | Test | `PlanReplicaSetTest.KeepsTheSubstituteThatHasLoadedFirst`, `OrderOfTheClaimsChangesNothing` |
+| Cost | The second substitute's partial download is discarded. |

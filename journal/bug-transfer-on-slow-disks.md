@@ -7,7 +7,7 @@ From 200 ms on, SIGTERM ended the leader without a transfer, and dozens of write
 
 **Cause.** A transfer waits for the commit of the whole log, and its fixed timeout of 300 ms included that wait. The leader then accepted writes for 1.7 s, so each attempt failed alike.
 
-**Fix.** The timeout is 300 ms plus twice the duration of that commit, at most 3 s, and the successor always gets 300 ms to start its election. SIGTERM waits for the documented 2 s instead of 1 s.
+**Fix.** The timeout is 300 ms plus twice the duration of that commit, at most 3 s, and the successor always gets 300 ms to start its election. SIGTERM waits 2 s instead of 1 s, which a later fix raised to 4 s.
 A fixed timeout of seconds was rejected: one successor with a hung disk would stop the writes of a fast cluster for that long.
 
 | The tester's script, 400 ms syncs, one run each | New leader after | Writes |

@@ -8,7 +8,6 @@ that were real have their own entries. These are the others; each verdict is fro
 | `ReportRelay` overwrites a waiting batch of the same sender | A report is a state, and the overwritten call is repeated after its timeout. Two held batches were both answered in the simulator. |
 | Log-only nodes report no memory | Theirs does not follow the graph: 155 MiB during an import of 8 million puts. Retained entries have their own bound. |
 | `ShardFeed` keeps the capacity of a catch-up | It has three partitions, each bounded by the history or an epoch, and they count as resident memory. |
-| Two nodes cannot swap roles under tight memory | No replica leaves before its successor serves. The cluster keeps serving, is not `settled`, and the leader logs the cause. |
 | The leader's tables grow with each node id | By bytes per node that ever joined. |
 | A log snapshot could exceed the 128 MiB that a peer may have queued | Its sessions, names and jobs are bounded far below that. |
 | A hub stops announcing leaders if terms restart; a successor takes over needlessly | An announcement only shortens a timeout, and the log commits one delta per epoch. |
@@ -47,6 +46,6 @@ These are limits of speed, or missing features, and the documents state the ones
 
 | Kind | Entries |
 |---|---|
-| Speed | Lags and 504 under overload; stalls after a large import; a replica that is slower than the updates; 1.9 s until a C++ client leaves a cut-off leader; one request of 27.6 s with `--search levels` under repeated faults, which was not traced; Python's batch reader with many unknown names |
+| Speed | Lags and 504 under overload; stalls after a large import; 1.9 s until a C++ client leaves a cut-off leader; one request of 27.6 s with `--search levels` under repeated faults, which was not traced; Python's batch reader with many unknown names |
 | Security | Certificates that are bound to a node, revocation, TLS key updates, and quotas per client |
 | Diagnostics | The status shows a superseded node as unreachable, and names neither a lost slot nor a blocked member change. It is not `healthy` or `settled` then. |
