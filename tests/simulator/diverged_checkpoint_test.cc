@@ -53,10 +53,21 @@ TEST_F(DivergedCheckpointTest, OnlyARecentFileOfTheCurrentHistoryIsRestored) {
   EXPECT_EQ(files->ListFiles().size(), 5);
 }
 
+TEST_F(DivergedCheckpointTest, FileOfTheFirstReleaseIsRestoredUnlessThatHasForcedARecovery) {
+  WriteDivergedFile(7, {});
+  wire::History history = MakeHistory(1);
+  history.mutable_timelines(0)->set_base_epoch_version(7);
+  const Witness upgraded_witness(history, /*is_confirmed=*/true);
+  history.set_first_release_recovery_count(1);
+  const Witness recovered_witness(history, /*is_confirmed=*/true);
+  EXPECT_FALSE(RestoreDivergedCheckpoint(*files, kName, recovered_witness, {}));
+  EXPECT_TRUE(RestoreDivergedCheckpoint(*files, kName, upgraded_witness, {}));
+}
+
 TEST_F(DivergedCheckpointTest, TruncationRemovesNoFileOfAnotherHistory) {
   WriteFile(kName, 3, MakeHistory(2));
   WriteFile("slot-1.checkpoint", 3, MakeHistory(1));
-  RemoveCheckpointsBefore(*files, Version(5), /*kept_names=*/{}, witness);
+  RemoveCheckpointsBefore(*files, Version(5), /*kept_names=*/{}, witness, /*copy_forced_count=*/0);
   EXPECT_THAT(files->ListFiles(), UnorderedElementsAre("slot-0.checkpoint.diverged"));
 }
 

@@ -29,6 +29,18 @@ class CopyScenario : public Scenario {
     GetMachine(node).CutPower();
     GetMachine(node).disk().Restore(image, RestoreMode::kFileCopy);
   }
+  void CutPowerOfAllNodes() {
+    for (NodeId node = 0; node < cluster().GetNodeCount(); ++node) GetMachine(node).CutPower();
+  }
+  // Returns after the first write of the forced timeline.
+  void MoveAllNodes() {
+    CutPowerOfAllNodes();
+    for (NodeId node = 0; node < cluster().GetNodeCount(); ++node)
+      RestoreCopy(node, CopyDisk(node));
+    cluster().StartWithForcedRecovery(0);
+    cluster().StartAllNodes();
+    CommitRandomRequests(1);
+  }
   void GrowTo(NodeId node_count) {
     while (cluster().GetNodeCount() < node_count) AddNode();
     WaitUntilSettled();
@@ -57,7 +69,7 @@ class CopyScenario : public Scenario {
     CommitRandomRequests(2);
     WaitUntilHealthy();
     world().RunFor(3s);
-    for (NodeId node = 0; node < cluster().GetNodeCount(); ++node) GetMachine(node).CutPower();
+    CutPowerOfAllNodes();
     cluster().StartAllNodes();
     CommitRandomRequests(2);
     CheckAllLinks();
@@ -128,6 +140,29 @@ TEST(RestoredCopyTest, OneCopyAmongThreeNeedsNoOperatorAfterAPowerLoss) {
   for (const NodeId node : {1, 2}) scenario.GetMachine(node).CutPower();
   scenario.cluster().StartAllNodes();
   scenario.CheckFinalState();
+}
+
+TEST(RestoredCopyTest, ForcedRecoveryAfterAMoveSurvivesAPowerLoss) {
+  for (const size_t node_count : {1, 3, 7}) {
+    SCOPED_TRACE(node_count);
+    CopyScenario scenario(node_count);
+    scenario.CommitRandomRequests(2);
+    scenario.MoveAllNodes();
+    scenario.CutPowerOfAllNodes();
+    scenario.cluster().StartAllNodes();
+    scenario.CheckFinalState();
+  }
+}
+
+// Nodes 0 and 1 first hear of the recovery from node 2, but it precedes their first start.
+TEST(RestoredCopyTest, EarlierForcedRecoveryConfirmsNoCopy) {
+  CopyScenario scenario(3);
+  std::vector<DiskImage> copies = {scenario.CopyDisk(0), scenario.CopyDisk(1)};
+  scenario.MoveAllNodes();
+  copies.push_back(scenario.CopyDisk(2));
+  scenario.CommitRandomRequests(2);
+  for (const NodeId node : {0, 1, 2}) scenario.RestoreCopy(node, copies[node]);
+  scenario.ExpectRefusalsInIsolation({0, 1, 2});
 }
 
 }  // namespace

@@ -130,11 +130,12 @@ void CheckpointComparison::RewriteFile() {
   if (!history) return Finish(Error{wire::UNAVAILABLE, "the history has been replaced"});
   RunDiskTask<CheckpointHeader>(
       member_.runtime(), wire::DISK_FULL,
-      [&files = member_.runtime().GetFileSystem(), name = name_, history = *history] {
+      [&files = member_.runtime().GetFileSystem(), name = name_, history = *history,
+       copy_forced_count = member_.context().copy_forced_count.load()] {
         const Reader reader = OpenCheckpoint(files, name, name);
         const auto copy_blocks = [&](const BlockSink& sink) {
           while (const std::optional<std::string> block = reader->ReadBlock()) sink(*block);
-          KeepCheckpointBeforeForcedRecovery(files, name, history);
+          KeepCheckpointBeforeForcedRecovery(files, name, history, copy_forced_count);
         };
         WriteCheckpoint(files, name, reader->header(), copy_blocks, history);
         return reader->header();

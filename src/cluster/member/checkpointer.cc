@@ -72,13 +72,15 @@ bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& chec
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
 
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
-                             const std::set<std::string>& kept_names, const Witness& witness) {
+                             const std::set<std::string>& kept_names, const Witness& witness,
+                             uint64_t copy_forced_count) {
   for (const std::string& name : file_system.ListFiles()) {
     if (!name.ends_with(".checkpoint") || kept_names.contains(name)) continue;
     try {
       const auto reader = CheckpointReader::Open(file_system, name);
       if (!reader || reader->header().version >= version) continue;
-      if (IsInHistory(witness, *reader) && !PrecedesForcedRecovery(*reader, witness.GetHistory())) {
+      if (IsInHistory(witness, *reader) &&
+          !PrecedesForcedRecovery(*reader, witness.GetHistory(), copy_forced_count)) {
         file_system.RemoveFile(name);
       } else {
         RenameDivergedFile(file_system, name);
@@ -150,7 +152,8 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
   RunDiskTask<Reader>(
       member_.runtime(), wire::INTERNAL,
       [&files = member_.runtime().GetFileSystem(), name = name_, &witness = member_.witness(),
-       bounds, minimum = GetMinimumHeader(bounds)] {
+       copy_forced_count = member_.context().copy_forced_count.load(), bounds,
+       minimum = GetMinimumHeader(bounds)] {
         Reader reader = CheckpointReader::Open(files, name);
         if ((!reader || !IsInHistory(witness, *reader) || !IsAtLeast(reader->header(), minimum)) &&
             RestoreDivergedCheckpoint(files, name, witness, minimum)) {
@@ -159,7 +162,8 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
         if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
           // A download replaces it.
           if (reader && !IsAtLeast(reader->header(), minimum)) {
-            KeepCheckpointBeforeForcedRecovery(files, name, witness.GetHistory());
+            KeepCheckpointBeforeForcedRecovery(files, name, witness.GetHistory(),
+                                               copy_forced_count);
           }
           return reader;
         }
@@ -301,6 +305,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
   RunDiskTask<CheckpointHeader>(
       runtime, wire::INTERNAL,
       [&files, name = name_, state, history, written_bytes = written_bytes_,
+       copy_forced_count = member_.context().copy_forced_count.load(),
        write_blocks = take_snapshot()] {
         const auto write_counted_blocks = [&](const BlockSink& sink) {
           write_blocks([&](std::string_view block) {
@@ -308,7 +313,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
             *written_bytes += block.size();
           });
           // As late as possible. After a crash, RestoreDivergedCheckpoint takes it back.
-          KeepCheckpointBeforeForcedRecovery(files, name, *history);
+          KeepCheckpointBeforeForcedRecovery(files, name, *history, copy_forced_count);
         };
         WriteCheckpoint(files, name, state, write_counted_blocks, *history);
         return state;

@@ -10,10 +10,15 @@ bool IsUsable(std::shared_ptr<File> file, const std::string& name, const wire::H
               const CheckpointHeader& minimum) {
   try {
     const CheckpointReader reader(std::move(file), name);
-    // A file without timelines may be of a history that release 0.1.0 has discarded.
-    return IsAtLeast(reader.header(), minimum) &&
-           reader.history().cluster_id() == history.cluster_id() &&
-           !reader.history().timelines().empty() && ContainsHistory(history, reader.history());
+    const CheckpointHeader& header = reader.header();
+    if (!IsAtLeast(header, minimum)) return false;
+    if (reader.history().timelines().empty()) {
+      // A forced recovery of release 0.1.0 may have discarded the history of such a file.
+      return history.first_release_recovery_count() == 0 &&
+             ContainsState(history, reader.history(), header.epoch, header.version);
+    }
+    return reader.history().cluster_id() == history.cluster_id() &&
+           ContainsHistory(history, reader.history());
   } catch (const IoError&) {
     return false;
   }
@@ -21,18 +26,18 @@ bool IsUsable(std::shared_ptr<File> file, const std::string& name, const wire::H
 
 }  // namespace
 
-bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history) {
-  return !checkpoint.is_copy() && !checkpoint.history().timelines().empty() &&
-         GetLastTimeline(checkpoint.history()).forced_count() <
-             GetLastTimeline(history).forced_count();
+bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history,
+                            uint64_t copy_forced_count) {
+  return std::max(GetLastTimeline(checkpoint.history()).forced_count(), copy_forced_count) <
+         GetLastTimeline(history).forced_count();
 }
 
 void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::string& name,
-                                        const wire::History& history) {
+                                        const wire::History& history, uint64_t copy_forced_count) {
   if (GetLastTimeline(history).forced_count() == 0) return;
   try {
     const auto reader = CheckpointReader::Open(file_system, name);
-    if (!reader || !PrecedesForcedRecovery(*reader, history)) return;
+    if (!reader || !PrecedesForcedRecovery(*reader, history, copy_forced_count)) return;
   } catch (const IoError&) {
     return;  // An unreadable file must not prevent its replacement.
   }

@@ -1,10 +1,12 @@
 // What the services of one node share. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
 #include "cluster/topology/config.h"
+#include "cluster/topology/copy_record.h"
 #include "cluster/topology/node_status.h"
 #include "cluster/topology/node_table.h"
 #include "log/members.h"
@@ -28,8 +30,10 @@ class ClusterMap {
 };
 
 struct NodeContext {
-  // A copy of the data directory may predate any change of the cluster, so it is no evidence.
-  bool IsUnconfirmedCopy() const { return is_restored_copy && !witness.is_confirmed(); }
+  // A copy of the data directory may predate any change of the cluster, so it is no evidence. That
+  // ends with a leader's answer, or with a forced timeline that starts after the copy's first
+  // start: the directory has all that the node has stored of that timeline.
+  bool IsUnconfirmedCopy() const;
   // Release 0.1.0 stored the map of a forced recovery up to a second after the log's entry.
   std::optional<uint64_t> GetFirstReleaseRevision() const {
     if (!first_release_revision) return std::nullopt;
@@ -52,6 +56,9 @@ struct NodeContext {
   const bool is_restored_copy;  // The data directory, as of the start.
   // Of the last map that release 0.1.0 stored in this directory.
   const std::optional<uint64_t> first_release_revision;
+  // As in CopyRecord. Only MembershipStore changes them.
+  std::atomic<uint64_t> copy_forced_count;
+  std::atomic<int64_t> copy_first_start_unix_time_ms;
   ClusterMap map;
   Witness witness;
   NodeStatusStore status;

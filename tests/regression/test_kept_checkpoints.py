@@ -1,0 +1,89 @@
+"""The last checkpoints from before a forced recovery, which the former history may still need."""
+
+import shutil
+import tarfile
+
+from cluster_processes import BINARY
+from fault_cluster import FaultCluster, wait_for_result
+from first_release_cluster import (
+    ARCHIVE_DIRECTORY,
+    SHARD_NODES,
+    FirstReleaseCluster,
+    wait_until_truncated,
+)
+
+
+def read_slot_files(cluster: FaultCluster, node: int, suffix: str) -> dict[str, bytes]:
+    paths = cluster.get_data_directory(node).glob(f"shard/*{suffix}")
+    return {path.name.removesuffix(suffix): path.read_bytes() for path in paths}
+
+
+def check_recovery_keeps_checkpoints(cluster: FaultCluster, shard_node: int) -> None:
+    """Forces a recovery without node 2, and waits until every checkpoint has been replaced."""
+    cluster.kill_nodes(cluster.members)
+    expected_files = read_slot_files(cluster, shard_node, ".checkpoint")
+    assert expected_files
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_and_wait(cluster.members - {2})
+    cluster.start_and_wait(cluster.members)
+    wait_until_truncated(cluster, cluster.put_link(0, 2))
+    assert read_slot_files(cluster, shard_node, ".checkpoint.diverged") == expected_files
+
+
+def start_checkpointed_cluster(make_cluster) -> FaultCluster:
+    cluster = make_cluster(3, ["--checkpoint-interval", 0.5], uses_proxy=False)
+    cluster.start_and_wait(cluster.members)
+    wait_until_truncated(cluster, cluster.put_link(0, 1))
+    return cluster
+
+
+def test_checkpoints_of_the_first_release_are_kept(tmp_path) -> None:
+    with tarfile.open(ARCHIVE_DIRECTORY / "release-1-roles.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with FirstReleaseCluster(BINARY, tmp_path / "sparse") as cluster:
+        cluster.is_founded = True
+        cluster.separate_roles()
+        cluster.flags += ["--checkpoint-interval", 0.5]
+        cluster.start_and_wait(cluster.members)
+        check_recovery_keeps_checkpoints(cluster, SHARD_NODES[0])
+
+
+def test_downloaded_checkpoints_are_kept(make_cluster) -> None:
+    cluster = start_checkpointed_cluster(make_cluster)
+    slot_names = read_slot_files(cluster, 1, ".checkpoint").keys()
+    cluster.replace_disk(1)
+    cluster.start_and_wait(cluster.members)
+    wait_for_result(
+        lambda: read_slot_files(cluster, 1, ".checkpoint").keys() == slot_names,
+        "node 1 has downloaded its slots",
+    )
+    check_recovery_keeps_checkpoints(cluster, 1)
+
+
+def test_checkpoints_of_a_copy_that_was_confirmed_earlier_are_kept(make_cluster) -> None:
+    cluster = start_checkpointed_cluster(make_cluster)
+    cluster.replace_disk(1, cluster.copy_disk(1, "copy"))
+    cluster.start_and_wait(cluster.members)
+    check_recovery_keeps_checkpoints(cluster, 1)
+
+
+def test_restart_after_a_move_keeps_no_second_set_of_checkpoints(make_cluster) -> None:
+    cluster = start_checkpointed_cluster(make_cluster)
+    cluster.kill_nodes(cluster.members)
+    for node in cluster.members:
+        cluster.replace_disk(node, cluster.copy_disk(node, f"copy-{node}"))
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_and_wait([0, 1])
+    cluster.start_and_wait(cluster.members)
+    cluster.kill_nodes([2])
+    # As if node 2 had stopped before its first checkpoints.
+    shard_directory = cluster.get_data_directory(2) / "shard"
+    shutil.copytree(cluster.directory / "copy-2/shard", shard_directory, dirs_exist_ok=True)
+    former_files = set(read_slot_files(cluster, 2, ".checkpoint").values())
+    cluster.start_nodes([2])
+    cluster.put_link(0, 2)
+    wait_for_result(
+        lambda: former_files.isdisjoint(read_slot_files(cluster, 2, ".checkpoint").values()),
+        "node 2 has replaced its checkpoints",
+    )
+    assert not read_slot_files(cluster, 2, ".diverged")
