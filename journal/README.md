@@ -252,6 +252,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
 - [bug-refused-request-applied](bug-refused-request-applied.md): A request got 503 and took effect
 - [bug-removal-beside-dead-node](bug-removal-beside-dead-node.md): A removal left two running nodes
+- [bug-removal-waits-for-full-substitute](bug-removal-waits-for-full-substitute.md): The removal of a dead node never ended if its substitute was nearly full
 - [bug-removed-disk-counts-as-image](bug-removed-disk-counts-as-image.md): A removed node's disk and one disk image can lose a write
 - [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
 - [bug-renamed-checkpoints-of-continuing-history](bug-renamed-checkpoints-of-continuing-history.md): The continuing history lost all replicas of its slots

@@ -255,6 +255,35 @@ TEST(MapPlannerTest, LargeNodesGetTheForestAndNoOtherRole) {
   EXPECT_EQ(std::ranges::count(ChooseRoles(64, 32), true, &NodeRoles::forest), 8);
 }
 
+TEST(MapPlannerTest, FullSubstituteBecomesTheHomeOfARemovedNodesSlots) {
+  ClusterModel model(1, 3);
+  model.slot_bytes = kGibibyte;
+  model.forest_bytes = kGibibyte / 4;
+  model.failed_nodes = {2};
+  model.AddNodes(1);
+  for (int step = 0; step < 100; ++step) model.RunStep();
+  for (const auto& replicas : model.placement.slots()) ASSERT_TRUE(FindReplica(replicas, 3));
+  ASSERT_EQ(model.Administer(wire::AdminRequest::REMOVE, {2}), "");
+  model.RunUntilSettled();
+  EXPECT_EQ(FindNode(model.placement, 2), nullptr);
+}
+
+// Without the forest, a node reports 64 MiB less than the forest needs, because of the shard's
+// reserve for an epoch.
+TEST(MapPlannerTest, ForestReplacesTheShardsReserveOnAReturningOrNewHomeNode) {
+  for (const bool is_home : {true, false}) {
+    ClusterModel model(1, 3);
+    model.forest_bytes = 2 * kGibibyte;
+    model.other_bytes[2] = 2 * kGibibyte + (64 << 20);
+    wire::ReplicaSet& forest = *model.placement.mutable_forest();
+    ASSERT_THAT(forest.nodes(), ElementsAre(0, 1, 2));
+    forest.mutable_nodes()->RemoveLast();
+    if (!is_home) forest.mutable_home_nodes()->RemoveLast();
+    for (int step = 0; step < 100; ++step) model.RunStep();
+    EXPECT_TRUE(FindReplica(model.placement.forest(), 2)) << "is_home: " << is_home;
+  }
+}
+
 class RoleExchangeTest : public testing::Test {
  protected:
   RoleExchangeTest() {

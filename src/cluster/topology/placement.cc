@@ -173,6 +173,16 @@ uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, 
   return std::min(max_bytes, min_loaded_bytes);
 }
 
+uint64_t GetFreeBytesForForest(const wire::Placement& placement, NodeId node,
+                               const ReplicaCondition& condition) {
+  const wire::NodeInfo& info = *FindNode(placement, node);
+  // A node without free memory may lack a part of its reserve.
+  const bool has_shard_reserve = GetRoles(info).shard && !FindReplica(placement.forest(), node) &&
+                                 condition.free_memory_bytes > 0;
+  return condition.free_memory_bytes +
+         (has_shard_reserve ? GetEpochReserveBytes(ServiceKind::kShard, info.memory_bytes()) : 0);
+}
+
 std::vector<uint64_t> SumSlotBytesByNode(const wire::Placement& placement,
                                          const ConditionSource& get_condition) {
   std::vector<uint64_t> slot_bytes(placement.next_node_id());
@@ -214,17 +224,13 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
       const ReplicaCondition condition =
           get_condition({node, uses_forest_report ? ServiceKind::kForest : service}, slot);
       const bool is_home = std::ranges::count(current.home_nodes(), node) > 0;
+      const bool is_forest = service == ServiceKind::kForest;
       // The forest's reserve must not make a substitute full.
-      uint64_t epoch_bytes = 0;
-      if (service == ServiceKind::kForest && !is_home) {
-        epoch_bytes = GetEpochReserveBytes(ServiceKind::kForest, info.memory_bytes());
-        // It replaces the shard's reserve, which free_memory_bytes excludes already.
-        if (has_shard_role && !FindReplica(current, node)) {
-          epoch_bytes -= GetEpochReserveBytes(ServiceKind::kShard, info.memory_bytes());
-        }
-      }
-      const bool has_memory =
-          condition.free_memory_bytes >= reserved_bytes[node] + required_bytes + epoch_bytes;
+      const uint64_t epoch_bytes =
+          is_forest && !is_home ? GetEpochReserveBytes(service, info.memory_bytes()) : 0;
+      const uint64_t free_bytes = is_forest ? GetFreeBytesForForest(placement, node, condition)
+                                            : condition.free_memory_bytes;
+      const bool has_memory = free_bytes >= reserved_bytes[node] + required_bytes + epoch_bytes;
       // A substitute that has lost its role is replaced like a failed one.
       const bool must_leave =
           !is_home && !has_shard_role && !(service == ServiceKind::kShard && GetRoles(info).forest);

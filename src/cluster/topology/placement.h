@@ -71,6 +71,9 @@ using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
 // The memory that another replica would need: the least with which a node holds it.
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                          const ConditionSource& get_condition);
+// The free memory of `node`, and the shard's reserve for an epoch, which a forest replica replaces.
+uint64_t GetFreeBytesForForest(const wire::Placement& placement, NodeId node,
+                               const ReplicaCondition& condition);
 // The sum of GetReplicaBytes over the slots that are assigned to each node, indexed by NodeId.
 std::vector<uint64_t> SumSlotBytesByNode(const wire::Placement& placement,
                                          const ConditionSource& get_condition);

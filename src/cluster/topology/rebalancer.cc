@@ -81,7 +81,8 @@ class SlotMover {
     for (const auto& [name, zone] : zones_) {
       const auto entry = std::ranges::find_if(zone, [&](const auto& each) {
         return std::ranges::count(replicas.home_nodes(), each.second) == 0 &&
-               GetCondition(each.second, slot).free_memory_bytes >= required_bytes;
+               (FindReplica(replicas, each.second) ||
+                GetCondition(each.second, slot).free_memory_bytes >= required_bytes);
       });
       if (entry == zone.end()) continue;
       const std::pair target(Cost(CountZoneReplicas(slot, index, &zone), entry->first + 1),
@@ -237,8 +238,8 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
       continue;
     }
     has_new_node = true;
-    const bool has_memory =
-        FindReplica(forest, node) || condition.free_memory_bytes >= required_bytes;
+    const bool has_memory = FindReplica(forest, node) ||
+                            GetFreeBytesForForest(placement, node, condition) >= required_bytes;
     if (!condition.is_healthy || !has_memory || remaining_move_count-- <= 0) continue;
     // A position determines a cell, so the other nodes keep theirs.
     const auto leaving_node = find_leaving_node();
