@@ -15,6 +15,8 @@ instead of 30. `frame.itertuples()` stored the `float32` 0.1 as 0.10000000149011
 - At least 1 in 500 distinct float costs is a `float32` value whose `repr` is not exact, as when only some rows come from such a column. Without the share,
   a million random doubles would be refused once in 500 calls. Fixed-point values such as k / 2^32 are exempt, since most of them have a few bits more.
 
+Both `float32` checks were [narrowed later](bug-python-refuses-ordinary-rows.md).
+
 **No complete fix exists** while tuples and floats are accepted: custom keys, keys after `remove_edge`, rare `float32` values among doubles, and
 single updates of a batch writer are equal, value by value and type by type, to valid input with another meaning. Requiring field names for
 tuples would close the first two, and break every documented program that passes tuples.

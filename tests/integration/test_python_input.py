@@ -1,6 +1,7 @@
 """Each input of the Python package gives the clean input's links, or an error before any write."""
 
 import csv
+import functools
 import io
 import itertools
 import random
@@ -209,7 +210,6 @@ def test_column_that_changes_the_meaning_of_a_row_is_refused(client):
         ("change_type", ["I", "U"], "D", {"op": None}),
         ("Active", [True, "x"], False, {"op": None}),
         ("reverse_cost", [9.1, -1], 2, {"cost": "cost"}),
-        ("currency", ["EUR", "eur"], "HUF", {"cost": "cost"}),
     ]:
         rows = [
             {"id": index, "from": 1, "to": 2, "cost": 9.1, title: each}
@@ -232,6 +232,45 @@ def test_extra_columns_are_checked_beside_a_mapped_cost_and_a_repeated_title(cli
     assert_refused(client, put_priced_links, frame.assign(currency=["EUR", "HUF"]), "earlier row")
     assert_refused(client, put_priced_links, frame.assign(reverse_cost=1), "less than the cost")
     put_priced_links(frame.assign(cost=1, reverse_cost=1))  # The reverse of the ignored column.
+
+
+def test_no_mapping_of_the_cost_disables_an_unrelated_check(client):
+    for values, cost_title, expected in [
+        ({"Cost": 5, "currency": ["EUR", "eur", "HUF"]}, "Cost", "earlier row"),
+        ({"cost": 1, "weight": 5, "currency": [978, 978, 348]}, "weight", "earlier row"),
+        ({"Length": 5, "length_unit": ["km", "km", "m"]}, "Length", "earlier row"),
+        ({"cost": 1, "weight": 5, "reverse_weight": [5, 6, 1]}, "weight", "less than"),
+        ({"cost": 5, "cost %": 30, "reverse_cost": [5, 6, 1]}, None, "less than"),
+        ({"cost": 5, "type": ["put", "fibre", "delete"]}, None, "stored as a put"),
+    ]:
+        frame = pandas.DataFrame({"id": range(3), "from": 1, "to": 2, **values})
+        columns = {"cost": cost_title} if cost_title else {}
+        put_links = functools.partial(client.put_links, columns=columns)
+        for table in frame, frame.to_dict("records"):
+            assert_refused(client, put_links, table, f"index 2: .*{expected}")
+            put_links(table[:2])
+
+
+def test_column_that_only_resembles_a_unit_or_an_operation_is_ignored(client):
+    for cost, values in enumerate(
+        [
+            {"units": [12, 48]},
+            {"state": ["DEL", "MH"]},
+            {"weight": 3, "weight_unit": ["kg", "t"]},
+            {"deleted": [Decimal("0.00"), b"\0"]},
+        ]
+    ):
+        client.put_links(
+            pandas.DataFrame({"id": [1, 2], "from": 1, "to": 2, "cost": cost} | values)
+        )
+        assert get_links(client) == [Link(1, 1, 2, cost), Link(2, 1, 2, cost)]
+
+
+def test_short_float_that_is_also_a_float32_is_stored(client):
+    for cost in 1234.25 * 45.75, 100 * 1.5**10, 12345 / 1024, 20000.0625, 2**-52:
+        client.put_links([(1, 1, 2, cost), (2, 1, 2, 0)])
+        client.apply_updates([spantree.Reprice(2, cost)])
+        assert [link.cost for link in get_links(client)] == [Decimal(repr(cost))] * 2
 
 
 def test_link_ids_without_a_title_are_not_replaced_by_numbers(client):

@@ -5,7 +5,6 @@ A float32 that is converted to a Python float gains digits as a cost, and appear
 
 import math
 import sys
-from decimal import Decimal
 from typing import Any
 
 # The attributes by which categorical, sparse, masked and Arrow dtypes name the type of their
@@ -32,8 +31,8 @@ def _get_value_type_name(dtype: Any) -> str:
 
 
 def select_widened_costs(values: list[float]) -> list[float]:
-    """Returns the values that are float32 and have more digits than their repr(), if they are too
-    many for chance.
+    """Returns the values that are float32 and have more than 15 significant digits, if they are
+    too many for chance. A shorter one, such as 1234.25 * 45.75, is an ordinary cost.
 
     A random double is such a value with probability 2^-29. Fixed-point values often are, but
     most of those with up to 32 bits have more than the 24 of a float32.
@@ -44,24 +43,24 @@ def select_widened_costs(values: list[float]) -> list[float]:
     # They have 13 to 32 significant bits. Fewer are those of a constant such as 2^-52.
     bits = wide_values.view("uint64")
     coarse_values = numpy.unique(wide_values[(bits % (1 << 21) == 0) & (bits % (1 << 41) != 0)])
-    rounded_values = [each for each in coarse_values.tolist() if Decimal(repr(each)) != each]
+    long_values = [each for each in coarse_values.tolist() if float(f"{each:.15g}") != each]
     with numpy.errstate(over="ignore"):
-        widened_values = [each for each in rounded_values if float(numpy.float32(each)) == each]
+        widened_values = [each for each in long_values if float(numpy.float32(each)) == each]
     is_frequent = (
         len(widened_values) * _MAX_VALUES_PER_WIDENED_VALUE >= numpy.unique(wide_values).size
     )
-    return widened_values if is_frequent and len(widened_values) > 0.8 * len(rounded_values) else []
+    return widened_values if is_frequent and len(widened_values) > 0.8 * len(long_values) else []
 
 
-def find_widened_value(values: list[float], candidates: list[float], is_cost: bool) -> float | None:
-    """If all `values` may have been float32, returns a candidate whose meaning that changes."""
+def find_widened_value(values: list[float], is_cost: bool) -> float | None:
+    """If all `values` may have been float32, returns one whose meaning that changes."""
     numpy = sys.modules["numpy"]
     wide_values = numpy.array(values)
     wide_values = wide_values[numpy.isfinite(wide_values)]
     with numpy.errstate(over="ignore"):
         if (wide_values.astype("float32") != wide_values).any():
             return None
-    for value in filter(math.isfinite, dict.fromkeys(candidates)):
+    for value in filter(math.isfinite, dict.fromkeys(values)):
         if float(str(numpy.float32(value))) != value if is_cost else value >= 1 << 24:
             return value
     return None
@@ -69,7 +68,7 @@ def find_widened_value(values: list[float], candidates: list[float], is_cost: bo
 
 def _check_not_widened(title: Any, values: list[Any], is_cost: bool) -> None:
     floats = [value for value in values if isinstance(value, float)]
-    if value := find_widened_value(floats, floats, is_cost):
+    if value := find_widened_value(floats, is_cost):
         raise ValueError(
             f"column {title!r} has the value {value!r}, which may be a rounded float32: pandas "
             "1.x converts categories and indexes to float64; use a plain column, or the dtype "

@@ -11,8 +11,8 @@ FindDefect = Callable[[str, Any], str]
 
 _MISSING_VALUES = {"", "none", "nan", "nat", "<na>", "na", "n/a", "null", "\\n", "-"}
 _FALSE_VALUES = {"0", "0.0", "f", "false", "n", "no", "off", "falsch", "faux", "falso"}
-_FALSE_VALUES |= {"nein", "non", "nee"}
-_OTHER_OPERATIONS = {"del", "delete", "deleted", "remove", "removed", "reprice"}
+_FALSE_VALUES |= {"nein", "non", "nee", "0.00", r"b'\x00'"}  # The last is MySQL's BIT(1).
+_OTHER_OPERATIONS = {"delete", "deleted", "remove", "removed", "reprice"}
 _OPERATION_REMEDY = (
     "but the row would be stored as a put; remove it, give it an op for apply_updates, or pass "
     "columns={'op': None} to store it"
@@ -25,7 +25,7 @@ def _find_other_operation(value: str, cost: Any) -> str:
 
 
 def _find_other_change(value: str, cost: Any) -> str:
-    return _OPERATION_REMEDY if value == "d" else _find_other_operation(value, cost)
+    return _OPERATION_REMEDY if value in ("d", "del") else _find_other_operation(value, cost)
 
 
 def _find_deleted_link(value: str, cost: Any) -> str:
@@ -51,7 +51,7 @@ _OPERATION_CHECKS = [
     ),
     ("(is)?(active|enabled)(flag)?", _find_inactive_link),
     ("(change|op|operation|action|event)(type|code)?|cmd|command|diff", _find_other_change),
-    ("status|state", _find_other_operation),
+    ("status|state|type", _find_other_operation),
 ]
 
 
@@ -63,23 +63,29 @@ class ExtraColumnChecks:
         self._first_units: dict[str, str] = {}
 
     def select_check(
-        self, normalized_title: str, has_op: bool, ignored_titles: set[str]
+        self, normalized_title: str, has_op: bool, cost_titles: set[str]
     ) -> FindDefect | None:
-        """`ignored_titles` are the normalized titles of all ignored columns."""
+        """`cost_titles` are the normalized words by which other titles may refer to the cost."""
         if not has_op and "op" not in self._columns:
             for pattern, find_defect in _OPERATION_CHECKS:
                 if re.fullmatch(pattern, normalized_title):
                     return find_defect
-        # A mapping that the title does not need confirms the costs.
-        if str(self._columns.get("cost")).lower() not in ("cost", "weight"):
-            reverse_title = re.fullmatch("reverse(cost|weight)", normalized_title)
-            if reverse_title and reverse_title[1] not in ignored_titles:
-                return _find_lower_reverse_cost
-            if re.fullmatch("(cost|weight|price)?(currency(code)?|units?)", normalized_title):
-                return lambda value, _: self._find_other_unit(normalized_title, value)
+        # The documented way to store a pgRouting table is a mapping that its title does not need.
+        is_confirmed = str(self._columns.get("cost")).lower() in ("cost", "weight")
+        if normalized_title == "reversecost" and is_confirmed:
+            return None
+        reverse_title = re.fullmatch("reverse(cost|weight)", normalized_title)
+        if reverse_title and reverse_title[1] in cost_titles:
+            return _find_lower_reverse_cost
+        unit_title = re.fullmatch("(.*)(currency(code)?|units?)", normalized_title)
+        if unit_title and unit_title[1] in {"", *cost_titles}:
+            return lambda value, _: self._find_other_unit(normalized_title, value)
         return None
 
     def _find_other_unit(self, title: str, unit: str) -> str:
+        # A number is a count or an id, but under another title it may be the code of a unit.
+        if title in ("unit", "units") and re.fullmatch(r"[-+.,e\d]+", unit):
+            return ""
         if (first_unit := self._first_units.setdefault(title, unit)) == unit:
             return ""
         return f"but an earlier row has {first_unit!r}; convert the costs, {_COST_REMEDY}"

@@ -54,12 +54,8 @@ class WidenedFloatCheck:
     def check_rows(self, is_from_pandas: bool) -> None:
         for name, values in self._floats.items():
             # 1234567.25 and 20000000.0 are float32 values too, but also ordinary costs and ids.
-            candidates = [each for each in values if is_from_pandas or each % 0.125]
-            if not candidates:
-                continue
-            value = find_widened_value(values, candidates, name == "cost")
-            if not value and name == "cost":
-                # Only some of the rows may be from a float32 column.
+            value = find_widened_value(values, name == "cost") if is_from_pandas else None
+            if values and not value and name == "cost":
                 value = next(iter(select_widened_costs(values)), None)
             if value:
                 raise TableError(

@@ -111,13 +111,16 @@ class _Layout:
         has_reverse_cost = "reversecost" in map(_normalize_title, titles)
         self.is_routing_table = has_reverse_cost and "cost" not in columns
         ignored_titles = {_normalize_title(title) for title in titles if title not in found_titles}
+        # Other columns may refer to the cost by a generic word, unless that is a title too.
+        cost_titles = {"cost", "weight", "price"} - ignored_titles
+        cost_titles.add(_normalize_title(found_titles[4]))
         has_op = found_titles[0] is not None
         # Each takes the value of that ignored column and the cost, and returns the cost.
         self.extra_checks = [
             (title, functools.partial(check_extra_value, check, title))
             for title in dict.fromkeys(titles)
             if title not in found_titles
-            and (check := checks.select_check(_normalize_title(title), has_op, ignored_titles))
+            and (check := checks.select_check(_normalize_title(title), has_op, cost_titles))
         ]
 
 
