@@ -234,7 +234,12 @@ class FileImport {
       text += fmt::format(", the outcome of rows {} to {} is unknown", last_row + 1,
                           last_row + report_.unknown_row_count);
     }
-    text += ", and no later row was stored; ";
+    text += ", and no later row was stored";
+    // Another run of the job ends this session, and removes the job's count when it completes.
+    text += job_ && report_.may_have_lost_session
+                ? " by this run; if another run has completed the input, a rerun applies all rows "
+                  "again; otherwise "
+                : "; ";
     if (job_) return text + job_->DescribeResumption();
     return text +
            fmt::format("continue with --skip-rows {}{}", last_row,
