@@ -193,6 +193,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-free-pages-block-repair](bug-free-pages-block-repair.md): Free pages blocked a repair
 - [bug-full-disk-reply-queue-memory](bug-full-disk-reply-queue-memory.md): Name lookups exhausted the leader's memory while its disk was full
 - [bug-full-log-blocks-truncation](bug-full-log-blocks-truncation.md): A full log prevented the checkpoints and replacements that would free it
+- [bug-grouped-ids-taken-for-name-marker](bug-grouped-ids-taken-for-name-marker.md): Quoted ids with thousands commas were taken for an export's marker
 - [bug-healthy-after-failure](bug-healthy-after-failure.md): `healthy` and `settled` were true with a dead replica
 - [bug-healthz-false-alarms](bug-healthz-false-alarms.md): `/healthz` failed at all nodes of a cluster that served
 - [bug-host-lookup-ends-early](bug-host-lookup-ends-early.md): A node divided by zero while it resolved a peer's name
@@ -204,6 +205,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-import-waits-for-unrequested-checkpoint](bug-import-waits-for-unrequested-checkpoint.md): An import waited for a checkpoint that nothing requested
 - [bug-init-founds-second-cluster-at-member](bug-init-founds-second-cluster-at-member.md): `cluster init` founded a second cluster at an emptied member
 - [bug-input-rules-overreach](bug-input-rules-overreach.md): New input rules misread or refused other files
+- [bug-job-key-changed-by-grouped-ids](bug-job-key-changed-by-grouped-ids.md): A job of d7e3101 was not found if its ids had thousands separators
 - [bug-lagging-shard](bug-lagging-shard.md): A shard that lagged never caught up, and was reported as serving
 - [bug-hub-peer-count](bug-hub-peer-count.md): The hubs of 1,000 nodes exceeded their peer limits
 - [bug-large-cluster-partial-partition](bug-large-cluster-partial-partition.md): Above 64 nodes, a partition of the cells stopped all writes
@@ -228,6 +230,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
 - [bug-package-example-collides](bug-package-example-collides.md): The test of the package example failed by chance
+- [bug-padding-taken-for-empty-field](bug-padding-taken-for-empty-field.md): The padding of a text table was taken for an empty field
 - [bug-partial-snapshot-discarded](bug-partial-snapshot-discarded.md): A large log snapshot never installed over a lossy link
 - [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
 - [bug-paused-node-loses-forest](bug-paused-node-loses-forest.md): A paused node of a full cluster did not get its forest replica back
@@ -240,10 +243,12 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-python-converted-values](bug-python-converted-values.md): Edge keys were stored as costs, and float32 costs with more digits
 - [bug-python-ignored-fields](bug-python-ignored-fields.md): The Python client ignored a field, or took another in its place
 - [bug-python-ignores-row-damage](bug-python-ignores-row-damage.md): Python stored rows that the CSV reader refuses
+- [bug-python-mapping-disables-checks](bug-python-mapping-disables-checks.md): Python stored mixed currencies if the cost was mapped
 - [bug-python-node-selection](bug-python-node-selection.md): The Python client failed although one of its endpoints could answer
 - [bug-python-order-waits-for-callbacks](bug-python-order-waits-for-callbacks.md): The Python client's write order depended on callbacks
 - [bug-python-read-after-forced-recovery](bug-python-read-after-forced-recovery.md): The default Python client did not notice that a forced recovery lost its write
 - [bug-python-read-after-restore](bug-python-read-after-restore.md): The default Python client did not notice that a restore lost its write
+- [bug-python-refuses-ordinary-rows](bug-python-refuses-ordinary-rows.md): Python refused ordinary rows
 - [bug-python-symbol-title](bug-python-symbol-title.md): Python stored the column `cost %` instead of `weight`
 - [bug-python-write-errors](bug-python-write-errors.md): Errors of Python writes misstated what was stored
 - [bug-python-write-order](bug-python-write-order.md): An earlier write of the Python client overwrote a later one
@@ -276,6 +281,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-row-names-and-trailing-delimiters](bug-row-names-and-trailing-delimiters.md): The check for row names missed pandas' tables, and refused clean files
 - [bug-row-names-with-gaps](bug-row-names-with-gaps.md): Tables with row names were stored shifted if they had a gap, or had lost their indent
 - [bug-second-substitute-delays-repair](bug-second-substitute-delays-repair.md): A substitute that had loaded waited for a second one
+- [bug-second-word-fills-empty-cell](bug-second-word-fills-empty-cell.md): The second word of a name was taken for an empty cell
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
 - [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member
@@ -293,6 +299,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-slow-replica-holds-log](bug-slow-replica-holds-log.md): A slow replica held the log, and a slow link never finished a load
 - [bug-slow-source-blocks-repair](bug-slow-source-blocks-repair.md): A download stayed with a slow source although a fast one had the file
 - [bug-space-delimiter-shifts-columns](bug-space-delimiter-shifts-columns.md): The detected space delimiter shifted columns
+- [bug-space-delimiter-splits-titles](bug-space-delimiter-splits-titles.md): Titles of two words truncated site names
+- [bug-spreadsheet-labels-become-sites](bug-spreadsheet-labels-become-sites.md): A spreadsheet's labels were stored as sites
 - [bug-stale-history-supersedes-real](bug-stale-history-supersedes-real.md): A stale history stopped the real one, or both stopped
 - [bug-stale-read-on-slow-link](bug-stale-read-on-slow-link.md): A read behind a slow link was stale in a healthy cluster
 - [bug-slow-vote-blocks-election](bug-slow-vote-blocks-election.md): No election completed if it needed a voter with a very slow disk
@@ -304,6 +312,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-stalled-source-blocks-download](bug-stalled-source-blocks-download.md): A download waited forever for a stalled disk
 - [bug-status-version-decrease](bug-status-version-decrease.md): A replaced leader reported an older version
 - [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site
+- [bug-superseded-import-advises-rerun](bug-superseded-import-advises-rerun.md): A superseded import advised a rerun that applied all rows again
 - [bug-test-ports-overlap](bug-test-ports-overlap.md): Two clusters of one test could get the same ports
 - [bug-thousands-separator-misread](bug-thousands-separator-misread.md): `950` and `1.251` between commas were read as 950 and 1.251
 - [bug-transfer-exit-before-redirects](bug-transfer-exit-before-redirects.md): A stopping leader exited before the last writes arrived
@@ -313,6 +322,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-unbounded-parser-work](bug-unbounded-parser-work.md): Small requests took minutes or gigabytes to parse
 - [bug-unclear-errors-at-older-nodes](bug-unclear-errors-at-older-nodes.md): The clients did not say that a node was older than they are
 - [bug-unreadable-file-at-start](bug-unreadable-file-at-start.md): One unreadable file ended a node at every start
+- [bug-unused-flag-column-refused](bug-unused-flag-column-refused.md): An unused `active` column from R or SQL was refused
 - [bug-upgrade-revives-discarded-history](bug-upgrade-revives-discarded-history.md): An upgrade revived checkpoints that a forced recovery had discarded
 - [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
 - [bug-returned-node-keeps-discarded-links](bug-returned-node-keeps-discarded-links.md): A node that had returned under 0.1.0 kept the discarded links

@@ -13,6 +13,7 @@
 #include "format/fields.h"
 #include "format/row_delimiter.h"
 #include "format/unicode_text.h"
+#include "format/units.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -159,6 +160,10 @@ bool IsComment(std::string_view line) {
   return length > 0 && (length == line.npos || line.find_first_of(" \r\n") == length);
 }
 
+bool EndsWithSpace(std::string_view line) {
+  return line.substr(0, line.find_first_of("\r\n")).ends_with(' ');
+}
+
 struct HeaderSearch {
   std::vector<std::string> titles;  // Empty if there is no header.
   std::vector<std::string> skipped_lines;
@@ -197,6 +202,19 @@ HeaderSearch SearchHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
   return search;
 }
 
+// `words` are those of the header `line`. Another delimiter, a unit as in "weight (km)", or a
+// repeated word as in "From site To site" shows a space inside a title, so the values may contain
+// spaces too.
+bool HasMultiwordTitle(std::string_view line, std::span<const std::string> words) {
+  line = line.substr(0, line.find_last_not_of(" \t\r\n") + 1);
+  const auto is_unit = [](std::string_view word) {
+    return word.find_first_of("([") == 0 || IsCurrency(word);
+  };
+  return line.find_first_of(kHeaderDelimiters, line.find_first_not_of(" \t")) != line.npos ||
+         std::ranges::any_of(words, is_unit) ||
+         std::set<std::string_view>(words.begin(), words.end()).size() < words.size();
+}
+
 // A title line such as "Links from Aachen to Bonn" also has two titles between spaces. So the space
 // is the delimiter only if no other gives a header, and the first row has a field for each title.
 bool IsSpaceDelimited(std::string_view text, const ColumnMatcher& matcher) try {
@@ -205,10 +223,8 @@ bool IsSpaceDelimited(std::string_view text, const ColumnMatcher& matcher) try {
   CsvTokenizer tokenizer(text, ' ');
   const std::vector<std::string> titles = SearchHeader(tokenizer, matcher, " ").titles;
   const size_t title_count = titles.size();
-  // In "weight (km)", the space is part of a title, so it may be part of a cost too.
-  const auto is_unit = [](std::string_view title) { return title.find_first_of("([") == 0; };
-  if (std::ranges::any_of(titles, is_unit)) return false;
-  while (title_count > 0 && tokenizer.ReadRecord()) {
+  if (title_count == 0 || HasMultiwordTitle(tokenizer.record_text(), titles)) return false;
+  while (tokenizer.ReadRecord()) {
     // One more field may be a row name, for which a later check names the remedy.
     if (!IsHorizontalRule(tokenizer.fields())) return tokenizer.fields().size() - title_count <= 1;
   }
@@ -229,8 +245,9 @@ HeaderSearch SeekHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
           ? "the input is empty"
           : search.first_line +
                 "; --columns FIELD=TITLE,... maps other titles, and --delimiter sets another "
-                "delimiter, such as space; if the header is missing, pass --no-header (HTTP: "
-                "header=false) with column indices, as in --columns site_a=1,site_b=2,cost=3"));
+                "delimiter, such as space if no unquoted title or value contains one; if the "
+                "header is missing, pass --no-header (HTTP: header=false) with column indices, as "
+                "in --columns site_a=1,site_b=2,cost=3"));
 }
 
 // Consumes the comments before the first row. The titles are the indices of that row's columns.
@@ -316,6 +333,7 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
   line_number_ = tokenizer.line_number();
   if (has_titles_ && tokenizer.delimiter() == ' ') {
     indent_size_ = tokenizer.record_text().find_first_not_of(" \t");
+    is_trailing_space_significant_ = !EndsWithSpace(tokenizer.record_text());
     title_spans_ = FindWordSpans(tokenizer.record_text());
     // The header may be a comment.
     if (title_spans_.size() > titles_.size()) title_spans_.erase(title_spans_.begin());
@@ -510,6 +528,7 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
   std::set<std::string> row_names;
   std::set<IdPattern> shifted_patterns;
   bool is_regular = classify_ids != nullptr;
+  bool is_padded = true;
   size_t complete_row_count = 0;
   const auto may_have_name = [&](const CsvTokenizer& row) {
     const CsvRecord shifted_record = row.fields().subspan(1);
@@ -518,8 +537,8 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
       shifted_patterns.insert(classify_ids(shifted_record));
     }
     const std::string_view line = row.record_text();
-    const bool has_dropped_field =
-        row.delimiter() == ' ' && line.substr(0, line.find_first_of("\r\n")).ends_with(' ');
+    const bool has_dropped_field = is_trailing_space_significant_ && EndsWithSpace(line);
+    is_padded &= has_dropped_field && AreFieldsPaddedToTitles(title_spans_, FindWordSpans(line));
     complete_row_count += HasRowValues(shifted_record) ? 1 : 0;
     // Beside a complete row, no value rules out a quoted row name.
     const bool is_plausible_if_shifted = HasRowValues(shifted_record, /*allows_gaps=*/true) ||
@@ -535,15 +554,20 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
     if (!IsRow(next_rows.fields())) break;
     if (!may_have_name(next_rows)) return;
   }
+  if (is_padded) return;
   const bool has_shift_damaged_ids =
       shifted_patterns.contains(IdPattern::kInvalid) ||
       (!may_be_row_number && !shifted_patterns.contains(IdPattern::kRegular));
   const size_t min_complete_row_count = tokenizer.IsQuoted(0) ? 1 : (row_names.size() + 1) / 2;
   if (complete_row_count < min_complete_row_count || (is_regular && has_shift_damaged_ids)) return;
+  const bool has_extra_field = tokenizer.fields().size() > titles_.size();
   throw InputError(fmt::format(
-      "{} has one field more than the header, so its columns are ambiguous; if the first field is "
-      "a row name, as R writes it, add a title before the first one, and otherwise after the last",
-      QuoteLine(tokenizer.record_text())));
+      "{} {}, so its columns are ambiguous; if the first field is a row name, as R writes it, add "
+      "a "
+      "title before the first one, and otherwise {}",
+      QuoteLine(tokenizer.record_text()),
+      has_extra_field ? "has one field more than the header" : "may end with an empty field",
+      has_extra_field ? "after the last" : "remove the spaces at the end of each row"));
 }
 
 // In a record with a real multiline field, at most one line looks like a row.

@@ -4,6 +4,7 @@
 
 #include "format/csv_writer.h"
 #include "format/site_fields.h"
+#include "format/unicode_text.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
 
@@ -35,10 +36,18 @@ bool ShowsDecimalPoint(std::string_view cost) {
   return cost.find('.') != cost.npos && !HasAmbiguousSeparator(cost);
 }
 
+bool IsTotalsLabel(std::string_view text) {
+  return IsAnyWord(text, {"total", "totals", "grand total", "sum", "summe", "gesamt", "ergebnis",
+                          "gesamtergebnis"});
+}
+
 // For a row under the header of an export: true if its quotes are the marker of GraphCsvWriter.
 bool HasNameMarker(const CsvTokenizer& row) {
-  return row.fields().size() == 4 && row.IsQuoted(1) && row.IsQuoted(2) &&
-         row.IsQuoted(0) == (NeedsQuotes(row.fields()[1]) && NeedsQuotes(row.fields()[2]));
+  const CsvRecord fields = row.fields();
+  if (fields.size() != 4 || !row.IsQuoted(1) || !row.IsQuoted(2)) return false;
+  // An export has plain link ids, and quotes a cost only beside a name that is not in NFC.
+  return IsPlainId(fields[0]) && !(row.IsQuoted(3) && IsAscii(row.record_text())) &&
+         row.IsQuoted(0) == (NeedsQuotes(fields[1]) && NeedsQuotes(fields[2]));
 }
 
 // The same for its marker of exact names. A program that quotes all fields quotes the link id too.
@@ -177,7 +186,7 @@ bool CsvReader::ReadRow(Update& update) {
 
 // The field parsers also serve JSON, to which these options do not apply.
 std::string CsvReader::AppendRemedy(std::string message) const {
-  if (IsAnyWord(tokenizer_.fields()[0], {"total", "totals", "grand total", "sum"})) {
+  if (IsTotalsLabel(tokenizer_.fields()[0])) {
     message += "; remove a row of totals";
   } else if (message.ends_with(" is missing")) {
     message += "; fill in the value or remove the row";
@@ -208,8 +217,7 @@ uint64_t CsvReader::SkipRows(uint64_t max_count, RowSummary& summary) {
     if (!ReadRow(update)) break;
     summary.has_only_puts &= update.operation == Operation::kPut;
   }
-  summary.has_thousands_separators =
-      number_format_.has_read_thousands_separator() || has_read_ambiguous_id_;
+  summary.has_thousands_separators = number_format_.has_read_thousands_separator();
   summary.row_count += summary.link_ids.size();
   return summary.link_ids.size();
 }
@@ -293,6 +301,7 @@ Update CsvReader::ParseRow() {
     for (const UpdateField field : {kSiteAField, kSiteBField})
       site_names->MarkExactName(fields[field]);
   }
+  if (site_names != nullptr) CheckRowHasNoTotals();
   const size_t name_byte_count = site_names != nullptr ? site_names->table().lines().size() : 0;
   Update update = ParseUpdate(fields, site_names);
   if (site_names != nullptr && site_names->table().lines().size() > name_byte_count)
@@ -312,13 +321,32 @@ Update CsvReader::ParseRow() {
   return update;
 }
 
+bool CsvReader::StartsWithSite() const {
+  return header_.GetColumnIndex(kSiteAField) == 0 || header_.GetColumnIndex(kSiteBField) == 0;
+}
+
+// A final row of totals is a valid link if it has a count in the column of the other site.
+void CsvReader::CheckRowHasNoTotals() const {
+  const std::string_view label = tokenizer_.fields()[0];
+  if (!StartsWithSite() || !IsTotalsLabel(label) || row_count_ == 1 ||
+      options_.site_names->table().FindName(HashSiteName(label)) == label) {
+    return;
+  }
+  CsvTokenizer next_rows(tokenizer_.GetUnreadLines(), tokenizer_.delimiter());
+  while (next_rows.TryReadRecord()) {
+    if (header_.IsRow(next_rows.fields())) return;
+  }
+  if (options_.site_names->AcceptsSuspectName(label)) return;
+  throw InputError(fmt::format("the last row starts with {}; if that is a site, {}",
+                               QuoteValue(label), kLiteralNamesRemedy));
+}
+
 // A line that is commented out is still a valid row if its first column holds any text. A marker
 // can also be part of a value: of "#N/A", of every value of an extra column, or of "#12" unless
 // another value starts with a digit.
 void CsvReader::CheckRowIsNoComment() {
   const std::string_view value = tokenizer_.fields()[0];
-  const bool is_site =
-      header_.GetColumnIndex(kSiteAField) == 0 || header_.GetColumnIndex(kSiteBField) == 0;
+  const bool is_site = StartsWithSite();
   const bool is_checked =
       is_site ? options_.site_names != nullptr : extra_columns_ && !header_.IsFieldColumn(0);
   if (!is_checked || value.empty()) return;
@@ -426,8 +454,6 @@ std::string_view CsvReader::NormalizeId(UpdateField field, std::string_view text
   }
   if (!id) return text;
   if (!has_shown_exact_ids_ && MayBeRoundedId(text, *id)) CheckIdIsNotRounded(field, text);
-  has_read_ambiguous_id_ |=
-      options_.decimal_separator != DecimalSeparator::kDetect && HasAmbiguousSeparator(text);
   return normalized_fields_[field] = fmt::to_string(*id);
 }
 

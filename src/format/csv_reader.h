@@ -39,7 +39,7 @@ struct CsvOptions {
 struct RowSummary {
   uint64_t row_count = 0;
   bool has_only_puts = true;
-  bool has_thousands_separators = false;  // Or an id whose separator could be one.
+  bool has_thousands_separators = false;  // In a cost. The keys of stored jobs depend on it.
   std::vector<LinkId> link_ids;           // Of the last call only.
 };
 
@@ -83,6 +83,8 @@ class CsvReader {
   PlainCsvDialect GetPlainDialect() const;
   bool ConsumePlainRow(size_t length);
   Update ParseRow();
+  bool StartsWithSite() const;
+  void CheckRowHasNoTotals() const;
   void CheckRowIsNoComment();
   void CheckRowIsNoHeader(std::string_view site_a, std::string_view site_b) const;
   bool ShowsSiteNames(std::string_view site_a, std::string_view site_b);
@@ -109,7 +111,6 @@ class CsvReader {
   bool allows_plain_rows_ = false;
   bool has_read_put_ = false;
   bool has_read_cost_ = false;
-  bool has_read_ambiguous_id_ = false;
   bool has_shown_exact_ids_ = false;
   uint64_t row_count_ = 0;
   MarkedValues marked_texts_;

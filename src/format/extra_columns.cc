@@ -1,11 +1,10 @@
 #include "format/extra_columns.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
 #include <cctype>
 
 #include "format/fields.h"
-#include "format/unicode_text.h"
+#include "format/units.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -44,12 +43,16 @@ std::optional<bool> ParseFlag(std::string_view value) {
   return value.substr(0, value.find_first_of("eE")).find_first_of("123456789") != value.npos;
 }
 
-// MySQL writes a date of zeros. Other punctuation than "-" may be a check mark.
+// Punctuation alone may be a check mark, and -1 is true.
+bool IsMissingFlag(std::string_view value) {
+  const auto is_letter = [](unsigned char byte) { return std::isalpha(byte) != 0; };
+  return value.empty() || (std::ranges::any_of(value, is_letter) && IsMissingValueMarker(value));
+}
+
+// MySQL writes a date of zeros.
 bool DeniesDeletion(std::string_view value) {
   if (const std::optional<bool> flag = ParseFlag(value)) return !*flag;
-  const auto is_letter = [](unsigned char byte) { return std::isalpha(byte) != 0; };
-  return value.find_first_not_of("0-:. ") == value.npos ||
-         (std::ranges::any_of(value, is_letter) && IsMissingValueMarker(value)) ||
+  return value.find_first_not_of("0-:. ") == value.npos || IsMissingFlag(value) ||
          IsAnyWord(value, {"active", "enabled"});
 }
 
@@ -83,44 +86,6 @@ bool IsCostUnitTitle(std::string_view title, std::span<const std::string_view> c
     return !extra_titles.contains(prefix) && (word[0] == 'c' || cost_titles[0].starts_with(prefix));
   }
   return false;
-}
-
-// A code of ISO 4217 or RMB, in one letter case: "Bob" and "Top" are words.
-bool IsCurrencyCode(std::string_view value) {
-  constexpr std::string_view kCodes =
-      "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL BSD BTN "
-      "BWP BYN BZD CAD CDF CHF CLP CNY COP CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR "
-      "FJD FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR ISK JMD "
-      "JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK "
-      "MNT MOP MRU MUR MVR MWK MXN MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN "
-      "PYG QAR RMB RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SLL SOS SRD SSP STN SVC SYP "
-      "SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD UYU UZS VED VES VND VUV WST XAF XCD "
-      "XCG XOF XPF YER ZAR ZMW ZWG ZWL ";
-  if (value.size() != 3) return false;
-  std::string code(value);
-  if (std::ranges::all_of(code, [](unsigned char byte) { return std::islower(byte) != 0; }))
-    boost::to_upper(code);
-  return kCodes.find(code + ' ') != kCodes.npos;
-}
-
-// Also in thousands or millions, as in kEUR, TEUR and M$.
-bool IsCurrency(std::string_view value) {
-  const bool has_scale = value.find_first_of("kKmMT") == 0;
-  return IsCurrencyCode(value) || (has_scale && IsCurrencyCode(value.substr(1))) ||
-         (value.size() <= 4 && HasCurrencySign(value)) ||
-         IsAnyWord(value, {"eur", "usd", "gbp", "chf", "kr", "z\u0142", "k\u010d", "lei"});
-}
-
-// Units of length and time, and currencies.
-bool IsKnownUnit(std::string_view value) {
-  return IsAnyWord(value, {"m", "km", "cm", "mm", "mi", "nmi", "ft", "yd", "feet", "s", "ms", "ns",
-                           "\u00b5s", "\u03bcs", "sec", "min", "h"}) ||
-         IsCurrency(value) ||
-         IsAnyWord(value.substr(0, value.find_last_not_of("sS") + 1),
-                   {"meter", "metre",       "kilometer",   "kilometre", "mile",   "foot",
-                    "yard",  "microsecond", "millisecond", "second",    "minute", "hour",
-                    "day",   "euro",        "dollar",      "pound",     "cent",   "franc",
-                    "yen",   "yuan",        "rupee",       "forint",    "zloty"});
 }
 
 bool NamesOtherOperationThanPut(std::string_view value) {
@@ -202,8 +167,10 @@ ExtraColumns::Kind ExtraColumns::ClassifyTitle(std::string_view title,
 void ExtraColumns::CheckRow(CsvRecord record, const Update& update) {
   for (Column& column : columns_) {
     // A reprice need not repeat the attributes of its link.
-    const bool is_omitted = update.operation == Operation::kReprice && record[column.index].empty();
-    if (is_omitted && column.kind == Kind::kActiveFlag) continue;
+    if (column.kind == Kind::kActiveFlag && update.operation == Operation::kReprice &&
+        IsMissingFlag(record[column.index])) {
+      continue;
+    }
     const std::optional<std::string> defect = FindDefect(column, record, update.link.cost);
     if (!defect) continue;
     throw InputError(
@@ -240,15 +207,19 @@ std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord re
   return FindSplitCost(column, record);
 }
 
-// An empty value means nothing in an unused column, but "no" beside a mark such as "x".
+// A missing value means nothing in an unused column, but "no" beside a mark such as "x".
 std::optional<std::string> ExtraColumns::FindInactiveLink(Column& column, std::string_view value) {
-  if (!value.empty() && !ConfirmsPresence(value)) return std::string(kAbsentLinkDefect);
-  column.has_empty_value |= value.empty();
-  if (column.first_value.empty()) column.first_value = value;
+  if (ConfirmsPresence(value)) {
+    if (column.first_value.empty()) column.first_value = value;
+  } else if (IsMissingFlag(value)) {
+    column.has_empty_value = true;
+  } else {
+    return std::string(kAbsentLinkDefect);
+  }
   if (!column.has_empty_value || column.first_value.empty()) return std::nullopt;
   return fmt::format(
-      "but an empty value beside {} may mark an absent link, which would be stored; fill in the "
-      "empty values or remove their rows",
+      "but a missing value beside {} may mark an absent link, which would be stored; fill in the "
+      "missing values or remove their rows",
       QuoteValue(column.first_value));
 }
 

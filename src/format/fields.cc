@@ -60,6 +60,9 @@ bool IsMissingValueMarker(std::string_view text) {
       IsAnyWord(text, {"\\n", "\\\\n", "-1", "-9", "-99", "-999", "-9999", "-99999", "-1.0"})) {
     return true;
   }
+  // A pivot table's "(blank)" in other languages. Without the parentheses, Leer is a town.
+  if (IsAnyWord(text, {"(leer)", "(vide)", "(en blanco)", "(vuoto)", "(vazio)", "(leeg)"}))
+    return true;
   // Punctuation alone, such as "-" or "?", or around a word, as in "<NA>" and "(null)".
   const auto is_punctuation = [](unsigned char byte) { return std::ispunct(byte) != 0; };
   while (!text.empty() && is_punctuation(text.front())) text.remove_prefix(1);

@@ -18,6 +18,25 @@ size_t MeasureSuffix(const std::vector<WordSpan>& words, size_t index) {
   return words.back().end - words[index].end;
 }
 
+bool HasGapOfOneSpace(const std::vector<WordSpan>& words) {
+  const auto has_one_space = [](WordSpan left, WordSpan right) {
+    return right.start == left.end + 1;
+  };
+  return std::ranges::adjacent_find(words, has_one_space) != words.end();
+}
+
+// True if `words` could be unpadded cells that are joined by `gap_size` spaces, some of them empty.
+bool MayBeJoinedCells(const std::vector<WordSpan>& words, size_t gap_size) {
+  const auto has_padding = [&](WordSpan left, WordSpan right) {
+    return right.start > left.end + 1 && (right.start - left.end) % gap_size != 0;
+  };
+  return words[0].start == 0 && std::ranges::adjacent_find(words, has_padding) == words.end();
+}
+
+bool SharesEdge(WordSpan title, WordSpan field) {
+  return field.start == title.start || field.end == title.end;
+}
+
 }  // namespace
 
 std::vector<WordSpan> FindWordSpans(std::string_view line) {
@@ -49,15 +68,28 @@ bool AreFieldsUnderTitles(const std::vector<WordSpan>& titles,
   for (size_t index = 0; index < titles.size(); ++index) {
     const WordSpan title = titles[index];
     const WordSpan field = fields[index];
-    shares_edges &= field.start == title.start || field.end == title.end;
+    shares_edges &= SharesEdge(title, field);
     shares_suffixes &= MeasureSuffix(fields, index) == MeasureSuffix(titles, index);
     overlaps &= field.start < title.end && title.start < field.end;
   }
-  if (shares_edges || shares_suffixes) return true;
-  const size_t gap_size = titles[1].start - titles[0].end;
-  if (HasOnlyGapsOfSize(titles, gap_size) && HasOnlyGapsOfSize(fields, gap_size)) return true;
+  const bool has_single_spaced_titles = HasOnlyGapsOfSize(titles, 1);
+  if (HasOnlyGapsOfSize(fields, 1)) return has_single_spaced_titles || overlaps || shares_suffixes;
   // Under R's header, which has no padding, a row with an empty field can overlap by chance.
-  return overlaps && (HasOnlyGapsOfSize(fields, 1) || !HasOnlyGapsOfSize(titles, 1));
+  if (has_single_spaced_titles) return shares_edges || shares_suffixes;
+  const size_t gap_size = titles[1].start - titles[0].end;
+  const bool has_even_titles = HasOnlyGapsOfSize(titles, gap_size);
+  if (!HasGapOfOneSpace(fields))
+    return overlaps || shares_suffixes || (has_even_titles && HasOnlyGapsOfSize(fields, gap_size));
+  // Two fields may be one value, whose second word has reached the next column.
+  const bool may_be_unpadded =
+      has_even_titles && titles[0].start == 0 && MayBeJoinedCells(fields, gap_size);
+  return (shares_edges || shares_suffixes) && !may_be_unpadded;
+}
+
+bool AreFieldsPaddedToTitles(const std::vector<WordSpan>& titles,
+                             const std::vector<WordSpan>& fields) {
+  return std::ranges::equal(titles, fields, SharesEdge) &&
+         !(HasOnlyGapsOfSize(titles, 1) && HasOnlyGapsOfSize(fields, 1));
 }
 
 size_t FindTitleThatHidesRowName(const std::vector<WordSpan>& titles,

@@ -15,6 +15,9 @@ struct WordSpan {
 
 // A quoted text is one word.
 std::vector<WordSpan> FindWordSpans(std::string_view line);
+// True if each title has a field that starts or ends with it, and either line has padding.
+bool AreFieldsPaddedToTitles(const std::vector<WordSpan>& titles,
+                             const std::vector<WordSpan>& fields);
 
 // These take equally many spans, and at least two.
 

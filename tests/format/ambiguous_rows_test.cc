@@ -88,12 +88,13 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
         "from to cost type\n5    6  1    underground\n6    7  2    underground\n",
         "from  to  cost  type\n5  6  1  fiber\n6  7  2  x\n",
         "  from    to    cost  type\n     5     6    1.00  a\n     6     7     2    b\n",
-        "name  from  to  cost\nab       5   6     1\ncd       6   7     2\n",
-        "from to cost  type\n5    6  1 submarine\n6    7  2 submarine\n"}) {
+        "name  from  to  cost\nab       5   6     1\ncd       6   7     2\n"}) {
     EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,6,7,2\n") << text;
   }
-  EXPECT_EQ(ConvertCsv("from to cost type\n5    6  1 submarine\n6 7 2 x\n", {.layout = {"", ' '}}),
-            "1,5,6,1\n2,6,7,2\n");
+  for (const char* text : {"from to cost type\n5    6  1 submarine\n6 7 2 x\n",
+                           "from to cost  type\n5    6  1 submarine\n6    7  2 submarine\n"}) {
+    EXPECT_EQ(ConvertCsv(text, {.layout = {"", ' '}}), "1,5,6,1\n2,6,7,2\n") << text;
+  }
 }
 
 TEST(AmbiguousRowsTest, RefusesFieldsBetweenSpacesThatAreNotUnderTheirTitles) {
@@ -305,11 +306,95 @@ TEST(AmbiguousRowsTest, ReadsConcatenatedAndSpaceDelimitedFiles) {
   EXPECT_THAT(ConvertCsv("from to weight (km)\n5 6 1 250\n"), IsErrorWith("expected a header"));
 }
 
-TEST(AmbiguousRowsTest, ReportsThatAnIdDependsOnTheDecimalSeparator) {
+TEST(AmbiguousRowsTest, DetectsNoSpaceDelimiterInsideTitles) {
+  for (const char* delimiter : {"\t", ", ", "; ", " | ", "  ", " "}) {
+    const std::string text =
+        fmt::format("From site{0}To site{0}Cost\nPOP Bonn{0}KVz 12{0}5\n", delimiter);
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("expected a header", "--columns")) << text;
+    if (std::string_view(delimiter).find_first_not_of(' ') == text.npos) continue;
+    EXPECT_EQ(ConvertCsv(text, {.layout = {"site_a=From site,site_b=To site"}}),
+              "1,POP Bonn,KVz 12,5\n");
+  }
+  for (const char* text : {"From POP\tTo cabinet\tCost\nPOP Bonn\tKVz 12\t5\n",
+                           "From To Cost EUR\n5 6 12 500\n", "From To Cost \u20ac\n5 6 12 500\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("expected a header")) << text;
+  }
+  EXPECT_EQ(ConvertCsv("from to cost km\t\n5 6 12 500\n"), "1,5,6,12\n");
+}
+
+TEST(AmbiguousRowsTest, RefusesASecondWordInTheColumnOfAnEmptyCell) {
+  for (const char* text : {"from     to       duct   cost\nBonn     Bad Honnef        125\n",
+                           "cost from     to       duct\n125  Bonn     Bad Honnef\n",
+                           "from  to  note  cost\nBonn  Bad Ems    125\n",
+                           "from  to  note  cost\nBonn  St Peter    12\n",
+                           "from  to  note  cost\nBonn  KVz 12    125\n",
+                           "from  to  cost  fibres\nBonn  KVz 12  125\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("not under their titles")) << text;
+  }
+  for (const char* text : {"from     to       duct   cost\n12345678 567      new    4\n",
+                           "    from  to  cost  year\n12345678 567     4  2020\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,12345678,567,4\n") << text;
+  }
+}
+
+TEST(AmbiguousRowsTest, TrailingPaddingIsNoEmptyField) {
+  for (const CsvOptions& options : {CsvOptions(), CsvOptions{.layout = {"", ' '}}}) {
+    for (const char* text :
+         {"from  to  cost  fibres\n----  --  ----  ------\n5     6   1     48    \n"
+          "6     7   2     96    \n",
+          "from  to  cost  built\n5     6   1     2020 \n6     7   2     2021 \n",
+          "from to cost fibres\n5    6  1    48    \n6    7  2    96    \n",
+          "from to cost fibres \n5 6 1 48 \n6 7 2 96 \n"}) {
+      EXPECT_EQ(ConvertCsv(text, options), "1,5,6,1\n2,6,7,2\n") << text;
+    }
+    for (const char* text : {"from to cost note\n1 10001 2001 4500 \n",
+                             "source  target  weight note\n0      11      21     5.5     \n"}) {
+      EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("row name", "remove the spaces")) << text;
+    }
+  }
+}
+
+TEST(AmbiguousRowsTest, QuotesAroundGroupedIdsAreNoNameMarker) {
+  for (const auto& [rows, expected] :
+       {std::pair("\"1,007\",\"1,785\",\"1,234\",5\n\"1,008\",785,\"1,234\",6\n",
+                  "1007,1785,1234,5\n1008,785,1234,6\n"),
+        {"\"1,007\",\"1,785\",\"1,234\",5\n", "1007,1785,1234,5\n"},
+        {"\"7\",\"1,785\",\"1,234\",\"5\"\n\"8\",\"785\",\"1,234\",\"6\"\n",
+         "7,1785,1234,5\n8,785,1234,6\n"}}) {
+    EXPECT_EQ(ConvertCsv(std::string(kGraphCsvHeader) + rows, {DecimalSeparator::kPoint}),
+              expected);
+  }
+}
+
+TEST(AmbiguousRowsTest, MissingValueMarkerInAFlagColumnCountsAsEmpty) {
+  for (const char* marker : {"NA", "NULL", "\\N"}) {
+    EXPECT_EQ(ConvertCsv(fmt::format("from,to,cost,active\n5,6,1,{0}\n6,7,2,{0}\n", marker)),
+              "1,5,6,1\n2,6,7,2\n");
+    EXPECT_THAT(ConvertCsv(fmt::format("from,to,cost,active\n5,6,1,{}\n6,7,2,x\n", marker)),
+                IsErrorWith("would be stored"));
+    EXPECT_EQ(ConvertCsv(fmt::format("op,id,from,to,cost,active\nput,1,5,6,1,t\nreprice,1,,,2,{}\n",
+                                     marker)),
+              "1,5,6,1\nreprice,1,,,2\n");
+  }
+}
+
+TEST(AmbiguousRowsTest, LabelOfASpreadsheetIsNoSite) {
+  const std::string table = "From;To;Cost\nAue;Hof;3\n";
+  EXPECT_THAT(ConvertCsv(table + "(Leer);Ulm;4\n"), IsErrorWith("missing"));
+  for (const char* row : {"Total;2 links;7\n", "Total;2;7\n;;\n"}) {
+    EXPECT_THAT(ConvertCsv(table + row), IsErrorWith("remove a row of totals"));
+    EXPECT_THAT(ConvertCsv(table + row, {}, SiteNameCollector(/*has_literal_names=*/true)),
+                testing::EndsWith(",7\n"));
+  }
+  EXPECT_EQ(ConvertCsv(table + "Total;Leer;4\nTotal;Ulm;5\n"),
+            "1,Aue,Hof,3\n2,Total,Leer,4\n3,Total,Ulm,5\n");
+}
+
+TEST(AmbiguousRowsTest, OnlyCostsCountAsGroupedForTheKeyOfAJob) {
   for (const DecimalSeparator separator : {DecimalSeparator::kPoint, DecimalSeparator::kComma}) {
     RowSummary summary;
     CsvReader("id;from;to;cost\n1;1.000;2;4\n", {separator}).SkipRows(1, summary);
-    EXPECT_TRUE(summary.has_thousands_separators);
+    EXPECT_FALSE(summary.has_thousands_separators);
   }
 }
 

@@ -72,3 +72,29 @@ def test_site_name_flags_are_part_of_the_job_key(start_cluster, tmp_path):
             cluster, path, "import", "-", "--no-bulk", "--batch-rows", 10, flag
         )
         assert "rows 1 to 20 were stored" in errors
+
+
+def test_job_resumes_only_with_the_same_reading_of_grouped_ids(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph.csv"
+    path.write_text("id;from;to;cost\n" + "".join(f"{row};1,000;0;1\n" for row in range(ROW_COUNT)))
+    command = ["import", path, "--decimal-separator"]
+    process = start_command(cluster, *command, "point", "--batch-rows", 1)
+    wait_until(lambda: get_stored_version(cluster) > 0, "the import has started")
+    process.send_signal(signal.SIGINT)
+    process.communicate(timeout=TIMEOUT_S)
+    refusal = cluster.run_client_command(*command, "comma")
+    assert refusal.returncode == 1 and "pass --restart" in refusal.stderr
+    assert cluster.run_json_command(*command, "point")["version"] == ROW_COUNT
+
+
+def test_superseded_run_warns_that_a_rerun_may_apply_all_rows(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph.csv"
+    path.write_text(format_path_graph(ROW_COUNT))
+    process = start_command(cluster, "import", path, "--batch-rows", 1)
+    # More rows than can be pending, so the first run has a confirmed row.
+    wait_until(lambda: get_stored_version(cluster) > 100, "the import has started")
+    assert cluster.run_json_command("import", path)["version"] == ROW_COUNT
+    errors = process.communicate(timeout=TIMEOUT_S)[1]
+    assert "no later row was stored by this run; if another run has completed" in errors
