@@ -266,6 +266,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-reprices-delay-puts](bug-reprices-delay-puts.md): Deletes and reprices used up the limit on pending puts
 - [bug-reprices-exceed-shard-memory](bug-reprices-exceed-shard-memory.md): Reprices took a full shard node beyond its memory limit
 - [bug-reprices-exceed-memory](bug-reprices-exceed-memory.md): Reprices took a full node beyond its memory limit, again at each start
+- [bug-request-bodies-exceed-memory](bug-request-bodies-exceed-memory.md): Many large requests at once took a node beyond its memory limit
 - [bug-request-exceeds-memory](bug-request-exceeds-memory.md): One request took a small node beyond its memory limit
 - [bug-promises-contradict](bug-promises-contradict.md): Twelve statements of the documents contradicted others
 - [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage
@@ -288,6 +289,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
 - [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
+- [bug-sequential-writer-refused](bug-sequential-writer-refused.md): A client with one request at a time got 429
 - [bug-shrinking-log-keeps-dead-member](bug-shrinking-log-keeps-dead-member.md): A shrinking log kept a dead member
 - [bug-site-names-and-ids](bug-site-names-and-ids.md): Each interface had its own rule for a site's name or id
 - [bug-sixth-node-never-settles](bug-sixth-node-never-settles.md): A sixth node left the cluster unsettled for good
@@ -309,6 +311,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-stalled-majority-accepts-writes](bug-stalled-majority-accepts-writes.md): A log whose majority had hung disks still accepted writes
 - [bug-stalled-pipe-signal](bug-stalled-pipe-signal.md): An import ignored signals
 - [bug-stalled-replica-not-replaced](bug-stalled-replica-not-replaced.md): A replica that answered but made no progress held the log for good
+- [bug-stalled-small-node-blocks-puts](bug-stalled-small-node-blocks-puts.md): A small forest node that reported without progress blocked the puts
 - [bug-stalled-source-blocks-download](bug-stalled-source-blocks-download.md): A download waited forever for a stalled disk
 - [bug-status-version-decrease](bug-status-version-decrease.md): A replaced leader reported an older version
 - [bug-stored-look-alike](bug-stored-look-alike.md): A plain spelling after a stored typographic variant became a second site

@@ -13,6 +13,10 @@ from fault_cluster import make_put, wait_for_result
 from known_issues import check_promise, mark_known_issue
 
 MEMORY_LIMIT_MIB = 150
+SMALL_FOREST_NODE_FLAGS = {
+    0: ["--role", "log+forest+shard", "--memory-limit", "4GiB"],
+    1: ["--role", "forest", "--memory-limit", "60MiB"],
+}
 
 
 def read_peak_mib(cluster, node=0):
@@ -64,6 +68,22 @@ def test_ordinary_import_stays_within_a_small_memory_limit(make_cluster, tmp_pat
     assert cluster.fetch_json(0)["version"] >= 100_000
     cluster.put_link(0, 1)
     assert read_peak_mib(cluster) <= MEMORY_LIMIT_MIB
+
+
+def format_puts(put_count):
+    """Returns a CSV body of parallel links, whose random costs do not compress."""
+    generator = random.Random(1)
+    rows = (f"{link_id},1,2,{generator.getrandbits(20)}\n" for link_id in range(put_count))
+    return "link_id,site_a,site_b,cost\n" + "".join(rows)
+
+
+def test_sequential_writer_waits_for_the_memory_reports(make_cluster):
+    cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    body = format_puts(50_000)
+    for index in range(10):
+        status, reply = cluster.send_request(0, "/v1/updates", body)
+        assert (status, reply.get("version")) == (200, 50_000 * (index + 1)), reply
 
 
 def fill_cluster_and_reprice(cluster, tmp_path, link_count, site_id_bits, refusal_pattern):
@@ -129,10 +149,7 @@ def test_reported_peak_memory_excludes_that_of_the_parent_process(make_cluster):
 
 def start_with_paused_small_forest_node(make_cluster):
     cluster = make_cluster(2, uses_proxy=False)
-    cluster.node_flags = {
-        0: ["--role", "log+forest+shard", "--memory-limit", "4GiB"],
-        1: ["--role", "forest", "--memory-limit", "60MiB"],
-    }
+    cluster.node_flags = SMALL_FOREST_NODE_FLAGS
     cluster.start_and_wait(cluster.members)
     cluster.wait_until_settled()
     cluster.pause_node(1)
@@ -175,7 +192,21 @@ def test_silent_forest_node_with_less_memory_limits_the_puts(make_cluster):
     cluster.put_link(0, 100_000)
 
 
-@mark_known_issue("the limit on buffered bytes does not follow the memory limit")
+def test_small_forest_node_that_reports_no_progress_limits_the_puts_only_briefly(make_cluster):
+    cluster = make_cluster(2, ["--replacement-timeout", 3600])
+    cluster.node_flags = SMALL_FOREST_NODE_FLAGS
+    cluster.start_and_wait(cluster.members)
+    cluster.wait_until_settled()
+    # Node 1 receives the replies to its reports, but no updates.
+    cluster.add_partition([0], [1], mode="drop_large", is_one_way=True)
+    body = format_puts(10_000)
+    for status in (429, 200):
+        wait_for_result(
+            lambda status=status: cluster.send_request(0, "/v1/updates", body)[0] == status,
+            f"a put gets status {status}",
+        )
+
+
 def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
     cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
@@ -187,7 +218,7 @@ def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
             # The node buffers the body while it waits for the last byte.
             connection.request("POST", "/v1/updates", body, {"Content-Length": len(body) + 1})
         peak_mib = read_peak_mib(cluster)
-    check_promise(peak_mib <= MEMORY_LIMIT_MIB, f"peak_mib={peak_mib}")
+    assert peak_mib <= MEMORY_LIMIT_MIB
 
 
 @mark_known_issue("an epoch cannot be smaller than one request", is_strict=False)

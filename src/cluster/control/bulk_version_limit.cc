@@ -7,9 +7,9 @@ namespace {
 
 // The part of a node's memory above the default max_memory_utilization.
 constexpr double kMarginFraction = 0.1;
-// A service may be silent for this long because it is busy with a backlog. A dead one delays puts
-// no longer.
-constexpr Duration kMaxReportAge = std::chrono::seconds(10);
+// A service may report no progress for this long because it is busy with a backlog. A dead or
+// stalled one delays puts no longer.
+constexpr Duration kProgressTimeout = std::chrono::seconds(10);
 
 // A node releases its free pages only when it is short of memory, so one with room may report
 // little. Half of the margin therefore counts as free, or more if the largest request needs it. A
@@ -90,7 +90,7 @@ PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_
                               const wire::ReplicaReport& report) {
     const bool is_serving = report.is_serving() && reports.IsReachable(state);
     const bool may_be_outgrown = is_leaving(node) || small_nodes.contains(node);
-    if (is_serving || (may_be_outgrown && now - *state.report_time < kMaxReportAge)) {
+    if (is_serving || (may_be_outgrown && now - state.progress_time < kProgressTimeout)) {
       const double byte_count = state.report.free_memory_bytes() +
                                 GetUsableMarginBytes(*FindNode(placement, node), is_leaving(node));
       budgets.push_back({Version(report.accounted_version()),

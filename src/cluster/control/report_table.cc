@@ -21,6 +21,22 @@ std::string SerializeWithoutRevisions(wire::Placement placement) {
   return placement.SerializeAsString();
 }
 
+// A replay that repeats after each crash is no progress.
+void RecordProgress(ReportTable::ServiceState& state, TimePoint now) {
+  std::optional<Version> min_version;
+  for (const wire::ReplicaReport& replica : state.report.replicas()) {
+    const Version version(replica.accounted_version());
+    if (replica.has_accounted_version())
+      min_version = std::min(min_version.value_or(version), version);
+  }
+  if (min_version &&
+      (*min_version > state.progress_version ||
+       std::ranges::all_of(state.report.replicas(), &wire::ReplicaReport::is_serving))) {
+    state.progress_time = now;
+    state.progress_version = *min_version;
+  }
+}
+
 }  // namespace
 
 void ReportTable::StartTerm(uint64_t term) {
@@ -48,7 +64,8 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
       services_.try_emplace(
           {node.id(), kind},
           ServiceState{.healthy_time = now - outages_.GetDuration({node.id(), kind}),
-                       .start_time = now});
+                       .start_time = now,
+                       .progress_time = now});
     }
   }
 }
@@ -70,6 +87,7 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
       continue;
     }
     state.report = std::move(report);
+    RecordProgress(state, now);
     state.has_stalled_replica = HasStalledReplica(state.report);
     state.estimated_bytes = 0;
     for (const auto& replica : state.report.replicas())

@@ -25,6 +25,9 @@ class ReportTable {
     uint64_t estimated_bytes = 0;  // The memory of all replicas in `report`.
     bool has_stalled_replica = false;  // In `report`, which can have thousands.
     uint64_t min_batch_number = 0;     // Of the stamps that are not superseded.
+    // The last report in which all replicas served, or their lowest accounted version had advanced.
+    TimePoint progress_time;
+    Version progress_version;
   };
 
   ReportTable(const Runtime& runtime, const OutageTable& outages)
