@@ -25,10 +25,10 @@ struct NodeArguments {
 
 std::pair<std::string_view, std::string_view> SplitPair(std::string_view flag,
                                                         std::string_view text,
-                                                        std::string_view type_name) {
+                                                        std::string_view syntax) {
   const size_t index = text.find('=');
   if (index == text.npos) {
-    throw InputError(fmt::format("{0} {1} is not {2}={2}", flag, QuoteValue(text), type_name));
+    throw InputError(fmt::format("{} {} is not {}", flag, QuoteValue(text), syntax));
   }
   return {text.substr(0, index), text.substr(index + 1)};
 }
@@ -55,12 +55,15 @@ NodeServerOptions ParseOptions(const NodeArguments& arguments) {
 
   std::map<HostPort, HostPort> redirections;
   for (const std::string_view text : arguments.redirections) {
-    const auto [advertised, actual] = SplitPair("--connect-to", text, "ADDRESS");
+    const auto [advertised, actual] = SplitPair("--connect-to", text, "ADDRESS=ADDRESS");
     redirections[ToHostPort(ParseAddress("--connect-to", advertised, port))] =
         ToHostPort(ParseAddress("--connect-to", actual, port));
   }
   for (const std::string_view text : arguments.url_replacements) {
-    options.url_replacements.emplace(SplitPair("--replace-url", text, "URL"));
+    const auto [id_text, urls] = SplitPair("--replace-url", text, "ID=URL=URL");
+    const auto [old_url, new_url] = SplitPair("--replace-url", urls, "URL=URL");
+    const auto id = static_cast<NodeId>(ParseUnsigned("the node id of --replace-url", id_text));
+    options.url_replacements.emplace(NodeUrl(id, old_url), new_url);
   }
   options.runtime.peers = std::make_shared<AddressBook>(std::move(redirections));
   return options;
@@ -93,7 +96,7 @@ void AddJoinFlags(CLI::App& command, NodeArguments& arguments) {
       ->delimiter(',');
   command
       .add_option("--replace-url", arguments.url_replacements,
-                  "OLD=NEW: list a node's HTTP URL as NEW while the cluster map has OLD")
+                  "ID=OLD=NEW: list the HTTP URL of node ID as NEW while the cluster map has OLD")
       ->delimiter(',');
   CLI::App& founding_flags =
       AddFoundingFlags(command, *arguments.options.identity.mutable_plan()->mutable_settings());

@@ -20,15 +20,13 @@ const char* GetStateName(const wire::NodeList::Entry& entry) {
 }
 
 std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& options) {
-  std::vector<std::string> urls;
-  for (const wire::NodeList::Entry& entry : list.entries()) urls.push_back(entry.node().http_url());
   json::array nodes;
   for (const wire::NodeList::Entry& entry : list.entries()) {
     const wire::NodeInfo& node = entry.node();
     nodes.push_back(json::object{
         {"id", node.id()},
         {"address", FormatAddress(node.address())},
-        {"http", GetCurrentUrl(options.url_replacements, node.http_url(), urls)},
+        {"http", GetCurrentUrl(options.url_replacements, {node.id(), node.http_url()})},
         {"zone", node.zone()},
         {"cores", node.core_count()},
         {"memory_bytes", node.memory_bytes()},

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <span>
 #include <string>
@@ -13,14 +12,12 @@
 namespace spantree {
 
 // The current HTTP URLs of nodes, by the outdated ones that the cluster map may still have.
-using UrlReplacements = std::map<std::string, std::string>;
+// The key includes the node id, because another node may get an outdated URL.
+using UrlReplacements = std::map<NodeUrl, std::string>;
 
-// Once `listed_urls` has a node's current URL, its former one is that of another node.
-inline std::string GetCurrentUrl(const UrlReplacements& replacements, const std::string& url,
-                                 const std::vector<std::string>& listed_urls) {
-  const auto entry = replacements.find(url);
-  if (entry == replacements.end() || std::ranges::count(listed_urls, entry->second) > 0) return url;
-  return entry->second;
+inline std::string GetCurrentUrl(const UrlReplacements& replacements, const NodeUrl& stored_url) {
+  const auto entry = replacements.find(stored_url);
+  return entry == replacements.end() ? stored_url.second : entry->second;
 }
 
 struct HttpServerOptions {

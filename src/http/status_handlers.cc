@@ -54,13 +54,12 @@ HandlerResult HandleEndpoints(Connection& connection, Request&) {
   if (!endpoints) co_return MakeErrorResponse(endpoints.error());
   const UrlReplacements& replacements = connection.context().options.url_replacements;
   json::array urls;
-  for (const std::string& url : endpoints->active_urls) {
-    urls.emplace_back(GetCurrentUrl(replacements, url, endpoints->active_urls));
+  for (const NodeUrl& url : endpoints->active_urls) {
+    urls.emplace_back(GetCurrentUrl(replacements, url));
   }
-  const json::object document = {
-      {"cluster_id", std::to_string(endpoints->cluster_id)},
-      {"own_endpoint", GetCurrentUrl(replacements, endpoints->own_url, endpoints->active_urls)},
-      {"endpoints", std::move(urls)}};
+  const json::object document = {{"cluster_id", std::to_string(endpoints->cluster_id)},
+                                 {"own_endpoint", GetCurrentUrl(replacements, endpoints->own_url)},
+                                 {"endpoints", std::move(urls)}};
   co_return Response{json::serialize(document) + '\n'};
 }
 

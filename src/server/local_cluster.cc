@@ -79,10 +79,10 @@ void AddUrlReplacements(std::span<const std::string> peers, std::span<LocalNode>
     if (!membership) continue;
     for (const wire::NodeInfo& stored : membership->placement.nodes()) {
       const auto peer = std::ranges::find(peers, FormatAddress(stored.address()));
-      const bool is_current =
-          std::ranges::count(nodes, stored.http_url(), &LocalNode::http_url) > 0;
-      if (peer == peers.end() || is_current) continue;
-      replacements.insert(stored.http_url() + "=" + nodes[peer - peers.begin()].http_url);
+      if (peer == peers.end()) continue;
+      const std::string& url = nodes[peer - peers.begin()].http_url;
+      if (url != stored.http_url())
+        replacements.insert(fmt::format("{}={}={}", stored.id(), stored.http_url(), url));
     }
   }
   if (replacements.empty()) return;

@@ -1,6 +1,7 @@
 """The contract of `spantree cluster up` and `spantree node`."""
 
 import contextlib
+import itertools
 import json
 import shutil
 import signal
@@ -166,7 +167,7 @@ def test_demo_runs_to_its_verification():
 
 def test_url_replacement_spares_the_next_owner_of_a_former_url(nodes):
     urls = [nodes.get_url(index) for index in range(2)]
-    nodes.start_node(0, [0], "--replace-url", f"{urls[1]}={urls[0]}")
+    nodes.start_node(0, [0], "--replace-url", f"0={urls[1]}={urls[0]}")
     nodes.found_cluster(0)
     nodes.start_node(1, [0])
     client = ApiClient(urls[:1])
@@ -177,6 +178,32 @@ def test_url_replacement_spares_the_next_owner_of_a_former_url(nodes):
     wait_until(lambda: len(fetch_endpoints()) == 2, "node 1 has joined")
     assert fetch_endpoints() == urls
     assert [node["http"] for node in client.fetch_json("/v1/admin/nodes")["nodes"]] == urls
+
+
+def test_url_replacement_of_a_drained_node_applies_to_no_other(start_cluster, tmp_path):
+    original = start_cluster(2, "--roles", "log+forest+shard,gateway")
+    former_url = original.endpoints[1]
+    original.stop()
+    moved = Cluster(original.directory, 2, original.flags)
+    with contextlib.ExitStack() as stack:
+        stack.callback(moved.stop)
+        moved.start()
+        command = [BINARY, "node", "--data-dir", tmp_path / "joining"]
+        command += ["--http-port", str(original.base_port + 1)]
+        command += ["--peer-port", str(find_free_ports(1))]
+        for flag, value in itertools.pairwise(moved.nodes[0]["command"]):
+            if flag in ("--seeds", "--connect-to", "--cluster-name"):
+                command += [flag, value]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        client = ApiClient(moved.endpoints[:1])
+
+        def fetch_endpoints():
+            return client.fetch_json("/v1/endpoints")["endpoints"]
+
+        wait_until(lambda: len(fetch_endpoints()) == 3, "node 2 has joined")
+        moved.run_json_command("nodes", "drain", 1)
+        wait_until(lambda: len(fetch_endpoints()) == 2, "node 1 is drained")
+        assert fetch_endpoints() == [moved.endpoints[0], former_url]
 
 
 def add_redirections(redirections, *command):

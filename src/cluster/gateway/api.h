@@ -43,11 +43,13 @@ struct ClusterStatus {
   std::string outage_cause;  // Unless it is available.
 };
 
+using NodeUrl = std::pair<NodeId, std::string>;
+
 // Where clients reach the cluster, according to one node's cluster map.
 struct ClusterEndpoints {
   uint64_t cluster_id = 0;
-  std::string own_url;
-  std::vector<std::string> active_urls;  // Without draining and removed nodes.
+  NodeUrl own_url;
+  std::vector<NodeUrl> active_urls;  // Without draining and removed nodes.
 };
 
 // How much a status says about the forest and shard services.

@@ -281,8 +281,9 @@ void Gateway::GetStatus(StatusDetail detail, Callback<ClusterStatus> callback) {
 void Gateway::GetEndpoints(Callback<ClusterEndpoints> callback) {
   ClusterEndpoints endpoints{.cluster_id = placement().cluster_id()};
   for (const wire::NodeInfo& info : placement().nodes()) {
-    if (info.id() == node()) endpoints.own_url = info.http_url();
-    if (info.state() == wire::NodeInfo::ACTIVE) endpoints.active_urls.push_back(info.http_url());
+    const NodeUrl url(info.id(), info.http_url());
+    if (info.id() == node()) endpoints.own_url = url;
+    if (info.state() == wire::NodeInfo::ACTIVE) endpoints.active_urls.push_back(url);
   }
   callback(std::move(endpoints));
 }
