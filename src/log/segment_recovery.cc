@@ -37,6 +37,19 @@ void SyncFileIfPresent(FileSystem& file_system, const std::string& name) {
   if (const std::shared_ptr<File> file = file_system.OpenFile(name)) file->Sync();
 }
 
+// True if `bytes` has valid records from `offset`, which is 0 or that of a record, to the end of
+// `segment`.
+bool HasValidSuffix(std::string_view bytes, const LogSegment& segment, uint64_t offset) {
+  if (bytes.size() != segment.byte_count) return false;
+  if (offset == 0 && !DecodeFile(bytes.substr(0, kFileHeaderBytes))) return false;
+  for (offset = std::max(offset, kFileHeaderBytes); offset < bytes.size();) {
+    const auto record = DecodeRecord(bytes.substr(offset), {segment.number, offset});
+    if (!record) return false;
+    offset += kRecordHeaderBytes + record->header.payload_bytes;
+  }
+  return true;
+}
+
 }  // namespace
 
 StoredLog SegmentStore::Recover() {
@@ -148,6 +161,13 @@ bool SegmentStore::RewriteUnmarkedRecords() {
   const std::string bytes = file->Read(0, segment.byte_count);
   const std::optional<Entry> marker = FindLastSyncMarker(bytes, segment.number);
   const uint64_t offset = marker ? marker->location.offset : 0;
+  // The kernel may have evicted such bytes since the replay.
+  if (!HasValidSuffix(bytes, segment, std::max(offset, segment.first_offset))) {
+    throw IoError(fmt::format(
+        "{} has changed after offset {} during its recovery, as it can after a failed sync; start "
+        "the node again",
+        GetSegmentName(segment.number), offset));
+  }
   file->Write(offset, std::string_view(bytes).substr(offset));
   file->Sync();
   return !marker || offset + kRecordHeaderBytes < bytes.size();

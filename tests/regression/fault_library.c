@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <ftw.h>
 #include <netdb.h>
 #include <signal.h>
@@ -9,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/statvfs.h>
+#include <time.h>
 #include <unistd.h>
 
 static int has_path_part(int descriptor, const char* part) {
@@ -31,6 +33,63 @@ int renameat(int source_directory, const char* source, int directory, const char
   return result;
 }
 
+/* DURABLE_SEGMENT_PATH: that file has the bytes that the disk would hold of the only log segment.
+   A successful fdatasync copies the segment to it, from the lowest offset written since the last.
+   FAIL_SYNC_FLAG_FILE: fdatasync of the segment fails with EIO while that file exists.
+   EVICT_SEGMENT: the segment reverts to the durable bytes after the first read of all of it. */
+static off_t first_dirty_offset = -1;
+
+static int is_mirrored_segment(int descriptor) {
+  return getenv("DURABLE_SEGMENT_PATH") && has_path_part(descriptor, "/segment-");
+}
+
+static void copy_file_suffix(int source, int destination, off_t offset) {
+  off_t destination_offset = offset;
+  ssize_t byte_count;
+  do {
+    byte_count = copy_file_range(source, &offset, destination, &destination_offset, 1 << 30, 0);
+  } while (byte_count > 0);
+  if (byte_count < 0 || ftruncate(destination, offset) < 0) abort();
+}
+
+int fdatasync(int descriptor) {
+  if (is_mirrored_segment(descriptor) && first_dirty_offset >= 0) {
+    const off_t offset = first_dirty_offset;
+    first_dirty_offset = -1;
+    if (access(getenv("FAIL_SYNC_FLAG_FILE"), F_OK) == 0) {
+      errno = EIO;
+      return -1;
+    }
+    const int durable_copy = open(getenv("DURABLE_SEGMENT_PATH"), O_WRONLY | O_CREAT, 0600);
+    copy_file_suffix(descriptor, durable_copy, offset);
+    close(durable_copy);
+  }
+  return ((int (*)(int))dlsym(RTLD_NEXT, "fdatasync"))(descriptor);
+}
+
+static void evict_segment_once(int descriptor, ssize_t read_byte_count) {
+  static int eviction_count;
+  struct stat status;
+  if (!getenv("EVICT_SEGMENT") || !is_mirrored_segment(descriptor) ||
+      fstat(descriptor, &status) < 0 || status.st_size != read_byte_count ||
+      __sync_fetch_and_add(&eviction_count, 1) > 0)
+    return;
+  const int durable_copy = open(getenv("DURABLE_SEGMENT_PATH"), O_RDONLY);
+  copy_file_suffix(durable_copy, descriptor, 0);
+  close(durable_copy);
+  fprintf(stderr, "injected eviction\n");
+}
+
+/* CLOCK_OFFSET_S: is added to the wall clock. */
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  static __thread int (*get_time)(clockid_t, struct timespec*);
+  if (!get_time) get_time = dlsym(RTLD_NEXT, "clock_gettime");
+  const int result = get_time(clock, time);
+  const char* offset = clock == CLOCK_REALTIME ? getenv("CLOCK_OFFSET_S") : NULL;
+  if (offset) time->tv_sec += atol(offset);
+  return result;
+}
+
 /* FAIL_READ_PATH: the first read of a file whose path contains it fails with EIO.
    HANG_READ_PATH: every read of such a file blocks for 1,000 s.
    Both skip the main thread, which reads the headers before the services start. */
@@ -45,8 +104,10 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   }
   part = is_service_thread ? getenv("HANG_READ_PATH") : NULL;
   if (part && has_path_part(descriptor, part)) sleep(1000);
-  return ((ssize_t (*)(int, void*, size_t, off_t))dlsym(RTLD_NEXT, "pread"))(descriptor, buffer,
-                                                                             size, offset);
+  const ssize_t byte_count = ((ssize_t (*)(int, void*, size_t, off_t))dlsym(RTLD_NEXT, "pread"))(
+      descriptor, buffer, size, offset);
+  evict_segment_once(descriptor, byte_count);
+  return byte_count;
 }
 
 /* HANG_WRITE_FLAG_FILE: every write to a log segment blocks while that file exists. */
@@ -54,6 +115,8 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
   const char* flag_file = getenv("HANG_WRITE_FLAG_FILE");
   while (flag_file && has_path_part(descriptor, "/segment-") && access(flag_file, F_OK) == 0)
     usleep(10000);
+  if (is_mirrored_segment(descriptor) && (first_dirty_offset < 0 || offset < first_dirty_offset))
+    first_dirty_offset = offset;
   return ((ssize_t (*)(int, const void*, size_t, off_t))dlsym(RTLD_NEXT, "pwrite"))(
       descriptor, buffer, size, offset);
 }
