@@ -80,6 +80,9 @@ class LogRole : public Service {
       ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
     } else if (message.cluster().membership().has_join_request()) {
       reconciler_.HandleJoinRequest(caller, message.cluster().membership().join_request());
+    } else if (message.cluster().membership().has_removal_confirmation()) {
+      reconciler_.HandleRemovalConfirmation(
+          caller, message.cluster().membership().removal_confirmation().node());
     } else if (message.cluster().has_connectivity_survey()) {
       connectivity_monitor_.HandleSurvey(caller, message.cluster().connectivity_survey());
     } else if (message.has_cluster()) {

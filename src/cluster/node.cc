@@ -71,7 +71,8 @@ std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t 
 
 bool Node::StoreEvidence(uint64_t commit_index) const {
   membership_store_->StoreChanges();
-  return membership_store_->GetStoredIndex() < commit_index || membership_store_->HasUnstoredMap();
+  return membership_store_->GetStoredIndex() < commit_index ||
+         membership_store_->HasUnstoredMap() || membership_store_->is_confirming_removal();
 }
 
 bool Node::TransferLeadership() const { return log_->TransferLeadership(); }

@@ -317,6 +317,35 @@ TEST(OneHistoryTest, NodesThatAreRemovedWhileRunningDoNotDelayAReplacement) {
   scenario.WaitUntilVotersAre({1, 2, substitute});
 }
 
+TEST(OneHistoryTest, RemovedNodeCountsUnlessItHasStoredItsRemoval) {
+  for (const std::string_view fault : {"none", "crash", "stalled disk"}) {
+    SCOPED_TRACE(fault);
+    ReturningDiskScenario scenario(MakeAutomaticConfig(3));
+    for (int index = 0; index < 4; ++index) scenario.AddNode(NodeRoles());
+    scenario.world().RunFor(3s);
+    // This confirmation must not be subtracted from the count of the next removal.
+    ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({6}), /*gateway=*/1));
+    scenario.world().RunFor(3s);
+    scenario.StopNodes({0, 4});
+    scenario.world().RunFor(3s);
+    if (fault == "crash") scenario.StopNodes({5});
+    if (fault == "stalled disk") scenario.GetMachine(5).disk().BeginStall(ServiceKind::kGateway);
+    ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({5}), /*gateway=*/1));
+
+    const NodeList new_voters = {1, scenario.AddNode(), scenario.AddNode()};
+    scenario.world().RunFor(10s);
+    wire::AdminRequest drain = MakeRemoveRequest({2});
+    drain.set_action(wire::AdminRequest::DRAIN);
+    ASSERT_TRUE(scenario.Administer(drain, /*gateway=*/1));
+    if (fault != "none") {
+      scenario.world().RunFor(20s);
+      EXPECT_THAT(scenario.GetVoters(), testing::Contains(2));
+      scenario.StartNodes({4});
+    }
+    scenario.WaitUntilVotersAre(new_voters);
+  }
+}
+
 TEST(OneHistoryTest, RestartDoesNotWaitForNodesThatTheListHasOmitted) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);

@@ -5,6 +5,7 @@
 namespace spantree::sim {
 namespace {
 
+constexpr Duration kExitTimeout = std::chrono::seconds(2);
 constexpr Duration kCallPollInterval = std::chrono::milliseconds(500);
 // The Api promises "a few seconds", and a node's clock may run at half speed.
 constexpr Duration kCallTimeout = std::chrono::seconds(20);
@@ -55,7 +56,12 @@ void SimulatedCluster::StopRemovedNodes() {
     if (!GetMachine(node).IsUp()) continue;
     const bool is_listed = nodes_[node] ? FindNode(*nodes_[node]->map().GetPlacement(), node)
                                         : FindNode(placement_, node);
-    if (!is_listed) GetMachine(node).Crash();
+    if (is_listed) continue;
+    exit_deadlines_.try_emplace(node, world_.GetTime() + kExitTimeout);
+    GetMachine(node).Execute([this, node] {
+      if (!nodes_[node] || !nodes_[node]->StoreEvidence(0)) exit_deadlines_[node] = {};
+    });
+    if (world_.GetTime() >= exit_deadlines_[node]) GetMachine(node).Crash();
   }
 }
 

@@ -88,7 +88,7 @@ class SimulatedCluster {
   void RestartAsMember(const Membership& membership);
   // As the server's LoadMembership. Returns nullopt if the node must ask its seeds.
   std::optional<Membership> LoadMembership(NodeId node);
-  // Like the server process, a node exits once it learns that it has been removed.
+  // Like the server process, a node stores and confirms its removal, and then exits.
   void StopRemovedNodes();
   bool IsJoinOfRemovedNode(const wire::Message& message);
   Verdict InspectMessage(const Envelope& envelope);
@@ -102,6 +102,7 @@ class SimulatedCluster {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::optional<Membership> join_result_;  // During RestartAsMember.
   std::set<NodeId> unchecked_nodes_;
+  std::map<NodeId, Duration> exit_deadlines_;  // Of the removed nodes.
   World world_;
   Counters counters_;
   MessageObserver observer_;

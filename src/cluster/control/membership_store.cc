@@ -1,5 +1,6 @@
 #include "cluster/control/membership_store.h"
 
+#include "cluster/control/join_protocol.h"
 #include "cluster/control/membership_file.h"
 #include "io/disk_task.h"
 
@@ -49,7 +50,17 @@ void MembershipStore::StoreChanges() {
         stored_placement_ = placement;
         stored_history_ = history;
         stored_generation_ = generation;
+        if (has_new_map && !FindNode(*placement, member_.node())) ConfirmRemoval();
       });
+}
+
+// After a failure, the leader's WitnessTable counts this node as if it were down.
+void MembershipStore::ConfirmRemoval() {
+  is_confirming_removal_ = true;
+  wire::Message request;
+  AddMembership(request).mutable_removal_confirmation()->set_node(member_.node());
+  member_.log().CallLeader(std::move(request),
+                           [this](const auto&) { is_confirming_removal_ = false; });
 }
 
 void MembershipStore::StoreOutages() {

@@ -23,12 +23,14 @@ class MembershipStore {
   bool HasUnstoredMap() const {
     return context_.witness.is_confirmed() && stored_placement_ != context_.map.GetPlacement();
   }
+  bool is_confirming_removal() const { return is_confirming_removal_; }
   void FillReport(wire::ServiceReport& report) const;
 
  private:
   enum class Confirmation : uint8_t { kNotStarted, kReadingBounds, kAwaitingMap };
 
   void StoreOutages();
+  void ConfirmRemoval();
 
   Member& member_;
   NodeContext& context_;
@@ -38,6 +40,7 @@ class MembershipStore {
   wire::History stored_history_;
   uint64_t stored_generation_ = 0;
   bool is_storing_ = false;
+  bool is_confirming_removal_ = false;
   std::string stored_outages_ = context_.status.GetOutages();
   bool is_storing_outages_ = false;
 };

@@ -71,15 +71,17 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
 
   witnesses_.StartInterval(placement);
   const wire::StoredEvidence witnessed =
-      witnesses_.ComputeMajorityEvidence(placement, placement.silent_removal_count());
+      witnesses_.ComputeMajorityEvidence(placement, witnesses_.CountSilentRemovals(placement));
   log_.SetWitnessedIndex(
       witnessed.commit_index(),
       witnesses_.ComputeMajorityEvidence(placement, /*removed_count=*/0).commit_index());
   wire::Placement next = placement;
   // Only all new nodes together: a census considers no set between the established nodes and all.
   if (witnessed.next_node_id() == next.next_node_id()) next.clear_established_id_limit();
-  if (witnessed.placement_revision() >= next.last_removal_revision())
+  if (witnessed.placement_revision() >= next.last_removal_revision()) {
+    witnesses_.RecordStoredRemovals(placement);
     next.clear_silent_removal_count();
+  }
   RecordLogMembers(next, log_.GetMembers());
   for (const auto& [address, request] : std::exchange(join_requests_, {})) {
     // A delayed request may be that of a node which has joined and left since.
@@ -223,6 +225,12 @@ void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest
   rpc_.Reply(caller, {});
 }
 
+void Reconciler::HandleRemovalConfirmation(const Caller& caller, NodeId node) {
+  if (!log_.IsServingLeader()) return log_.RedirectToLeader(caller);
+  witnesses_.ConfirmRemoval(node);
+  rpc_.Reply(caller, {});
+}
+
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement,
                                     const wire::AdminRequest& request, bool trusts_reports) const {
   ClusterHealth health = GetHealth(placement);
@@ -293,7 +301,7 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
                           [&](const auto& node) { return !FindNode(next, node.id()); })) {
     next.set_last_removal_revision(next.revision());
     next.set_silent_removal_count(next.silent_removal_count() +
-                                  witnesses_.CountSilentRemovals(placement, next));
+                                  witnesses_.RecordRemovals(placement, next));
   }
   log_.ProposePlacement(std::move(next), log_revision);
   return true;

@@ -28,6 +28,7 @@ class Reconciler {
                  const ConditionSource& get_condition);
   bool HasRunInTerm() const { return log_.GetStatus().term == term_; }
   void HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request);
+  void HandleRemovalConfirmation(const Caller& caller, NodeId node);
   // Returns the refusal of a change that the reports already rule out. Needs HasRunInTerm.
   std::optional<Error> CheckAdminRequest(const wire::AdminRequest& request) const;
   // For a refused request. Returns true while the nodes release free pages that may be its cause.

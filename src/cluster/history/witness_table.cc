@@ -3,17 +3,10 @@
 #include <algorithm>
 
 namespace spantree {
-namespace {
-
-constexpr uint64_t kMaxSilentIntervalCount = 3;
-
-}  // namespace
 
 void WitnessTable::StartInterval(const wire::Placement& placement) {
-  ++interval_count_;
   const auto is_removed = [&](const auto& entry) { return !FindNode(placement, entry.first); };
   std::erase_if(evidence_, is_removed);
-  std::erase_if(report_intervals_, is_removed);
 }
 
 wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement& placement,
@@ -39,14 +32,35 @@ wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement
   return result;
 }
 
-uint32_t WitnessTable::CountSilentRemovals(const wire::Placement& placement,
-                                           const wire::Placement& next) const {
-  return std::ranges::count_if(placement.nodes(), [&](const wire::NodeInfo& node) {
-    if (node.id() >= GetEstablishedIdLimit(placement) || FindNode(next, node.id())) return false;
-    const auto entry = report_intervals_.find(node.id());
-    return entry == report_intervals_.end() ||
-           interval_count_ - entry->second > kMaxSilentIntervalCount;
+uint32_t WitnessTable::RecordRemovals(const wire::Placement& placement,
+                                      const wire::Placement& next) {
+  uint32_t removed_count = 0;
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    if (node.id() >= GetEstablishedIdLimit(placement) || FindNode(next, node.id())) continue;
+    is_removal_confirmed_.try_emplace(node.id(), false);
+    ++removed_count;
+  }
+  return removed_count;
+}
+
+void WitnessTable::ConfirmRemoval(NodeId node) {
+  const auto entry = is_removal_confirmed_.find(node);
+  if (entry != is_removal_confirmed_.end()) entry->second = true;
+}
+
+// A later map may or may not count these nodes, so their confirmations must not be subtracted.
+void WitnessTable::RecordStoredRemovals(const wire::Placement& placement) {
+  stored_removal_revision_ = placement.last_removal_revision();
+  std::erase_if(is_removal_confirmed_,
+                [&](const auto& entry) { return !FindNode(placement, entry.first); });
+}
+
+uint32_t WitnessTable::CountSilentRemovals(const wire::Placement& placement) const {
+  if (placement.last_removal_revision() <= stored_removal_revision_) return 0;
+  const uint32_t confirmed_count = std::ranges::count_if(is_removal_confirmed_, [&](auto entry) {
+    return entry.second && !FindNode(placement, entry.first);
   });
+  return std::max(placement.silent_removal_count(), confirmed_count) - confirmed_count;
 }
 
 bool WitnessTable::IsRemovalUnstored(const wire::Placement& placement) const {

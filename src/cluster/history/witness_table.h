@@ -4,9 +4,10 @@
 // map that lists all of them. Until then a census from an older map need not learn of them, so
 // their evidence does not count.
 //
-// A node that is removed while it is silent can return with its directory, and answer a census from
-// an older map. So it still counts toward the size of a majority (Placement.silent_removal_count),
-// until such a majority has stored the map without it. All remaining nodes always suffice.
+// A removed node that has not stored its removal can return with its directory, and answer a census
+// from an older map. So it still counts toward the size of a majority
+// (Placement.silent_removal_count), until it or such a majority has stored the map without it. Only
+// the leader that has removed it learns of the former. All remaining nodes always suffice.
 // Without that majority, only a member change that keeps enough voters proceeds (Raft::IsStepSafe).
 #pragma once
 
@@ -20,7 +21,6 @@ class WitnessTable {
  public:
   void RecordEvidence(NodeId node, const wire::StoredEvidence& evidence) {
     evidence_[node] = evidence;
-    report_intervals_[node] = interval_count_;
   }
   // Forgets the removed nodes. Call it once per report interval.
   void StartInterval(const wire::Placement& placement);
@@ -28,8 +28,15 @@ class WitnessTable {
   // count toward its size.
   wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement,
                                                uint32_t removed_count);
-  // Returns how many established nodes of `placement` are silent and absent from `next`.
-  uint32_t CountSilentRemovals(const wire::Placement& placement, const wire::Placement& next) const;
+  // Call it when proposing `next`. Returns how many established nodes of `placement` it removes.
+  uint32_t RecordRemovals(const wire::Placement& placement, const wire::Placement& next);
+  // `node` has stored a map that lacks it, so it never starts with that directory again.
+  void ConfirmRemoval(NodeId node);
+  // A majority of the size that CountSilentRemovals requires has stored the removals of
+  // `placement`.
+  void RecordStoredRemovals(const wire::Placement& placement);
+  // Returns placement.silent_removal_count(), less the removals that are confirmed or stored.
+  uint32_t CountSilentRemovals(const wire::Placement& placement) const;
   // True if the voters that have reported would all restart with a map that lists a removed node,
   // so that their census could wait for it.
   bool IsRemovalUnstored(const wire::Placement& placement) const;
@@ -39,8 +46,9 @@ class WitnessTable {
 
  private:
   std::map<NodeId, wire::StoredEvidence> evidence_;
-  uint64_t interval_count_ = 0;
-  std::map<NodeId, uint64_t> report_intervals_;  // The interval_count_ at the last report.
+  // Of the removals that were proposed in this term, and that no majority has stored yet.
+  std::map<NodeId, bool> is_removal_confirmed_;
+  uint64_t stored_removal_revision_ = 0;
 };
 
 }  // namespace spantree

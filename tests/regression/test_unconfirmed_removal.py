@@ -1,0 +1,34 @@
+"""A removed node counts toward the majority for a member change until its removal is stored."""
+
+import pytest
+from fault_cluster import poll_until, wait_for_result
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_only_a_node_that_misses_its_removal_delays_a_new_log_majority(make_cluster, is_killed):
+    """If node 5 can start, it passes the first map's census with nodes 0, 4 and a disk image."""
+    cluster = make_cluster(6, max_node_count=8, uses_proxy=False)
+    cluster.node_flags = {node: ["--role", "gateway"] for node in (3, 4, 5)}
+    cluster.start_and_wait(range(6))
+    table = cluster.wait_until_settled()
+    cluster.kill_nodes([0, 4])
+    cluster.put_link(1, 1)
+    assert not poll_until(cluster.list_exited_nodes, 2)  # The leader gets a report of node 5.
+    if is_killed:
+        cluster.kill_nodes([5])
+    cluster.fetch_json(1, f"/v1/admin/nodes/remove?nodes={table[5]['id']}", {})
+    if not is_killed:
+        assert wait_for_result(cluster.list_exited_nodes, "node 5 exits") == {5: 3}
+
+    cluster.start_nodes([6, 7])
+    wait_for_result(lambda: {6, 7} <= set(cluster.list_nodes() or ()), "nodes 6 and 7 have joined")
+    cluster.fetch_json(1, f"/v1/admin/nodes/drain?nodes={table[0]['id']},{table[2]['id']}", {})
+
+    def has_new_majority():
+        return cluster.get_log_members() == {1, 6, 7}
+
+    if is_killed:
+        assert not poll_until(has_new_majority, 8)
+        cluster.start_nodes([4])
+    wait_for_result(has_new_majority, "nodes 6 and 7 have replaced two log members")
+    assert cluster.fetch_json(6)["link_count"] == 1
