@@ -304,3 +304,29 @@ def test_timeout_ends_a_pending_attempt(disable_attempt_timeout):
             with pytest.raises(spantree.SpantreeError, match="unavailable: .*no response"):
                 call()
         assert 0.2 <= time.monotonic() - start_time < TIMEOUT_S
+
+
+def test_node_is_probed_again_after_an_interrupted_probe_start(start_mock_node, monkeypatch):
+    nodes = [start_mock_node("1"), start_mock_node("1")]
+    initialize_thread = threading.Thread.__init__
+
+    def interrupt_main_thread(*arguments, **options):
+        if threading.current_thread() is threading.main_thread():
+            raise KeyboardInterrupt
+        initialize_thread(*arguments, **options)
+
+    def is_read_interrupted():
+        try:
+            client.get_total()
+        except KeyboardInterrupt:
+            return True
+        return False
+
+    with spantree.Client([node.url for node in nodes], discover_nodes=False) as client:
+        with monkeypatch.context() as patch:
+            patch.setattr(threading.Thread, "__init__", interrupt_main_thread)
+            wait_until(is_read_interrupted, "the start of a probe is interrupted")
+        wait_until(
+            lambda: client.get_total() and all(node.requests for node in nodes),
+            "both nodes have had a request",
+        )

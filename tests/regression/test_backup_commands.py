@@ -9,6 +9,7 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from fault_cluster import make_put, wait_for_result
+from known_issues import check_promise, mark_known_issue
 
 # BackupReply.Layout.lost_versions with the range 2 to 99, and the same under an unknown number.
 LOST_VERSIONS_FIELD = bytes.fromhex("52 06 0a04 0802 1063")
@@ -63,6 +64,31 @@ def test_backup_of_nodes_that_report_no_lost_versions(make_cluster, tmp_path):
         subprocess.run(command, check=True)
     manifest = json.loads((tmp_path / "second/manifest.json").read_text())
     assert manifest["lost_versions"] == [{"first": 1, "last": 99}]
+
+
+@mark_known_issue("a backup of release 0.1.0 does not record that its cluster was restored")
+def test_backup_without_lost_versions_covers_a_restore_at_a_low_base(make_cluster, tmp_path):
+    source = start_with_link(make_cluster, 1)
+    assert source.run_command("backup", tmp_path / "first").returncode == 0
+    lost_version = source.put_link(0, 2)
+    restored, target = [make_cluster(1, uses_proxy=False) for _ in range(2)]
+    restored.start_and_wait([0])
+    restore = restored.run_command("restore", tmp_path / "first", "--base-version", 100)
+    assert restore.returncode == 0, restore.stderr
+    empty_field = LOST_VERSIONS_FIELD.replace(b"\x0a", b"\x7a")
+    with run_proxy(
+        lambda _: restored.get_http_port(0),
+        lambda reply: reply.replace(LOST_VERSIONS_FIELD, empty_field),
+    ) as endpoint:
+        command = [restored.binary, "backup", tmp_path / "second", "--endpoints", endpoint]
+        subprocess.run(command, check=True)
+
+    target.start_and_wait([0])
+    assert target.run_command("restore", tmp_path / "second").returncode == 0
+    assert target.fetch_json(0)["link_count"] == 1
+    status, body = target.send_request(0, f"/v1/tree?min_version={lost_version}")
+    assert status in (200, 410), body
+    check_promise(status == 410, body)
 
 
 def start_with_link(make_cluster, cost):

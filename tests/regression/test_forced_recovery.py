@@ -57,11 +57,7 @@ def fail_if_link_is_lost(cluster, node, link_id):
         pytest.fail(f"the acknowledged link {link_id} is absent")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a forced recovery cannot know that the majority is only cut off",
-)
+@mark_known_issue("a forced recovery cannot know that the majority is only cut off")
 def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
     cluster = make_cluster(3)
     cluster.seeds, cluster.founding_flags = [0], ["--founding-delay", "0.001"]
@@ -82,7 +78,7 @@ def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
         lambda: "is superseded" in str(cluster.send_request(0, "/v1/tree")), "node 0 is superseded"
     )
     assert cluster.fetch_json(1, "/v1/links/2")["link"] is not None
-    fail_if_link_is_lost(cluster, 1, 3)
+    check_promise(cluster.fetch_json(1, "/v1/links/3")["link"], "the acknowledged link 3 is absent")
 
 
 def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
@@ -250,6 +246,24 @@ def test_only_write_after_the_force_survives_a_crash_of_its_log(make_cluster, mo
     cluster.replace_disk(0)
     cluster.start_nodes([0, 1])
     fail_if_link_is_lost(cluster, 2, 3)
+
+
+@mark_known_issue("the files equal those of a log that has stopped before the forced recovery")
+def test_write_after_the_force_survives_if_its_leaders_clock_is_behind(make_cluster, monkeypatch):
+    def make_skewed_cluster(*arguments, **options):
+        cluster = make_cluster(*arguments, **options)
+        for node in (1, 2):
+            cluster.set_library_faults(node, CLOCK_OFFSET_S=-3600)
+        return cluster
+
+    cluster = force_beside_running_majority(make_skewed_cluster, monkeypatch)
+    cluster.kill_nodes([1, 2])
+    cluster.environments.clear()  # The clock is corrected during the restart.
+    cluster.set_modes({})
+    cluster.start_nodes([2])
+    wait_for_history_exchange(cluster)
+    is_replaced = "history has been replaced" in cluster.read_log(2)
+    check_promise(not is_replaced, "the history with the acknowledged link 3 has been replaced")
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,7 @@ from known_issues import check_promise, mark_known_issue
 def wait_until_copy_is_refused(cluster, node, text="is a copy"):
     def is_refused():
         status, body = cluster.send_request(node, "/v1/tree")
-        assert status != 200
+        check_promise(status != 200, f"node {node} answers from its old disk: {body}")
         return status == 503 and text in body["error"]["message"]
 
     wait_for_result(is_refused, f"node {node} reports its copied directory")
@@ -135,11 +135,7 @@ def test_copy_of_a_local_cluster_reopens(tmp_path):
         cluster.stop()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a block-level image of a former one-node cluster cannot be told from a restart",
-)
+@mark_known_issue("a block-level image of a former one-node cluster cannot be told from a restart")
 def test_disk_image_from_before_the_growth_waits_for_the_cluster(make_cluster):
     check_old_disk_waits_for_the_cluster(make_cluster, copy_as_disk_image, is_image=True)
 
