@@ -1,6 +1,7 @@
 # A forced recovery overwrote the last checkpoint of the former history
 
 **Found by** an independent tester of recoveries (a model), for files of release 0.1.0. The developer of the fix (a model) found the other two cases by reading. Real processes showed all three.
+An independent reviewer and an independent tester of upgrades (both models) showed the loss of every slot with copied and with downloaded files.
 
 **Symptom.** A replica [keeps its last checkpoint](bug-renamed-checkpoints-of-continuing-history.md) from before a forced recovery. It did not if 0.1.0 had written the file, if it had
 downloaded it, or if its directory had been copied at some earlier time. With files of 0.1.0, a history that then superseded the forced one had no checkpoint left, and stayed unavailable after the remedy.

@@ -18,9 +18,7 @@ This replaces the separate mechanism for empty files. Two simpler options were r
 | A node never offers such a file. | An upgrade with only one replica down would wait too. |
 | An emptied replica refuses such a file. | It cannot tell the file before it has downloaded it, and a forest's rebuild needs the same rule. |
 
-**What remains.** In a cluster that had a forced recovery under 0.1.0, a silent replica still abstains after the replacement timeout, for empty files too, so another slot's file can be used there.
-The first version of the fix waited in that case as well. A forced recovery with one usable replica then never served, and `test_discarded_log_does_not_win_a_forced_recovery` failed.
-`test_empty_checkpoint_of_another_slot_is_not_used_at_the_replacement_timeout` is the expected failure.
+**That was incomplete** [after a forced recovery under 0.1.0](bug-silent-replicas-abstain.md), and [if both other replicas are emptied](bug-empty-checkpoint-lacks-tree-link.md).
 
 **Tests.** `test_emptied_replica_does_not_load_the_empty_checkpoint_of_another_slot`, also with a replacement timeout of 3 s. `test_empty_slots_load_with_one_node_down_or_emptied` covers the ordinary upgrade, and
 `test_node_with_an_empty_directory_ends_the_wait_for_an_empty_slot` the remedy that the node logs.

@@ -16,7 +16,7 @@ A new format version was built first. It would have made an earlier `spantree ba
 history in the first block, where an earlier reader skips it.
 
 An *empty* file of an earlier release has neither a name nor a link. The replica therefore downloads another's named file, or
-[compares its own with the others](bug-foreign-empty-checkpoint-downloaded.md) and writes a named one at once. So its first load after an upgrade needs one other replica. With a single replica no evidence exists.
+[compares its own with the others](bug-foreign-empty-checkpoint-downloaded.md) and writes a named one at once. So its first load after an upgrade needs one other replica. With a single replica, [only the tree is evidence](bug-empty-checkpoint-lacks-tree-link.md).
 
 **Tests.** `ForeignFileTest` in the simulator, `CheckpointFileTest.DetectsTheFileOfAnotherName`,
 `CheckpointTransferTest.SkipsASourceWhoseBlocksAreRefused`, and `test_backup_skips_the_checkpoint_of_another_slot`.

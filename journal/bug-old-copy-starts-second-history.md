@@ -45,6 +45,16 @@ let a forgotten flag force a recovery after a rollback.
 **Cost.** A cluster whose log is mostly on copied directories needs one `--force-log-recovery`: every moved one-node cluster, for
 example. One optional block in `gateway/history`, and one field in the census reply. Speed was not measured; it adds one `statx` per checkpoint file.
 
+## Copies from before an upgrade
+
+An independent reviewer (a model) copied a one-node directory of d7e3101, upgraded the original, and grew it to three nodes. Started while cut off, the copy acknowledged a write (3 of 3 runs).
+That start has the same files, flags and silence as the upgrade of the original, which must need no operator. `test_copies_from_before_the_upgrade_wait_for_the_cluster` is the expected failure.
+
+| Option, not built | Why not |
+|---|---|
+| Treat every directory without a recorded identity as a copy | Every upgrade would need `--force-log-recovery` instead of the same flags, and the operator would pass it to the copy too. |
+| Treat a file as a copy if it was created after its last modification | Earlier releases allowed a move without any step, and an idle node does not rewrite its map, so current directories would be refused. `cp -r` sets both times anyway. |
+
 ## Hard links
 
 An independent tester of the log (a model) saw that `cp -al` and `rsync --link-dest` keep the files' identities, but create new directories. The origin now has the identity of the directory too.

@@ -28,15 +28,15 @@ Two more cases gave the cost 365 after that fix:
 | Case | Why |
 |---|---|
 | Most replicas of a slot have the discarded links. | Their files, maps and logs equal those of a cluster in which these links were kept and the minority is wrong, so no rule is right in both. `test_discarded_links_of_two_replicas_are_removed` is the expected failure. |
-| The others have no file, or are down for the replacement timeout. | The only copy is used; see below. `test_discarded_links_of_the_only_replica_are_removed` is the expected failure. |
+| The others have no file. | The only copy is used; see below. `test_discarded_links_of_the_only_replica_are_removed` is the expected failure. |
 
 No rule can correct an only copy. The log is truncated at the checkpoints, so the file is the only record of the slot's links, and a link does not store its version or its history.
 In `merged`, each kept link was put twice after the recovery. A client that had put the 20 discarded links in place of 20 of the first puts would have left the same links at the same version,
 and the same tree, all acknowledged. Removing them is then a loss. The retained hashes of recent requests do not cover all requests and do not give their links.
-Refusing the file would give no correct graph either, and would make the last copy of the kept links inaccessible. A replica that is only down still has the evidence, but one file against one is no majority.
+Refusing the file would give no correct graph either, and would make the last copy of the kept links inaccessible. A replica that is only down still has the evidence, so the slot [waits for it](bug-silent-replicas-abstain.md).
 
 **Tests.** The `returned` and `merged` cases of `test_first_release_recovery.py`, on directories that 0.1.0 wrote, and both cases of
 `test_discarded_link_is_removed_from_the_committed_tree`.
 
 **Cost.** Only in a cluster that had a forced recovery under 0.1.0, and only at its first start: each slot replica downloads up to two more files, and the tree is recomputed. On the small test graphs that start takes
-about 5 s instead of 2 s, and 12 to 15 s with one node down. With one usable replica and one that is down, it waits for the replacement timeout (86 s in a test with the default).
+about 5 s instead of 2 s, and 12 to 15 s with one node down.

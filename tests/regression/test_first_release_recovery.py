@@ -39,6 +39,13 @@ def list_stored_link_ids(cluster):
     ]
 
 
+def wait_for_log_line(cluster: FirstReleaseCluster, node: int, pattern: str) -> str:
+    """Returns the first text in the log of `node` that matches `pattern`."""
+    return wait_for_result(
+        lambda: re.search(pattern, cluster.read_log(node)), f"node {node} has logged {pattern!r}"
+    )[0]
+
+
 def check_recovered_graph(cluster):
     cluster.start_and_wait(range(3))
     cluster.put_link(2, KEPT_LINK_IDS[0])
@@ -53,16 +60,24 @@ def test_discarded_log_is_renamed(cluster):
     assert list(cluster.get_data_directory(2).glob("log/*.diverged"))
 
 
-def test_discarded_log_does_not_win_a_forced_recovery(cluster):
-    # The checkpoints of node 0 wait that long for a comparison with those of node 1.
-    cluster.flags += ["--replacement-timeout", 3]
+@pytest.mark.parametrize("is_disk_lost", [False, True], ids=["intact", "emptied"])
+def test_discarded_log_does_not_win_a_forced_recovery(cluster, is_disk_lost):
     cluster.node_flags[0] = ["--force-log-recovery"]
     cluster.start_nodes([0, 2])
-    cluster.fetch_json(0)
+    cluster.fetch_json(0, "/v1/sessions", {})  # Nodes 0 and 2 have elected a leader.
+    if is_disk_lost:
+        wait_for_log_line(cluster, 0, "empty data directory")
+        cluster.replace_disk(1)
     check_recovered_graph(cluster)
 
 
-@mark_known_issue("after a forced recovery of 0.1.0, the only file is used at the timeout")
+def check_slot_keeps_waiting(cluster: FirstReleaseCluster, node: int, slot: int) -> None:
+    """Expects two failed comparisons. The second starts after a replacement timeout of 3 s."""
+    failure = f"loading slot {slot} failed.*have not answered"
+    text = wait_for_log_line(cluster, node, f"loaded slot {slot} |{failure}(?s:.*){failure}")
+    assert not text.startswith("loaded")
+
+
 def test_empty_checkpoint_of_another_slot_is_not_used_at_the_replacement_timeout(cluster):
     """Link 1 is in slot 2, and node 1 has the only usable checkpoint with it."""
     shard_directory = cluster.get_data_directory(0) / "shard"
@@ -70,9 +85,14 @@ def test_empty_checkpoint_of_another_slot_is_not_used_at_the_replacement_timeout
     cluster.flags += ["--replacement-timeout", 3]
     cluster.node_flags[0] = ["--force-log-recovery"]
     cluster.start_nodes([0, 2])
-    if not poll_until(lambda: cluster.are_nodes_ready([0, 2]), 90):
-        cluster.start_nodes([1])
-    check_promise(cluster.fetch_json(0, "/v1/links/1")["link"], "link 1 is missing")
+    check_slot_keeps_waiting(cluster, node=0, slot=2)
+    cluster.start_nodes([1])
+    # One file against one is no majority.
+    wait_for_log_line(cluster, 0, r"\[\d\] have others")
+    cluster.kill_nodes([0])
+    shard_directory.rename(shard_directory.with_suffix(".saved"))
+    cluster.node_flags[0] = []
+    check_recovered_graph(cluster)
 
 
 def test_discarded_log_is_renamed_if_it_returns_after_the_upgrade(cluster):
@@ -152,6 +172,16 @@ def test_two_differing_replicas_wait_for_the_third(cluster):
     wait_for_result(lambda: "no majority confirms it" in cluster.read_log(3), "node 3 has compared")
     assert cluster.send_request(0, "/v1/tree")[0] == 503
     cluster.start_nodes([5])
+    check_merged_graph(cluster)
+
+
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_replica_waits_for_two_others_beyond_the_replacement_timeout(cluster):
+    cluster.flags += ["--replacement-timeout", 3]
+    cluster.separate_roles()
+    cluster.start_nodes(range(4))
+    check_slot_keeps_waiting(cluster, node=3, slot=0)
+    cluster.start_and_wait(range(6))
     check_merged_graph(cluster)
 
 
@@ -237,13 +267,25 @@ def test_node_with_an_empty_directory_ends_the_wait_for_an_empty_slot(cluster):
     assert cluster.fetch_json(0, "/v1/links/4")["link"]
 
 
+def misplace_empty_checkpoint(cluster: FirstReleaseCluster) -> None:
+    shard_directory = cluster.get_data_directory(3) / "shard"
+    shutil.copy(shard_directory / "slot-1.checkpoint", shard_directory / "slot-0.checkpoint")
+
+
+def check_slot_has_link_4(cluster: FirstReleaseCluster) -> None:
+    # Link 5 replaces link 4 in the tree, so its delete searches the slots for link 4.
+    for update in (make_put(5, 1, 2, 0.5), {"op": "delete", "link_id": 5}):
+        version = send_update(cluster, 0, update)
+        tree = cluster.fetch_json(0, f"/v1/tree?min_version={version}")
+    assert tree["total_cost"] == "1"
+
+
 @pytest.mark.parametrize("flags", [[], ["--replacement-timeout", 3]], ids=["waiting", "replaced"])
 @pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
 def test_emptied_replica_does_not_load_the_empty_checkpoint_of_another_slot(cluster, flags):
     """Link 4 is in slot 0, and node 5 has the only checkpoint with it."""
     cluster.flags += flags
-    shard_directory = cluster.get_data_directory(3) / "shard"
-    shutil.copy(shard_directory / "slot-1.checkpoint", shard_directory / "slot-0.checkpoint")
+    misplace_empty_checkpoint(cluster)
     cluster.replace_disk(4)
     cluster.separate_roles()
     cluster.start_nodes(range(5))
@@ -253,8 +295,63 @@ def test_emptied_replica_does_not_load_the_empty_checkpoint_of_another_slot(clus
     )
     if not poll_until(lambda: cluster.are_nodes_ready([3, 4]), 15):
         cluster.start_nodes([5])
-    # Link 5 replaces link 4 in the tree, so its delete searches the slots for link 4.
-    for update in (make_put(5, 1, 2, 0.5), {"op": "delete", "link_id": 5}):
-        version = send_update(cluster, 0, update)
-        tree = cluster.fetch_json(0, f"/v1/tree?min_version={version}")
-    assert tree["total_cost"] == "1"
+    check_slot_has_link_4(cluster)
+
+
+@pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
+def test_only_checkpoint_is_refused_if_it_lacks_a_tree_link(cluster):
+    misplace_empty_checkpoint(cluster)
+    intact_copy = cluster.copy_disk(5, "intact")
+    for node in (4, 5):
+        cluster.replace_disk(node)
+    cluster.separate_roles()
+    cluster.start_nodes(range(6))
+    for node in SHARD_NODES:
+        assert wait_for_log_line(cluster, node, "loaded slot 0|has link 4") == "has link 4"
+
+    cluster.replace_disk(5, intact_copy)
+    cluster.start_and_wait(range(6))
+    cluster.kill_nodes([5])
+    check_slot_has_link_4(cluster)
+
+
+@mark_known_issue("the disks equal those of a cluster whose slot is empty")
+@pytest.mark.parametrize("cluster", ["sparse"], indirect=True)
+def test_only_checkpoint_is_refused_if_the_forest_is_lost_too(cluster):
+    misplace_empty_checkpoint(cluster)
+    for node in range(3):
+        shutil.rmtree(cluster.get_data_directory(node) / "forest")
+    for node in (4, 5):
+        cluster.replace_disk(node)
+    cluster.separate_roles()
+    cluster.start_nodes(range(6))
+    check_promise(
+        not poll_until(lambda: "loaded slot 0" in cluster.read_log(3), 60),
+        "node 3 has loaded slot 0 without link 4",
+    )
+
+
+@mark_known_issue("files of an earlier release record no identity, so a copy equals its original")
+@pytest.mark.parametrize("cluster", ["returned"], indirect=True)
+def test_copies_from_before_the_upgrade_wait_for_the_cluster(cluster):
+    copies = [cluster.copy_disk(node, f"copy-{node}") for node in range(3)]
+    cluster.start_and_wait(range(3))
+    cluster.members = set(range(5))
+    cluster.start_and_wait(cluster.members)
+    cluster.put_link(4, 500)
+    cluster.kill_nodes(cluster.members)
+    for node, copy in enumerate(copies):
+        cluster.replace_disk(node, copy)
+    cluster.start_nodes(range(3))
+    is_serving = poll_until(lambda: cluster.send_request(0, "/v1/tree")[0] == 200, 60)
+    check_promise(not is_serving, "the copies answer a linearizable read without link 500")
+
+
+@mark_known_issue("a log segment of an earlier release does not name its member")
+@pytest.mark.parametrize("cluster", ["untruncated"], indirect=True)
+def test_log_segment_of_another_member_is_refused(cluster):
+    name = "segment-000000000001"
+    shutil.copy(*[cluster.get_data_directory(node) / "log" / name for node in (1, 0)])
+    cluster.separate_roles()
+    cluster.start_and_wait(range(6))
+    check_promise(name in cluster.read_log(0), "node 0 has replayed the segment of node 1")

@@ -15,6 +15,17 @@ constexpr size_t kMaxPartitionCount = 3;
 constexpr uint64_t kNormalEpochLag = 2;
 // A reply with this many updates is small, even if max_epoch_updates is smaller.
 constexpr uint64_t kMinUpdateLimit = 2000;
+// Ids are hashed to slots, so a sample of this size misses a slot with probability e^-16.
+constexpr size_t kSampledLinksPerSlot = 16;
+
+std::optional<LinkId> FindTreeLink(const ForestView& view, Slot slot, uint32_t slot_count) {
+  std::vector<Link> links;
+  view.ReadLinks(/*cursor=*/0, kSampledLinksPerSlot * slot_count, links);
+  for (const Link& link : links) {
+    if (GetSlot(link.id, slot_count) == slot) return link.id;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -149,6 +160,10 @@ Result<wire::LabelReply> ShardFeed::GetLabels(const wire::LabelRequest& request)
   history.FillSpliceRun(label_epoch, *reply.mutable_committed());
   reply.set_labels(EncodeArray(view.GetPositions(DecodeArray<SiteId>(request.sites()))));
   reply.set_history_version(history.first_retained_version().value);
+  if (request.has_tree_link_slot()) {
+    const std::optional<LinkId> link_id = FindTreeLink(view, request.tree_link_slot(), slot_count_);
+    if (link_id) reply.set_tree_link_id(link_id->value);
+  }
   return reply;
 }
 

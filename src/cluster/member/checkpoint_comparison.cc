@@ -21,7 +21,7 @@ Reader OpenCheckpoint(FileSystem& files, const std::string& file_name, const std
 
 CheckpointComparison::CheckpointComparison(Member& member, Slot slot, std::string name,
                                            std::vector<Address> peers, const LogBounds& bounds,
-                                           uint64_t min_free_bytes, bool ignores_silent_replicas,
+                                           uint64_t min_free_bytes,
                                            Callback<CheckpointHeader> callback)
     : member_(member),
       slot_(slot),
@@ -29,7 +29,6 @@ CheckpointComparison::CheckpointComparison(Member& member, Slot slot, std::strin
       remaining_peers_(std::move(peers)),
       bounds_(bounds),
       min_free_bytes_(min_free_bytes),
-      ignores_silent_replicas_(ignores_silent_replicas),
       callback_(std::move(callback)),
       equal_nodes_{member.node()} {
   ComputeDigest(name_, [this](const Result<uint64_t>& digest) {
@@ -74,13 +73,8 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
 }
 
 void CheckpointComparison::CompareNextPeer() {
-  // In place of another slot's empty file, a silent replica may have the only copy of the links.
-  // After a forced recovery of release 0.1.0, the timeout applies to every file.
-  const bool counts_silent_nodes =
-      !ignores_silent_replicas_ ||
-      (is_unnamed_and_empty_ && member_.witness().GetHistory().first_release_recovery_count() == 0);
-  const size_t opposing_count = differing_nodes_.size() + remaining_peers_.size() +
-                                (counts_silent_nodes ? silent_nodes_.size() : 0);
+  const size_t opposing_count =
+      differing_nodes_.size() + remaining_peers_.size() + silent_nodes_.size();
   if (equal_nodes_.size() > opposing_count) return RewriteFile();
   if (remaining_peers_.empty() && is_unnamed_and_empty_ && differing_nodes_.empty()) {
     return Finish(Error{
@@ -91,14 +85,16 @@ void CheckpointComparison::CompareNextPeer() {
                     fmt::join(silent_nodes_, " "))});
   }
   if (remaining_peers_.empty()) {
-    return Finish(Error{
-        wire::NOT_FOUND,
-        fmt::format("it follows a forced recovery of release 0.1.0, and no majority confirms it: "
-                    "the nodes [{}] have its links, [{}] have others, and [{}] have not answered. "
-                    "If that lasts, start those nodes, or rename the directory shard of each node "
-                    "that was down during the recovery",
-                    fmt::join(equal_nodes_, " "), fmt::join(differing_nodes_, " "),
-                    fmt::join(silent_nodes_, " "))});
+    return Finish(
+        Error{wire::NOT_FOUND,
+              fmt::format(
+                  "it follows a forced recovery of release 0.1.0, and no majority confirms it: "
+                  "the nodes [{}] have its links, [{}] have others, and [{}] have not answered. "
+                  "Start the latter; only if the disk of one is lost, start it with an empty data "
+                  "directory. If no majority results, stop each node that was down during the "
+                  "recovery, rename its directory shard, and start it again",
+                  fmt::join(equal_nodes_, " "), fmt::join(differing_nodes_, " "),
+                  fmt::join(silent_nodes_, " "))});
   }
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(), std::vector{remaining_peers_.back()}, name_,

@@ -14,11 +14,11 @@ namespace spantree {
 class CheckpointComparison {
  public:
   // A replica that has no file abstains. One that does not deliver its file counts as differing,
-  // unless `ignores_silent_replicas` and release 0.1.0 has forced a recovery. The callback gets the
-  // header of the rewritten file `name`.
+  // without a timeout, since it may have the only correct links. The callback gets the header of
+  // the rewritten file `name`.
   CheckpointComparison(Member& member, Slot slot, std::string name, std::vector<Address> peers,
                        const LogBounds& bounds, uint64_t min_free_bytes,
-                       bool ignores_silent_replicas, Callback<CheckpointHeader> callback);
+                       Callback<CheckpointHeader> callback);
 
  private:
   // Of the links in the file `file_name` at the last epoch's version.
@@ -34,7 +34,6 @@ class CheckpointComparison {
   std::vector<Address> remaining_peers_;
   const LogBounds bounds_;
   const uint64_t min_free_bytes_;
-  const bool ignores_silent_replicas_;
   Callback<CheckpointHeader> callback_;
   bool is_unnamed_and_empty_ = false;  // The local file.
   uint64_t own_digest_ = 0;

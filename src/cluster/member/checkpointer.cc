@@ -231,11 +231,8 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
 
 void Checkpointer::CompareLocalFile(std::vector<Address> peers, const LogBounds& bounds,
                                     Callback<RecoveryPoint> callback) {
-  const TimePoint now = member_.runtime().GetTime();
-  if (!first_comparison_time_) first_comparison_time_ = now;
   comparison_ = std::make_unique<CheckpointComparison>(
       member_, *slot_, name_, std::move(peers), bounds, GetCheckpointMarginBytes(member_.options()),
-      now - *first_comparison_time_ > member_.options().replacement_timeout,
       [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (header) return FindRecoveryPoint(callback);
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);

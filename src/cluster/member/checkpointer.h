@@ -110,7 +110,6 @@ class Checkpointer {
   std::optional<TimePoint> local_retry_time_;             // Of a local file that was rejected.
   std::unique_ptr<CheckpointDownload> download_;
   std::unique_ptr<CheckpointComparison> comparison_;
-  std::optional<TimePoint> first_comparison_time_;
   Lifetime lifetime_;
 };
 

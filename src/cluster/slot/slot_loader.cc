@@ -48,7 +48,14 @@ void SlotLoader::Restart(std::string_view cause) {
   store_.reset();
   point_ = {};
   replayed_version_.reset();
+  is_checkpoint_empty_ = false;
+  missing_tree_link_.reset();
   member_.runtime().Schedule(kRestartDelay, lifetime_.Guard([this] { Start(); }));
+}
+
+void SlotLoader::RejectCheckpoint(std::string_view cause) {
+  checkpointer_.RejectRecoveryPoint(cause);
+  Restart(cause);
 }
 
 void SlotLoader::ReadBlock() {
@@ -61,13 +68,11 @@ void SlotLoader::ReadBlock() {
         return block;
       },
       lifetime_.Guard([this](const Result<Block>& block) {
-        if (!block) {
-          checkpointer_.RejectRecoveryPoint(block.error().message);
-          return Restart(block.error().message);
-        }
+        if (!block) return RejectCheckpoint(block.error().message);
         const Version version = point_.GetHeader().version;
         batch_.clear();
         if (!*block) {
+          is_checkpoint_empty_ = point_.reader && !store_->label_epoch();
           checkpointer_.ClaimRecoveryPoint(point_);
           return LabelBatch(version, &SlotLoader::ReadLog);
         }
@@ -81,6 +86,12 @@ void SlotLoader::ReadLog() {
   replayed_version_ = version;
   if (version >= std::max(cell_history_version_, min_version_) &&
       cell_version_ - version <= member_.options().max_epoch_updates) {
+    if (missing_tree_link_) {
+      return RejectCheckpoint(fmt::format(
+          "the checkpoint is empty, but the tree has link {} of this slot. Start a node that has "
+          "the slot's own checkpoint, or restore a backup",
+          *missing_tree_link_));
+    }
     LogInfo(member_.runtime(), "loaded slot {} at version {}", slot_, version);
     return std::function(callback_)(std::move(store_));
   }
@@ -136,6 +147,7 @@ wire::Message SlotLoader::MakeLabelRequest(Version version) const {
   if (store_->label_epoch()) request.set_label_epoch(store_->label_epoch()->value);
   request.set_tour_hash(store_->tour_hash());
   request.set_sites(EncodeArray(sites));
+  if (is_checkpoint_empty_ && !store_->label_epoch()) request.set_tree_link_slot(slot_);
   return message;
 }
 
@@ -146,6 +158,12 @@ void SlotLoader::ApplyBatch(const CellReply& labels, Version version, Step next)
   cell_version_ = Version(reply.committed().version());
   // The slot's own cell may have less history than the source of the labels.
   if (!store_->label_epoch()) min_version_ = cell_version_;
+  if (reply.has_tree_link_id()) missing_tree_link_ = LinkId(reply.tree_link_id());
+  if (missing_tree_link_ && std::ranges::any_of(batch_, [this](const Update& update) {
+        return update.link.id == missing_tree_link_;
+      })) {
+    missing_tree_link_.reset();
+  }
   store_->Advance(SpliceRun(reply.committed()), batch_, reply.labels(), version);
   cell_history_version_ = Version(reply.history_version());
   (this->*next)();

@@ -32,6 +32,7 @@ class SlotLoader {
 
   void Start();
   void Restart(std::string_view cause);
+  void RejectCheckpoint(std::string_view cause);
   void ReadBlock();
   void ReadLog();
   // Applies `batch_`, which ends at `version`, and continues with `next`.
@@ -54,6 +55,10 @@ class SlotLoader {
   Version cell_version_;                 // As of the last batch.
   Version cell_history_version_;         // As of the last batch.
   std::optional<Version> replayed_version_;
+  // An empty checkpoint may stem from another slot's file of an earlier release. It is wrong if the
+  // tree has a link of this slot that no later update has stored.
+  bool is_checkpoint_empty_ = false;
+  std::optional<LinkId> missing_tree_link_;
   Lifetime lifetime_;
 };
 
