@@ -77,9 +77,14 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   LogIndex decided_index = GetDecidedIndex(raft);
   if (!first_release_recovery_count_) {
     first_release_recovery_count_ = CountFirstReleaseRecoveries(log);
+    wire::LogAncestry ancestry;
+    ancestry.set_first_release_recovery_count(*first_release_recovery_count_);
     if (log.GetTimeline(log.GetLastIndex()).number() == 0) {
       witness_.RecordOwnRecoveryCount(*first_release_recovery_count_);
+    } else {
+      ancestry.set_first_timeline_id(log.GetHistory(log.GetLastIndex()).timelines(0).id());
     }
+    witness_.RecordLogAncestry(ancestry);
     decided_index =
         std::max({decided_index, FindLastIndexInEpoch(log), log.recorded_commit_index()});
   }
@@ -111,6 +116,7 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   const wire::Timeline& timeline = GetLastTimeline(witnessed);
   // A voter hears of the forced timeline before it gets the first entry, and must keep its boot.
   if (timeline.id() == raft.voted_timeline_id()) return LogValidity::kValid;
+  if (witness_.has_discarded_log_entries()) return LogValidity::kDiverged;
   // A leader's snapshot and first entries can be older than the recovery too.
   has_had_leader_ |= raft.leader().has_value();
   if (!has_had_leader_ && MayBeDiscarded(log)) return LogValidity::kDiverged;

@@ -19,6 +19,15 @@ void Witness::FillStamp(wire::HistoryStamp& stamp) const {
   stamp.set_is_superseded(history_.has_superseded_by());
   stamp.set_superseding_index(history_.superseded_by().last_position().index());
   stamp.set_first_release_recovery_count(history_.first_release_recovery_count());
+  if (log_ancestry_.first_release_recovery_count() > 0) {
+    *stamp.mutable_log_ancestry() = log_ancestry_;
+  }
+}
+
+void Witness::RecordLogAncestry(const wire::LogAncestry& ancestry) {
+  const std::scoped_lock lock(mutex_);
+  log_ancestry_ = ancestry;
+  has_discarded_log_entries_ = false;
 }
 
 bool Witness::ContainsState(const wire::History& origin, Epoch epoch, Version version) const {
@@ -78,6 +87,12 @@ const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition 
 
 StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
   const std::scoped_lock lock(mutex_);
+  const wire::LogAncestry& ancestry = stamp.log_ancestry();
+  if (ancestry.first_timeline_id() != 0 &&
+      ancestry.first_timeline_id() == log_ancestry_.first_timeline_id() &&
+      ancestry.first_release_recovery_count() > log_ancestry_.first_release_recovery_count()) {
+    has_discarded_log_entries_ = true;
+  }
   const wire::Timeline* timeline = ExtendTimeline(
       stamp.timeline_id(), {stamp.term(), stamp.index()}, stamp.first_release_recovery_count());
   const wire::Timeline& last = GetLastTimeline(history_);

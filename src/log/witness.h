@@ -50,6 +50,12 @@ class Witness {
     if (!had_timeline_) own_recovery_count_ = std::max(own_recovery_count(), count);
   }
 
+  // Call it at each start of the node's log.
+  void RecordLogAncestry(const wire::LogAncestry& ancestry);
+  // True if another log with the same first timeline has a forced recovery of release 0.1.0 that
+  // the node's log lacks. An earlier release has then appended to discarded entries of equal term.
+  bool has_discarded_log_entries() const { return has_discarded_log_entries_; }
+
   wire::History GetHistory() const;
   void FillStamp(wire::HistoryStamp& stamp) const;
   // As ContainsState. Files of release 0.1.0 have an empty `origin`.
@@ -97,6 +103,8 @@ class Witness {
   LogIndex contact_index_ = 0;  // At the last RecordLeaderContact.
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
+  wire::LogAncestry log_ancestry_;
+  std::atomic<bool> has_discarded_log_entries_ = false;  // Written under the lock.
   std::atomic<bool> is_confirmed_;
   std::atomic<uint64_t> own_recovery_count_ = 0;
   std::atomic<bool> is_log_recorded_ = false;

@@ -47,6 +47,12 @@ def copy_directories(cluster, name):
         shutil.copytree(directory, cluster.directory / "archive" / name / directory.name)
 
 
+def extract_directories(cluster: FirstReleaseCluster, archive_name: str, name: str) -> None:
+    with tarfile.open(ARCHIVE_DIRECTORY / archive_name) as archive:
+        archive.extractall(cluster.directory)
+    shutil.copytree(cluster.directory / name, cluster.directory, dirs_exist_ok=True)
+
+
 def force_recovery_without_node_2(cluster):
     cluster.kill_nodes([1, 2])
     cluster.replace_disk(1)
@@ -178,9 +184,7 @@ def write_directories_with_untruncated_log(cluster):
 
 def write_rewritten_directories(cluster):
     """`rewritten` is `merged` after the program of commit d7e3101 has replaced its checkpoints."""
-    with tarfile.open(ARCHIVE_DIRECTORY / "release-1-roles.tar.xz") as archive:
-        archive.extractall(cluster.directory)
-    shutil.copytree(cluster.directory / "merged", cluster.directory, dirs_exist_ok=True)
+    extract_directories(cluster, "release-1-roles.tar.xz", "merged")
     cluster.separate_roles()
     cluster.flags += ["--checkpoint-interval", 0.3]
     cluster.start_nodes(range(6))
@@ -214,12 +218,48 @@ def write_directories_with_outdated_maps(cluster):
         shutil.copytree(copy / "gateway", directory, dirs_exist_ok=True)
 
 
+def write_directories_with_equal_terms(cluster: FirstReleaseCluster) -> None:
+    """In `equal-terms`, node 2 has discarded entries with the term of the forced recovery."""
+
+    def put_link_and_open_sessions(node: int, link_id: int, session_count: int) -> None:
+        cluster.fetch_json(node)
+        cluster.put_link(node, link_id)
+        cluster.fetch_json(node)
+        for _ in range(session_count):
+            cluster.fetch_json(node, "/v1/sessions", {})
+
+    cluster.start_nodes(range(3))
+    for link_id in KEPT_LINK_IDS[:-1]:
+        cluster.put_link(0, link_id)
+    while (leader := cluster.find_leader(0)) != 0:
+        cluster.pause_node(leader)
+        time.sleep(2)
+        cluster.resume_node(leader)
+    time.sleep(2)
+    cluster.kill_nodes([0])
+    # Both logs then have the same version and epoch at the last index of node 2.
+    put_link_and_open_sessions(2, DISCARDED_LINK_IDS[0], 10)
+    force_recovery_without_node_2(cluster)
+    put_link_and_open_sessions(0, KEPT_LINK_IDS[-1], 20)
+    copy_directories(cluster, "equal-terms")
+
+
+def write_directories_with_mixed_log(cluster: FirstReleaseCluster) -> None:
+    """`mixed` is `equal-terms` after the program of commit d7e3101 has appended to all logs."""
+    extract_directories(cluster, "release-1-equal-terms.tar.xz", "equal-terms")
+    cluster.start_nodes(range(3))
+    wait_for_result(lambda: cluster.are_nodes_ready(range(3)), "the nodes are ready")
+    copy_directories(cluster, "mixed")
+
+
 WRITERS = {
+    "release-1-equal-terms.tar.xz": write_directories_with_equal_terms,
     "release-1-outdated.tar.xz": write_directories_with_outdated_maps,
     "release-1-roles.tar.xz": write_directories_with_separate_roles,
     "release-1-missed.tar.xz": write_directories,
     "release-1-replaced.tar.xz": write_directories_with_replaced_member,
     "release-1-untruncated.tar.xz": write_directories_with_untruncated_log,
+    "release-2-mixed.tar.xz": write_directories_with_mixed_log,
     "release-2-rewritten.tar.xz": write_rewritten_directories,
 }
 

@@ -144,6 +144,17 @@ def test_node_that_returned_before_the_upgrade_has_no_discarded_link(cluster):
     check_recovered_graph(cluster)
 
 
+@pytest.mark.parametrize("cluster", ["equal-terms", "mixed"], indirect=True)
+def test_log_with_discarded_entries_of_an_equal_term_is_renamed(cluster):
+    for _ in range(2):
+        check_recovered_graph(cluster)
+        for node in range(3):
+            assert cluster.fetch_json(node)["component_count"] == 2
+        paths = cluster.directory.glob("node-?/log/term*.diverged")
+        assert [path.parent.parent for path in paths] == [cluster.get_data_directory(2)]
+        cluster.kill_nodes(range(3))
+
+
 @pytest.mark.parametrize("cluster", ["outdated"], indirect=True)
 def test_log_shows_a_recovery_that_the_stored_map_lacks(cluster):
     check_recovered_graph(cluster)
