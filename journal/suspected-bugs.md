@@ -6,6 +6,7 @@ that were real have their own entries. These are the others; each verdict is fro
 | Suspicion | Why it is no bug |
 |---|---|
 | `ReportRelay` overwrites a waiting batch of the same sender | A report is a state, and the overwritten call is repeated after its timeout. Two held batches were both answered in the simulator. |
+| After a forced recovery at the first start, a surviving write of 0.1.0 gets `410` for its version (a tester's run) | 0.1.0 acknowledged before the epoch, so the log does not show whether the entry was committed. A lost member may have served other updates at those versions. The refusal is the documented rule, and a retry in the session reports the write as applied. |
 | Log-only nodes report no memory | Theirs does not follow the graph: 155 MiB during an import of 8 million puts. Retained entries have their own bound. |
 | `ShardFeed` keeps the capacity of a catch-up | It has three partitions, each bounded by the history or an epoch, and they count as resident memory. |
 | The leader's tables grow with each node id | By bytes per node that ever joined. |
