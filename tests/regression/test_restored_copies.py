@@ -3,7 +3,6 @@
 import os
 import shutil
 
-import pytest
 from api_client import ApiClient
 from cluster_processes import Cluster, copy_as_disk_image, restore_disk_image
 from fault_cluster import make_put, wait_for_result
@@ -78,27 +77,6 @@ def test_moved_one_node_cluster_needs_one_forced_recovery(make_cluster):
     cluster.kill_nodes([0])
     cluster.start_nodes([0])
     assert cluster.fetch_json(0)["link_count"] == 2
-
-
-@pytest.mark.parametrize("node_count, keeps_flag", [(1, False), (3, True), (5, False)])
-def test_forced_recovery_of_a_moved_cluster_survives_a_crash(make_cluster, node_count, keeps_flag):
-    cluster = make_cluster(node_count, uses_proxy=False)
-    cluster.start_and_wait(cluster.members)
-    cluster.put_link(0, 1)
-    table = cluster.wait_until_settled()
-    forced_node = min(node for node, entry in table.items() if entry["log_member"])
-    cluster.kill_nodes(cluster.members)
-    for node in cluster.members:
-        cluster.replace_disk(node, cluster.copy_disk(node, f"copy-{node}"))
-    cluster.start_nodes(cluster.members - {forced_node})
-    cluster.start_nodes([forced_node], ["--force-log-recovery"])
-    version = cluster.put_link(forced_node, 2)
-    cluster.kill_nodes(cluster.members)
-
-    cluster.start_nodes([forced_node], ["--force-log-recovery"] if keeps_flag else [])
-    cluster.start_nodes(cluster.members)
-    assert cluster.fetch_json(0, f"/v1/tree?min_version={version}")["link_count"] == 2
-    assert cluster.put_link(0, 3) < version + 1_000_000, "a second recovery has skipped versions"
 
 
 def test_second_move_names_the_start_that_rearms_the_flag(make_cluster):

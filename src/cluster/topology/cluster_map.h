@@ -30,10 +30,8 @@ class ClusterMap {
 };
 
 struct NodeContext {
-  // A copy of the data directory may predate any change of the cluster, so it is no evidence. That
-  // ends with a leader's answer, or with a forced timeline that starts after the copy's first
-  // start: the directory has all that the node has stored of that timeline.
-  bool IsUnconfirmedCopy() const;
+  // A copy of the data directory may predate any change of the cluster, so it is no evidence.
+  bool IsUnconfirmedCopy() const { return is_restored_copy && !witness.is_confirmed(); }
   // Release 0.1.0 stored the map of a forced recovery up to a second after the log's entry.
   std::optional<uint64_t> GetFirstReleaseRevision() const {
     if (!first_release_revision) return std::nullopt;
