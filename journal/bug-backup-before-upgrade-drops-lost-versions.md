@@ -14,3 +14,6 @@ already taken that way, the fallback also applies to an empty list. `lost_versio
 `ManifestTest.RestoredClusterWithEmptyLostVersionsCoversOnlyItsCopiedLog`.
 
 **Cost.** None.
+
+**What remains.** The fallback needs a version of at least 2^43. Below that, a backup of 0.1.0 equals that of a cluster that was never restored, whose earlier versions must stay readable.
+`test_backup_without_lost_versions_covers_a_restore_at_a_low_base` is the expected failure.

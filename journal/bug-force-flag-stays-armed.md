@@ -42,3 +42,12 @@ The documented start without the flag therefore arms it again. A member's own lo
 
 **What remains.** If every node that knows of the use is down, then the flags, files and messages equal those of a first forced recovery from a copy, which must work. Only a flag that names one
 incident, such as a token, could tell them apart, and that would break the documented command lines. The case `no_running_node_has_the_record` is the expected failure.
+
+## Expiry of the flag
+
+An independent reviewer (a model) suggested two more fixes for the remainder. Neither was built.
+
+| Suggestion | Why it fails |
+|---|---|
+| Ignore the key in a TOML file that is older than some minutes | The flag can be in a unit's or a container's command line, as in the test. A file that is rendered at each start, or restored with the disk, is new. An operator who edits the file and starts the node later would be refused. |
+| An optional expiry time | The flag that is forgotten is the documented one, which has none and must keep working. |

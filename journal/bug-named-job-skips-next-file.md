@@ -20,3 +20,6 @@ The leader puts the value into a command just before the updates, because the st
 **Test.** `test_named_job_skips_only_the_rows_that_it_has_stored`, `CatalogTest.JobHasTheChecksumOfItsLastStoredRequest`.
 
 **Cost.** One small log entry per request of an import, and one hash per row. A job of an older release has no checksum, and resumes by its count.
+
+**What remains.** That is a known issue: `test_named_job_without_a_checksum_skips_no_row_of_another_file`. Nothing records the rows of such a job, and later updates or a truncation hide them.
+Refusing it would break the documented rerun of an import that was interrupted before the upgrade.

@@ -18,3 +18,8 @@ probe's timeout of 2 s.
 `test_untrusted_node_is_left_until_its_authority_is_added`.
 
 **Cost.** A new connection reads `ca_file`, and for a host name starts a thread. Not measured.
+
+## An interrupted probe
+
+A `KeyboardInterrupt` between setting `is_probing` and starting the probe's thread left the flag set, so that node was never probed again. The thread now sets it.
+`test_node_is_probed_again_after_an_interrupted_probe_start` shows it; an independent reviewer (a model) had noticed that no test did.

@@ -31,6 +31,15 @@ that were real have their own entries. These are the others; each verdict is fro
 | One write got 504 while only one follower had syncs of 600 ms | Not reproduced on processes: all of 45,000 writes got 200 within 0.3 s, on 3 to 7 nodes, also with the slow disk from the founding on and during a drain of the leader. Once another of three members is down, the slow one is in every majority, and a write took 2.4 to 3.0 s. A few more syncs then exceed the documented 4.5 s. |
 | Directories have mode 0755 | Only the files hold data, and they have 0600. |
 | `cluster up` gives each node the machine's memory; a port in the ephemeral range can be taken | Both are settings that operations.md describes. |
+| `Forest::Restore` trusts tour positions | Damage fails the block's checksum. Only someone who writes the data directory can forge one. |
+| A node refuses requests until its restart if a running cluster of the same name lists it | It cannot tell which cluster its clients mean. It changes no file, and names the remedy. |
+| After a node's removal while down, a second replacement and the census wait for another dead node | That wait [prevents a loss](bug-silent-removal-blocks-replacement.md). It names the node, and ends with its start or removal. |
+| A large entry is sent again from its start | TCP loses a fragment only with its connection or a full send queue, and one complete attempt suffices. |
+| A hung forest recovery is not detected | A hung disk, source or process is. The remainder is computation, for which no endless case is known. |
+| A restore is refused after eight forced recoveries | That target has no data, and a new cluster accepts the backup. |
+| The checker and the simulator have exemptions | They excuse documented errors, never a wrong answer or a lost write. The checker counts them, and over a tenth makes a run inconclusive. |
+| The simulator limits latent log damage (`IsLogDamageCovered`) | A member change can make the damaged nodes a majority, beyond the fault model. Run without that limit: all 2,000 seeds of `--resize` passed, with 776 further such faults in 132 of them. |
+| `test_restored_backup_grows_to_a_slot_per_node` failed | It tested slot splits, which no release has. No cause in the present code is known; `test_backup.py` restores into other cluster sizes. |
 
 These need more than the [fault model](../docs/guarantees.md#fault-model) allows:
 
@@ -43,10 +52,21 @@ These need more than the [fault model](../docs/guarantees.md#fault-model) allows
 | `cluster init` founds a second cluster while the first is down | Emptied seeds and an explicit command |
 | A restore reuses versions | A wrong clock, or a low `--base-version` |
 
+These were seen in earlier builds. They were tried with processes on one overloaded machine, and not reproduced:
+
+| Event | Attempt |
+|---|---|
+| Elections without a fault; a benchmark that did not end | Three nodes imported 5.1M links, and then got 600,000 updates/s for 30 s, four times what they sustained. The term stayed 1, and the benchmark ended, with an error for its backlog. |
+| A stall of 1.6 s after a partition of the leader, with a member down | Eight such partitions of seven nodes stalled a write for 0.28 to 0.32 s. |
+| `test_tls_cluster.py` failed; so did `fresh` at a load average of 148; the checker saw connection resets, and refused reads after a healed partition | Six of six runs of that test passed at a load average of about 60. The last two events were attributed to half-open connections and tunnels between machines, which loopback lacks. |
+
+Two more were not tried. The read that was 2.7 s stale during a drain led to [read leases](read-leases.md), which `FreshnessTest` checks. The six forest machines that vanished had peaked at a third of their memory.
+
 These are limits of speed, or missing features, and the documents state the ones that users meet:
 
 | Kind | Entries |
 |---|---|
 | Speed | Lags and 504 under overload; stalls after a large import; 1.9 s until a C++ client leaves a cut-off leader; one request of 27.6 s with `--search levels` under repeated faults, which was not traced; Python's batch reader with many unknown names |
+| Speed and size at scale | 1,000 nodes that ask the seeds for a map; a join that moves most shards to another cell; repeated cell exchanges; a TLS client's unanswered queries; takeovers of 1.1 to 2.0 s at 325,000 updates/s; a shard's 125 bytes per link in a recovery, for whose [second copy](../docs/limits.md#memory) memory is now reserved |
 | Security | Certificates that are bound to a node, revocation, TLS key updates, and quotas per client |
 | Diagnostics | The status shows a superseded node as unreachable, and names neither a lost slot nor a blocked member change. It is not `healthy` or `settled` then. |
