@@ -58,7 +58,10 @@ SiteId SiteNameCollector::AddName(std::string_view field_name, std::string_view 
     lookup_(composed_name);
     if ((has_literal_names_ || exact_ids_.contains(id)) && IsNewName(name))
       return AddSpelling(field_name, name, composed_name);
-    if (!IsStoredName(name)) return AddName(field_name, composed_name);
+    // NFC can lengthen a name. That is an error only once `name` is known not to be stored.
+    const bool is_too_long = composed_name.size() > kMaxSiteNameBytes;
+    if (is_too_long ? IsNewName(name) : !IsStoredName(name))
+      return AddName(field_name, composed_name);
   }
   if (has_literal_names_) return table_.AddName(name);
 

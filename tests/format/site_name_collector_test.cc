@@ -53,6 +53,16 @@ TEST(SiteNameCollectorTest, RefusesMissingValueMarkers) {
     ExpectAcceptedOnlyIfStoredOrLiteral({name}, "missing-value marker");
 }
 
+TEST(SiteNameCollectorTest, AcceptsAStoredNameThatIsTooLongInNfc) {
+  std::string name;
+  while (name.size() < 240) name += "\u0958";  // NFC doubles its 3 bytes.
+  for (const bool has_literal_names : {false, true}) {
+    EXPECT_EQ(ConvertSites({name, name}, {name}, has_literal_names), FormatRows({name, name}));
+    EXPECT_THAT(ConvertSites({name}, {}, has_literal_names),
+                testing::HasSubstr("longer than 255 bytes"));
+  }
+}
+
 TEST(SiteNameCollectorTest, RefusesFormattedIds) {
   const Names formatted_ids = {"12.0",  "12.00",   "12,0",        "12.",         "+12",   "1e5",
                                "1e+05", "1.2E+01", "1.23457E+11", "1,250",       "1.250", "1 250",
