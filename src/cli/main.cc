@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <exception>
 #include <ranges>
 
@@ -12,6 +13,19 @@
 
 namespace spantree {
 namespace {
+
+// A node never ends on these signals, so they stay pending until its SignalWaiter exists. This runs
+// before the static initializers, and glibc passes it the arguments of main.
+[[gnu::constructor(101)]] void BlockNodeSignals(int argc, char** argv) {
+  const auto has_argument = [&](int index, std::string_view text) {
+    return index < argc && argv[index] == text;
+  };
+  if (!has_argument(1, "node") && !(has_argument(1, "cluster") && has_argument(2, "up"))) return;
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGHUP, SIGUSR1, SIGUSR2}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
 
 // The next file or socket would take a closed standard descriptor, and be read as the input or get
 // the messages. A read of the input or a write of a result then fails, because its substitute is

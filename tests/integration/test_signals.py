@@ -157,6 +157,21 @@ def test_joining_node_reloads_and_logs_its_end(
     assert abs(age.total_seconds()) < TIMEOUT_S
 
 
+def test_node_survives_sighup_while_it_reads_its_configuration(start_process, tmp_path):
+    port = find_free_ports(3)
+    config_path, log_path = tmp_path / "node.conf", tmp_path / "node.log"
+    os.mkfifo(config_path)
+    command = [BINARY, "node", "--data-dir", tmp_path / "data", "--config", config_path]
+    command += ["--http-port", port, "--peer-port", port + 1, "--seeds", f"127.0.0.1:{port + 2}"]
+    with log_path.open("w") as log:
+        node = start_process(*command, stderr=log)
+    with config_path.open("w"):  # Returns once the node has opened the FIFO.
+        node.send_signal(signal.SIGHUP)
+    # The node continues, and refuses the file because it is not seekable.
+    assert node.wait(TIMEOUT_S) == 1
+    assert f"error: {config_path}" in log_path.read_text()
+
+
 def test_cluster_stops_when_its_terminal_is_closed(start_process, tmp_path):
     controller, terminal = pty.openpty()
     command = ["setsid", "--ctty", BINARY, "cluster", "up", "--nodes", 1, "--data-dir", tmp_path]
