@@ -33,14 +33,24 @@ wire::UsedForceFlags Raft::GetKnownForceFlags() const {
 // With a leader, the map drops the flag instead.
 void Raft::RecordForceFlagReset() {
   if (config_.force_flag != ForceFlag::kOff || leader_) return;
-  const wire::UsedForceFlags flags = GetKnownForceFlags();
-  if (!ContainsNode(flags, config_.self)) return;
-  hard_state_.force_flag_reset_revision =
-      std::max(hard_state_.force_flag_reset_revision, flags.placement_revision());
+  const auto record_reset = [&](const wire::UsedForceFlags& flags) {
+    if (!ContainsNode(flags, config_.self)) return;
+    hard_state_.force_flag_reset_revision =
+        std::max(hard_state_.force_flag_reset_revision, flags.placement_revision());
+  };
+  record_reset(GetKnownForceFlags());
+  for (const auto& [voter, vote] : votes_) record_reset(vote.response.used_force_flags());
 }
 
 void Raft::FillForceFlags(wire::VoteResponse& response) const {
   *response.mutable_used_force_flags() = GetKnownForceFlags();
+  // This log may end with an uncommitted map that the candidate lacks. IsForceFlagStale uses that
+  // map, so a candidate that runs without its flag must learn of it.
+  if (!response.is_granted() && !leader_) {
+    const wire::UsedForceFlags flags = ListUsedForceFlags(log_.FindLastPlacement());
+    if (flags.placement_revision() > response.used_force_flags().placement_revision())
+      *response.mutable_used_force_flags() = flags;
+  }
   if (!can_force_recovery_ || !is_rejoining_ || uptime_ticks_ < kForcedRecoveryDelayTicks) return;
   response.set_forces_recovery(true);
   // A log that has a map is from a disk that has recorded every use through that map.

@@ -67,7 +67,7 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
     HandleRead(caller, message.read_request());
   } else if (message.has_leader_query()) {
     wire::LeaderHint hint = MakeLeaderHint(raft_);
-    if (!raft_.leader()) hint.set_wait_reason(history_guard_.DescribeWait(raft_));
+    if (!raft_.leader()) hint.set_wait_reason(DescribeWait());
     rpc_.Reply(caller, MakeHintMessage(hint));
   } else if (message.has_bounds_request() && sequencer_) {
     sequencer_->HandleBoundsRequest(caller, message.bounds_request());
@@ -75,6 +75,14 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
   } else if (message.has_bounds_request()) {
     rpc_.Reply(caller, MakeRedirect(MakeLeaderHint(raft_), /*is_outcome_unknown=*/false));
   }
+}
+
+std::string Replica::DescribeWait() const {
+  std::string reason = history_guard_.DescribeWait(raft_);
+  if (!is_disk_full_) return reason;
+  return fmt::format("the disk of {} is full, so its log cannot store a vote: free space on it{}{}",
+                     context_.authority.DescribeNodes(std::array{runtime_.GetAddress().node}),
+                     reason.empty() ? "" : "; ", reason);
 }
 
 bool Replica::IsServingLeader() const {
@@ -129,7 +137,7 @@ void Replica::HandleTick() {
   if (sequencer_) sequencer_->HandleTick();
   if (++tick_count_ % kRejoiningWarningIntervalTicks == 0 && raft_.is_rejoining() &&
       !raft_.leader() && IsVoter(raft_.GetMembers(), runtime_.GetAddress().node)) {
-    LogWarning(runtime_, "the log has no leader; {}", history_guard_.DescribeWait(raft_));
+    LogWarning(runtime_, "the log has no leader; {}", DescribeWait());
     ReportCorruption();
     ReportForceFlag();
   }

@@ -52,6 +52,8 @@ class Replica {
   void UpdateStorageState();
   void ReportCorruption() const;
   void ReportForceFlag() const;
+  // Why the log has no leader, or an empty text if this member does not know.
+  std::string DescribeWait() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);
   void HandleProposal(const Caller& caller, wire::Proposal proposal);
   void HandleRead(const Caller& caller, const wire::LogReadRequest& request);

@@ -298,6 +298,25 @@ bool TryForceRecovery(RaftGroup& group) {
   return HasLeader(group, {kB, kC});
 }
 
+TEST(RejoiningTest, StartWithoutTheForceFlagCoversAMapThatOnlyAnotherLogHas) {
+  RaftGroup group = StartGroup(3);
+  wire::LogCommand command;
+  command.mutable_placement()->set_revision(7);
+  wire::NodeInfo& node = *command.mutable_placement()->add_nodes();
+  node.set_id(kC);
+  node.set_has_force_flag(true);
+  Entry entry = group.GetDisk(kB).entries.back();
+  ++entry.header.index;
+  entry.header.kind = EntryKind::kCommand;
+  entry.payload = std::make_shared<const std::string>(command.SerializeAsString());
+  group.GetDisk(kB).entries.push_back(entry);
+  EXPECT_FALSE(TryForceRecovery(group));
+
+  group.Restart(kC);
+  group.RunTicks({kB, kC}, 40);
+  EXPECT_TRUE(TryForceRecovery(group));
+}
+
 TEST(RejoiningTest, ForceFlagWorksAgainOnlyAfterAStartWithoutIt) {
   RaftGroup group = StartGroup(3);
   ASSERT_TRUE(TryForceRecovery(group));
