@@ -91,6 +91,7 @@ class ClusterModel {
   uint64_t forest_bytes = 0;  // Unless it is 0, the free memory follows the assigned replicas.
   std::map<NodeId, uint64_t> other_bytes;  // Memory that a node uses besides its replicas.
   size_t slot_load_count = 0;
+  ProvenCapacity proven_capacity;
 
  private:
   wire::NodeInfo CreateNode() {
@@ -127,7 +128,8 @@ class ClusterModel {
                       .free_memory_bytes = GetFreeBytes(address.node),
                       .has_replica = loaded_nodes_[{address.service, slot}].contains(address.node),
                       .memory_bytes =
-                          address.service == ServiceKind::kShard ? slot_bytes : forest_bytes};
+                          address.service == ServiceKind::kShard ? slot_bytes : forest_bytes,
+                      .proven_capacity = proven_capacity};
             }};
   }
 
@@ -266,6 +268,27 @@ TEST(MapPlannerTest, FullSubstituteBecomesTheHomeOfARemovedNodesSlots) {
   ASSERT_EQ(model.Administer(wire::AdminRequest::REMOVE, {2}), "");
   model.RunUntilSettled();
   EXPECT_EQ(FindNode(model.placement, 2), nullptr);
+}
+
+// No node has free memory, and none may get more slots than the fullest one had.
+TEST(MapPlannerTest, EqualNodeReplacesAnyNodeOfAFullCluster) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    const int node_count = 3 + seed / 2 % 5;
+    const int slot_count = 12;
+    ClusterModel model(seed, node_count, /*zone_count=*/1, slot_count);
+    const int shard_count = FindNodes(model.placement, &NodeRoles::shard).size();
+    const int max_slot_count = (3 * slot_count + shard_count - 1) / shard_count;
+    model.proven_capacity = {max_slot_count, max_slot_count};
+    model.slot_bytes = model.forest_bytes = 5 * kGibibyte;
+    const NodeId removed_node = model.random() % node_count;
+    if (seed % 2 == 1) model.failed_nodes = {removed_node};
+    model.AddNodes(1);
+    for (int step = model.random() % 50; step > 0; --step) model.RunStep();
+    ASSERT_EQ(model.Administer(wire::AdminRequest::REMOVE, {removed_node}), "");
+    ASSERT_NO_FATAL_FAILURE(model.RunUntilSettled());
+    model.ExpectBalance();
+  }
 }
 
 // Without the forest, a node reports 64 MiB less than the forest needs, because of the shard's

@@ -122,6 +122,7 @@ void Controller::RunPeriodicTasks() {
   }
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
   TruncateLog();
+  reports_.UpdateProvenCapacities();
   reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
                         std::bind_front(&Controller::GetCondition, this));
   UpdateLeavingNodes();
@@ -222,7 +223,8 @@ void Controller::UpdatePutRefusal() {
       wire::MEMORY_FULL,
       fmt::format(
           "node {} uses or reserves more than {:.0f}% of its memory (the reserve includes "
-          "--history-size), or its forest has {} sites; only deletes and reprices are accepted",
+          "--history-size), or its forest has {} sites; only deletes and reprices are accepted; "
+          "restart that node with more memory, or add shard nodes to take its slots",
           staying->node, 100 * context_.options.max_memory_utilization,
           context_.options.max_site_count)});
 }
@@ -298,7 +300,8 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
               : 0,
       .apply_totals = address.service == ServiceKind::kForest && reports_.IsServing(address, slot)
                           ? std::optional(GetApplyTotals(state.report))
-                          : std::nullopt};
+                          : std::nullopt,
+      .proven_capacity = reports_.GetProvenCapacity(address)};
 }
 
 }  // namespace spantree

@@ -3,6 +3,7 @@
 #include "cluster/member/progress_monitor.h"
 
 #include "cluster/member/member.h"
+#include "cluster/topology/sizing.h"
 
 namespace spantree {
 namespace {
@@ -130,20 +131,62 @@ bool ReportTable::IsHealthy(const ServiceState& state) const {
   return IsReachable(state) && !state.report.has_storage_failure();
 }
 
-uint64_t ReportTable::GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
-                                      double max_memory_utilization) const {
-  double estimated_bytes = 0;
+uint64_t ReportTable::SumEstimatedBytes(NodeId node) const {
+  uint64_t estimated_bytes = 0;
   for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
-    const auto entry = services_.find({address.node, kind});
+    const auto entry = services_.find({node, kind});
     if (entry != services_.end()) estimated_bytes += entry->second.estimated_bytes;
   }
+  return estimated_bytes;
+}
+
+uint64_t ReportTable::GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
+                                      double max_memory_utilization) const {
+  const double estimated_bytes = SumEstimatedBytes(address.node);
   const wire::ServiceReport& report = services_.at(address).report;
-  const double max_bytes =
-      max_memory_utilization * FindNode(*placement_, address.node)->memory_bytes();
+  const uint64_t limit_bytes = FindNode(*placement_, address.node)->memory_bytes();
+  double max_bytes = max_memory_utilization * limit_bytes;
+  // The free memory of a slot's target excludes the epoch reserve already.
+  const uint64_t reserve_bytes = GetEpochReserveBytes(ServiceKind::kShard, limit_bytes);
+  if (max_bytes > reserve_bytes && !FindReplica(placement_->forest(), address.node))
+    max_bytes -= reserve_bytes;
   const double used_bytes = std::clamp(max_bytes - report.free_memory_bytes(),
                                        kMinUsedFraction * max_bytes, kMaxUsedFraction * max_bytes);
   if (estimated_bytes <= used_bytes) return replica.memory_bytes();
   return static_cast<uint64_t>(replica.memory_bytes() * (used_bytes / estimated_bytes));
+}
+
+void ReportTable::UpdateProvenCapacities() {
+  std::vector<NodeLoad> loads;
+  for (const wire::NodeInfo& node : placement_->nodes()) {
+    NodeLoad load{.limit_bytes = node.memory_bytes()};
+    for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
+      const auto entry = services_.find({node.id(), kind});
+      if (entry == services_.end() || !IsReachable(entry->second)) continue;
+      for (const wire::ReplicaReport& replica : entry->second.report.replicas()) {
+        if (!replica.is_serving()) continue;
+        if (kind == ServiceKind::kForest) {
+          load.forest_bytes = replica.memory_bytes();
+        } else {
+          load.slot_bytes += replica.memory_bytes();
+          ++load.slot_count;
+        }
+      }
+    }
+    loads.push_back(load);
+  }
+  capacities_.RecordLoads(loads);
+}
+
+ProvenCapacity ReportTable::GetProvenCapacity(Address address) const {
+  const uint64_t limit_bytes = FindNode(*placement_, address.node)->memory_bytes();
+  // Replicas use up to twice their estimates. If that leaves a third of limit_bytes unexplained,
+  // such as by connections or a retained log, the node is not equal to the others.
+  const uint64_t explained_bytes = services_.at(address).report.free_memory_bytes() +
+                                   GetEpochReserveBytes(ServiceKind::kForest, limit_bytes) +
+                                   2 * SumEstimatedBytes(address.node);
+  if (explained_bytes < limit_bytes / 3 * 2) return {};
+  return capacities_.GetCapacity(limit_bytes);
 }
 
 bool ReportTable::IsServing(Address address, Slot slot) const {

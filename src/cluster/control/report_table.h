@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "cluster/control/capacity_table.h"
 #include "cluster/control/outage_table.h"
 #include "cluster/topology/cluster_map.h"
 #include "cluster/topology/placement.h"
@@ -58,9 +59,13 @@ class ReportTable {
   // Reachable, and without a storage failure.
   bool IsHealthy(const ServiceState& state) const;
   // The estimate in `replica`, reduced if the estimates of all replicas that the node of `address`
-  // holds exceed what it may use. An equal node must be able to take them over.
+  // holds exceed what it may use.
   uint64_t GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
                            double max_memory_utilization) const;
+  // Records the replicas that each node serves now.
+  void UpdateProvenCapacities();
+  // Empty if the node of `address` uses much memory besides its replicas.
+  ProvenCapacity GetProvenCapacity(Address address) const;
   bool IsServing(Address address, Slot slot) const;
   // True if the service has not had time to report to this leader.
   bool AwaitsFirstReport(Address address) const;
@@ -71,6 +76,7 @@ class ReportTable {
 
  private:
   Duration GetReportTimeout() const;
+  uint64_t SumEstimatedBytes(NodeId node) const;
 
   const Runtime& runtime_;
   const OutageTable& outages_;
@@ -78,6 +84,7 @@ class ReportTable {
   std::shared_ptr<const wire::Placement> placement_;
   uint64_t claim_revision_ = 0;
   std::map<Address, ServiceState> services_;
+  CapacityTable capacities_;                       // Remains valid in later terms.
   std::map<NodeId, TimePoint> batch_times_;        // Of each hub's last batch.
   std::map<NodeId, TimePoint> node_report_times_;  // Of any service, including the gateway.
 };

@@ -177,12 +177,17 @@ std::optional<std::string> CheckMemory(const wire::Placement& next, const Cluste
   }
   slot_bytes /= next.slots_size();
   size_t replica_count = 0;
+  std::vector<size_t> home_slot_counts(next.next_node_id());
   for (const wire::ReplicaSet& replicas : next.slots()) {
+    for (const NodeId node : replicas.home_nodes()) ++home_slot_counts[node];
     replica_count += replicas.home_nodes_size();
     for (const NodeId node : replicas.nodes()) held_bytes[node] += slot_bytes;
   }
   const size_t shard_count = FindNodes(next, &NodeRoles::shard).size();
-  const uint64_t shard_bytes = (replica_count + shard_count - 1) / shard_count * slot_bytes;
+  const size_t max_slot_count = (replica_count + shard_count - 1) / shard_count;
+  const uint64_t shard_bytes = max_slot_count * slot_bytes;
+  // This many shard nodes get max_slot_count - 1 slots.
+  size_t smaller_share_count = max_slot_count * shard_count - replica_count;
 
   for (const wire::NodeInfo& node : next.nodes()) {
     const NodeRoles roles = GetRoles(node);
@@ -192,6 +197,13 @@ std::optional<std::string> CheckMemory(const wire::Placement& next, const Cluste
         condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
                              : health.max_memory_utilization * node.memory_bytes());
     if (required_bytes <= std::max(available_bytes, held_bytes[node.id()])) continue;
+    const ProvenCapacity& capacity = condition.proven_capacity;
+    if (capacity.CanHoldReplicas(roles.forest, roles.shard * max_slot_count)) continue;
+    if (roles.shard && smaller_share_count > 0 && home_slot_counts[node.id()] < max_slot_count &&
+        capacity.CanHoldReplicas(roles.forest, max_slot_count - 1)) {
+      --smaller_share_count;
+      continue;
+    }
     return fmt::format("node {} would need {} MiB of memory for its replicas, but has {} MiB",
                        node.id(), required_bytes >> 20, available_bytes >> 20);
   }

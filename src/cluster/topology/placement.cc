@@ -230,7 +230,13 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
           is_forest && !is_home ? GetEpochReserveBytes(service, info.memory_bytes()) : 0;
       const uint64_t free_bytes = is_forest ? GetFreeBytesForForest(placement, node, condition)
                                             : condition.free_memory_bytes;
-      const bool has_memory = free_bytes >= reserved_bytes[node] + required_bytes + epoch_bytes;
+      const auto has_proven_capacity = [&] {
+        const bool has_forest = is_forest || FindReplica(placement.forest(), node);
+        const size_t replica_count = replica_counts[node] + !FindReplica(current, node);
+        return condition.proven_capacity.CanHoldReplicas(has_forest, replica_count - has_forest);
+      };
+      const bool has_memory = free_bytes >= reserved_bytes[node] + required_bytes + epoch_bytes ||
+                              has_proven_capacity();
       // A substitute that has lost its role is replaced like a failed one.
       const bool must_leave =
           !is_home && !has_shard_role && !(service == ServiceKind::kShard && GetRoles(info).forest);

@@ -55,6 +55,18 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
                                 const std::function<NodeCondition(NodeId)>& get_condition);
 
+// The replicas, at their current sizes, that some node has served with at most a given memory
+// limit. Estimates and free memory cannot show that a node fits the replicas of an equal node that
+// is full.
+struct ProvenCapacity {
+  int slot_count = 0;
+  int slot_count_with_forest = -1;  // Negative if no such node has served the forest.
+
+  bool CanHoldReplicas(bool has_forest, int required_slot_count) const {
+    return required_slot_count <= (has_forest ? slot_count_with_forest : slot_count);
+  }
+};
+
 // What the reports of a forest or shard service say about it and about one replica.
 struct ReplicaCondition {
   bool is_failed = false;   // Unreachable or unable to checkpoint for the replacement timeout.
@@ -64,6 +76,7 @@ struct ReplicaCondition {
   bool has_replica = false;   // Serves the replica, and claims a checkpoint that the log continues.
   uint64_t memory_bytes = 0;  // Of the replica.
   std::optional<ApplyTotals> apply_totals;  // Of a forest replica that serves.
+  ProvenCapacity proven_capacity;           // For the node's memory limit.
 };
 // The slot of a forest replica is 0. Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;

@@ -11,12 +11,27 @@ bool IsLoading(const ReplicaCondition& condition) {
   return condition.is_healthy && !condition.has_replica;
 }
 
+bool IsHomeNode(const wire::ReplicaSet& replicas, NodeId node) {
+  return std::ranges::count(replicas.home_nodes(), node) > 0;
+}
+
+// The slots that each node holds, or will hold as their home node, indexed by NodeId.
+std::vector<int> CountSlotsByNode(const wire::Placement& placement) {
+  std::vector<int> slot_counts(placement.next_node_id());
+  for (const wire::ReplicaSet& replicas : placement.slots()) {
+    for (const NodeId node : replicas.home_nodes()) ++slot_counts[node];
+    for (const NodeId node : replicas.nodes()) slot_counts[node] += !IsHomeNode(replicas, node);
+  }
+  return slot_counts;
+}
+
 class SlotMover {
  public:
   SlotMover(wire::Placement& placement, const ConditionSource& get_condition)
       : placement_(placement),
         get_condition_(get_condition),
         nodes_(placement.next_node_id()),
+        slot_counts_(CountSlotsByNode(placement)),
         slot_bytes_(placement.slots_size()) {
     for (int slot = 0; slot < placement.slots_size(); ++slot) {
       for (const NodeId node : placement.slots(slot).home_nodes()) ++nodes_[node].load;
@@ -47,6 +62,7 @@ class SlotMover {
       }
       if (has_deferred_move_) return false;
     }
+    if (loading_slots_.empty() && !blocked_slots_.empty()) FreeCapacity(blocked_slots_.front());
     return loading_slots_.empty();
   }
 
@@ -73,6 +89,12 @@ class SlotMover {
     return count;
   }
 
+  bool HasProvenCapacity(NodeId node, int slot_count) const {
+    const wire::ReplicaSet& forest = placement_.forest();
+    return GetCondition(node, 0).proven_capacity.CanHoldReplicas(
+        IsHomeNode(forest, node) || FindReplica(forest, node), slot_count);
+  }
+
   // The best other node for the home position `index` of `slot`, and its cost after the move.
   std::optional<std::pair<Cost, NodeId>> FindTarget(int slot, int index) const {
     const wire::ReplicaSet& replicas = placement_.slots(slot);
@@ -82,7 +104,8 @@ class SlotMover {
       const auto entry = std::ranges::find_if(zone, [&](const auto& each) {
         return std::ranges::count(replicas.home_nodes(), each.second) == 0 &&
                (FindReplica(replicas, each.second) ||
-                GetCondition(each.second, slot).free_memory_bytes >= required_bytes);
+                GetCondition(each.second, slot).free_memory_bytes >= required_bytes ||
+                HasProvenCapacity(each.second, slot_counts_[each.second] + 1));
       });
       if (entry == zone.end()) continue;
       const std::pair target(Cost(CountZoneReplicas(slot, index, &zone), entry->first + 1),
@@ -107,7 +130,35 @@ class SlotMover {
       has_deferred_move_ = true;
       return;
     }
-    if (const auto target = FindTarget(slot, index)) MoveReplica(slot, index, target->second);
+    const auto target = FindTarget(slot, index);
+    target ? MoveReplica(slot, index, target->second) : blocked_slots_.push_back(slot);
+  }
+
+  // In a full cluster, all nodes with room may have `blocked_slot` already. Moves another slot to
+  // one of them, from a node that can then take `blocked_slot`.
+  void FreeCapacity(int blocked_slot) {
+    bool is_releasing_replica = false;
+    VisitReplicaSets(placement_, [&](const wire::ReplicaSet& replicas, ServiceKind, Slot) {
+      is_releasing_replica |= replicas.nodes_size() > replicas.home_nodes_size();
+    });
+    if (is_releasing_replica) return;
+    for (int slot = 0; slot < placement_.slots_size(); ++slot) {
+      const wire::ReplicaSet& replicas = placement_.slots(slot);
+      if (!IsSettled(replicas, ServiceKind::kShard, slot, get_condition_)) continue;
+      for (int index = 0; index < replicas.home_nodes_size(); ++index) {
+        const NodeId source = replicas.home_nodes(index);
+        const Zone* zone = nodes_[source].zone;
+        if (zone == nullptr || IsHomeNode(placement_.slots(blocked_slot), source) ||
+            !GetCondition(source, slot).is_healthy ||
+            !HasProvenCapacity(source, slot_counts_[source])) {
+          continue;
+        }
+        const auto target = FindTarget(slot, index);
+        if (target && target->first.first <= CountZoneReplicas(slot, index, zone)) {
+          return MoveReplica(slot, index, target->second);
+        }
+      }
+    }
   }
 
   void BalanceSlot(int slot) {
@@ -151,7 +202,9 @@ class SlotMover {
   wire::Placement& placement_;
   const ConditionSource& get_condition_;
   std::map<std::string_view, Zone> zones_;
-  std::vector<NodeState> nodes_;  // Indexed by NodeId.
+  std::vector<NodeState> nodes_;        // Indexed by NodeId.
+  const std::vector<int> slot_counts_;  // Before the moves, of which a node receives at most one.
+  std::vector<int> blocked_slots_;      // Those for which CompleteSlot has found no target.
   std::vector<uint64_t> slot_bytes_;
   std::set<int> loading_slots_;
   bool has_deferred_move_ = false;
@@ -229,6 +282,7 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
   const uint64_t required_bytes = GetReplicaBytes(forest, ServiceKind::kForest, 0, get_condition);
   int remaining_move_count = 1 + homes.size() / 8;
   bool has_new_node = false;
+  const std::vector<int> slot_counts = CountSlotsByNode(placement);
   for (const NodeId node : FindNodes(placement, &NodeRoles::forest)) {
     const ReplicaCondition condition = get_forest(node);
     if (std::ranges::count(homes, node) > 0) continue;
@@ -238,8 +292,10 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
       continue;
     }
     has_new_node = true;
-    const bool has_memory = FindReplica(forest, node) ||
-                            GetFreeBytesForForest(placement, node, condition) >= required_bytes;
+    const bool has_memory =
+        FindReplica(forest, node) ||
+        GetFreeBytesForForest(placement, node, condition) >= required_bytes ||
+        condition.proven_capacity.CanHoldReplicas(/*has_forest=*/true, slot_counts[node]);
     if (!condition.is_healthy || !has_memory || remaining_move_count-- <= 0) continue;
     // A position determines a cell, so the other nodes keep theirs.
     const auto leaving_node = find_leaving_node();

@@ -1,0 +1,54 @@
+#include "cluster/control/capacity_table.h"
+
+#include <algorithm>
+
+namespace spantree {
+namespace {
+
+// Sizes within 1% count as equal: the memory of equal machines differs by some pages, and the mean
+// slot size depends on which replicas serve.
+uint64_t AddTolerance(uint64_t byte_count) { return byte_count + byte_count / 100; }
+
+}  // namespace
+
+void CapacityTable::RecordLoads(std::span<const NodeLoad> loads) {
+  GraphSize size;
+  uint64_t slot_bytes = 0;
+  int slot_count = 0;
+  for (const NodeLoad& load : loads) {
+    // The lowest estimate, because a larger node has a larger history.
+    if (load.forest_bytes > 0 && (size.forest_bytes == 0 || load.forest_bytes < size.forest_bytes))
+      size.forest_bytes = load.forest_bytes;
+    slot_bytes += load.slot_bytes;
+    slot_count += load.slot_count;
+  }
+  size.mean_slot_bytes = slot_bytes / std::max(slot_count, 1);
+
+  std::erase_if(served_sizes_, [&](const auto& entry) {
+    const auto& [key, served_size] = entry;
+    return (key.has_forest && size.forest_bytes > AddTolerance(served_size.forest_bytes)) ||
+           (key.slot_count > 0 && size.mean_slot_bytes > AddTolerance(served_size.mean_slot_bytes));
+  });
+  for (const NodeLoad& load : loads) {
+    // A replica that lags has not shown that it fits the current graph. Slots differ in size too,
+    // but by less than the tolerance once they are large enough to fill a node.
+    if (AddTolerance(load.slot_bytes) < load.slot_count * size.mean_slot_bytes) continue;
+    served_sizes_[{load.limit_bytes, load.forest_bytes > 0, load.slot_count}] = size;
+  }
+
+  capacities_.clear();
+  ProvenCapacity capacity;
+  for (const auto& [key, served_size] : served_sizes_) {
+    capacity.slot_count = std::max(capacity.slot_count, key.slot_count);
+    if (key.has_forest)
+      capacity.slot_count_with_forest = std::max(capacity.slot_count_with_forest, key.slot_count);
+    capacities_[key.limit_bytes] = capacity;
+  }
+}
+
+ProvenCapacity CapacityTable::GetCapacity(uint64_t limit_bytes) const {
+  const auto next = capacities_.upper_bound(AddTolerance(limit_bytes));
+  return next == capacities_.begin() ? ProvenCapacity() : std::prev(next)->second;
+}
+
+}  // namespace spantree

@@ -1,0 +1,42 @@
+// The largest loads that nodes have served, by memory limit. The log leader keeps them after such a
+// node has failed or has been drained, which is when an equal node must take its replicas.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "cluster/topology/placement.h"
+
+namespace spantree {
+
+// The replicas that a node serves, with the estimates of ReplicaReport::memory_bytes.
+struct NodeLoad {
+  uint64_t limit_bytes = 0;
+  uint64_t forest_bytes = 0;  // 0 without a forest replica.
+  uint64_t slot_bytes = 0;    // Of all slots.
+  int slot_count = 0;
+};
+
+class CapacityTable {
+ public:
+  // `loads` has the current load of each node. Forgets the loads that the graph has outgrown.
+  void RecordLoads(std::span<const NodeLoad> loads);
+  ProvenCapacity GetCapacity(uint64_t limit_bytes) const;
+
+ private:
+  struct LoadKey {
+    uint64_t limit_bytes;
+    bool has_forest;
+    int slot_count;
+    auto operator<=>(const LoadKey&) const = default;
+  };
+  struct GraphSize {
+    uint64_t forest_bytes = 0;
+    uint64_t mean_slot_bytes = 0;
+  };
+
+  std::map<LoadKey, GraphSize> served_sizes_;      // When a node last served that load.
+  std::map<uint64_t, ProvenCapacity> capacities_;  // By limit_bytes; includes the lower limits.
+};
+
+}  // namespace spantree
