@@ -8,12 +8,16 @@ downloaded it, or if its directory had been copied at some earlier time. With fi
 
 **Cause.** Files without a history were exempt. So were copied files, to save the space after a move of the cluster. But a download is a copy too, and an idle cluster rewrites no file.
 
-**Fix.** The exemption is now a property of the directory: it covers the forced recoveries that a copied directory had heard of when a leader confirmed it. That count is in `gateway/history`, since a
-node can restart before it has replaced its checkpoints. Every other checkpoint with fewer forced recoveries than the current history is kept.
+**A failed fix** made the exemption a property of the directory: it covered the forced recoveries that a copy had heard of when a leader confirmed it. An independent tester of the log
+(a model) copied the only shard node after a forced recovery that it had missed. The copy joined the forced history, overwrote its checkpoints, and was superseded. After the remedy no slot
+had a replica (2 of 2 runs). Both exemptions assumed that the original directory still exists, which a node cannot know.
+
+**Fix.** There is no exemption. Every checkpoint with fewer forced recoveries than the current history is kept.
 
 A replica also takes back a diverged file of 0.1.0, if its version precedes the first timeline. It does not in a cluster that 0.1.0 itself has recovered by force, where the file
 [may have discarded links](bug-returned-node-keeps-discarded-links.md); the file stays on disk.
 
 **Tests.** `tests/regression/test_kept_checkpoints.py`, and `DivergedCheckpointTest.FileOfTheFirstReleaseIsRestoredUnlessThatHasForcedARecovery`.
 
-**Cost.** The disk space of those files, until the operator deletes them. A moved directory keeps one block of 16 bytes in `gateway/history`.
+**Cost.** The checkpoints take twice their disk space after every forced recovery, also that of a move, until the operator deletes the kept files.
+Without that space writes get `disk_full`, whose message names the files.

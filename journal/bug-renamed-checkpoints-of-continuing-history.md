@@ -18,8 +18,8 @@ One whose slot the forced history did not assign to the node was even deleted at
 **That was incomplete.** A second independent tester (a model) ran it with the default checkpoint interval. The checkpoints were then from before the fork, and so in both
 histories. The forced one loaded and overwrote them, and no remedy was left (2 of 2 runs). A replica now renames its last checkpoint from before a forced recovery, instead of
 replacing or deleting it. That keeps one more set of checkpoints after a forced recovery, until the operator deletes it, and `disk_full` names those files.
-At first it did so after a move of the directories too, which filled disks that had been large enough (a third tester, 4 of 4 runs). A directory that is a new copy
-[keeps none](bug-force-overwrites-last-checkpoint.md) (`test_move_keeps_no_second_set_of_checkpoints`).
+After a move of the directories, that can fill disks that had been large enough (a third tester, 4 of 4 runs). Two exemptions for copies
+[each lost data](bug-force-overwrites-last-checkpoint.md), so there is none.
 
 **Test.** `test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints`, and `DivergedCheckpointTest`.
 

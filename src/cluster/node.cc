@@ -22,13 +22,11 @@ NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
           std::move(identity),
           membership.is_founder,
           membership.checkpoint_version,
-          membership.copy.IsUnconfirmed(),
+          membership.is_restored_copy,
           membership.first_release_revision,
-          membership.copy.forced_count,
-          membership.copy.first_start_unix_time_ms,
           ClusterMap(std::move(membership.placement)),
           Witness(std::move(membership.history),
-                  membership.is_confirmed && !membership.copy.IsUnconfirmed())};
+                  membership.is_confirmed && !membership.is_restored_copy)};
 }
 
 }  // namespace

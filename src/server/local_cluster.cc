@@ -151,10 +151,10 @@ void AcceptRestoredCopy(const std::filesystem::path& data_directory) {
   std::optional<Membership> membership = ReadMembership(*files);
   if (!membership) return;
   MergeStoredHistories(*files, *membership);
-  if (!membership->copy.IsUnconfirmed()) return;
+  if (!membership->is_restored_copy) return;
   const FileDescriptor lock = LockDirectory(data_directory, kLockTimeout);
   WriteMembership(*files, *membership);
-  WriteHistoryFile(*files, membership->history, CopyRecord());
+  WriteHistoryFile(*files, membership->history, /*is_restored_copy=*/false);
 }
 
 class Supervisor {

@@ -357,23 +357,6 @@ def move_directories(cluster):
     cluster.start_and_wait(cluster.members)
 
 
-def test_move_keeps_no_second_set_of_checkpoints(make_cluster):
-    cluster = make_cluster(1, ["--checkpoint-interval", 1], uses_proxy=False)
-
-    def write_and_checkpoint(link_id):
-        version = cluster.put_link(0, link_id)
-        wait_for_result(
-            lambda: cluster.fetch_json(0, "/v1/status")["truncated_version"] >= version,
-            "the log is truncated",
-        )
-
-    cluster.start_and_wait([0])
-    write_and_checkpoint(1)
-    move_directories(cluster)
-    write_and_checkpoint(2)
-    assert not list(cluster.get_data_directory(0).rglob("*.diverged"))
-
-
 def test_job_does_not_count_the_version_gap_as_other_updates(make_cluster):
     cluster = make_cluster(1, uses_proxy=False)
     cluster.start_and_wait([0])

@@ -1,6 +1,5 @@
 """The last checkpoints from before a forced recovery, which the former history may still need."""
 
-import shutil
 import tarfile
 
 from cluster_processes import BINARY
@@ -67,23 +66,15 @@ def test_checkpoints_of_a_copy_that_was_confirmed_earlier_are_kept(make_cluster)
     check_recovery_keeps_checkpoints(cluster, 1)
 
 
-def test_restart_after_a_move_keeps_no_second_set_of_checkpoints(make_cluster) -> None:
+def test_checkpoints_of_a_copy_that_has_missed_the_recovery_are_kept(make_cluster) -> None:
+    cluster = start_checkpointed_cluster(make_cluster)
+    cluster.replace_disk(2, cluster.copy_disk(2, "copy"))
+    check_recovery_keeps_checkpoints(cluster, 2)
+
+
+def test_checkpoints_of_a_moved_cluster_are_kept(make_cluster) -> None:
     cluster = start_checkpointed_cluster(make_cluster)
     cluster.kill_nodes(cluster.members)
     for node in cluster.members:
         cluster.replace_disk(node, cluster.copy_disk(node, f"copy-{node}"))
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.start_and_wait([0, 1])
-    cluster.start_and_wait(cluster.members)
-    cluster.kill_nodes([2])
-    # As if node 2 had stopped before its first checkpoints.
-    shard_directory = cluster.get_data_directory(2) / "shard"
-    shutil.copytree(cluster.directory / "copy-2/shard", shard_directory, dirs_exist_ok=True)
-    former_files = set(read_slot_files(cluster, 2, ".checkpoint").values())
-    cluster.start_nodes([2])
-    cluster.put_link(0, 2)
-    wait_for_result(
-        lambda: former_files.isdisjoint(read_slot_files(cluster, 2, ".checkpoint").values()),
-        "node 2 has replaced its checkpoints",
-    )
-    assert not read_slot_files(cluster, 2, ".diverged")
+    check_recovery_keeps_checkpoints(cluster, 1)

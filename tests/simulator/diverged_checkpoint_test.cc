@@ -67,7 +67,7 @@ TEST_F(DivergedCheckpointTest, FileOfTheFirstReleaseIsRestoredUnlessThatHasForce
 TEST_F(DivergedCheckpointTest, TruncationRemovesNoFileOfAnotherHistory) {
   WriteFile(kName, 3, MakeHistory(2));
   WriteFile("slot-1.checkpoint", 3, MakeHistory(1));
-  RemoveCheckpointsBefore(*files, Version(5), /*kept_names=*/{}, witness, /*copy_forced_count=*/0);
+  RemoveCheckpointsBefore(*files, Version(5), /*kept_names=*/{}, witness);
   EXPECT_THAT(files->ListFiles(), UnorderedElementsAre("slot-0.checkpoint.diverged"));
 }
 

@@ -761,7 +761,7 @@ TEST(ForcedRecoveryTest, RetainedLogOfTheOtherHistoryIsNotElected) {
     membership.history = history;
     const auto files = scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kGateway);
     WriteMembership(*files, membership);
-    WriteHistoryFile(*files, history, CopyRecord());
+    WriteHistoryFile(*files, history, /*is_restored_copy=*/false);
   }
   scenario.StartNodes({0, 2});
   scenario.cluster().StartWithForcedRecovery(1);

@@ -29,8 +29,8 @@ std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char
     const auto reader = CheckpointReader::Open(file_system, name);
     if (!reader) return std::nullopt;
     const std::string node_bytes = reader->ReadBlock().value_or("");
-    Membership membership{.history = reader->history(), .is_confirmed = true};
-    if (reader->is_copy()) membership.copy = {CopyRecord::kUnconfirmed};
+    Membership membership{
+        .history = reader->history(), .is_confirmed = true, .is_restored_copy = reader->is_copy()};
     if (node_bytes.size() != sizeof(NodeId) ||
         !membership.placement.ParseFromString(reader->ReadBlock().value_or(""))) {
       return std::nullopt;
@@ -46,18 +46,6 @@ std::optional<Membership> ReadMembershipFile(FileSystem& file_system, const char
   } catch (const CorruptionError&) {
     return std::nullopt;
   }
-}
-
-// A copy of the history file has the record of its original, which says nothing about the copy.
-void MergeCopyRecord(CheckpointReader& history_file, CopyRecord& copy) {
-  CopyRecord stored{CopyRecord::kUnconfirmed};
-  if (!history_file.is_copy()) {
-    const std::optional<std::string> block = history_file.ReadBlock();
-    if (!block) return;
-    // Earlier programs marked an unconfirmed copy with a block of another size.
-    if (block->size() == sizeof(CopyRecord)) stored = DecodeStruct<CopyRecord>(*block);
-  }
-  if (stored.IsUnconfirmed() || !copy.IsUnconfirmed()) copy = stored;
 }
 
 }  // namespace
@@ -80,7 +68,9 @@ void MergeStoredHistories(FileSystem& file_system, Membership& membership) {
     if (name != kHistoryFileName && !name.ends_with(".checkpoint")) continue;
     try {
       CheckpointReader reader(file_system.OpenFile(name), name);
-      if (name == kHistoryFileName) MergeCopyRecord(reader, membership.copy);
+      if (name == kHistoryFileName && (reader.is_copy() || reader.ReadBlock())) {
+        membership.is_restored_copy = true;
+      }
       if (reader.history().timelines().empty()) {
         membership.checkpoint_version =
             std::max(membership.checkpoint_version, reader.header().version);
@@ -112,9 +102,9 @@ void WriteMembership(FileSystem& file_system, const Membership& membership) {
 }
 
 void WriteHistoryFile(FileSystem& file_system, const wire::History& history,
-                      const CopyRecord& copy) {
+                      bool is_restored_copy) {
   const auto write_blocks = [&](const BlockSink& sink) {
-    if (copy.forced_count > 0) sink(GetStructBytes(copy));
+    if (is_restored_copy) sink("restored copy");
   };
   WriteCheckpoint(file_system, kHistoryFileName, {}, write_blocks, history);
 }

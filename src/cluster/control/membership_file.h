@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "cluster/topology/copy_record.h"
 #include "graph/ids.h"
 #include "io/runtime.h"
 
@@ -17,9 +16,9 @@ struct Membership {
   bool is_confirmed = false;                       // As in Witness.
   bool is_founder = false;                         // As in NodeContext.
   Version checkpoint_version;                      // The same.
+  bool is_restored_copy = false;                   // The same.
   std::optional<uint64_t> first_release_revision;  // The same.
   std::string outages;                             // As in NodeStatusStore.
-  CopyRecord copy;
 };
 
 // All of these block.
@@ -32,10 +31,9 @@ void MergeStoredHistories(FileSystem& file_system, Membership& membership);
 
 // Atomic and durable. They throw IoError.
 void WriteMembership(FileSystem& file_system, const Membership& membership);
-// An unconfirmed `copy` makes the next start treat the directory as a copy, although this file is
+// `is_restored_copy` makes the next start treat the directory as a copy, although this file is
 // none.
-void WriteHistoryFile(FileSystem& file_system, const wire::History& history,
-                      const CopyRecord& copy);
+void WriteHistoryFile(FileSystem& file_system, const wire::History& history, bool is_restored_copy);
 void WriteOutageFile(FileSystem& file_system, const std::string& outages);
 
 }  // namespace spantree

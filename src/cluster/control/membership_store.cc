@@ -6,17 +6,6 @@
 
 namespace spantree {
 
-MembershipStore::MembershipStore(Member& member, NodeContext& context)
-    : member_(member), context_(context) {
-  if (!context.is_restored_copy || context.copy_first_start_unix_time_ms != 0) return;
-  int64_t unix_time_ms = member.runtime().GetUnixTimeMs();
-  const wire::History history = context.witness.GetHistory();
-  for (const wire::Timeline& timeline : history.timelines()) {
-    unix_time_ms = std::max(unix_time_ms, timeline.start_unix_time_ms());
-  }
-  context.copy_first_start_unix_time_ms = unix_time_ms;
-}
-
 void MembershipStore::StoreChanges() {
   StoreOutages();
   if (is_storing_) return;
@@ -28,8 +17,7 @@ void MembershipStore::StoreChanges() {
   if (!has_new_map && history.SerializeAsString() == stored_history_.SerializeAsString()) return;
 
   is_storing_ = true;
-  const CopyRecord copy{context_.copy_forced_count,
-                        placement ? 0 : context_.copy_first_start_unix_time_ms.load()};
+  const bool is_restored_copy = context_.is_restored_copy && !placement;
   const bool confirms_copy = context_.is_restored_copy && placement && !stored_placement_;
   RunDiskTask<std::monostate>(
       member_.runtime(), wire::DISK_FULL,
@@ -41,7 +29,7 @@ void MembershipStore::StoreChanges() {
                                   .history = history,
                                   .first_release_revision = first_release_revision});
         }
-        if (!has_new_map || confirms_copy) WriteHistoryFile(files, history, copy);
+        if (!has_new_map || confirms_copy) WriteHistoryFile(files, history, is_restored_copy);
         return std::monostate();
       },
       [=, this](const Result<std::monostate>& result) {
@@ -89,9 +77,6 @@ void MembershipStore::ConfirmWitness() {
     });
   } else if (confirmation_ == Confirmation::kAwaitingMap &&
              FindNode(member_.placement(), member_.node())) {
-    if (context_.is_restored_copy) {
-      context_.copy_forced_count = GetLastTimeline(context_.witness.GetHistory()).forced_count();
-    }
     context_.witness.MarkConfirmed();
     StoreChanges();
   }

@@ -12,7 +12,7 @@ namespace spantree {
 
 class MembershipStore {
  public:
-  MembershipStore(Member& member, NodeContext& context);
+  MembershipStore(Member& member, NodeContext& context) : member_(member), context_(context) {}
 
   // Call it periodically. A failed write is repeated by the next call.
   void StoreChanges();

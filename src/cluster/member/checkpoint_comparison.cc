@@ -126,12 +126,11 @@ void CheckpointComparison::RewriteFile() {
   if (!history) return Finish(Error{wire::UNAVAILABLE, "the history has been replaced"});
   RunDiskTask<CheckpointHeader>(
       member_.runtime(), wire::DISK_FULL,
-      [&files = member_.runtime().GetFileSystem(), name = name_, history = *history,
-       copy_forced_count = member_.context().copy_forced_count.load()] {
+      [&files = member_.runtime().GetFileSystem(), name = name_, history = *history] {
         const Reader reader = OpenCheckpoint(files, name, name);
         const auto copy_blocks = [&](const BlockSink& sink) {
           while (const std::optional<std::string> block = reader->ReadBlock()) sink(*block);
-          KeepCheckpointBeforeForcedRecovery(files, name, history, copy_forced_count);
+          KeepCheckpointBeforeForcedRecovery(files, name, history);
         };
         WriteCheckpoint(files, name, reader->header(), copy_blocks, history);
         return reader->header();

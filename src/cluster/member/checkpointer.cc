@@ -72,15 +72,13 @@ bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& chec
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
 
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
-                             const std::set<std::string>& kept_names, const Witness& witness,
-                             uint64_t copy_forced_count) {
+                             const std::set<std::string>& kept_names, const Witness& witness) {
   for (const std::string& name : file_system.ListFiles()) {
     if (!name.ends_with(".checkpoint") || kept_names.contains(name)) continue;
     try {
       const auto reader = CheckpointReader::Open(file_system, name);
       if (!reader || reader->header().version >= version) continue;
-      if (IsInHistory(witness, *reader) &&
-          !PrecedesForcedRecovery(*reader, witness.GetHistory(), copy_forced_count)) {
+      if (IsInHistory(witness, *reader) && !PrecedesForcedRecovery(*reader, witness.GetHistory())) {
         file_system.RemoveFile(name);
       } else {
         RenameDivergedFile(file_system, name);
@@ -152,8 +150,7 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
   RunDiskTask<Reader>(
       member_.runtime(), wire::INTERNAL,
       [&files = member_.runtime().GetFileSystem(), name = name_, &witness = member_.witness(),
-       copy_forced_count = member_.context().copy_forced_count.load(), bounds,
-       minimum = GetMinimumHeader(bounds)] {
+       bounds, minimum = GetMinimumHeader(bounds)] {
         Reader reader = CheckpointReader::Open(files, name);
         if ((!reader || !IsInHistory(witness, *reader) || !IsAtLeast(reader->header(), minimum)) &&
             RestoreDivergedCheckpoint(files, name, witness, minimum)) {
@@ -162,8 +159,7 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
         if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
           // A download replaces it.
           if (reader && !IsAtLeast(reader->header(), minimum)) {
-            KeepCheckpointBeforeForcedRecovery(files, name, witness.GetHistory(),
-                                               copy_forced_count);
+            KeepCheckpointBeforeForcedRecovery(files, name, witness.GetHistory());
           }
           return reader;
         }
@@ -302,7 +298,6 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
   RunDiskTask<CheckpointHeader>(
       runtime, wire::INTERNAL,
       [&files, name = name_, state, history, written_bytes = written_bytes_,
-       copy_forced_count = member_.context().copy_forced_count.load(),
        write_blocks = take_snapshot()] {
         const auto write_counted_blocks = [&](const BlockSink& sink) {
           write_blocks([&](std::string_view block) {
@@ -310,7 +305,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
             *written_bytes += block.size();
           });
           // As late as possible. After a crash, RestoreDivergedCheckpoint takes it back.
-          KeepCheckpointBeforeForcedRecovery(files, name, *history, copy_forced_count);
+          KeepCheckpointBeforeForcedRecovery(files, name, *history);
         };
         WriteCheckpoint(files, name, state, write_counted_blocks, *history);
         return state;

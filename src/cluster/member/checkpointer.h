@@ -22,8 +22,7 @@ bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& chec
 // Blocking. Leaves damaged files to their replicas, and only renames those that another history may
 // need.
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
-                             const std::set<std::string>& kept_names, const Witness& witness,
-                             uint64_t copy_forced_count);
+                             const std::set<std::string>& kept_names, const Witness& witness);
 
 // What checkpoints leave free. Filling the disk would stop a log replica that shares it.
 uint64_t GetCheckpointMarginBytes(const ClusterOptions& options);

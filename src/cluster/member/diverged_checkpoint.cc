@@ -26,18 +26,17 @@ bool IsUsable(std::shared_ptr<File> file, const std::string& name, const wire::H
 
 }  // namespace
 
-bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history,
-                            uint64_t copy_forced_count) {
-  return std::max(GetLastTimeline(checkpoint.history()).forced_count(), copy_forced_count) <
+bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history) {
+  return GetLastTimeline(checkpoint.history()).forced_count() <
          GetLastTimeline(history).forced_count();
 }
 
 void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::string& name,
-                                        const wire::History& history, uint64_t copy_forced_count) {
+                                        const wire::History& history) {
   if (GetLastTimeline(history).forced_count() == 0) return;
   try {
     const auto reader = CheckpointReader::Open(file_system, name);
-    if (!reader || !PrecedesForcedRecovery(*reader, history, copy_forced_count)) return;
+    if (!reader || !PrecedesForcedRecovery(*reader, history)) return;
   } catch (const IoError&) {
     return;  // An unreadable file must not prevent its replacement.
   }

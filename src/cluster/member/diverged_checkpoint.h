@@ -12,15 +12,12 @@ inline bool IsAtLeast(const CheckpointHeader& header, const CheckpointHeader& mi
 }
 
 // True if `history` has a forced recovery that the writer of `checkpoint` had not heard of. The
-// file is then also of the history that the recovery gave up, which can continue. The recoveries
-// through `copy_forced_count` (as in CopyRecord) do not count: the data directory was then a new
-// copy, and its original has the file.
-bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history,
-                            uint64_t copy_forced_count);
+// file is then also of the history that the recovery gave up, which can continue.
+bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history);
 
 // Renames the file `name` if it is intact and PrecedesForcedRecovery. Blocking and durable.
 void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::string& name,
-                                        const wire::History& history, uint64_t copy_forced_count);
+                                        const wire::History& history);
 
 // Gives `name` back to a diverged checkpoint that was written in a prefix of the history of
 // `witness`, and reaches `minimum`. An existing file `name` becomes a diverged one. Returns false

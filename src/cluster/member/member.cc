@@ -340,10 +340,9 @@ void Member::RemoveObsoleteCheckpoints(Version truncated_version) {
   }
   runtime().RunInBackground(
       Lane::kBulkDisk,
-      [&files = runtime().GetFileSystem(), truncated_version, assigned_names, &witness = witness(),
-       copy_forced_count = context_.copy_forced_count.load()] {
-        RemoveCheckpointsBefore(files, truncated_version, assigned_names, witness,
-                                copy_forced_count);
+      [&files = runtime().GetFileSystem(), truncated_version, assigned_names,
+       &witness = witness()] {
+        RemoveCheckpointsBefore(files, truncated_version, assigned_names, witness);
       },
       [] {});
 }

@@ -1,12 +1,10 @@
 // What the services of one node share. Thread-safe.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <mutex>
 
 #include "cluster/topology/config.h"
-#include "cluster/topology/copy_record.h"
 #include "cluster/topology/node_status.h"
 #include "cluster/topology/node_table.h"
 #include "log/members.h"
@@ -54,9 +52,6 @@ struct NodeContext {
   const bool is_restored_copy;  // The data directory, as of the start.
   // Of the last map that release 0.1.0 stored in this directory.
   const std::optional<uint64_t> first_release_revision;
-  // As in CopyRecord. Only MembershipStore changes them.
-  std::atomic<uint64_t> copy_forced_count;
-  std::atomic<int64_t> copy_first_start_unix_time_ms;
   ClusterMap map;
   Witness witness;
   NodeStatusStore status;
