@@ -161,7 +161,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-cpp-client-write-after-restore](bug-cpp-client-write-after-restore.md): The C++ client continued after a restore had lost its writes
 - [bug-cpp-client-write-order](bug-cpp-client-write-order.md): The C++ client's failed write could apply after its next write
 - [bug-crash-after-forced-recovery](bug-crash-after-forced-recovery.md): A crash after a forced recovery brought the former history back
-- [bug-crash-after-move-needs-second-force](bug-crash-after-move-needs-second-force.md): A crash after a move needed a second forced recovery
+- [bug-crash-after-move-needs-second-force](bug-crash-after-move-needs-second-force.md): A crash after a move needs a second forced recovery
+- [bug-crash-while-keeping-checkpoint](bug-crash-while-keeping-checkpoint.md): A crash while a checkpoint was kept left its slot unloadable
 - [bug-damaged-log-passes-as-new](bug-damaged-log-passes-as-new.md): A log with a damaged first entry passed for that of a new cluster
 - [bug-damage-before-first-election](bug-damage-before-first-election.md): A new cluster never elected a leader after damage to one member's `log/end`
 - [bug-damaged-gzip-pipe](bug-damaged-gzip-pipe.md): A damaged gzip pipe stored altered rows

@@ -23,4 +23,11 @@ inline std::string RenameDivergedFile(FileSystem& file_system, const std::string
   return new_name;
 }
 
+// Like RenameDivergedFile, but with FileSystem::LinkFile. A repetition adds no name.
+inline void LinkDivergedFile(FileSystem& file_system, const std::string& name) {
+  int number = 1;
+  while (!file_system.LinkFile(name, GetDivergedName(name, number))) ++number;
+  file_system.SyncDirectory();
+}
+
 }  // namespace spantree

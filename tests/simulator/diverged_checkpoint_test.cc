@@ -34,6 +34,15 @@ class DivergedCheckpointTest : public testing::Test {
     RenameDivergedFile(*files, kName);
   }
 
+  void ReplaceAfterForcedRecovery(uint64_t version) {
+    wire::History history = MakeHistory(1);
+    history.mutable_timelines(0)->set_forced_count(1);
+    const auto keep_file = [&](const BlockSink&) {
+      KeepCheckpointBeforeForcedRecovery(*files, kName, history);
+    };
+    WriteCheckpoint(*files, kName, {.version = Version(version)}, keep_file, history);
+  }
+
   Disk disk{1};
   std::unique_ptr<FileSystem> files = disk.OpenDirectory();
   Witness witness{MakeHistory(1), /*is_confirmed=*/true};
@@ -62,6 +71,35 @@ TEST_F(DivergedCheckpointTest, FileOfTheFirstReleaseIsRestoredUnlessThatHasForce
   const Witness recovered_witness(history, /*is_confirmed=*/true);
   EXPECT_FALSE(RestoreDivergedCheckpoint(*files, kName, recovered_witness, {}));
   EXPECT_TRUE(RestoreDivergedCheckpoint(*files, kName, upgraded_witness, {}));
+}
+
+TEST_F(DivergedCheckpointTest, PowerLossDuringAReplacementLeavesACheckpoint) {
+  for (uint64_t operation_count = 0; disk.power_loss_count() == operation_count;
+       ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    for (const std::string& name : files->ListFiles()) files->RemoveFile(name);
+    WriteFile(kName, 7, {});
+    disk.LosePowerAfter(operation_count);
+    ReplaceAfterForcedRecovery(8);
+    files = disk.OpenDirectory();
+    ASSERT_NE(CheckpointReader::Open(*files, kName), nullptr);
+
+    ReplaceAfterForcedRecovery(9);
+    const std::shared_ptr<File> kept_file = files->OpenFile(GetDivergedName(kName, 1));
+    ASSERT_NE(kept_file, nullptr);
+    EXPECT_EQ(CheckpointReader(kept_file, kName).header().version, Version(7));
+  }
+}
+
+TEST_F(DivergedCheckpointTest, FailedReplacementsKeepTheCheckpointOnce) {
+  WriteDivergedFile(3, MakeHistory(2));
+  WriteFile(kName, 7, {});
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    disk.FailNextSync();
+    EXPECT_THROW(ReplaceAfterForcedRecovery(8), IoError);
+  }
+  EXPECT_THAT(files->ListFiles(),
+              UnorderedElementsAre(kName, GetDivergedName(kName, 1), GetDivergedName(kName, 2)));
 }
 
 TEST_F(DivergedCheckpointTest, TruncationRemovesNoFileOfAnotherHistory) {

@@ -304,7 +304,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
             sink(block);
             *written_bytes += block.size();
           });
-          // As late as possible. After a crash, RestoreDivergedCheckpoint takes it back.
+          // As late as possible, since a file system without hard links renames the file.
           KeepCheckpointBeforeForcedRecovery(files, name, *history);
         };
         WriteCheckpoint(files, name, state, write_counted_blocks, *history);

@@ -40,7 +40,7 @@ void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::stri
   } catch (const IoError&) {
     return;  // An unreadable file must not prevent its replacement.
   }
-  RenameDivergedFile(file_system, name);
+  LinkDivergedFile(file_system, name);
 }
 
 bool RestoreDivergedCheckpoint(FileSystem& file_system, const std::string& name,

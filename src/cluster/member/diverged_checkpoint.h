@@ -15,7 +15,8 @@ inline bool IsAtLeast(const CheckpointHeader& header, const CheckpointHeader& mi
 // file is then also of the history that the recovery gave up, which can continue.
 bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history);
 
-// Renames the file `name` if it is intact and PrecedesForcedRecovery. Blocking and durable.
+// Adds a diverged name to the file `name` if it is intact and PrecedesForcedRecovery. It keeps
+// `name` too, so it is loaded after a crash before its replacement. Blocking and durable.
 void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::string& name,
                                         const wire::History& history);
 
