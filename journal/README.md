@@ -332,7 +332,13 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-unused-flag-column-refused](bug-unused-flag-column-refused.md): An unused `active` column from R or SQL was refused
 - [bug-upgrade-revives-discarded-history](bug-upgrade-revives-discarded-history.md): An upgrade revived checkpoints that a forced recovery had discarded
 - [bug-discarded-history-supersedes-upgrade](bug-discarded-history-supersedes-upgrade.md): A history that 0.1.0 had discarded stopped the upgraded cluster
+- [bug-early-sighup-ends-node](bug-early-sighup-ends-node.md): A SIGHUP just after the start ended a node
+- [bug-equal-node-cannot-replace-full-node](bug-equal-node-cannot-replace-full-node.md): An equal node could not replace a nearly full one
+- [bug-errors-omit-full-log-disks](bug-errors-omit-full-log-disks.md): Errors did not name completely full log disks
+- [bug-force-flag-stays-stale](bug-force-flag-stays-stale.md): A start without `--force-log-recovery` did not re-enable the flag
+- [bug-restore-names-no-memory-remedy](bug-restore-names-no-memory-remedy.md): A restore that ran out of memory named no remedy
 - [bug-returned-node-keeps-discarded-links](bug-returned-node-keeps-discarded-links.md): A node that had returned under 0.1.0 kept the discarded links
+- [bug-stored-name-too-long-in-nfc](bug-stored-name-too-long-in-nfc.md): A stored name that exceeds 255 bytes in NFC was refused in writes
 - [bug-upgrade-soon-after-force](bug-upgrade-soon-after-force.md): An upgrade directly after a forced recovery left no usable checkpoint
 - [bug-upgrade-revives-discarded-log](bug-upgrade-revives-discarded-log.md): After an upgrade, a log that a forced recovery had discarded replaced the real one
 - [bug-version-decrease-without-floor](bug-version-decrease-without-floor.md): A client that passed a low `min_version` saw an older version
