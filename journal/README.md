@@ -175,6 +175,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-empty-checkpoint-lacks-tree-link](bug-empty-checkpoint-lacks-tree-link.md): The only checkpoint of a slot was accepted although it lacked a tree link
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
 - [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
+- [bug-eviction-after-failed-sync](bug-eviction-after-failed-sync.md): A restart after a failed sync could corrupt the log
 - [bug-force-overwrites-last-checkpoint](bug-force-overwrites-last-checkpoint.md): A forced recovery overwrote the last checkpoint of the former history
 - [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
@@ -290,6 +291,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
 - [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member
 - [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
+- [bug-slow-clock-hides-commit](bug-slow-clock-hides-commit.md): A clock that is behind hides a commit after a forced recovery
 - [bug-slow-search-for-reachable-peer](bug-slow-search-for-reachable-peer.md): A partial partition of most forest nodes stopped requests for minutes
 - [bug-sequential-hub-probes](bug-sequential-hub-probes.md): Requests failed for 25 s after most forest nodes of a large cluster had died
 - [bug-sequential-writer-refused](bug-sequential-writer-refused.md): A client with one request at a time got 429
