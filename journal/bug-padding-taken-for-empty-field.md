@@ -8,6 +8,7 @@
 
 **Fix.** It does not if the header ends with a space too, or all sampled rows are padded to their titles. For the remaining rows, the error advises removing the spaces.
 Exempting every padded header was rejected: a pandas table that has lost its indent would be shifted.
+The first exemption was [removed later](bug-padded-header-hides-row-names.md), and the second narrowed.
 
 **Test.** `AmbiguousRowsTest.TrailingPaddingIsNoEmptyField`.
 

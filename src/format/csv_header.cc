@@ -160,8 +160,17 @@ bool IsComment(std::string_view line) {
   return length > 0 && (length == line.npos || line.find_first_of(" \r\n") == length);
 }
 
-bool EndsWithSpace(std::string_view line) {
-  return line.substr(0, line.find_first_of("\r\n")).ends_with(' ');
+size_t CountTrailingSpaces(std::string_view line) {
+  line = line.substr(0, line.find_first_of("\r\n"));
+  return line.size() - (line.find_last_not_of(' ') + 1);
+}
+
+// Spaces beyond the last title may be an empty field: columns of equal width remain aligned with a
+// header that has lost its indent.
+bool IsPaddedToLastTitle(const std::vector<WordSpan>& titles, std::string_view line) {
+  const std::vector<WordSpan> fields = FindWordSpans(line);
+  return !fields.empty() && AreFieldsPaddedToTitles(titles, fields) &&
+         fields.back().end + CountTrailingSpaces(line) == titles.back().end;
 }
 
 struct HeaderSearch {
@@ -333,7 +342,6 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
   line_number_ = tokenizer.line_number();
   if (has_titles_ && tokenizer.delimiter() == ' ') {
     indent_size_ = tokenizer.record_text().find_first_not_of(" \t");
-    is_trailing_space_significant_ = !EndsWithSpace(tokenizer.record_text());
     title_spans_ = FindWordSpans(tokenizer.record_text());
     // The header may be a comment.
     if (title_spans_.size() > titles_.size()) title_spans_.erase(title_spans_.begin());
@@ -537,8 +545,8 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
       shifted_patterns.insert(classify_ids(shifted_record));
     }
     const std::string_view line = row.record_text();
-    const bool has_dropped_field = is_trailing_space_significant_ && EndsWithSpace(line);
-    is_padded &= has_dropped_field && AreFieldsPaddedToTitles(title_spans_, FindWordSpans(line));
+    const bool has_dropped_field = row.delimiter() == ' ' && CountTrailingSpaces(line) > 0;
+    is_padded &= has_dropped_field && IsPaddedToLastTitle(title_spans_, line);
     complete_row_count += HasRowValues(shifted_record) ? 1 : 0;
     // Beside a complete row, no value rules out a quoted row name.
     const bool is_plausible_if_shifted = HasRowValues(shifted_record, /*allows_gaps=*/true) ||
@@ -562,11 +570,12 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
   if (complete_row_count < min_complete_row_count || (is_regular && has_shift_damaged_ids)) return;
   const bool has_extra_field = tokenizer.fields().size() > titles_.size();
   throw InputError(fmt::format(
-      "{} {}, so its columns are ambiguous; if the first field is a row name, as R writes it, add "
-      "a "
-      "title before the first one, and otherwise {}",
+      "{} {}, so its columns are ambiguous; if the first field is a row name, as R writes it, "
+      "{}, and otherwise {}",
       QuoteLine(tokenizer.record_text()),
       has_extra_field ? "has one field more than the header" : "may end with an empty field",
+      has_extra_field ? "add a title before the first one"
+                      : "save the table with commas and without row names",
       has_extra_field ? "after the last" : "remove the spaces at the end of each row"));
 }
 

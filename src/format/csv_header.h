@@ -100,10 +100,9 @@ class CsvHeader {
   bool has_titles_;
   std::vector<std::string> titles_;
   std::vector<size_t> column_indices_;
-  std::vector<std::string> field_titles_;       // Normalized.
-  size_t indent_size_ = 0;                      // Of a header between spaces.
-  std::vector<WordSpan> title_spans_;           // Of the same.
-  bool is_trailing_space_significant_ = false;  // In a row, it may precede an empty field.
+  std::vector<std::string> field_titles_;  // Normalized.
+  size_t indent_size_ = 0;                 // Of a header between spaces.
+  std::vector<WordSpan> title_spans_;      // Of the same.
   bool checks_alignment_ = false;
   uint64_t line_number_ = 0;
   uint64_t row_count_at_footer_ = 0;

@@ -37,8 +37,9 @@ bool ShowsDecimalPoint(std::string_view cost) {
 }
 
 bool IsTotalsLabel(std::string_view text) {
+  if (text.ends_with(':')) text.remove_suffix(1);
   return IsAnyWord(text, {"total", "totals", "grand total", "sum", "summe", "gesamt", "ergebnis",
-                          "gesamtergebnis"});
+                          "gesamtergebnis", "average", "mittelwert"});
 }
 
 // For a row under the header of an export: true if its quotes are the marker of GraphCsvWriter.
@@ -198,6 +199,9 @@ std::string CsvReader::AppendRemedy(std::string message) const {
     message += IsMissingValueMarker(header_.GetValue(tokenizer_.fields(), kCostField))
                    ? ", but a missing-value marker; fill in the value or remove the row"
                    : "; write it like 1250.5, without a unit or a currency sign";
+  } else if (has_read_name_marker_ && message.find("is a formatted number") != message.npos) {
+    // A program that quotes grouped ids can write the same bytes as an export's marker.
+    message += "; if all sites are ids, pass --no-site-names (HTTP: names=false) instead";
   } else if (message.starts_with("link_id") && tokenizer_.fields().size() > 1 &&
              options_.first_link_id && !HasField(kOpField)) {
     message += "; --columns link_id= ignores the column and numbers the rows";
@@ -334,10 +338,12 @@ void CsvReader::CheckRowHasNoTotals() const {
   }
   CsvTokenizer next_rows(tokenizer_.GetUnreadLines(), tokenizer_.delimiter());
   while (next_rows.TryReadRecord()) {
-    if (header_.IsRow(next_rows.fields())) return;
+    if (!header_.IsRow(next_rows.fields())) continue;
+    const std::string_view next_label = next_rows.fields()[0];
+    if (next_label == label || !IsTotalsLabel(next_label)) return;
   }
   if (options_.site_names->AcceptsSuspectName(label)) return;
-  throw InputError(fmt::format("the last row starts with {}; if that is a site, {}",
+  throw InputError(fmt::format("a final row starts with {}; if that is a site, {}",
                                QuoteValue(label), kLiteralNamesRemedy));
 }
 

@@ -343,8 +343,7 @@ TEST(AmbiguousRowsTest, TrailingPaddingIsNoEmptyField) {
          {"from  to  cost  fibres\n----  --  ----  ------\n5     6   1     48    \n"
           "6     7   2     96    \n",
           "from  to  cost  built\n5     6   1     2020 \n6     7   2     2021 \n",
-          "from to cost fibres\n5    6  1    48    \n6    7  2    96    \n",
-          "from to cost fibres \n5 6 1 48 \n6 7 2 96 \n"}) {
+          "from to cost fibres\n5    6  1    48    \n6    7  2    96    \n"}) {
       EXPECT_EQ(ConvertCsv(text, options), "1,5,6,1\n2,6,7,2\n") << text;
     }
     for (const char* text : {"from to cost note\n1 10001 2001 4500 \n",
@@ -352,6 +351,32 @@ TEST(AmbiguousRowsTest, TrailingPaddingIsNoEmptyField) {
       EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("row name", "remove the spaces")) << text;
     }
   }
+}
+
+TEST(AmbiguousRowsTest, RefusesRowNamesUnderAPaddedHeader) {
+  for (const CsvOptions& options : {CsvOptions(), CsvOptions{.layout = {"", ' '}}}) {
+    for (const char* text : {"\"from\" \"to\" \"cost\" \"note\" \n\"1\" 11 21 5.5 \n",
+                             "from to cost note \n1 11 21 5.5 \n",
+                             "from  to    cost  note \n0     11    21    5.5        \n",
+                             "from  to    cost  note\n0     11    21    5.5        \n",
+                             "from  to    cost  note       \n0     11    21    5.5        \n"}) {
+      EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("row name")) << text;
+    }
+    EXPECT_EQ(ConvertCsv("from to cost fibres \n5 6 1 48\n", options), "1,5,6,1\n");
+  }
+}
+
+TEST(AmbiguousRowsTest, GroupedIdsThatEqualANameMarkerGetTheRemedyForIds) {
+  EXPECT_THAT(ConvertCsv(std::string(kGraphCsvHeader) + "1,785,12,6\n2,\"1 785\",\"1 234\",5\n"),
+              IsErrorWith("--no-site-names"));
+}
+
+TEST(AmbiguousRowsTest, RefusesFinalRowsOfAggregates) {
+  const std::string table = "From;To;Cost\nAue;Hof;3\n";
+  for (const char* rows : {"Total:;2;7\n", "Total;2;7\nAverage;2;3,5\n"})
+    EXPECT_THAT(ConvertCsv(table + rows), IsErrorWith("line 3", "remove a row of totals"));
+  EXPECT_EQ(ConvertCsv(table + "Total;Ulm;4\nSum;Ulm;5\nUlm;Hof;6\n"),
+            "1,Aue,Hof,3\n2,Total,Ulm,4\n3,Sum,Ulm,5\n4,Ulm,Hof,6\n");
 }
 
 TEST(AmbiguousRowsTest, QuotesAroundGroupedIdsAreNoNameMarker) {
