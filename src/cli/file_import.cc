@@ -236,13 +236,15 @@ class FileImport {
     }
     text += ", and no later row was stored";
     // Another run of the job ends this session, and removes the job's count when it completes.
-    text += job_ && report_.may_have_lost_session
-                ? " by this run; if another run has completed the input, a rerun applies all rows "
-                  "again; otherwise "
-                : "; ";
-    if (job_) return text + job_->DescribeResumption();
+    // This run learns of that only by a request, which need not follow.
+    if (job_) {
+      return text +
+             " by this run; if another run has completed the input, a rerun applies all rows "
+             "again; otherwise " +
+             job_->DescribeResumption();
+    }
     return text +
-           fmt::format("continue with --skip-rows {}{}", last_row,
+           fmt::format("; continue with --skip-rows {}{}", last_row,
                        report_.unknown_row_count > 0 ? ", which may apply those rows twice" : "");
   }
 

@@ -123,9 +123,6 @@ class BulkWriter {
     if (!report_.error) report_.error = error.message;
     if (source_.interrupt) source_.interrupt();
     if (error.code == wire::OUTCOME_UNKNOWN) last_unknown_row_ = last_row;
-    // OUTCOME_UNKNOWN replaces any other code once an attempt has timed out.
-    report_.may_have_lost_session |=
-        error.code == wire::SESSION_EXPIRED || error.code == wire::OUTCOME_UNKNOWN;
   }
 
   asio::io_context& io_context_;

@@ -29,7 +29,6 @@ struct BulkWriteReport {
   uint64_t unknown_row_count = 0;
   std::optional<VersionRange> versions;  // Other clients' updates may lie inside.
   std::optional<std::string> error;      // Absent if the whole input was stored.
-  bool may_have_lost_session = false;
 };
 
 struct BulkWriteOptions {

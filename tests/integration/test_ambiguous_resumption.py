@@ -6,6 +6,7 @@ import signal
 import pytest
 from cluster_processes import TIMEOUT_S, wait_until
 from test_client_commands import format_path_graph, start_command
+from test_import_sessions import FIRST_BLOCK_ROW_COUNT, HEADER, format_numbered_rows, start_pipe
 from test_planner_files import get_stored_version, run_with_pipe
 
 ROW_COUNT = 300_000
@@ -98,3 +99,15 @@ def test_superseded_run_warns_that_a_rerun_may_apply_all_rows(start_cluster, tmp
     assert cluster.run_json_command("import", path)["version"] == ROW_COUNT
     errors = process.communicate(timeout=TIMEOUT_S)[1]
     assert "no later row was stored by this run; if another run has completed" in errors
+
+
+def test_superseded_run_also_warns_after_a_signal(start_cluster, tmp_path) -> None:
+    cluster = start_cluster(1)
+    process = start_pipe(cluster, "--job", "east")
+    path = tmp_path / "graph.csv"
+    path.write_text(HEADER + format_numbered_rows(0, FIRST_BLOCK_ROW_COUNT))
+    result = cluster.run_json_command("import", path, "--job", "east")
+    assert result["version"] == FIRST_BLOCK_ROW_COUNT
+    process.terminate()
+    assert process.wait(TIMEOUT_S) == 1
+    assert "by this run; if another run has completed" in process.communicate()[1]
