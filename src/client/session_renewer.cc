@@ -18,7 +18,7 @@ SessionRenewer::SessionRenewer(const ClientOptions& options, SessionId session)
 // The owner's next request reports a session that has ended.
 void SessionRenewer::RenewSession() {
   const auto schedule_renewal = [this](const Result<boost::json::value>& response) {
-    if (!response && response.error().code != wire::UNAVAILABLE) return;
+    if (!response && response.error().code == wire::SESSION_EXPIRED) return;
     const std::chrono::duration<double> timeout(
         response ? response->at("timeout_s").to_number<double>() : 1);
     timer_.expires_after(std::chrono::ceil<Duration>(timeout / kRenewalsPerTimeout));

@@ -6,6 +6,7 @@
 
 #include "client/blocking_call.h"
 #include "client/bulk_writer.h"
+#include "client/session_renewer.h"
 #include "format/csv_writer.h"
 #include "format/random_updates.h"
 #include "http/fake_api.h"
@@ -84,6 +85,24 @@ TEST_F(ClientTest, PipelinedWritesApplyExactlyOnceInOrderThroughFaults) {
   EXPECT_EQ(acknowledged_count, 200);
   EXPECT_GT(client->GetRetryCount(), 0);
   EXPECT_TRUE(api.GetState().updates == updates);
+}
+
+TEST_F(ClientTest, SessionRenewalContinuesAfterAnError) {
+  for (const wire::ErrorCode code : {wire::DISK_FULL, wire::INTERNAL}) {
+    const auto request_count = std::make_shared<std::atomic<int>>(0);
+    api.Modify([&](FakeApi::State& state) {
+      state.inject_error = [=](std::string_view method) -> std::optional<Error> {
+        if (method != "CallCatalog") return std::nullopt;
+        ++*request_count;
+        return Error{code};
+      };
+    });
+    const SessionRenewer renewer({.endpoints = {GetEndpoint(*servers[0])}}, SessionId(1));
+    const auto deadline = std::chrono::steady_clock::now() + 10s;
+    while (*request_count < 3 && std::chrono::steady_clock::now() < deadline)
+      std::this_thread::sleep_for(10ms);
+    EXPECT_GE(request_count->load(), 3) << code;
+  }
 }
 
 TEST_F(ClientTest, PointInACsvBodyIsDecimal) {
