@@ -266,6 +266,21 @@ def test_column_that_only_resembles_a_unit_or_an_operation_is_ignored(client):
         assert get_links(client) == [Link(1, 1, 2, cost), Link(2, 1, 2, cost)]
 
 
+def test_abbreviated_delete_and_numeric_unit_are_refused(client) -> None:
+    for values, expected in [
+        ({"status": ["ok", "del"]}, "stored as a put"),
+        ({"unit": [1, 1000]}, "earlier row"),
+    ]:
+        frame = pandas.DataFrame({"id": [1, 2], "from": 1, "to": 2, "cost": 5, **values})
+        assert_refused(client, client.put_links, frame, expected)
+
+
+def test_short_float32_of_renamed_itertuples_is_refused(client) -> None:
+    frame = pandas.DataFrame({"id": [1], "source": 1, "target": 2, "cost": 12345.67})
+    rows = list(frame.astype({"cost": "float32"}).itertuples(name="Row"))
+    assert_refused(client, client.put_links, rows, "float32")
+
+
 def test_short_float_that_is_also_a_float32_is_stored(client):
     for cost in 1234.25 * 45.75, 100 * 1.5**10, 12345 / 1024, 20000.0625, 2**-52:
         client.put_links([(1, 1, 2, cost), (2, 1, 2, 0)])

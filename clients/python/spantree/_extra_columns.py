@@ -24,8 +24,12 @@ def _find_other_operation(value: str, cost: Any) -> str:
     return _OPERATION_REMEDY if value in _OTHER_OPERATIONS else ""
 
 
+def _find_other_status(value: str, cost: Any) -> str:
+    return _OPERATION_REMEDY if value == "del" else _find_other_operation(value, cost)
+
+
 def _find_other_change(value: str, cost: Any) -> str:
-    return _OPERATION_REMEDY if value in ("d", "del") else _find_other_operation(value, cost)
+    return _OPERATION_REMEDY if value == "d" else _find_other_status(value, cost)
 
 
 def _find_deleted_link(value: str, cost: Any) -> str:
@@ -51,7 +55,8 @@ _OPERATION_CHECKS = [
     ),
     ("(is)?(active|enabled)(flag)?", _find_inactive_link),
     ("(change|op|operation|action|event)(type|code)?|cmd|command|diff", _find_other_change),
-    ("status|state|type", _find_other_operation),
+    ("status", _find_other_status),
+    ("state|type", _find_other_operation),
 ]
 
 
@@ -83,8 +88,8 @@ class ExtraColumnChecks:
         return None
 
     def _find_other_unit(self, title: str, unit: str) -> str:
-        # A number is a count or an id, but under another title it may be the code of a unit.
-        if title in ("unit", "units") and re.fullmatch(r"[-+.,e\d]+", unit):
+        # A number is a count, but under another title it may be the code or the scale of a unit.
+        if title == "units" and re.fullmatch(r"[-+.,e\d]+", unit):
             return ""
         if (first_unit := self._first_units.setdefault(title, unit)) == unit:
             return ""

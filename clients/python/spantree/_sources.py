@@ -262,6 +262,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
             is_from_pandas |= type(row).__name__ == "Pandas"
+            is_from_pandas |= type(row).__module__.startswith("pandas.")
             if is_graph and fields[1] is NO_LINK_ID and "link_id" not in columns:
                 _check_no_untitled_ids(row, row_count, titles)
         else:
