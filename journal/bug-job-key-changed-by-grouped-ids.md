@@ -10,4 +10,4 @@
 
 **Test.** `AmbiguousRowsTest.OnlyCostsCountAsGroupedForTheKeyOfAJob` and `test_job_resumes_only_with_the_same_reading_of_grouped_ids`.
 
-**Cost.** A rerun with the other separator needs `--restart`. Such a job of an unreleased build with the other key starts at row 1.
+**Cost.** A rerun with the other separator needs `--restart`. Such a job of an unreleased build with the other key starts at row 1, so the changelog says to finish it before the upgrade.
