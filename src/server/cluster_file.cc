@@ -28,11 +28,15 @@ std::optional<ClusterIdentity> ReadClusterFile(const std::filesystem::path& dire
     }
     // Release 0.1.0 does not write this field, and its nodes found a cluster as soon as they run.
     const json::value* founded = cluster.as_object().if_contains("founded");
-    return ClusterIdentity{
-        json::value_to<std::string>(cluster.at("cluster_name")),
-        ParseRoleList(json::value_to<std::string>(cluster.at("roles"))),
-        cluster.at("fixed_roles").as_bool(), cluster.at("first_base_port").to_number<uint16_t>(),
-        founded != nullptr ? founded->as_bool() : !cluster.at("nodes").as_array().empty()};
+    std::vector<std::string> http_urls;
+    for (const json::value& node : cluster.at("nodes").as_array())
+      http_urls.push_back(json::value_to<std::string>(node.at("http")));
+    return ClusterIdentity{json::value_to<std::string>(cluster.at("cluster_name")),
+                           ParseRoleList(json::value_to<std::string>(cluster.at("roles"))),
+                           cluster.at("fixed_roles").as_bool(),
+                           cluster.at("first_base_port").to_number<uint16_t>(),
+                           founded != nullptr ? founded->as_bool() : !http_urls.empty(),
+                           http_urls};
   } catch (const std::exception& error) {
     throw InputError(
         fmt::format("cannot read {}: {}", (directory / kFileName).native(), error.what()));

@@ -15,6 +15,7 @@ struct ClusterIdentity {
   bool has_fixed_roles = false;
   uint16_t first_base_port = 0;  // It determines the addresses that identify the nodes.
   bool is_founded = false;  // Once true, `cluster up` never founds a cluster in this directory.
+  std::vector<std::string> previous_http_urls;  // Of each node at the last start, if known.
 };
 
 struct LocalNode {

@@ -69,8 +69,10 @@ void CheckPorts(uint16_t base_port, size_t port_count) {
 
 // Each node corrects its own URL in the cluster map, once there is a leader. Until then the map has
 // those of an earlier base port, where the original of a copied directory may serve with the same
-// cluster id. `peers` has the advertised address of each of `nodes`.
-void AddUrlReplacements(std::span<const std::string> peers, std::span<LocalNode> nodes) {
+// cluster id. `peers` has the advertised address of each of `nodes`. Their `previous_urls` may be
+// in the log but not yet in any membership file.
+void AddUrlReplacements(std::span<const std::string> peers,
+                        std::span<const std::string> previous_urls, std::span<LocalNode> nodes) {
   std::set<std::string> replacements;
   for (const LocalNode& node : nodes) {
     const auto path = node.data_directory / GetServiceName(ServiceKind::kGateway);
@@ -80,9 +82,13 @@ void AddUrlReplacements(std::span<const std::string> peers, std::span<LocalNode>
     for (const wire::NodeInfo& stored : membership->placement.nodes()) {
       const auto peer = std::ranges::find(peers, FormatAddress(stored.address()));
       if (peer == peers.end()) continue;
-      const std::string& url = nodes[peer - peers.begin()].http_url;
-      if (url != stored.http_url())
-        replacements.insert(fmt::format("{}={}={}", stored.id(), stored.http_url(), url));
+      const size_t index = peer - peers.begin();
+      const auto add_replacement = [&](std::string_view old_url) {
+        const std::string& url = nodes[index].http_url;
+        if (url != old_url) replacements.insert(fmt::format("{}={}={}", stored.id(), old_url, url));
+      };
+      add_replacement(stored.http_url());
+      if (index < previous_urls.size()) add_replacement(previous_urls[index]);
     }
   }
   if (replacements.empty()) return;
@@ -129,7 +135,7 @@ std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
     }
     node.command.insert(node.command.end(), options.node_flags.begin(), options.node_flags.end());
   }
-  AddUrlReplacements(peers, nodes);
+  AddUrlReplacements(peers, identity.previous_http_urls, nodes);
   return nodes;
 }
 

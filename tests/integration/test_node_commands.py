@@ -68,7 +68,32 @@ def test_directory_is_reopened_only_once_and_with_its_node_count(start_cluster):
 def test_copy_on_another_base_port_never_lists_the_original_urls(start_cluster, tmp_path):
     original = start_cluster(3)
     original.stop()
-    copy = Cluster(shutil.copytree(original.directory, tmp_path / "copy"), 3)
+    check_first_answers_list_own_urls(
+        Cluster(shutil.copytree(original.directory, tmp_path / "copy"), 3)
+    )
+
+
+def test_urls_that_only_the_log_has_are_replaced_too(start_cluster, tmp_path) -> None:
+    original = start_cluster(3)
+    original.stop()
+    paths = original.directory.glob("node-*/gateway/membership*")
+    memberships = {path: path.read_bytes() for path in paths}
+    original.base_port = find_free_ports(6)
+    original.start()
+    wait_until(
+        lambda: all(url.encode() in min(memberships).read_bytes() for url in original.endpoints),
+        "the cluster map has the URLs of the second base port",
+    )
+    original.stop()
+    # A stop between the commit of the URLs and the update of these files leaves this state.
+    for path, content in memberships.items():
+        path.write_bytes(content)
+    check_first_answers_list_own_urls(
+        Cluster(shutil.copytree(original.directory, tmp_path / "copy"), 3)
+    )
+
+
+def check_first_answers_list_own_urls(copy: Cluster) -> None:
     expected_urls = [f"http://127.0.0.1:{copy.base_port + index}" for index in range(3)]
 
     def fetch_first_answer(url, path):
