@@ -136,6 +136,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-abandoned-paths-starve-others](bug-abandoned-paths-starve-others.md): Long paths without a client starved other paths
 - [bug-aborted-upgrade-spreads-origin](bug-aborted-upgrade-spreads-origin.md): After an aborted upgrade, the next one rejected every checkpoint
 - [bug-aborted-exports-hold-capacity](bug-aborted-exports-hold-capacity.md): Closed exports made a running one fail
+- [bug-aggregate-rows-become-links](bug-aggregate-rows-become-links.md): Further rows of aggregates were stored as links
 - [bug-backup-and-restore-accept-mismatches](bug-backup-and-restore-accept-mismatches.md): `backup` and `restore` accepted two mismatches
 - [bug-backup-before-upgrade-drops-lost-versions](bug-backup-before-upgrade-drops-lost-versions.md): A backup of 0.1.0 nodes dropped the lost versions
 - [bug-blocked-exit-message](bug-blocked-exit-message.md): A node did not exit while standard error was blocked
@@ -196,6 +197,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-free-pages-block-repair](bug-free-pages-block-repair.md): Free pages blocked a repair
 - [bug-full-disk-reply-queue-memory](bug-full-disk-reply-queue-memory.md): Name lookups exhausted the leader's memory while its disk was full
 - [bug-full-log-blocks-truncation](bug-full-log-blocks-truncation.md): A full log prevented the checkpoints and replacements that would free it
+- [bug-grouped-ids-get-wrong-remedy](bug-grouped-ids-get-wrong-remedy.md): The remedy for quoted, space-grouped ids stored them as names
 - [bug-grouped-ids-taken-for-name-marker](bug-grouped-ids-taken-for-name-marker.md): Quoted ids with thousands commas were taken for an export's marker
 - [bug-healthy-after-failure](bug-healthy-after-failure.md): `healthy` and `settled` were true with a dead replica
 - [bug-healthz-false-alarms](bug-healthz-false-alarms.md): `/healthz` failed at all nodes of a cluster that served
@@ -214,6 +216,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-large-cluster-partial-partition](bug-large-cluster-partial-partition.md): Above 64 nodes, a partition of the cells stopped all writes
 - [bug-large-delta-election-livelock](bug-large-delta-election-livelock.md): One large request caused endless elections on slow links
 - [bug-leader-changes-block-replacement](bug-leader-changes-block-replacement.md): Each new leader restarted the replacement timeout
+- [bug-logged-urls-not-replaced](bug-logged-urls-not-replaced.md): A second change of the base port listed the previous URLs
 - [bug-lookups-block-member-change](bug-lookups-block-member-change.md): Frequent commands kept a dead log member from being replaced
 - [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
 - [bug-mapping-limit](bug-mapping-limit.md): A node with 128 GiB of arrays ran out of mappings
@@ -227,6 +230,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-name-readers-depose-leader](bug-name-readers-depose-leader.md): Readers of all site names slowed writes and deposed the leader
 - [bug-named-job-skips-next-file](bug-named-job-skips-next-file.md): A job skipped rows that it had not stored
 - [bug-names-accepted-during-restore](bug-names-accepted-during-restore.md): Name requests bypassed the refusal during a restore
+- [bug-names-stored-without-updates](bug-names-stored-without-updates.md): An interrupted write stored its names without its updates
 - [bug-no-ops-refused-after-restart](bug-no-ops-refused-after-restart.md): `/v1/no-ops` refused retained versions after a restart
 - [bug-node-list-ignores-stalled-shard](bug-node-list-ignores-stalled-shard.md): The node list shows a node with a stalled shard service as healthy
 - [bug-old-backup-command-skips-gap](bug-old-backup-command-skips-gap.md): The `backup` of d7e3101 lost updates after a version gap
@@ -234,6 +238,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
 - [bug-package-example-collides](bug-package-example-collides.md): The test of the package example failed by chance
+- [bug-padded-header-hides-row-names](bug-padded-header-hides-row-names.md): A header with trailing spaces disabled the check for row names
 - [bug-padding-taken-for-empty-field](bug-padding-taken-for-empty-field.md): The padding of a text table was taken for an empty field
 - [bug-partial-snapshot-discarded](bug-partial-snapshot-discarded.md): A large log snapshot never installed over a lossy link
 - [bug-paused-hub-repeats-drain](bug-paused-hub-repeats-drain.md): A delayed drain undid its cancellation
@@ -244,6 +249,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-proxy-json-error-not-retried](bug-proxy-json-error-not-retried.md): The commands took a proxy's JSON error for a node's
 - [bug-puts-outrun-memory](bug-puts-outrun-memory.md): Stored puts outran the memory, and ended a node at every start
 - [bug-python-callback-hang](bug-python-callback-hang.md): A callback could stop a batch writer for good
+- [bug-python-checks-too-narrow](bug-python-checks-too-narrow.md): Python stored a delete, mixed units and widened floats
 - [bug-python-converted-values](bug-python-converted-values.md): Edge keys were stored as costs, and float32 costs with more digits
 - [bug-python-ignored-fields](bug-python-ignored-fields.md): The Python client ignored a field, or took another in its place
 - [bug-python-ignores-row-damage](bug-python-ignores-row-damage.md): Python stored rows that the CSV reader refuses
@@ -289,6 +295,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-second-word-fills-empty-cell](bug-second-word-fills-empty-cell.md): The second word of a name was taken for an empty cell
 - [bug-seeds-of-two-clusters](bug-seeds-of-two-clusters.md): Seeds of two clusters misled a joining node
 - [bug-separated-cells](bug-separated-cells.md): No epoch committed while the forest nodes could not reach each other
+- [bug-session-renewal-stops-after-error](bug-session-renewal-stops-after-error.md): One error ended the renewal of a session
+- [bug-signal-hides-superseded-import](bug-signal-hides-superseded-import.md): A superseded import advised an unconditional rerun after a signal
 - [bug-silent-removal-blocks-replacement](bug-silent-removal-blocks-replacement.md): The removal of a dead node blocked the replacement of a log member
 - [bug-size-flags-refuse-fractions](bug-size-flags-refuse-fractions.md): Size flags refused the sizes that `plan` prints
 - [bug-slow-clock-hides-commit](bug-slow-clock-hides-commit.md): A clock that is behind hides a commit after a forced recovery
