@@ -177,6 +177,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
 - [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
 - [bug-eviction-after-failed-sync](bug-eviction-after-failed-sync.md): A restart after a failed sync could corrupt the log
+- [bug-fast-clock-supersedes-recovery](bug-fast-clock-supersedes-recovery.md): A clock that was ahead stops a later forced recovery
 - [bug-force-overwrites-last-checkpoint](bug-force-overwrites-last-checkpoint.md): A forced recovery overwrote the last checkpoint of the former history
 - [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites

@@ -108,6 +108,27 @@ def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
     fail_if_link_is_lost(cluster, leader, 3)
 
 
+@mark_known_issue("the files equal those of a log that has continued after the forced recovery")
+def test_member_whose_clock_was_ahead_does_not_supersede_the_recovery(make_cluster):
+    cluster = make_cluster(3, uses_proxy=False)
+    for node in range(3):
+        cluster.set_library_faults(node, CLOCK_OFFSET_S=3600)
+    cluster.start_and_wait(range(3))
+    cluster.put_link(0, 1)
+    cluster.wait_until_settled()
+    cluster.kill_nodes([0])
+    cluster.put_link(1, 2)
+    cluster.kill_nodes([1, 2])
+    cluster.environments.clear()  # The clocks are corrected.
+    cluster.replace_disk(1)
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_and_wait([0, 1])
+    cluster.put_link(0, 3)
+    cluster.start_nodes([2])
+    wait_for_history_exchange(cluster)
+    check_promise("is superseded" not in cluster.read_log(0), "the recovered history has stopped")
+
+
 def has_stored_force_flag(cluster, node):
     """Looks for the encoding of NodeInfo.has_force_flag in the stored cluster map."""
     return b"\xa0\x01\x01" in (cluster.get_data_directory(node) / "gateway/membership").read_bytes()
