@@ -12,4 +12,8 @@
 **It returned.** A later fix made `Controller::GetCondition` scan the whole report for a stalled replica, again for each replica. The unit test covered only the
 search. A developer (a model) ran the reproduction again, which showed 15 to 23 elections in 15 s. The report table now does that scan once per report, and the
 reproduction had no election and 181 of 181 writes acknowledged. `test_many_slots.py` compares the CPU time of the log's threads with that of the shards' threads:
-the ratio is 1.0 with the fix, and 2.2 to 3.0 without. The idle leader of 4,096 slots still uses a third of a core.
+the ratio was 1.0 with that fix, and 2.2 to 3.0 without.
+
+**On a loaded machine it still showed**, with 1 to 4 elections in four runs. A profile had the Raft thread busy for about 150 ms per report interval, and up to 500 ms:
+the planner asked for each replica's condition again in each of its steps. `CacheSlotConditions` now evaluates it once per plan. Three runs, alternating with the former
+build under a load average above 100, had no election, and the longest busy period was 99 ms. The test's ratio fell from 0.81–1.28 to 0.29–0.44 (12 runs each), and its limit from 2 to 0.8.

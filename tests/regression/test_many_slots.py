@@ -21,4 +21,4 @@ def test_work_of_an_idle_leader_is_linear_in_the_slot_count(make_cluster):
     start_tick_counts = read_cpu_ticks_by_thread_name(cluster)
     time.sleep(5)
     tick_counts = read_cpu_ticks_by_thread_name(cluster) - start_tick_counts
-    assert 0 < tick_counts["log"] < 2 * tick_counts["shard"], tick_counts
+    assert 0 < tick_counts["log"] < 0.8 * tick_counts["shard"], tick_counts

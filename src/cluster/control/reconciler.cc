@@ -90,14 +90,17 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
                                 : request.placement_revision() < placement.last_removal_revision();
     if (!is_removed) AdmitNode(next, request.node());
   }
-  const ClusterHealth health = GetHealth(placement);
+  // A plan reads each condition dozens of times, which at 4,096 slots would delay the heartbeats.
+  const ConditionSource get_cached_condition = CacheSlotConditions(placement, get_condition);
+  ClusterHealth health = GetHealth(placement);
+  health.get_condition = std::cref(get_cached_condition);
   PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
   if (unchanged_interval_count_ == kIntervalsBetweenMoves) {
     cell_ranking_.ExchangeSlowNode(*next.mutable_forest(), CountEpochJobs(next, context_.options),
                                    get_condition, rpc_.runtime().GetTime());
   }
   if (unchanged_interval_count_ == kIntervalsBetweenMoves) CheckMemoryBlock(placement, health);
-  retained_node_ = FindRetainedNode(next, get_condition);
+  retained_node_ = FindRetainedNode(next, get_cached_condition);
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
   ProposeChange(placement, std::move(next));

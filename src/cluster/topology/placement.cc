@@ -160,6 +160,27 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   return next;
 }
 
+ConditionSource CacheSlotConditions(const wire::Placement& placement,
+                                    ConditionSource get_condition) {
+  std::vector<std::vector<std::pair<Address, ReplicaCondition>>> slots(placement.slots_size());
+  for (Slot slot = 0; slot < slots.size(); ++slot) {
+    slots[slot].reserve(placement.slots(slot).nodes_size());
+    for (const NodeId node : placement.slots(slot).nodes()) {
+      const Address address{node, ServiceKind::kShard};
+      slots[slot].emplace_back(address, get_condition(address, slot));
+    }
+  }
+  return [slots = std::move(slots), get_condition = std::move(get_condition)](Address address,
+                                                                              Slot slot) {
+    if (slot < slots.size()) {
+      for (const auto& [cached_address, condition] : slots[slot]) {
+        if (cached_address == address) return condition;
+      }
+    }
+    return get_condition(address, slot);
+  };
+}
+
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                          const ConditionSource& get_condition) {
   uint64_t max_bytes = 0;

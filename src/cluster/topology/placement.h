@@ -81,6 +81,11 @@ struct ReplicaCondition {
 // The slot of a forest replica is 0. Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
 
+// Evaluates `get_condition` once for each assigned slot replica, and on each call for any other.
+// The result is valid until a report arrives.
+ConditionSource CacheSlotConditions(const wire::Placement& placement,
+                                    ConditionSource get_condition);
+
 // The memory that another replica would need: the least with which a node holds it.
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                          const ConditionSource& get_condition);
