@@ -15,8 +15,8 @@ namespace spantree {
 namespace {
 
 // A node never ends on these signals, so they stay pending until its SignalWaiter exists. This runs
-// before the static initializers, and glibc passes it the arguments of main.
-[[gnu::constructor(101)]] void BlockNodeSignals(int argc, char** argv) {
+// after the processor check and before the static initializers, with the arguments of main.
+[[gnu::constructor(102)]] void BlockNodeSignals(int argc, char** argv) {
   const auto has_argument = [&](int index, std::string_view text) {
     return index < argc && argv[index] == text;
   };
