@@ -142,6 +142,19 @@ TEST(RestoredCopyTest, OneCopyAmongThreeNeedsNoOperatorAfterAPowerLoss) {
   scenario.CheckFinalState();
 }
 
+TEST(RestoredCopyTest, ForcedRecoveryAfterAMoveSurvivesAPowerLoss) {
+  for (const size_t node_count : {1, 3, 7}) {
+    SCOPED_TRACE(node_count);
+    CopyScenario scenario(node_count);
+    scenario.CommitRandomRequests(2);
+    scenario.MoveAllNodes();
+    scenario.world().RunFor(2s);  // The leader confirms the copies, and they store that.
+    scenario.CutPowerOfAllNodes();
+    scenario.cluster().StartAllNodes();
+    scenario.CheckFinalState();
+  }
+}
+
 // Nodes 0 and 1 first hear of the recovery from node 2, but it precedes their first start.
 TEST(RestoredCopyTest, EarlierForcedRecoveryConfirmsNoCopy) {
   CopyScenario scenario(3);
