@@ -62,6 +62,14 @@ TEST_F(DivergedCheckpointTest, OnlyARecentFileOfTheCurrentHistoryIsRestored) {
   EXPECT_EQ(files->ListFiles().size(), 5);
 }
 
+TEST_F(DivergedCheckpointTest, SecondFileIsRestoredAfterTheFirstIsDeleted) {
+  WriteDivergedFile(8, MakeHistory(2));
+  WriteDivergedFile(6, MakeHistory(1));
+  files->RemoveFile(GetDivergedName(kName, 1));
+  ASSERT_TRUE(RestoreDivergedCheckpoint(*files, kName, witness, {}));
+  EXPECT_EQ(CheckpointReader::Open(*files, kName)->header().version, Version(6));
+}
+
 TEST_F(DivergedCheckpointTest, FileOfTheFirstReleaseIsRestoredUnlessThatHasForcedARecovery) {
   WriteDivergedFile(7, {});
   wire::History history = MakeHistory(1);

@@ -1,5 +1,7 @@
 #include "cluster/member/diverged_checkpoint.h"
 
+#include <algorithm>
+
 #include "io/diverged_file.h"
 
 namespace spantree {
@@ -45,16 +47,19 @@ void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::stri
 
 bool RestoreDivergedCheckpoint(FileSystem& file_system, const std::string& name,
                                const Witness& witness, const CheckpointHeader& minimum) {
-  for (int number = 1;; ++number) {
-    const std::string diverged_name = GetDivergedName(name, number);
+  std::vector<std::string> file_names = file_system.ListFiles();
+  std::ranges::sort(file_names);
+  for (const std::string& diverged_name : file_names) {
+    if (!diverged_name.starts_with(name + '.') || !diverged_name.ends_with(kDivergedSuffix))
+      continue;
     std::shared_ptr<File> file = file_system.OpenFile(diverged_name);
-    if (!file) return false;
-    if (!IsUsable(std::move(file), name, witness.GetHistory(), minimum)) continue;
+    if (!file || !IsUsable(std::move(file), name, witness.GetHistory(), minimum)) continue;
     if (file_system.OpenFile(name)) RenameDivergedFile(file_system, name);
     file_system.RenameFile(diverged_name, name);
     file_system.SyncDirectory();
     return true;
   }
+  return false;
 }
 
 }  // namespace spantree
