@@ -10,6 +10,7 @@ covered only logs without a timeline, and d7e3101 adds one at its first start.
 
 **Fix.** A member's stamps name the first timeline of its log, and the number of forced recoveries of 0.1.0 in it. A rejoining member whose log has the same first timeline and a lower number
 renames it to `*.diverged`, before Raft gets the message. The [comparison of the checkpoints](bug-returned-node-keeps-discarded-links.md) then corrects its replicas.
+That rule alone [lost writes](bug-former-member-renames-current-logs.md), so the sender must also be a voter that has the committed entries.
 
 Comparing with the witness's count would be simpler, and was not built. That count is the highest of any node, so one old disk with a recovery that the cluster did not continue would rename every log.
 
@@ -17,4 +18,4 @@ Comparing with the witness's count would be simpler, and was not built. That cou
 
 **Test.** `test_log_with_discarded_entries_of_an_equal_term_is_renamed`, on directories that the two releases wrote.
 
-**Cost.** About 13 bytes in each peer message of a log member, only if 0.1.0 has forced a recovery. By reading, if most members have such a log, the restart needs `--force-log-recovery` on another.
+**Cost.** About 13 bytes in each peer message of a log member, only if 0.1.0 has forced a recovery. If most members have such a log, the restart needs `--force-log-recovery` on another.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "log/members.h"
+
 namespace spantree {
 namespace {
 
@@ -27,6 +29,14 @@ std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::Hi
   if (ContainsHistory(log.GetHistory(log.GetLastIndex()), evidence)) return std::nullopt;
   return fmt::format("a node has seen log index {} committed, but the members' log lacks it: {}",
                      evidence.last_position().index(), kLostEntriesRemedy);
+}
+
+// The last index of `log` that `witnessed` or the snapshot shows to be committed.
+LogIndex FindCommittedIndex(const RaftLog& log, const wire::History& witnessed) {
+  const LogIndex compatible_index =
+      FindLastCompatibleIndex(log.GetHistory(log.GetLastIndex()), witnessed);
+  return std::max(std::min(compatible_index, witnessed.last_position().index()),
+                  log.GetSnapshotIndex());
 }
 
 // A restart forgets the commit index. Entries after `index` that `witnessed` contradicts can be
@@ -82,7 +92,11 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
     if (log.GetTimeline(log.GetLastIndex()).number() == 0) {
       witness_.RecordOwnRecoveryCount(*first_release_recovery_count_);
     } else {
-      ancestry.set_first_timeline_id(log.GetHistory(log.GetLastIndex()).timelines(0).id());
+      first_timeline_id_ = log.GetHistory(log.GetLastIndex()).timelines(0).id();
+      ancestry.set_first_timeline_id(*first_timeline_id_);
+      ancestry.set_last_timeline_id(log.GetTimeline(log.GetLastIndex()).id());
+      ancestry.set_last_term(log.GetLastHeader().term);
+      ancestry.set_last_index(log.GetLastIndex());
     }
     witness_.RecordLogAncestry(ancestry);
     decided_index =
@@ -116,7 +130,7 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   const wire::Timeline& timeline = GetLastTimeline(witnessed);
   // A voter hears of the forced timeline before it gets the first entry, and must keep its boot.
   if (timeline.id() == raft.voted_timeline_id()) return LogValidity::kValid;
-  if (witness_.has_discarded_log_entries()) return LogValidity::kDiverged;
+  if (HasReplacementLog(log, witnessed)) return LogValidity::kDiverged;
   // A leader's snapshot and first entries can be older than the recovery too.
   has_had_leader_ |= raft.leader().has_value();
   if (!has_had_leader_ && MayBeDiscarded(log)) return LogValidity::kDiverged;
@@ -140,6 +154,39 @@ bool HistoryGuard::MayBeDiscarded(const RaftLog& log) const {
          witness_.GetHistory().first_release_recovery_count() > first_release_recovery_count_;
 }
 
+// A log that lacks a forced recovery of release 0.1.0, which another log with the same first
+// timeline has, contains discarded entries of an equal term. Its later entries can be acknowledged
+// writes, so only the log of a voter that also has the committed ones can replace it.
+bool HistoryGuard::HasReplacementLog(const RaftLog& log, const wire::History& witnessed) const {
+  if (witnessed.first_release_recovery_count() <= first_release_recovery_count_) return false;
+  const LogIndex index = FindCommittedIndex(log, witnessed);
+  return std::ranges::any_of(log.GetMembers(log.GetLastIndex()).voters(), [&](NodeId voter) {
+    const wire::LogAncestry other = witness_.GetPeerAncestry(voter);
+    const auto last_timeline =
+        std::ranges::find(witnessed.timelines(), other.last_timeline_id(), &wire::Timeline::id);
+    return other.first_timeline_id() == first_timeline_id_ &&
+           other.first_release_recovery_count() > first_release_recovery_count_ &&
+           last_timeline != witnessed.timelines().end() &&
+           last_timeline->number() >= log.GetTimeline(index).number() &&
+           other.last_term() >= log.GetHeader(index).term && other.last_index() >= index;
+  });
+}
+
+// The flag has no effect on a member that has renamed its log because of HasReplacementLog.
+std::string HistoryGuard::DescribeMembersToForce(const Raft& raft) const {
+  std::vector<NodeId> nodes;
+  for (const NodeId voter : raft.GetMembers().voters()) {
+    const uint64_t recovery_count =
+        voter == runtime_.GetAddress().node
+            ? first_release_recovery_count_.value_or(0)
+            : witness_.GetPeerAncestry(voter).first_release_recovery_count();
+    if (recovery_count > 0) nodes.push_back(voter);
+  }
+  if (nodes.empty()) return "";
+  return fmt::format(" on a member whose log has the forced recovery of release 0.1.0: {}",
+                     authority_.DescribeNodes(nodes));
+}
+
 std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers& members) const {
   const wire::LogMembers known = authority_.GetKnownMembers();
   if (members.revision() >= known.revision()) return std::nullopt;
@@ -159,10 +206,8 @@ void HistoryGuard::CompleteTimeline(const RaftLog& log, bool is_forced,
                                     wire::Timeline& timeline) const {
   const wire::History base = log.GetHistory(log.GetLastIndex());
   const wire::History witnessed = witness_.GetHistory();
-  const LogIndex committed_index =
-      std::min(FindLastCompatibleIndex(base, witnessed), witnessed.last_position().index());
-  *timeline.mutable_committed_position() = EncodePosition(
-      log.GetHeader(std::max(committed_index, log.GetSnapshotIndex())).GetPosition());
+  *timeline.mutable_committed_position() =
+      EncodePosition(log.GetHeader(FindCommittedIndex(log, witnessed)).GetPosition());
   timeline.set_start_unix_time_ms(runtime_.GetUnixTimeMs());
   if (!is_forced) return;
   for (const wire::History* known : {&witnessed, &witnessed.superseded_by()}) {
@@ -175,12 +220,14 @@ void HistoryGuard::CompleteTimeline(const RaftLog& log, bool is_forced,
 
 std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   const std::vector<NodeId>& voters = raft.failed_pre_vote().stale_flag_voters;
-  if (voters.empty()) return DescribeObstacle(raft);
+  std::string obstacle = DescribeObstacle(raft);
+  if (voters.empty()) return obstacle;
+  if (!obstacle.empty()) obstacle += ". ";
   return fmt::format(
-      "{}. The --force-log-recovery of {} has no effect, since it was already used and the disk is "
+      "{}The --force-log-recovery of {} has no effect, since it was already used and the disk is "
       "from before that; remove it. To force again, use another member, or run that one without "
       "the flag for some seconds beside the other nodes, and then with it",
-      DescribeObstacle(raft), authority_.DescribeNodes(voters));
+      obstacle, authority_.DescribeNodes(voters));
 }
 
 std::string HistoryGuard::DescribeObstacle(const Raft& raft) const {
@@ -200,8 +247,9 @@ std::string HistoryGuard::DescribeObstacle(const Raft& raft) const {
           "the data directory of {} is a copy: {}",
           authority_.DescribeNodes(std::array{runtime_.GetAddress().node}), kRestoredCopyRemedy));
     }
-    return describe_obstacle(fmt::format(
-        "too many of its disks are empty or damaged, or are copies: {}", kLostEntriesRemedy));
+    return describe_obstacle(
+        fmt::format("too many of its disks are empty or damaged, or are copies: {}{}",
+                    kLostEntriesRemedy, DescribeMembersToForce(raft)));
   }
   if (pre_vote.silent_voters.empty()) return "";
   // Former members do not answer.

@@ -33,6 +33,8 @@ class HistoryGuard {
 
  private:
   bool MayBeDiscarded(const RaftLog& log) const;
+  bool HasReplacementLog(const RaftLog& log, const wire::History& witnessed) const;
+  std::string DescribeMembersToForce(const Raft& raft) const;
   std::string DescribeObstacle(const Raft& raft) const;
   std::optional<std::string> FindNewerMembers(const wire::LogMembers& members) const;
 
@@ -44,6 +46,7 @@ class HistoryGuard {
   bool must_abstain_ = false;
   bool has_had_leader_ = false;
   std::optional<uint64_t> first_release_recovery_count_;  // Of the log at its start.
+  std::optional<uint64_t> first_timeline_id_;             // Of the log at its start.
 };
 
 }  // namespace spantree

@@ -27,7 +27,22 @@ void Witness::FillStamp(wire::HistoryStamp& stamp) const {
 void Witness::RecordLogAncestry(const wire::LogAncestry& ancestry) {
   const std::scoped_lock lock(mutex_);
   log_ancestry_ = ancestry;
-  has_discarded_log_entries_ = false;
+}
+
+void Witness::RecordPeerAncestry(NodeId sender, const wire::HistoryStamp& stamp) {
+  if (stamp.first_release_recovery_count() == 0) return;
+  const std::scoped_lock lock(mutex_);
+  if (stamp.has_log_ancestry()) {
+    peer_ancestries_[sender] = stamp.log_ancestry();
+  } else {
+    peer_ancestries_.erase(sender);
+  }
+}
+
+wire::LogAncestry Witness::GetPeerAncestry(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = peer_ancestries_.find(node);
+  return found == peer_ancestries_.end() ? wire::LogAncestry() : found->second;
 }
 
 bool Witness::ContainsState(const wire::History& origin, Epoch epoch, Version version) const {
@@ -87,12 +102,6 @@ const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition 
 
 StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
   const std::scoped_lock lock(mutex_);
-  const wire::LogAncestry& ancestry = stamp.log_ancestry();
-  if (ancestry.first_timeline_id() != 0 &&
-      ancestry.first_timeline_id() == log_ancestry_.first_timeline_id() &&
-      ancestry.first_release_recovery_count() > log_ancestry_.first_release_recovery_count()) {
-    has_discarded_log_entries_ = true;
-  }
   const wire::Timeline* timeline = ExtendTimeline(
       stamp.timeline_id(), {stamp.term(), stamp.index()}, stamp.first_release_recovery_count());
   const wire::Timeline& last = GetLastTimeline(history_);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -52,9 +53,9 @@ class Witness {
 
   // Call it at each start of the node's log.
   void RecordLogAncestry(const wire::LogAncestry& ancestry);
-  // True if another log with the same first timeline has a forced recovery of release 0.1.0 that
-  // the node's log lacks. An earlier release has then appended to discarded entries of equal term.
-  bool has_discarded_log_entries() const { return has_discarded_log_entries_; }
+  void RecordPeerAncestry(NodeId sender, const wire::HistoryStamp& stamp);
+  // Empty unless `node` has reported a log with a forced recovery of release 0.1.0.
+  wire::LogAncestry GetPeerAncestry(NodeId node) const;
 
   wire::History GetHistory() const;
   void FillStamp(wire::HistoryStamp& stamp) const;
@@ -104,7 +105,7 @@ class Witness {
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
   wire::LogAncestry log_ancestry_;
-  std::atomic<bool> has_discarded_log_entries_ = false;  // Written under the lock.
+  std::map<NodeId, wire::LogAncestry> peer_ancestries_;
   std::atomic<bool> is_confirmed_;
   std::atomic<uint64_t> own_recovery_count_ = 0;
   std::atomic<bool> is_log_recorded_ = false;

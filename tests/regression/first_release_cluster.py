@@ -4,6 +4,7 @@ Run it with a program and a path to write one of the archives in WRITERS. The pr
 release 0.1.0 for `release-1-*`, and that of commit d7e3101 for `release-2-*`.
 """
 
+import json
 import shutil
 import signal
 import sys
@@ -252,6 +253,18 @@ def write_directories_with_mixed_log(cluster: FirstReleaseCluster) -> None:
     copy_directories(cluster, "mixed")
 
 
+def write_directories_with_lagging_member(cluster: FirstReleaseCluster) -> None:
+    """`lagging` is `mixed` after node 0 has missed the start of the session in session.json."""
+    extract_directories(cluster, "release-2-mixed.tar.xz", "mixed")
+    cluster.start_nodes(range(3))
+    wait_for_result(lambda: cluster.are_nodes_ready(range(3)), "the nodes are ready")
+    time.sleep(2)
+    cluster.kill_nodes([0])
+    session = cluster.fetch_json(1, "/v1/sessions", {})
+    copy_directories(cluster, "lagging")
+    (cluster.directory / "archive/lagging/session.json").write_text(json.dumps(session))
+
+
 WRITERS = {
     "release-1-equal-terms.tar.xz": write_directories_with_equal_terms,
     "release-1-outdated.tar.xz": write_directories_with_outdated_maps,
@@ -259,6 +272,7 @@ WRITERS = {
     "release-1-missed.tar.xz": write_directories,
     "release-1-replaced.tar.xz": write_directories_with_replaced_member,
     "release-1-untruncated.tar.xz": write_directories_with_untruncated_log,
+    "release-2-lagging.tar.xz": write_directories_with_lagging_member,
     "release-2-mixed.tar.xz": write_directories_with_mixed_log,
     "release-2-rewritten.tar.xz": write_rewritten_directories,
 }

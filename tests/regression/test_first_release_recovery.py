@@ -1,5 +1,6 @@
 """An upgrade from release 0.1.0, whose forced recovery node 2 has missed."""
 
+import json
 import re
 import shutil
 import tarfile
@@ -144,7 +145,7 @@ def test_node_that_returned_before_the_upgrade_has_no_discarded_link(cluster):
     check_recovered_graph(cluster)
 
 
-@pytest.mark.parametrize("cluster", ["equal-terms", "mixed"], indirect=True)
+@pytest.mark.parametrize("cluster", ["equal-terms", "mixed", "lagging"], indirect=True)
 def test_log_with_discarded_entries_of_an_equal_term_is_renamed(cluster):
     for _ in range(2):
         check_recovered_graph(cluster)
@@ -153,6 +154,48 @@ def test_log_with_discarded_entries_of_an_equal_term_is_renamed(cluster):
         paths = cluster.directory.glob("node-?/log/term*.diverged")
         assert [path.parent.parent for path in paths] == [cluster.get_data_directory(2)]
         cluster.kill_nodes(range(3))
+
+
+def recover_without_log_of_node_1(cluster: FirstReleaseCluster) -> None:
+    shutil.rmtree(cluster.get_data_directory(1) / "log")
+    cluster.node_flags[0] = ["--force-log-recovery"]
+    cluster.start_nodes([0, 2])
+    cluster.fetch_json(0, "/v1/sessions", {})  # Nodes 0 and 2 have elected a leader.
+
+
+@pytest.mark.parametrize("cluster", ["lagging"], indirect=True)
+def test_lagging_log_does_not_replace_a_log_with_discarded_entries(cluster):
+    recover_without_log_of_node_1(cluster)
+    session = json.loads((cluster.directory / "session.json").read_text())["session"]
+    assert not list(cluster.get_data_directory(2).glob("log/*.diverged"))
+    assert cluster.fetch_json(0, f"/v1/sessions/renew?session={session}", {})["timeout_s"] > 0
+
+
+@mark_known_issue(
+    "the only log with all committed entries also has the discarded ones", is_strict=False
+)
+@pytest.mark.parametrize("cluster", ["lagging"], indirect=True)
+def test_discarded_entries_of_the_longest_log_are_removed(cluster):
+    recover_without_log_of_node_1(cluster)
+    cluster.start_nodes([1])
+    poll_until(lambda: cluster.list_exited_nodes() or cluster.are_nodes_ready(range(3)), 15)
+    for node in range(3):
+        status, reply = cluster.send_request(node, "/v1/tree")
+        check_promise(status == 200 and reply["component_count"] == 2, (node, reply))
+
+
+@pytest.mark.parametrize("cluster", ["mixed"], indirect=True)
+def test_error_names_the_member_to_force_after_a_log_is_renamed(cluster):
+    shutil.rmtree(cluster.get_data_directory(1) / "log")
+    cluster.start_nodes(range(3))
+    for node in range(3):
+        wait_for_result(
+            lambda: "release 0.1.0: node 0 (" in str(cluster.send_request(node, "/v1/tree")),
+            f"the error of node {node} names node 0",
+        )
+    cluster.kill_nodes(range(3))
+    cluster.node_flags[0] = ["--force-log-recovery"]
+    check_recovered_graph(cluster)
 
 
 @pytest.mark.parametrize("cluster", ["outdated"], indirect=True)
