@@ -134,6 +134,15 @@ def has_stored_force_flag(cluster, node):
     return b"\xa0\x01\x01" in (cluster.get_data_directory(node) / "gateway/membership").read_bytes()
 
 
+def check_flag_has_no_effect(cluster, node):
+    def get_final_status():
+        status, body = cluster.send_request(node, "/v1/tree")
+        return (status == 200 or "has no effect" in str(body)) and status
+
+    status = wait_for_result(get_final_status, "the flag is reported, or the log has a leader")
+    check_promise(status == 503, "the flag has forced a recovery")
+
+
 @pytest.mark.parametrize(
     "old_directories",
     [
@@ -171,12 +180,42 @@ def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster, old_d
         restore_disk_image(image / name, cluster.get_data_directory(1) / name)
     cluster.start_nodes([0, 1])
 
-    def get_final_status():
-        status, body = cluster.send_request(1, "/v1/tree")
-        return (status == 200 or "has no effect" in str(body)) and status
+    check_flag_has_no_effect(cluster, 1)
+    cluster.start_and_wait(range(3))
+    cluster.put_link(0, 3)
+    fail_if_link_is_lost(cluster, 2, 2)
 
-    status = wait_for_result(get_final_status, "the flag is reported, or the log has a leader")
-    check_promise(status == 503, "the flag has forced a recovery")
+
+def test_second_start_with_the_flag_does_not_force_after_a_rollback(make_cluster):
+    """The map still shows the first start with the flag, and the second forces no recovery."""
+    cluster = make_cluster(3, ["--checkpoint-interval", 600], uses_proxy=False)
+    cluster.start_and_wait(range(3))
+    cluster.put_link(0, 1)
+    cluster.kill_nodes([0])
+    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.start_and_wait(range(3))
+    wait_for_result(lambda: has_stored_force_flag(cluster, 0), "node 0 has stored the flag")
+    cluster.wait_until_settled()
+    first_revision = cluster.fetch_json(1, "/v1/admin/nodes")["revision"]
+    cluster.kill_nodes(range(3))
+    cluster.start_nodes([0, 1])
+    time.sleep(3)  # Node 0 records a start without the flag and without a leader.
+    cluster.kill_nodes([0])
+    old_disk = cluster.copy_disk(0, "copy")
+
+    cluster.node_flags[0] = ["--force-log-recovery"]
+    cluster.start_and_wait(range(3))
+    poll_until(lambda: cluster.fetch_json(1, "/v1/admin/nodes")["revision"] > first_revision, 10)
+    cluster.kill_nodes([2])  # So the log of node 1 has that map.
+    cluster.put_link(0, 4)
+    cluster.start_and_wait(range(3))
+    cluster.kill_nodes([1])
+    cluster.put_link(0, 2)
+    cluster.kill_nodes([0, 2])
+    cluster.replace_disk(0, old_disk)
+    cluster.start_nodes([0, 1])
+
+    check_flag_has_no_effect(cluster, 1)
     cluster.start_and_wait(range(3))
     cluster.put_link(0, 3)
     fail_if_link_is_lost(cluster, 2, 2)

@@ -393,6 +393,22 @@ TEST(ForcedRecoveryTest, SurvivesAPowerLossBeforeAnyNodeHasStoredItsHistory) {
   }
 }
 
+TEST(ForcedRecoveryTest, EachStartWithTheFlagIncreasesTheMapRevisionOnce) {
+  ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
+  scenario.CommitRandomRequests(2);
+  scenario.world().RunFor(5s);
+  for (int start_index = 0; start_index < 3; ++start_index) {
+    SCOPED_TRACE(start_index);
+    const uint64_t revision = scenario.cluster().GetPlacement().revision();
+    scenario.StopNodes({0, 1, 2});
+    scenario.StartNodes({1, 2});
+    scenario.cluster().StartWithForcedRecovery(0);
+    scenario.world().RunFor(20s);
+    EXPECT_EQ(scenario.cluster().GetPlacement().revision(), revision + 1);
+  }
+  scenario.CheckFinalState();
+}
+
 TEST(ForcedRecoveryTest, LostVersionIsRefusedAndNeverAssignedAgain) {
   ReturningDiskScenario scenario(MakeConfigWithoutCheckpoints(3));
   const Version kept_version = scenario.CommitRandomRequests(2);

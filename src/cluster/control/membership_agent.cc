@@ -33,11 +33,19 @@ const wire::PeerAddress& GetSuccessorAddress(const wire::Placement& placement, N
   return nodes[(index + 1 + rank) % nodes.size()].address();
 }
 
+wire::NodeInfo CreateOwnEntry(Member& member, const NodeContext& context) {
+  wire::NodeInfo entry = context.identity.node();
+  entry.set_id(member.node());
+  if (entry.has_force_flag()) entry.set_join_nonce(member.runtime().GetRandom());
+  return entry;
+}
+
 }  // namespace
 
 MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
     : member_(member),
       context_(context),
+      own_entry_(CreateOwnEntry(member, context)),
       store_(member, context),
       map_request_time_(member.runtime().GetTime() + kFirstReportTimeout),
       next_map_time_(member.runtime().GetTime()) {
@@ -90,7 +98,7 @@ void MembershipAgent::RunPeriodicTasks() {
 wire::Message MembershipAgent::CreateRequest(const wire::Placement& placement) const {
   wire::Message message;
   wire::JoinRequest& request = *AddMembership(message).mutable_join_request() = context_.identity;
-  request.mutable_node()->set_id(member_.node());
+  *request.mutable_node() = own_entry_;
   request.set_cluster_id(placement.cluster_id());
   request.set_placement_revision(placement.revision());
   return message;
@@ -99,7 +107,7 @@ wire::Message MembershipAgent::CreateRequest(const wire::Placement& placement) c
 void MembershipAgent::UpdateOwnEntry(const wire::Placement& placement,
                                      const wire::NodeInfo& entry) {
   wire::NodeInfo updated_entry = entry;
-  CopyNodeProperties(context_.identity.node(), updated_entry);
+  CopyNodeProperties(own_entry_, updated_entry);
   if (updated_entry.SerializeAsString() == entry.SerializeAsString() ||
       std::exchange(is_updating_entry_, true)) {
     return;

@@ -37,6 +37,7 @@ class MembershipAgent {
 
   Member& member_;
   NodeContext& context_;
+  const wire::NodeInfo own_entry_;  // The source for CopyNodeProperties.
   MembershipStore store_;
   std::optional<wire::PeerAddress> newer_map_source_;  // The sender of a notice.
   bool is_updating_entry_ = false;
