@@ -145,9 +145,9 @@ std::optional<std::string> ReadLogFile(FileSystem& file_system, const std::strin
     return file->Read(0, std::min(file->GetSize(), max_bytes));
   } catch (const IoError& error) {
     throw IoError(fmt::format(
-        "{}. Make the file readable and restart. If that is impossible, rename this node's data "
-        "directory and start it with a new one, or restore a backup if no other log member is "
-        "intact",
+        "{}. Make the file readable and restart; after a failed sync, that can require remounting "
+        "the file system. If that is impossible, rename this node's data directory and start it "
+        "with a new one, or restore a backup if no other log member is intact",
         error.what()));
   }
 }
