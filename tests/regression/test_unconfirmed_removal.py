@@ -1,5 +1,7 @@
 """A removed node counts toward the majority for a member change until its removal is stored."""
 
+import signal
+
 import pytest
 from fault_cluster import poll_until, wait_for_result
 
@@ -32,3 +34,52 @@ def test_only_a_node_that_misses_its_removal_delays_a_new_log_majority(make_clus
         cluster.start_nodes([4])
     wait_for_result(has_new_majority, "nodes 6 and 7 have replaced two log members")
     assert cluster.fetch_json(6)["link_count"] == 1
+
+
+@pytest.mark.parametrize(
+    "is_confirmed_before_election",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="a leader ignores confirmations of an earlier term's removals"
+            ),
+        ),
+    ],
+)
+def test_growth_after_removal_and_election_does_not_wait_for_a_dead_gateway(
+    make_cluster, is_confirmed_before_election
+):
+    """While the removed nodes count, no new node becomes established without the dead node 4."""
+    removed_nodes = (5, 6, 7)
+    paused_nodes = () if is_confirmed_before_election else removed_nodes
+    cluster = make_cluster(8, max_node_count=11, uses_proxy=False)
+    # Three log members, so that the removal itself causes no election by shrinking the log.
+    cluster.node_flags = {node: ["--role", "gateway"] for node in (3, 4, *removed_nodes)}
+    cluster.start_and_wait(range(8))
+    cluster.wait_until_settled()
+    cluster.kill_nodes([4])
+    cluster.put_link(0, 1)
+    leader = cluster.find_leader(0)
+    for node in paused_nodes:
+        cluster.pause_node(node)
+    addresses = map(cluster.get_address, removed_nodes)
+    result = cluster.run_command("nodes", "remove", "--wait", *addresses, nodes=[0])
+    assert result.returncode == 0, result.stderr
+    cluster.kill_nodes([leader])
+    cluster.start_and_wait([leader])
+    for node in paused_nodes:
+        cluster.resume_node(node)
+    expected_statuses = dict.fromkeys(removed_nodes, 3)
+    wait_for_result(lambda: cluster.list_exited_nodes() == expected_statuses, "nodes 5 to 7 exit")
+
+    cluster.seeds = [0, 1, 2]
+    cluster.start_and_wait([8, 9, 10])
+    running_nodes = {0, 1, 2, 3, 8, 9, 10}
+    timeout_s = 120 if is_confirmed_before_election else 10
+    assert poll_until(lambda: len(cluster.get_log_members()) == 5, timeout_s)
+    cluster.put_link(0, 2)
+    cluster.kill_nodes(running_nodes, signal.SIGTERM)
+    cluster.start_and_wait(running_nodes)
+    assert cluster.fetch_json(0)["link_count"] == 2

@@ -13,6 +13,7 @@ constexpr Duration kBlockedChangeWarningInterval = std::chrono::seconds(10);
 constexpr Duration kMemoryCheckInterval = std::chrono::seconds(5);
 constexpr uint64_t kMemoryChecksPerWarning = 12;
 constexpr Duration kProbeTimeout = std::chrono::seconds(1);
+constexpr Duration kRemovalConfirmationTimeout = std::chrono::seconds(2);
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
 
@@ -80,7 +81,6 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   if (witnessed.next_node_id() == next.next_node_id()) next.clear_established_id_limit();
   if (witnessed.placement_revision() >= next.last_removal_revision()) {
     witnesses_.RecordStoredRemovals(placement);
-    next.clear_silent_removal_count();
   }
   RecordLogMembers(next, log_.GetMembers());
   for (const auto& [address, request] : std::exchange(join_requests_, {})) {
@@ -281,6 +281,8 @@ void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminReque
   if (!next) return log_.RedirectToLeader(caller);
   if (ProposeChange(*placement, std::move(*next))) return;  // The caller's next copy is answered.
   if (witnesses_.IsRemovalUnstored(*placement)) return;
+  // After this reply, the caller may stop the removed nodes or this leader.
+  if (witnesses_.IsConfirmationPending(*placement, rpc_.runtime().GetTime())) return;
   wire::Message reply;
   wire::NodeList& list = *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
   if (!probes.silent_nodes().empty() || !probes.unready_nodes().empty()) list.set_is_settled(false);
@@ -294,6 +296,7 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
     // The forced recovery may have lost node ids that are in use.
     next.set_next_node_id(next.next_node_id() + kMaxNodeCount);
   }
+  next.set_silent_removal_count(witnesses_.CountSilentRemovals(placement));
   if (placement.revision() == log_revision &&
       next.SerializeAsString() == placement.SerializeAsString()) {
     return false;
@@ -303,8 +306,9 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
   if (std::ranges::any_of(placement.nodes(),
                           [&](const auto& node) { return !FindNode(next, node.id()); })) {
     next.set_last_removal_revision(next.revision());
-    next.set_silent_removal_count(next.silent_removal_count() +
-                                  witnesses_.RecordRemovals(placement, next));
+    witnesses_.RecordRemovals(placement, next,
+                              rpc_.runtime().GetTime() + kRemovalConfirmationTimeout);
+    next.set_silent_removal_count(witnesses_.CountSilentRemovals(next));
   }
   log_.ProposePlacement(std::move(next), log_revision);
   return true;

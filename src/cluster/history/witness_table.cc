@@ -32,35 +32,34 @@ wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement
   return result;
 }
 
-uint32_t WitnessTable::RecordRemovals(const wire::Placement& placement,
-                                      const wire::Placement& next) {
-  uint32_t removed_count = 0;
+void WitnessTable::RecordRemovals(const wire::Placement& placement, const wire::Placement& next,
+                                  TimePoint confirmation_deadline) {
+  if (!inherited_removal_count_) inherited_removal_count_ = CountSilentRemovals(placement);
   for (const wire::NodeInfo& node : placement.nodes()) {
     if (node.id() >= GetEstablishedIdLimit(placement) || FindNode(next, node.id())) continue;
-    is_removal_confirmed_.try_emplace(node.id(), false);
-    ++removed_count;
+    confirmation_deadlines_[node.id()] = confirmation_deadline;
   }
-  return removed_count;
 }
 
-void WitnessTable::ConfirmRemoval(NodeId node) {
-  const auto entry = is_removal_confirmed_.find(node);
-  if (entry != is_removal_confirmed_.end()) entry->second = true;
-}
-
-// A later map may or may not count these nodes, so their confirmations must not be subtracted.
 void WitnessTable::RecordStoredRemovals(const wire::Placement& placement) {
   stored_removal_revision_ = placement.last_removal_revision();
-  std::erase_if(is_removal_confirmed_,
+  if (inherited_removal_count_) inherited_removal_count_ = 0;
+  std::erase_if(confirmation_deadlines_,
                 [&](const auto& entry) { return !FindNode(placement, entry.first); });
 }
 
+// Recounts instead of subtracting from the map's count, which may already reflect a confirmation.
 uint32_t WitnessTable::CountSilentRemovals(const wire::Placement& placement) const {
   if (placement.last_removal_revision() <= stored_removal_revision_) return 0;
-  const uint32_t confirmed_count = std::ranges::count_if(is_removal_confirmed_, [&](auto entry) {
-    return entry.second && !FindNode(placement, entry.first);
+  if (!inherited_removal_count_) return placement.silent_removal_count();
+  const auto is_removed = [&](const auto& entry) { return !FindNode(placement, entry.first); };
+  return *inherited_removal_count_ + std::ranges::count_if(confirmation_deadlines_, is_removed);
+}
+
+bool WitnessTable::IsConfirmationPending(const wire::Placement& placement, TimePoint now) const {
+  return std::ranges::any_of(confirmation_deadlines_, [&](const auto& entry) {
+    return now < entry.second && !FindNode(placement, entry.first);
   });
-  return std::max(placement.silent_removal_count(), confirmed_count) - confirmed_count;
 }
 
 bool WitnessTable::IsRemovalUnstored(const wire::Placement& placement) const {

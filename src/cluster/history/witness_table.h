@@ -7,11 +7,13 @@
 // A removed node that has not stored its removal can return with its directory, and answer a census
 // from an older map. So it still counts toward the size of a majority
 // (Placement.silent_removal_count), until it or such a majority has stored the map without it. Only
-// the leader that has removed it learns of the former. All remaining nodes always suffice.
+// the leader that has removed it learns of the former, and commits the lower count. All remaining
+// nodes always suffice.
 // Without that majority, only a member change that keeps enough voters proceeds (Raft::IsStepSafe).
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "cluster/topology/node_table.h"
 
@@ -28,15 +30,18 @@ class WitnessTable {
   // count toward its size.
   wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement,
                                                uint32_t removed_count);
-  // Call it when proposing `next`. Returns how many established nodes of `placement` it removes.
-  uint32_t RecordRemovals(const wire::Placement& placement, const wire::Placement& next);
+  // Call it when proposing `next`, which lacks nodes of `placement`.
+  void RecordRemovals(const wire::Placement& placement, const wire::Placement& next,
+                      TimePoint confirmation_deadline);
   // `node` has stored a map that lacks it, so it never starts with that directory again.
-  void ConfirmRemoval(NodeId node);
+  void ConfirmRemoval(NodeId node) { confirmation_deadlines_.erase(node); }
   // A majority of the size that CountSilentRemovals requires has stored the removals of
   // `placement`.
   void RecordStoredRemovals(const wire::Placement& placement);
-  // Returns placement.silent_removal_count(), less the removals that are confirmed or stored.
+  // Returns how many removals up to `placement` are neither confirmed nor stored by a majority.
   uint32_t CountSilentRemovals(const wire::Placement& placement) const;
+  // True if one of these removals has a confirmation_deadline after `now`.
+  bool IsConfirmationPending(const wire::Placement& placement, TimePoint now) const;
   // True if the voters that have reported would all restart with a map that lists a removed node,
   // so that their census could wait for it.
   bool IsRemovalUnstored(const wire::Placement& placement) const;
@@ -46,8 +51,10 @@ class WitnessTable {
 
  private:
   std::map<NodeId, wire::StoredEvidence> evidence_;
-  // Of the removals that were proposed in this term, and that no majority has stored yet.
-  std::map<NodeId, bool> is_removal_confirmed_;
+  // Of the unconfirmed removals that were proposed in this term, and that no majority has stored.
+  std::map<NodeId, TimePoint> confirmation_deadlines_;
+  // The silent removals of earlier terms. Absent until a removal is proposed in this term.
+  std::optional<uint32_t> inherited_removal_count_;
   uint64_t stored_removal_revision_ = 0;
 };
 
