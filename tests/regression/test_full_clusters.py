@@ -2,6 +2,7 @@
 
 import random
 import struct
+import time
 
 import pytest
 from fault_cluster import make_put, wait_for_result
@@ -50,6 +51,47 @@ def test_equal_node_replaces_a_full_shard_node(make_cluster, is_dead):
     result = cluster.run_command("nodes", "remove", "--wait", cluster.get_address(3), nodes=[0])
     assert result.returncode == 0, result.stderr
     assert cluster.wait_until_settled([0, 1, 2, 4])[4]["slots"] == 4
+
+
+def test_next_leader_completes_the_removal_of_a_full_leader(make_cluster):
+    cluster = make_cluster(3, ["--slots", 12, "--memory-limit", "300MiB"], 4, uses_proxy=False)
+    cluster.start_and_wait(range(3))
+    assert put_links(cluster, 3_000_000) < 3_000_000
+    cluster.start_and_wait([3])
+    cluster.wait_until_settled(range(4))
+    leader = cluster.find_leader(0)
+    result = cluster.run_command("nodes", "remove", cluster.get_address(leader))
+    assert result.returncode == 0, result.stderr
+    table = cluster.wait_until_settled(set(range(4)) - {leader})
+    assert [entry["slots"] for entry in table.values()] == [12] * 3
+
+
+@pytest.mark.xfail(strict=False, reason="no log member stores the proven capacities")
+def test_proven_capacity_survives_a_restart_of_all_log_members(make_cluster):
+    cluster = make_cluster(3, ["--slots", 12, "--memory-limit", "300MiB"], 4, uses_proxy=False)
+    cluster.start_and_wait(range(3))
+    put_links(cluster, 3_000_000)
+    cluster.start_and_wait([3])
+    cluster.wait_until_settled(range(4))
+    cluster.kill_nodes(range(4))
+    cluster.start_and_wait(range(4))
+    cluster.wait_until_settled(range(4))
+    result = cluster.run_command("nodes", "remove", cluster.get_address(0))
+    assert result.returncode == 0, result.stderr
+
+
+def test_node_above_its_memory_limit_proves_no_capacity(make_cluster):
+    cluster = start_cluster(make_cluster, ["1GiB"] * 3, spare_limits=["100MiB"])
+    assert put_links(cluster, 2_000_000) == 2_000_000
+    for limit in ("100MiB", "1GiB"):
+        cluster.kill_nodes([1])
+        cluster.node_flags[1][-1] = limit
+        cluster.start_and_wait([1])
+        time.sleep(2)  # The leader records the loads once per report interval.
+    cluster.start_and_wait([4])
+    result = cluster.run_command("nodes", "remove", cluster.get_address(3), nodes=[0])
+    assert result.returncode == 1
+    assert "add a node first" in result.stderr
 
 
 def test_restore_resumes_after_the_remedy_for_memory_full(make_cluster, tmp_path):

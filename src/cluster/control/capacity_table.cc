@@ -51,4 +51,24 @@ ProvenCapacity CapacityTable::GetCapacity(uint64_t limit_bytes) const {
   return next == capacities_.begin() ? ProvenCapacity() : std::prev(next)->second;
 }
 
+void CapacityTable::FillNotice(wire::OutageNotice& notice) const {
+  for (const auto& [key, served_size] : served_sizes_) {
+    wire::OutageNotice::ServedLoad& load = *notice.add_served_loads();
+    load.set_limit_bytes(key.limit_bytes);
+    load.set_has_forest(key.has_forest);
+    load.set_slot_count(key.slot_count);
+    load.set_forest_bytes(served_size.forest_bytes);
+    load.set_mean_slot_bytes(served_size.mean_slot_bytes);
+  }
+}
+
+void CapacityTable::HandleNotice(const wire::OutageNotice& notice) {
+  if (notice.served_loads().empty()) return;
+  served_sizes_.clear();
+  for (const wire::OutageNotice::ServedLoad& load : notice.served_loads()) {
+    const LoadKey key{load.limit_bytes(), load.has_forest(), load.slot_count()};
+    served_sizes_[key] = {load.forest_bytes(), load.mean_slot_bytes()};
+  }
+}
+
 }  // namespace spantree

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "cluster/topology/placement.h"
+#include "wire/cluster.pb.h"
 
 namespace spantree {
 
@@ -22,6 +23,11 @@ class CapacityTable {
   // `loads` has the current load of each node. Forgets the loads that the graph has outgrown.
   void RecordLoads(std::span<const NodeLoad> loads);
   ProvenCapacity GetCapacity(uint64_t limit_bytes) const;
+
+  // The leader sends the table to the other log members, so that its successor has it.
+  void FillNotice(wire::OutageNotice& notice) const;
+  // Takes effect in the next RecordLoads, which compares the entries with the graph's size.
+  void HandleNotice(const wire::OutageNotice& notice);
 
  private:
   struct LoadKey {

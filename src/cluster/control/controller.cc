@@ -48,6 +48,7 @@ void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& messa
     const wire::OutageNotice& notice = message.outage_notice();
     if (notice.term() != log_.GetStatus().term) return;
     reconciler_.outages().HandleNotice(notice);
+    reports_.capacities().HandleNotice(notice);
     intervals_without_notice_ = 0;
     return ApplyOutages();
   }
@@ -145,11 +146,14 @@ void Controller::PublishOutages() {
     if (!reports_.IsHealthy(state))
       outages[address] = rpc_.runtime().GetTime() - state.healthy_time;
   }
-  const std::optional<wire::Message> notice =
-      table.PublishOutages(reports_.stamp().term(), std::move(outages), std::move(full_services));
+  // Without memory pressure the estimates fit, so the next leader needs no proven capacities.
+  std::optional<wire::Message> notice =
+      table.PublishOutages(reports_.stamp().term(), std::move(outages), std::move(full_services),
+                           /*is_notice_required=*/reports_.HasMemoryPressure());
   intervals_without_notice_ = 0;
   ApplyOutages();
   if (!notice) return;
+  reports_.capacities().FillNotice(*notice->mutable_cluster()->mutable_outage_notice());
   for (const NodeId node : ListLogMembers(log_.GetMembers())) {
     if (node != rpc_.runtime().GetAddress().node) rpc_.Send({node, ServiceKind::kLog}, *notice);
   }

@@ -23,11 +23,12 @@ Duration OutageTable::GetDuration(Address service) const {
 }
 
 std::optional<wire::Message> OutageTable::PublishOutages(uint64_t term, Outages outages,
-                                                         std::set<Address> full_services) {
+                                                         std::set<Address> full_services,
+                                                         bool is_notice_required) {
   const bool was_empty = IsEmpty();
   outages_ = std::move(outages);
   full_services_ = std::move(full_services);
-  if (was_empty && IsEmpty()) return std::nullopt;
+  if (was_empty && IsEmpty() && !is_notice_required) return std::nullopt;
   wire::Message message;
   wire::OutageNotice& notice = *message.mutable_cluster()->mutable_outage_notice();
   notice.set_term(term);

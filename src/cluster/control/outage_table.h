@@ -22,9 +22,10 @@ class OutageTable {
   Duration GetDuration(Address service) const;
   const std::set<Address>& full_services() const { return full_services_; }
   // On the leader of `term`. Returns the notice for the other log members, unless the table was and
-  // remains empty.
+  // remains empty and `is_notice_required` is false.
   std::optional<wire::Message> PublishOutages(uint64_t term, Outages outages,
-                                              std::set<Address> full_services);
+                                              std::set<Address> full_services,
+                                              bool is_notice_required);
   void HandleNotice(const wire::OutageNotice& notice);
 
   // The result changes rarely: durations are rounded down, and limited to just above `timeout`.

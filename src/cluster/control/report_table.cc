@@ -160,9 +160,11 @@ void ReportTable::UpdateProvenCapacities() {
   std::vector<NodeLoad> loads;
   for (const wire::NodeInfo& node : placement_->nodes()) {
     NodeLoad load{.limit_bytes = node.memory_bytes()};
+    uint64_t required_bytes = 0;
     for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
       const auto entry = services_.find({node.id(), kind});
       if (entry == services_.end() || !IsReachable(entry->second)) continue;
+      required_bytes = std::max(required_bytes, entry->second.report.required_memory_bytes());
       for (const wire::ReplicaReport& replica : entry->second.report.replicas()) {
         if (!replica.is_serving()) continue;
         if (kind == ServiceKind::kForest) {
@@ -173,9 +175,16 @@ void ReportTable::UpdateProvenCapacities() {
         }
       }
     }
-    loads.push_back(load);
+    if (required_bytes <= load.limit_bytes) loads.push_back(load);
   }
   capacities_.RecordLoads(loads);
+}
+
+bool ReportTable::HasMemoryPressure() const {
+  return std::ranges::any_of(services_, [this](const auto& entry) {
+    return entry.second.report_time &&
+           entry.second.report.free_memory_bytes() < SumEstimatedBytes(entry.first.node);
+  });
 }
 
 ProvenCapacity ReportTable::GetProvenCapacity(Address address) const {

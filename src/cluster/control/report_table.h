@@ -40,6 +40,7 @@ class ReportTable {
   uint64_t claim_revision() const { return claim_revision_; }
   // For the reply to the last batch.
   const wire::ReportStamp& stamp() const { return stamp_; }
+  CapacityTable& capacities() { return capacities_; }
 
   // Forgets all reports. SetPlacement must follow.
   void StartTerm(uint64_t term);
@@ -62,8 +63,10 @@ class ReportTable {
   // holds exceed what it may use.
   uint64_t GetReplicaBytes(Address address, const wire::ReplicaReport& replica,
                            double max_memory_utilization) const;
-  // Records the replicas that each node serves now.
+  // Records the replicas that each node serves now, unless it exceeds its memory limit.
   void UpdateProvenCapacities();
+  // True if a node has less free memory than the estimates of its replicas.
+  bool HasMemoryPressure() const;
   // Empty if the node of `address` uses much memory besides its replicas.
   ProvenCapacity GetProvenCapacity(Address address) const;
   bool IsServing(Address address, Slot slot) const;
