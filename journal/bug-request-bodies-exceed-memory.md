@@ -6,34 +6,19 @@
 
 **Cause.** Each class of requests could buffer 256 MiB, whatever the free memory.
 
-**Fix.** A body of 128 KiB or more is read only once the estimate for its request fits into the memory that the node neither uses nor
-reserves (`MemoryQueue`). It waits for that in the order of arrival, and gets 429 after 1 s. A class that holds less than 8 MiB admits any
-request, so a full node refuses no legal size.
+**Failed attempt.** A body of 128 KiB or more waited in a FIFO queue until up to 7 times its size fit into the free memory, and got 429 after 1 s.
+Under 24 clients, the peaks of full nodes of 150, 400 and 768 MiB fell from 409, 454 and 815 MiB to 207, 329 and at most 566 MiB.
+It was reverted after an independent tester of the memory limits (a model) had measured this on a full node of 400 MiB:
 
-One node was filled until it refused puts. Then 24 clients sent JSON requests of 100,000 queries or deletes for 15 s (one run each, two of the last figure):
+| Workload | With the queue | Without |
+|---|---|---|
+| A session of 64 requests at depth 4, 8 and 16, the first delayed by 100 ms | 13, 1 and 0 acknowledged in 15 s | All in 3.2 to 3.7 s |
+| Six concurrent `apply` commands of 2M reprices | 53 to 86 s | 6 to 7 s |
+| `apply --timeout 10` of 200,000 deletes beside an upload at 64 KiB/s | Fails | 0.2 s |
 
-| Limit, MiB | 150 | 400 | 768 |
-|---|---|---|---|
-| Peak before | 409 | 454 | 815 |
-| Peak after | 207 | 329 | 500, 566 |
+Later requests of a session held the memory while they waited for their queued predecessor. A slow upload held it from its header on.
 
-| Considered | Why not |
-|---|---|
-| A lower limit on buffered bytes | Each chunked request counts as 32 MiB there, so two small ones would be refused. |
-| Refusing without a queue | A later request of a session could take the memory, and wait for its refused predecessor. |
-| A fixed reserve | Each node would hold a smaller graph. |
+**Considered.** A lower limit on buffered bytes would refuse two small chunked requests. A fixed reserve would reduce each node's capacity.
 
-**Tests.** `test_request_bodies_stay_within_a_small_memory_limit`, `MemoryQueueTest`. `test_idle_node_accepts_puts_after_a_peak_above_its_limit`
-used this bug for its peak. It now sends one body per class to a node of 80 MiB, with the same assertions.
-
-**Cost.** Those 24 clients completed 25% to 34% fewer requests on the full node. Three nodes on six overloaded cores, in three alternating runs:
-
-| Limit | Work | d7e3101 | Before | After |
-|---|---|---|---|---|
-| 8 GiB | 1.5M puts, `--no-bulk` | 9.6 to 16.4 s | 8.9 to 12.5 s | 7.9 to 14.3 s |
-| 8 GiB | 3M deletes | 2.0 to 2.5 s | 2.6 to 3.2 s | 1.4 to 3.0 s |
-| 1,200 MiB | 1.5M puts, `--no-bulk` | 5.7 to 6.2 s | 7.1 to 8.8 s | 6.5 to 8.6 s |
-| 1,200 MiB | 3M deletes | 1.3 to 1.6 s | 1.5 to 1.9 s | 1.3 to 1.9 s |
-
-**Open.** A full node of 150 MiB lacks the memory even for one largest request at a time, [as for its epoch](bug-reprices-exceed-memory.md).
-Smaller bodies, and the responses of paths, watches and exports, have only their fixed limits.
+**Open.** The tester also took a full node of 150 MiB up to 201 MiB with 900 small bodies, and up to 282 MiB with 24 unread paths.
+`test_request_bodies_stay_within_a_small_memory_limit` and `test_buffers_stay_within_the_memory_limit` are expected to fail.

@@ -26,7 +26,6 @@ constexpr size_t kMinRefusableResponseBytes = 64 << 10;
 // Connections above the limit that get an error response. Further ones are closed at once.
 constexpr size_t kMaxExcessConnections = 64;
 constexpr auto kLingerTimeout = std::chrono::seconds(2);
-constexpr auto kMemoryQueueTimeout = std::chrono::seconds(1);
 constexpr auto kApiCallTimeout = std::chrono::minutes(1);
 
 bool IsMalformedRequest(error_code error) {
@@ -196,7 +195,6 @@ Awaitable<> Connection::ServeRequests() {
     is_open = co_await ServeRequest();
     body_reservation_.reset();
     result_reservation_.reset();
-    memory_ticket_.reset();
     stream_reservation_.TryResize(0);
     active_request_.reset();
     first_call_time_.reset();
@@ -241,9 +239,7 @@ Awaitable<bool> Connection::ServeRequest() {
   Result<RequestTarget> target = AdmitRequest(parser);
   if (!target) co_return co_await RejectRequest(target.error());
   if (!parser.is_done()) error = co_await ReadBody(parser);
-  if (IsMalformedRequest(error) || error == asio::error::no_memory) {
-    co_return co_await RejectRequest(DescribeReadError(error));
-  }
+  if (IsMalformedRequest(error)) co_return co_await RejectRequest(DescribeReadError(error));
   if (error) co_return false;
   body_reservation_->TryResize(message.body().size());
 
@@ -326,13 +322,7 @@ Awaitable<error_code> Connection::ReadBody(Parser& parser) {
   parser.eager(true);
   error_code error;
   for (size_t next_part_offset = 0; !error && !parser.is_done();) {
-    const size_t offset = parser.get().body().size();
-    if (!memory_ticket_ && parser.content_length().value_or(offset) >= MemoryQueue::kMinBodyBytes) {
-      const uint64_t body_bytes = parser.content_length().value_or(context_.options.max_body_bytes);
-      const bool is_admitted = co_await WaitForMemory(body_bytes);
-      if (!is_admitted) co_return asio::error::no_memory;
-    }
-    if (offset >= next_part_offset) {
+    if (const size_t offset = parser.get().body().size(); offset >= next_part_offset) {
       next_part_offset = offset + kTransferPartBytes;
       deadline_ = Clock::now() + context_.options.transfer_timeout;
     }
@@ -341,25 +331,7 @@ Awaitable<error_code> Connection::ReadBody(Parser& parser) {
   co_return error;
 }
 
-Awaitable<bool> Connection::WaitForMemory(uint64_t body_bytes) {
-  MemoryQueue::Ticket& ticket =
-      memory_ticket_.emplace(context_.memory_queue, request_class_, body_bytes);
-  if (ticket.TryAdmit()) co_return true;
-  const auto end_time = Clock::now() + kMemoryQueueTimeout;
-  deadline_ = end_time + context_.options.transfer_timeout;
-  const auto await_admission = std::bind_front(&MemoryQueue::Ticket::AwaitAdmission, &ticket);
-  co_await event_loop_.AwaitCallback<std::monostate>(await_admission, end_time);
-  if (!ticket.TryAdmit()) memory_ticket_.reset();
-  co_return memory_ticket_.has_value();
-}
-
 Error Connection::DescribeReadError(error_code error) const {
-  if (error == asio::error::no_memory) {
-    return {wire::OVERLOADED,
-            fmt::format("the node lacks the memory for another body of {} bytes or more until "
-                        "earlier requests have completed",
-                        MemoryQueue::kMinBodyBytes)};
-  }
   const auto describe = [](std::string_view part, size_t limit) {
     return Error{wire::TOO_LARGE, fmt::format("{} exceeds {} bytes", part, limit)};
   };

@@ -113,8 +113,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Decides before the body is read.
   Result<RequestTarget> AdmitRequest(const Parser& parser);
   Awaitable<boost::system::error_code> ReadBody(Parser& parser);
-  // Returns false after a timeout.
-  Awaitable<bool> WaitForMemory(uint64_t body_bytes);
   Error DescribeReadError(boost::system::error_code error) const;
   HandlerResult RunHandler(Parser::value_type& message, RequestTarget target);
   void HandleRefusalAtVersionFloor(Response& response);
@@ -152,7 +150,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_excess_reader_ = false;
   std::optional<Reservation> body_reservation_;
   std::optional<Reservation> result_reservation_;
-  std::optional<MemoryQueue::Ticket> memory_ticket_;
   Reservation stream_reservation_{context_.counters.stream_count, client_gauges_->stream_count,
                                   context_.options.max_streams};
   std::optional<ScopedCount> active_request_;

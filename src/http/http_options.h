@@ -53,8 +53,6 @@ struct HttpServerOptions {
   Duration chunk_timeout = std::chrono::seconds(60);
   // A watch in progress ends with an error after the cluster is unavailable for this long.
   Duration watch_retry_timeout = std::chrono::seconds(10);
-  // The memory that the node neither uses nor reserves. Thread-safe.
-  std::function<uint64_t()> measure_free_memory = [] { return UINT64_MAX; };
 };
 
 // Node::TryAnswerQueries: thread-safe, and nullopt if the queries have to go through the Api.

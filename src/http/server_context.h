@@ -9,7 +9,6 @@
 #include "http/http_counters.h"
 #include "http/http_options.h"
 #include "http/look_alike_cache.h"
-#include "http/memory_queue.h"
 #include "http/permit_queue.h"
 #include "http/version_floor.h"
 
@@ -27,7 +26,6 @@ struct ServerContext {
   std::shared_ptr<ChangeCache> change_cache =
       std::make_shared<ChangeCache>(options.max_change_bytes);
   LookAlikeCache look_alike_cache;
-  MemoryQueue memory_queue{options.measure_free_memory};
   // Long paths wait here and not at the forest replica, which cannot tell that a client has left.
   std::shared_ptr<PermitQueue> long_path_queue =
       std::make_shared<PermitQueue>(/*permit_count=*/2, /*max_waiting_count=*/512);

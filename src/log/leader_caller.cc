@@ -16,9 +16,6 @@ constexpr Duration kResendInterval = milliseconds(300);
 // Writes can be large, and their replies are held back under overload.
 constexpr Duration kWriteResendInterval = milliseconds(700);
 constexpr Duration kWriteResendIntervalPerMebibyte = milliseconds(1000);
-constexpr Duration kDeferredWriteResendInterval = milliseconds(100);
-// The other half is for the epoch of the write.
-constexpr Duration kDeferredWriteTimeout = kLeaderCallTimeout / 2;
 constexpr size_t kMaxOpenCalls = 65'536;
 
 Duration GetResendInterval(const wire::Message& request, int earlier_sends) {
@@ -159,14 +156,7 @@ void LeaderCaller::HandleReply(uint64_t call_id, NodeId member, uint64_t term,
     if (!reply || !reply->log().redirect().is_outcome_unknown()) --call.unrefused_sends;
     if (!is_redirect) return CompleteCall(call_id, std::move(reply));
     if (term == call.sent_term) call.next_send_time = GetTime();
-    const wire::Redirect& redirect = reply->log().redirect();
-    if (!redirect.deferral_reason().empty()) {
-      if (GetTime() - call.start_time >= kDeferredWriteTimeout) {
-        return CompleteCall(call_id, Error{wire::OVERLOADED, redirect.deferral_reason()});
-      }
-      if (term == call.sent_term) call.next_send_time += kDeferredWriteResendInterval;
-    }
-    if (redirect.has_committed_write()) {
+    if (const wire::Redirect& redirect = reply->log().redirect(); redirect.has_committed_write()) {
       *call.request.mutable_log()->mutable_proposal()->mutable_committed_write() =
           redirect.committed_write();
       call.kind = CallKind::kIdempotentWrite;

@@ -22,8 +22,6 @@ class PutAdmission {
   // `gap_end` is the result of GetGapEnd.
   std::optional<Error> CheckPuts(uint64_t put_count, const EntryHeader& last,
                                  Version gap_end) const;
-  // True if the puts that await their epoch are not the cause of that refusal.
-  bool AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last, Version gap_end) const;
   // Call it for each request that is appended.
   void RecordRequest(const EntryHeader& entry, uint64_t put_count);
 
@@ -36,7 +34,6 @@ class PutAdmission {
 
   // An upper bound: each update of an earlier term, or of an evicted Request, counts as a put.
   uint64_t CountPutsAfter(Version version, Version last_version) const;
-  uint64_t CountPutsWithoutEpoch(const EntryHeader& last, Version gap_end) const;
 
   const PutLimit& limit_;
   std::deque<Request> requests_;

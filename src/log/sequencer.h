@@ -87,7 +87,6 @@ class Sequencer {
   void HandleWrite(const Caller& caller, wire::WriteProposal write);
   bool CheckSequence(const Caller& caller, const wire::WriteProposal& write);
   std::optional<Error> CheckAdmission(const wire::WriteProposal& write, uint64_t put_count);
-  bool CheckPutLimit(const Caller& caller, uint64_t put_count, bool is_early);
   void AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count);
   void ReplyToWrite(const Caller& caller, bool is_bulk_request, VersionRange versions);
   void AcknowledgeCommittedWrite(const Caller& caller, const wire::CommittedWrite& write);

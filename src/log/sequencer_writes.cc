@@ -1,7 +1,6 @@
 // The path of a write: sequence check, admission control, append.
 #include "log/messages.h"
 #include "log/packed_updates.h"
-#include "log/read_server.h"
 #include "log/sequencer.h"
 #include "log/version_gap.h"
 
@@ -20,11 +19,10 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write) {
   if (const std::optional<Error> error = CheckAdmission(write, put_count)) {
     return rpc_.ReplyWithError(caller, *error);
   }
-  const bool is_early =
-      write.has_session() &&
-      write.sequence() > tail_.sessions().at(SessionId(write.session())).last_sequence + 1;
-  if (!CheckPutLimit(caller, put_count, is_early)) return;
-  if (is_early) return HoldEarlyWrite(caller, std::move(write));
+  if (write.has_session() &&
+      write.sequence() > tail_.sessions().at(SessionId(write.session())).last_sequence + 1) {
+    return HoldEarlyWrite(caller, std::move(write));
+  }
   if (const auto error = CheckWriteAgainstCatalog(write)) return RefuseFinally(caller, *error);
   // Names are never removed, so no refusal may follow their entry.
   if (const auto error = AddSiteNames(write.site_names(), write.look_alike_keys()))
@@ -88,25 +86,8 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
   // The requests of a run are answered at their commit, and a pause of 3 s would end it.
   if (outage_refusal_ && !(write.bulk_role() != 0 && bulk_admission_.IsRunOpen()))
     return outage_refusal_;
-  return put_count > 0 ? put_refusal_ : std::nullopt;
-}
-
-// Returns true if the replicas have the memory for `put_count` puts. Otherwise it answers `caller`.
-// A deferred write waits at its caller, so it takes none of the leader's memory.
-bool Sequencer::CheckPutLimit(const Caller& caller, uint64_t put_count, bool is_early) {
-  const EntryHeader& last = raft_.log().GetLastHeader();
-  const Version gap_end = GetGapEnd(tail_.restore().lost_versions());
-  const std::optional<Error> error = put_admission_.CheckPuts(put_count, last, gap_end);
-  if (!error) return true;
-  if (error->code == wire::OVERLOADED && !is_early &&
-      put_admission_.AwaitsOnlyReports(put_count, last, gap_end)) {
-    wire::Message reply = MakeRedirect(MakeLeaderHint(raft_), /*is_outcome_unknown=*/false);
-    reply.mutable_log()->mutable_redirect()->set_deferral_reason(error->message);
-    rpc_.Reply(caller, std::move(reply));
-  } else {
-    rpc_.ReplyWithError(caller, *error);
-  }
-  return false;
+  if (put_refusal_ && put_count > 0) return put_refusal_;
+  return put_admission_.CheckPuts(put_count, last, gap_end);
 }
 
 void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count) {

@@ -24,13 +24,6 @@ NodeRuntime::~NodeRuntime() { Stop(); }
 
 void NodeRuntime::Post(ServiceKind kind, Task task) { services_.at(kind)->Post(std::move(task)); }
 
-uint64_t NodeRuntime::MeasureFreeMemory() const {
-  // The reports release the free pages, which would take too long here.
-  const uint64_t required_bytes =
-      MeasureRequiredBytes(ServiceRuntime::SumPeakArrayBytes(services_), /*max_bytes=*/UINT64_MAX);
-  return options_.memory_limit_bytes - std::min(options_.memory_limit_bytes, required_bytes);
-}
-
 void NodeRuntime::Stop() {
   listener_->Stop();
   for (const auto& [kind, service] : services_) service->StopThreads();

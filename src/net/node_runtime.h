@@ -44,8 +44,6 @@ class NodeRuntime {
 
   // Thread-safe. Runs `task` on the thread of the service `kind`, unless that has stopped.
   void Post(ServiceKind kind, Task task);
-  // Thread-safe. The memory limit, less the resident memory and the services' reserves.
-  uint64_t MeasureFreeMemory() const;
   // Joins all threads, then destroys the services.
   void Stop();
 

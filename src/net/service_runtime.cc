@@ -117,13 +117,10 @@ double ServiceRuntime::GetMemoryUtilization() {
 
 uint64_t ServiceRuntime::MeasureRequiredMemory(uint64_t peak_array_bytes, uint64_t max_bytes) {
   peak_array_bytes_ = peak_array_bytes;
-  return MeasureRequiredBytes(SumPeakArrayBytes(local_services_), max_bytes);
-}
-
-uint64_t ServiceRuntime::SumPeakArrayBytes(const LocalServices& services) {
-  uint64_t byte_count = 0;
-  for (const auto& [kind, service] : services) byte_count += service->peak_array_bytes_;
-  return byte_count;
+  uint64_t total_peak_bytes = 0;
+  for (const auto& [kind, service] : local_services_)
+    total_peak_bytes += service->peak_array_bytes_;
+  return MeasureRequiredBytes(total_peak_bytes, max_bytes);
 }
 
 ResourceUsage ServiceRuntime::GetResourceUsage() {

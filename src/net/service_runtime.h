@@ -29,7 +29,6 @@ class ServiceRuntime final : public Runtime {
   // Thread-safe.
   void Post(Task task) { reactor_.Post(std::move(task)); }
   void PostConnection(AcceptedConnection connection);
-  static uint64_t SumPeakArrayBytes(const LocalServices& services);
 
   Address GetAddress() const override { return local_.address; }
   TimePoint GetTime() const override { return GetMonotonicTime(); }

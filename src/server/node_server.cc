@@ -126,15 +126,6 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .url_replacements = options.url_replacements};
 }
 
-HttpServerOptions GetMemberHttpOptions(const NodeServerOptions& options,
-                                       const NodeCredentials& credentials,
-                                       const Membership& membership, const NodeRuntime& runtime) {
-  HttpServerOptions http_options =
-      GetHttpOptions(options, credentials, membership.node, membership.placement.cluster_id());
-  http_options.measure_free_memory = [&runtime] { return runtime.MeasureFreeMemory(); };
-  return http_options;
-}
-
 HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,
                                         const NodeCredentials& credentials) {
   HttpServerOptions http_options =
@@ -162,7 +153,9 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
       runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-          GetMemberHttpOptions(options, credentials_, membership_, runtime_), WaitForApi(),
+          GetHttpOptions(options, credentials_, membership_.node,
+                         membership_.placement.cluster_id()),
+          WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());

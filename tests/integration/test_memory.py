@@ -16,19 +16,13 @@ def read_resident_mib(cluster):
 
 
 def test_idle_node_accepts_puts_after_a_peak_above_its_limit(start_cluster):
-    limit_mib = 80
-    cluster = start_cluster(1, "--memory-limit", f"{limit_mib}MiB")
+    cluster = start_cluster(1, "--memory-limit", "160MiB")
     body = b" " * (30 << 20)
     with ExitStack() as stack:
-        # Each class admits one request whatever the free memory.
-        for method, path in (
-            ("POST", "/v1/updates"),
-            ("POST", "/v1/queries"),
-            ("GET", "/v1/watch"),
-        ):
+        for _ in range(6):
             connection = stack.enter_context(closing(open_connection(cluster.endpoints[0])))
             # The node buffers the body while it waits for the last byte.
-            connection.request(method, path, body, {"Content-Length": len(body) + 1})
-        wait_until(lambda: read_resident_mib(cluster) > limit_mib, "the bodies are buffered")
-    wait_until(lambda: read_resident_mib(cluster) < 0.9 * limit_mib, "free pages are released")
+            connection.request("POST", "/v1/updates", body, {"Content-Length": len(body) + 1})
+        wait_until(lambda: read_resident_mib(cluster) > 160, "the bodies are buffered")
+    wait_until(lambda: read_resident_mib(cluster) < 0.9 * 160, "free pages are released")
     assert cluster.client.send_with_retries("/v1/updates", HEADER + "1,2,3,4\n").status == 200

@@ -59,19 +59,6 @@ TEST_F(PutAdmissionTest, UpdatesOfEarlierTermsCountAsPuts) {
   EXPECT_EQ(GetRefusal(71), wire::OVERLOADED);
 }
 
-TEST_F(PutAdmissionTest, RequestAwaitsReportsUnlessTheBacklogCausesItsRefusal) {
-  limit.budgets = {{Version(0), 100}};
-  AppendRequest(90, 90);
-  EXPECT_FALSE(admission.AwaitsOnlyReports(11, last, {}));
-  last.epoch_version = last.version;
-  EXPECT_TRUE(admission.AwaitsOnlyReports(150, last, {}));
-  AppendRequest(5, 5);
-  EXPECT_TRUE(admission.AwaitsOnlyReports(95, last, {}));
-  EXPECT_FALSE(admission.AwaitsOnlyReports(96, last, {}));
-  limit.fallback_put_count = 99;
-  EXPECT_FALSE(admission.AwaitsOnlyReports(95, last, {}));
-}
-
 TEST_F(PutAdmissionTest, VersionGapIsNoBacklog) {
   last.version = Version(1'000'000);
   limit = {{{Version(0), 10}}, /*is_complete=*/true, /*fallback_put_count=*/100};

@@ -77,12 +77,14 @@ def format_puts(put_count):
     return "link_id,site_a,site_b,cost\n" + "".join(rows)
 
 
+@mark_known_issue("acknowledged puts count as pending until the next report", is_strict=False)
 def test_sequential_writer_waits_for_the_memory_reports(make_cluster):
     cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
     body = format_puts(50_000)
     for index in range(10):
         status, reply = cluster.send_request(0, "/v1/updates", body)
+        check_promise(status != 429, f"reply={reply}")
         assert (status, reply.get("version")) == (200, 50_000 * (index + 1)), reply
 
 
@@ -207,6 +209,7 @@ def test_small_forest_node_that_reports_no_progress_limits_the_puts_only_briefly
         )
 
 
+@mark_known_issue("the limit on buffered bytes does not follow the memory limit", is_strict=False)
 def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
     cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
     cluster.start_and_wait([0])
@@ -218,7 +221,7 @@ def test_request_bodies_stay_within_a_small_memory_limit(make_cluster):
             # The node buffers the body while it waits for the last byte.
             connection.request("POST", "/v1/updates", body, {"Content-Length": len(body) + 1})
         peak_mib = read_peak_mib(cluster)
-    assert peak_mib <= MEMORY_LIMIT_MIB
+    check_promise(peak_mib <= MEMORY_LIMIT_MIB, f"peak_mib={peak_mib}")
 
 
 @mark_known_issue("an epoch cannot be smaller than one request", is_strict=False)

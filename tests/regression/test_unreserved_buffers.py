@@ -1,0 +1,56 @@
+"""Buffers without reserved memory take a full node beyond --memory-limit."""
+
+import http.client
+import socket
+import time
+from contextlib import ExitStack, closing
+
+import pytest
+from fault_cluster import poll_until
+from known_issues import check_promise, mark_known_issue
+from test_admission_limits import read_peak_mib
+
+MEMORY_LIMIT_MIB = 150
+BATCH_ROW_COUNT = 10_000
+
+
+def fill_with_path_graph(cluster):
+    """Puts links from site N to N + 1 until the node answers memory_full."""
+    for first_id in range(0, 2_000_000, BATCH_ROW_COUNT):
+        link_ids = range(first_id, first_id + BATCH_ROW_COUNT)
+        body = "link_id,site_a,site_b,cost\n" + "".join(f"{i},{i},{i + 1},1\n" for i in link_ids)
+        while (response := cluster.send_request(0, "/v1/updates", body))[0] == 429:
+            time.sleep(0.1)
+        if response[0] != 200:
+            break
+    assert "memory_full" in str(response), response
+
+
+@mark_known_issue("these buffers have no reserved memory", is_strict=False)
+@pytest.mark.parametrize(
+    "connection_count, target, body_bytes",
+    [
+        pytest.param(900, "/v1/updates", 127 << 10, id="small_bodies"),
+        pytest.param(24, "/v1/tree/path?site_a=0&site_b=100000", 0, id="paths"),
+    ],
+)
+def test_buffers_stay_within_the_memory_limit(make_cluster, connection_count, target, body_bytes):
+    cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
+    cluster.start_and_wait([0])
+    fill_with_path_graph(cluster)
+    assert read_peak_mib(cluster) <= MEMORY_LIMIT_MIB
+    with ExitStack() as stack:
+        for _ in range(connection_count):
+            connection = http.client.HTTPConnection("127.0.0.1", cluster.get_http_port(0))
+            stack.enter_context(closing(connection)).connect()
+            if body_bytes:
+                # The node buffers the body while it waits for the last byte.
+                headers = {"Content-Length": body_bytes + 1}
+                connection.request("POST", target, b" " * body_bytes, headers)
+            else:
+                # The node buffers the response body, which the client does not read.
+                connection.request("GET", target)
+                connection.sock.recv(1, socket.MSG_PEEK)
+        poll_until(lambda: read_peak_mib(cluster) > MEMORY_LIMIT_MIB, timeout_s=3)
+    peak_mib = read_peak_mib(cluster)
+    check_promise(peak_mib <= MEMORY_LIMIT_MIB, f"peak_mib={peak_mib}")
