@@ -173,11 +173,13 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
 - [bug-disk-alert-follows-refusal](bug-disk-alert-follows-refusal.md): Writes could be refused without the disk alert firing
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
+- [bug-election-loses-proven-capacities](bug-election-loses-proven-capacities.md): The removal of a full cluster's leader stalled
 - [bug-empty-checkpoint-lacks-tree-link](bug-empty-checkpoint-lacks-tree-link.md): The only checkpoint of a slot was accepted although it lacked a tree link
 - [bug-empty-chunked-response-aborts-command](bug-empty-chunked-response-aborts-command.md): An empty chunked response aborted a command
 - [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
 - [bug-eviction-after-failed-sync](bug-eviction-after-failed-sync.md): A restart after a failed sync could corrupt the log
 - [bug-fast-clock-supersedes-recovery](bug-fast-clock-supersedes-recovery.md): A clock that was ahead stops a later forced recovery
+- [bug-force-flag-reuse-keeps-revision](bug-force-flag-reuse-keeps-revision.md): A second start with `--force-log-recovery` was not recorded in the cluster map
 - [bug-force-overwrites-last-checkpoint](bug-force-overwrites-last-checkpoint.md): A forced recovery overwrote the last checkpoint of the former history
 - [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
@@ -225,6 +227,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-memory-full-lapses-at-election](bug-memory-full-lapses-at-election.md): Each new leader accepted puts while a node was full
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
 - [bug-mixed-log-survives-upgrade](bug-mixed-log-survives-upgrade.md): A log with discarded entries was trusted once d7e3101 had appended to it
+- [bug-deleted-diverged-checkpoint-hides-others](bug-deleted-diverged-checkpoint-hides-others.md): Deleting one diverged checkpoint hid those with higher numbers
+- [bug-former-member-renames-current-logs](bug-former-member-renames-current-logs.md): A former or lagging member made the current members rename their logs
 - [bug-mixed-units-under-unit-name](bug-mixed-units-under-unit-name.md): Costs in mixed units were stored if the column's title was `unit_name`
 - [bug-move-gives-memory-full](bug-move-gives-memory-full.md): An import that outgrew a small forest node exceeded its limit and got `memory_full`
 - [bug-name-lookup-ends-watch-or-delays-reply](bug-name-lookup-ends-watch-or-delays-reply.md): A name lookup ended a watch early, or delayed a reply beyond 6 s
@@ -233,6 +237,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-names-accepted-during-restore](bug-names-accepted-during-restore.md): Name requests bypassed the refusal during a restore
 - [bug-names-stored-without-updates](bug-names-stored-without-updates.md): An interrupted write stored its names without its updates
 - [bug-no-ops-refused-after-restart](bug-no-ops-refused-after-restart.md): `/v1/no-ops` refused retained versions after a restart
+- [bug-node-above-limit-proves-capacity](bug-node-above-limit-proves-capacity.md): A node above its memory limit counted as proven capacity
 - [bug-node-list-ignores-stalled-shard](bug-node-list-ignores-stalled-shard.md): The node list shows a node with a stalled shard service as healthy
 - [bug-old-backup-command-skips-gap](bug-old-backup-command-skips-gap.md): The `backup` of d7e3101 lost updates after a version gap
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
@@ -267,7 +272,9 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-rebuild-waits-for-dead-source](bug-rebuild-waits-for-dead-source.md): A recomputation of the forest waited for a dead node once per slot
 - [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
 - [bug-refused-request-applied](bug-refused-request-applied.md): A request got 503 and took effect
+- [bug-remount-after-failed-sync](bug-remount-after-failed-sync.md): The remedy for a failed sync omitted the remount
 - [bug-removal-beside-dead-node](bug-removal-beside-dead-node.md): A removal left two running nodes
+- [bug-removal-confirmations-lost](bug-removal-confirmations-lost.md): An election after a removal discarded its confirmations
 - [bug-removal-waits-for-full-substitute](bug-removal-waits-for-full-substitute.md): The removal of a dead node never ended if its substitute was nearly full
 - [bug-removed-disk-counts-as-image](bug-removed-disk-counts-as-image.md): A removed node's disk and one disk image can lose a write
 - [bug-removed-node-starts-again](bug-removed-node-starts-again.md): A removed node could start again
