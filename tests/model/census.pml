@@ -7,8 +7,9 @@ hidden byte covered_nodes;  /* The candidate's log really contains their evidenc
 hidden byte is_census_complete, log_contains_evidence;
 
 #define ESTABLISHED_NODES GET_ESTABLISHED_NODES(COMMITTED_ENTRY)
+#define SILENT_REMOVALS (UNSTORED_REMOVALS & ~confirmed_removals)
 #define MAJORITY_SIZE \
-  (set_size[ESTABLISHED_NODES | (GATE_COUNTS_REMOVED_NODES -> UNSTORED_REMOVALS : 0)] / 2 + 1)
+  (set_size[ESTABLISHED_NODES | (GATE_COUNTS_REMOVED_NODES -> SILENT_REMOVALS : 0)] / 2 + 1)
 #define IS_WITNESS_SET(nodes) \
   ((nodes & ~ESTABLISHED_NODES) == 0 && \
    (set_size[nodes] == MAJORITY_SIZE || (nodes == ESTABLISHED_NODES && set_size[nodes] < MAJORITY_SIZE)))
@@ -71,6 +72,16 @@ inline confirm_node() {
 #endif
   INSERT(confirmed_nodes, self);
   old_copy_nodes = old_copy_nodes & (~BIT(self) | (REMOVES_HALF -> entries[newest_id].removed_nodes : 0))
+}
+
+/* MembershipStore::ConfirmRemoval. The real node then exits; that this one continues only adds
+ * executions. Its disk can still be emptied or replaced by an old copy. */
+#define CAN_CONFIRM_REMOVAL HAS(SILENT_REMOVALS & confirmed_nodes, self)
+inline confirm_removal() {
+#if STORES_REMOVAL_BEFORE_CONFIRMING
+  ADVANCE_STORED_ID(maps[self], COMMITTED_ENTRY.map_id);
+#endif
+  INSERT(confirmed_removals, self)
 }
 
 /* A node's evidence is its record, or the commit index in the last list of its log. */

@@ -45,6 +45,9 @@ inline run_any_step() {
   :: CHOICE_STEP(IS_LEADER && UNSTORED_REMOVALS != 0, CHOOSE_WITNESSES,
                  store_map_on_majority(choice))
 #endif
+#if HAS_REMOVAL_CONFIRMATIONS
+  :: STEP(CAN_CONFIRM_REMOVAL, confirm_removal())
+#endif
 #if MAX_WRITES > 0
   :: STEP(IS_LEADER && write_count < MAX_WRITES, propose_write())
 #endif

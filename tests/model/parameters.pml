@@ -63,6 +63,9 @@
 #ifndef HAS_EARLY_STORES
 #define HAS_EARLY_STORES 0 /* 0: a node stores its record only when a rule waits for that. */
 #endif
+#ifndef HAS_REMOVAL_CONFIRMATIONS
+#define HAS_REMOVAL_CONFIRMATIONS 0 /* 0: every node is down when it is removed. */
+#endif
 #ifndef HAS_EARLY_CENSUS
 #define HAS_EARLY_CENSUS 0 /* 0: the census and the pre-vote are one step. */
 #endif
@@ -133,6 +136,9 @@
 #endif
 #ifndef GATE_COUNTS_REMOVED_NODES
 #define GATE_COUNTS_REMOVED_NODES 1
+#endif
+#ifndef STORES_REMOVAL_BEFORE_CONFIRMING
+#define STORES_REMOVAL_BEFORE_CONFIRMING 1
 #endif
 #ifndef TRACKS_UNWITNESSED_VOTERS
 #define TRACKS_UNWITNESSED_VOTERS 1

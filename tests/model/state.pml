@@ -91,6 +91,9 @@ byte stored_gate_id = FOUNDING_ENTRY;
 byte stored_node_count = INITIAL_NODE_COUNT;
 byte stored_removed_nodes;
 
+/* Any leader accepts the confirmation of a removal, whichever leader has proposed it. */
+byte confirmed_removals;
+
 /* The one election that is not atomic. */
 byte candidate = NO_NODE;
 bool is_recovery_candidate;

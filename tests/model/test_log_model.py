@@ -69,6 +69,8 @@ SAFE_CONFIGURATIONS = {
     "MAX_LISTS=3 HAS_DISK_IMAGES=0",
     "removed_node": f"{ONE_REPLACEMENT} MAX_REMOVALS=1 MINIMIZES_RECORDS=1",
     "removed_node_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1 LIMITS_REMOVED_NODES=0",
+    "confirmed_removal_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1 LIMITS_REMOVED_NODES=0 "
+    "HAS_REMOVAL_CONFIRMATIONS=1",
     "half_of_the_nodes_removed": f"{MOVED_VOTER} MAX_REMOVALS=2",
     "unlimited_faults": f"{UNLIMITED_FAULTS} MAX_WRITES=1 HAS_EARLY_STORES=1",
 }
@@ -98,6 +100,7 @@ CONFIGURATIONS_BY_RULE = {
     "POLLS_LEARNERS": SAFE_CONFIGURATIONS["two_to_three_voters"],
     "POLLS_PREVIOUS_VOTERS": SAFE_CONFIGURATIONS["overwritten_list"],
     "GATE_COUNTS_REMOVED_NODES": SAFE_CONFIGURATIONS["removed_node_and_image"],
+    "STORES_REMOVAL_BEFORE_CONFIRMING": SAFE_CONFIGURATIONS["confirmed_removal_and_image"],
     "TRACKS_UNWITNESSED_VOTERS": SAFE_CONFIGURATIONS["removed_node_and_image"],
     # Clauses of the fault model.
     "EXCLUDES_IMAGE_OF_FORMER_MAP": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_DISK_FAULTS=2 "
