@@ -1,6 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
 #include "cluster/control/joiner.h"
+#include "log/history.h"
 
 namespace spantree::sim {
 namespace {
@@ -73,6 +74,30 @@ void SimulatedCluster::SetUncheckedNodes(std::set<NodeId> nodes) {
   for (const NodeId node : std::exchange(unchecked_nodes_, std::move(nodes))) {
     if (!GetMachine(node).IsUp()) nodes_[node].reset();
   }
+  unchecked_forced_count_ = 0;
+  for (const NodeId node : unchecked_nodes_) {
+    if (!nodes_[node]) continue;
+    const wire::History history = nodes_[node]->witness().GetHistory();
+    unchecked_forced_count_ =
+        std::max(unchecked_forced_count_, GetLastTimeline(history).forced_count());
+  }
+}
+
+bool SimulatedCluster::IsObserved(NodeId node) const {
+  if (!unchecked_nodes_.contains(node)) return true;
+  if (!nodes_[node]) return false;
+  const wire::History history = nodes_[node]->witness().GetHistory();
+  if (GetLastTimeline(history).forced_count() <= unchecked_forced_count_) return false;
+  for (NodeId other_node = 0; other_node < GetNodeCount(); ++other_node) {
+    if (!nodes_[other_node] || unchecked_nodes_.contains(other_node)) continue;
+    const wire::History checked_history = nodes_[other_node]->witness().GetHistory();
+    const wire::Timeline& timeline = GetLastTimeline(checked_history);
+    if (timeline.forced_count() == GetLastTimeline(history).forced_count() &&
+        std::ranges::count(history.timelines(), timeline.id(), &wire::Timeline::id) > 0) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void SimulatedCluster::StartWithForcedRecovery(NodeId node) {
@@ -152,7 +177,7 @@ bool SimulatedCluster::IsJoinOfRemovedNode(const wire::Message& message) {
 
 Verdict SimulatedCluster::InspectMessage(const Envelope& envelope) {
   if (IsJoinOfRemovedNode(envelope.message)) return Verdict::kDrop;
-  if (unchecked_nodes_.contains(envelope.sender.node)) return Verdict::kDeliver;
+  if (!IsObserved(envelope.sender.node)) return Verdict::kDeliver;
   if (envelope.message.cluster().has_label_request()) last_slot_load_time_ = world().GetTime();
   if (const NodeId sender = envelope.sender.node; sender < nodes_.size() && nodes_[sender]) {
     observer_.ObservePlacement(*nodes_[sender]->map().GetPlacement());

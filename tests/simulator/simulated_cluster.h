@@ -40,6 +40,8 @@ class SimulatedCluster {
   // As with --force-log-recovery, for one start. `node` must be down.
   void StartWithForcedRecovery(NodeId node);
   // For nodes that run another history than the model: their maps and messages are not observed.
+  // The messages of such a node are observed again once it has taken a later forced history of the
+  // other nodes, since it may then be the only one that delivers a commit to a forest replica.
   void SetUncheckedNodes(std::set<NodeId> nodes);
 
   // The newest map that any node has had.
@@ -91,6 +93,7 @@ class SimulatedCluster {
   // Like the server process, a node stores and confirms its removal, and then exits.
   void StopRemovedNodes();
   bool IsJoinOfRemovedNode(const wire::Message& message);
+  bool IsObserved(NodeId node) const;
   Verdict InspectMessage(const Envelope& envelope);
   void CompleteCall(PendingCall& call, Task notify_caller);
   void MonitorCall(std::shared_ptr<PendingCall> call);
@@ -102,6 +105,7 @@ class SimulatedCluster {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::optional<Membership> join_result_;  // During RestartAsMember.
   std::set<NodeId> unchecked_nodes_;
+  uint64_t unchecked_forced_count_ = 0;  // The highest of their histories at SetUncheckedNodes.
   std::map<NodeId, Duration> exit_deadlines_;  // Of the removed nodes.
   World world_;
   Counters counters_;
