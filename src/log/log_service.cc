@@ -109,6 +109,11 @@ LogStatus LogService::GetStatus() const {
 void LogService::ProposePlacement(wire::Placement placement, uint64_t base_revision) {
   if (!replica_) return;
   replica_->UseSequencer([&](Sequencer& sequencer) {
+    // The first map after a forced recovery records the flag, whose node may have stopped already.
+    if (placement.revision() >> kRevisionBitsPerRecovery > base_revision >>
+        kRevisionBitsPerRecovery) {
+      replica_->raft().MarkForcingVoters(placement);
+    }
     sequencer.ProposePlacement(std::move(placement), base_revision);
   });
 }

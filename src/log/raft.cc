@@ -143,7 +143,7 @@ void Raft::BecomeFollower() {
 
 void Raft::SetLeader(NodeId leader) {
   leader_ = leader;
-  hard_state_.has_used_force_flag = config_.force_flag != ForceFlag::kOff;
+  RecordForceFlagUse();
 }
 
 void Raft::FinishRejoining() {

@@ -119,6 +119,8 @@ class Raft {
   bool is_rejoining() const { return is_rejoining_; }
   // False without the flag, and if it has no effect on this disk.
   bool can_force_recovery() const { return can_force_recovery_; }
+  // On the leader: sets has_force_flag for each node whose vote for it had forces_recovery.
+  void MarkForcingVoters(wire::Placement& placement) const;
   // The timeline that the winner of the last recovery election with this boot's vote would start.
   std::optional<uint64_t> voted_timeline_id() const { return voted_timeline_id_; }
   bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
@@ -221,6 +223,7 @@ class Raft {
 
   // raft_force_flag.cc
   wire::UsedForceFlags GetKnownForceFlags() const;
+  void RecordForceFlagUse();
   void RecordForceFlagReset();
   void FillForceFlags(wire::VoteResponse& response) const;
   bool IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const;

@@ -90,6 +90,7 @@ void Raft::StartElection(bool is_recovery) {
   std::map<NodeId, uint64_t> nonces;
   if (is_recovery) {
     for (const auto& [voter, vote] : votes_) nonces[voter] = vote.boot_nonce;
+    RecordForceFlagUse();
   }
   EnterTerm(term() + 1);
   role_ = RaftRole::kCandidate;
@@ -188,6 +189,7 @@ bool Raft::CanCastOrdinaryVote(NodeId candidate) const {
 }
 
 void Raft::RecordRecoveryVote(const wire::RaftMessage& message) {
+  RecordForceFlagUse();
   voted_timeline_id_ = MakeTimelineId(message.boot_nonce(), term());
   const auto& voters = message.vote_request().recovery_voters();
   if (log_.GetLastHeader().term >= recovery_vote_term_) {

@@ -30,6 +30,21 @@ wire::UsedForceFlags Raft::GetKnownForceFlags() const {
   return placement ? ListUsedForceFlags(*placement) : wire::UsedForceFlags();
 }
 
+// A vote in a recovery election is a use, and is durable before it counts: the election can succeed
+// even if this member stops before it hears from the winner.
+void Raft::RecordForceFlagUse() {
+  hard_state_.has_used_force_flag = config_.force_flag != ForceFlag::kOff;
+}
+
+void Raft::MarkForcingVoters(wire::Placement& placement) const {
+  for (wire::NodeInfo& node : *placement.mutable_nodes()) {
+    const auto vote = votes_.find(node.id());
+    if (vote != votes_.end() && vote->second.response.forces_recovery()) {
+      node.set_has_force_flag(true);
+    }
+  }
+}
+
 // With a leader, the map drops the flag instead.
 void Raft::RecordForceFlagReset() {
   if (config_.force_flag != ForceFlag::kOff || leader_) return;

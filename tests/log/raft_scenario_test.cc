@@ -333,6 +333,29 @@ TEST(RejoiningTest, ForceFlagThatWasNotNeededIsUsedUpToo) {
   EXPECT_FALSE(TryForceRecovery(group));
 }
 
+TEST(RejoiningTest, ForceFlagUseIsDurableBeforeTheElectionSucceeds) {
+  for (const NodeId candidate : {kB, kC}) {
+    SCOPED_TRACE(candidate);
+    RaftGroup group = StartGroup(3);
+    group.Restart(kB);
+    group.Restart(kC, /*force_recovery=*/true);
+    std::optional<bool> is_durable_at_vote;
+    for (int tick = 0; tick < 100 && !is_durable_at_vote; ++tick) {
+      for (const NodeId node : {kB, kC}) group.Tick(node);
+      group.Settle({kB, kC}, [&](const RaftGroup::Packet& packet) {
+        const bool is_vote =
+            packet.body.has_vote_response() && !packet.body.vote_response().is_pre_vote();
+        if (is_vote) is_durable_at_vote = group.GetDisk(kC).hard_state.has_used_force_flag;
+        return packet.body.has_vote_request() ? packet.sender == candidate : !is_vote;
+      });
+    }
+    EXPECT_EQ(is_durable_at_vote, true);
+    // The election has failed, and the same boot can still force another.
+    group.RunTicks({kB, kC}, 100);
+    EXPECT_TRUE(HasLeader(group, {kB, kC}));
+  }
+}
+
 TEST(RejoiningTest, ForceFlagHasNoEffectOnAnEmptyDisk) {
   RaftGroup group = StartGroup(3);
   group.GetDisk(kC) = {};

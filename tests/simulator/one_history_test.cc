@@ -346,6 +346,43 @@ TEST(OneHistoryTest, RemovedNodeCountsUnlessItHasStoredItsRemoval) {
   }
 }
 
+// While the three removed nodes count, a new log majority needs the dead node 4.
+TEST(OneHistoryTest, ConfirmationsOfARemovalSurviveAnElectionAfterTheReply) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    ReturningDiskScenario scenario(MakeAutomaticConfig(3), seed);
+    for (int index = 0; index < 5; ++index) scenario.AddNode(NodeRoles());
+    scenario.world().RunFor(3s);
+    scenario.StopNodes({4});
+    NodeId leader = 0;
+    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+      if (envelope.message.log().raft().has_append_request()) leader = envelope.sender.node;
+      return Verdict::kDeliver;
+    });
+    scenario.world().RunFor(3s);
+    scenario.cluster().SetMessageFilter({});
+    ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({5, 6, 7}), /*gateway=*/3));
+    scenario.WaitUntil("the map lacks the removed nodes",
+                       [&] { return scenario.cluster().GetPlacement().nodes_size() == 5; });
+    for (const NodeId node : {5, 6, 7}) {
+      scenario.GetMachine(node).Pause();
+      scenario.world().Schedule(1s, [&scenario, node] { scenario.GetMachine(node).Resume(); });
+    }
+    ASSERT_TRUE(scenario.Administer({}, /*gateway=*/3));
+    scenario.StopNodes({leader, 5, 6, 7});
+    scenario.StartNodes({leader});
+    scenario.world().RunFor(3s);
+
+    const NodeList new_voters = {0, scenario.AddNode(), scenario.AddNode()};
+    scenario.world().RunFor(3s);
+    wire::AdminRequest drain = MakeRemoveRequest({1, 2});
+    drain.set_action(wire::AdminRequest::DRAIN);
+    const Result<wire::NodeList> list = scenario.Administer(drain, /*gateway=*/3);
+    ASSERT_TRUE(list) << list.error().message;
+    scenario.WaitUntilVotersAre(new_voters);
+  }
+}
+
 TEST(OneHistoryTest, RestartDoesNotWaitForNodesThatTheListHasOmitted) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
@@ -631,6 +668,107 @@ TEST(ForcedRecoveryTest, FlagDoesNotForceAfterARollbackUntilAStartWithoutIt) {
   }
 }
 
+// The flag of node 0 lets nodes 0 to 3 elect another of them. Node 0 is then paused and isolated
+// before the leader's first message arrives. Returns its disk from before the election.
+DiskImage PauseNodeZeroAfterItsForcingVote(ReturningDiskScenario& scenario) {
+  EXPECT_THAT(scenario.GetVoters(), ElementsAre(0, 1, 2, 3, 4));
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({0});
+  scenario.CommitRandomRequests(1);
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({1, 2, 3, 4});
+  scenario.world().RunFor(100ms);
+  DiskImage old_disk = scenario.CopyDisk(0);
+  bool has_leader = false;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    has_leader |= envelope.message.log().raft().has_append_request();
+    const bool is_dropped = (has_leader && envelope.destination.node == 0) ||
+                            envelope.message.cluster().membership().has_join_request();
+    return is_dropped ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.StartNodes({1, 2, 3});
+  scenario.cluster().StartWithForcedRecovery(0);
+  scenario.WaitUntil("the forced recovery has elected a leader", [&] { return has_leader; });
+  scenario.GetMachine(0).Pause();
+  scenario.world().Isolate({0});
+  scenario.cluster().SetMessageFilter({});
+  scenario.CommitRandomRequests(1);
+  return old_disk;
+}
+
+ClusterConfig MakeFiveVoterConfig() {
+  ClusterConfig config = MakeConfigWithoutCheckpoints(5);
+  for (NodeRoles& roles : config.nodes) roles.log = true;
+  config.has_fixed_roles = true;
+  config.options.replacement_timeout = 600s;
+  return config;
+}
+
+// Node 4 must be down. Commits writes that only the stopped nodes 1 and 2 retain.
+void CommitOnNodesOneAndTwo(ReturningDiskScenario& scenario) {
+  scenario.CommitRandomRequests(3);
+  scenario.StopNodes({1, 2});
+  scenario.ReplaceDisk(3, {});
+  scenario.world().RunFor(100ms);
+  scenario.client().HealNetwork();
+}
+
+void ExpectWaitForNodesOneAndTwo(ReturningDiskScenario& scenario) {
+  scenario.StartNodes({3, 4});
+  scenario.ExpectRefusals(
+      {4}, testing::AnyOf(HasSubstr("waits for its members"), HasSubstr("list is obsolete")));
+  scenario.StartNodes({1, 2});
+  scenario.CheckFinalState();
+}
+
+// No running node has a map of the forced history.
+TEST(ForcedRecoveryTest, FlagDoesNotForceAgainAfterACrashThatFollowsItsVote) {
+  ReturningDiskScenario scenario(MakeFiveVoterConfig());
+  PauseNodeZeroAfterItsForcingVote(scenario);
+  scenario.StopNodes({0});
+  CommitOnNodesOneAndTwo(scenario);
+  scenario.cluster().StartWithForcedRecovery(0);
+  ExpectWaitForNodesOneAndTwo(scenario);
+}
+
+TEST(ForcedRecoveryTest, LeaderRecordsTheFlagOfAVoterThatStopsAfterItsVote) {
+  for (const bool is_rolled_back : {false, true}) {
+    SCOPED_TRACE(is_rolled_back);
+    ReturningDiskScenario scenario(MakeFiveVoterConfig());
+    const DiskImage old_disk = PauseNodeZeroAfterItsForcingVote(scenario);
+    scenario.StartNodes({4});
+    scenario.world().RunFor(3s);
+    scenario.StopNodes({4});
+    CommitOnNodesOneAndTwo(scenario);
+    if (is_rolled_back) {
+      scenario.ReplaceDisk(0, old_disk);
+      scenario.cluster().StartWithForcedRecovery(0);
+    } else {
+      scenario.GetMachine(0).Resume();
+    }
+    ExpectWaitForNodesOneAndTwo(scenario);
+  }
+}
+
+// The only forest replica reads the log of its own node.
+TEST(ForcedRecoveryTest, ModelFollowsAnUncheckedNodeThatHasTakenTheForcedHistory) {
+  const NodeRoles shard_roles{.log = true, .shard = true};
+  ReturningDiskScenario scenario(
+      MakeScenarioConfig({shard_roles, shard_roles, {.log = true, .forest = true}}));
+  scenario.world().RunFor(1s);
+  scenario.cluster().SetUncheckedNodes({2});
+  scenario.StopNodes({0, 1, 2});
+  scenario.StartNodes({1});
+  scenario.cluster().StartWithForcedRecovery(0);
+  scenario.world().RunFor(3s);
+  scenario.StartNodes({2});
+  scenario.world().RunFor(5s);
+  const Version version = scenario.CommitRandomRequests(3);
+  EXPECT_GT(version, Version(1'000'000'000));
+  EXPECT_EQ(scenario.client().history().model().GetLastVersion(), version);
+  scenario.CheckAllLinks();
+}
+
 TEST(ForcedRecoveryTest, FormerMembersDoNotReplaceTheRunningLog) {
   ReturningDiskScenario scenario(MakeAutomaticConfig(5));
   for (const NodeId node : {0, 1}) {
@@ -839,6 +977,53 @@ TEST(OneHistoryTest, ImageWithAnUncommittedWriteDoesNotSupersedeTheOriginal) {
   scenario.ExpectRefusals({0}, HasSubstr("is superseded"));
   scenario.CommitRandomRequests(2);
   scenario.CheckAllLinks();
+}
+
+// Makes the snapshot of the stopped `node` count a forced recovery of release 0.1.0. A log of the
+// same timeline without that count is then a mixed one.
+void AddFirstReleaseRecovery(ReturningDiskScenario& scenario, NodeId node) {
+  const auto files = scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kLog);
+  SegmentStore store(*files, scenario.cluster().config().options.log.segment_bytes,
+                     {scenario.cluster().GetPlacement().cluster_id(), node});
+  const StoredLog log = store.Recover();
+  wire::LogSnapshot state;
+  ASSERT_GT(log.snapshot->last_header.index, 0);
+  ASSERT_TRUE(state.ParseFromString(log.snapshot->encoded));
+  state.set_forced_recovery_count(1);
+  WriteBatch batch{.snapshot = DecodeSnapshot(state.SerializeAsString()),
+                   .discards_entries = true,
+                   .entries = {log.entries.begin(), log.entries.end()}};
+  ASSERT_TRUE(LoadPayloads(*files, batch.entries));
+  ASSERT_TRUE(store.Write(batch, /*reserved_bytes=*/0));
+}
+
+NodeList ListNodesWithDivergedLog(ReturningDiskScenario& scenario) {
+  NodeList nodes;
+  for (NodeId node = 0; node < scenario.cluster().GetNodeCount(); ++node) {
+    if (scenario.CopyDisk(node)[ServiceKind::kLog].contains("term.diverged")) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+TEST(OneHistoryTest, MixedLogIsRenamedOnlyIfAVoterHasItsCommittedEntries) {
+  for (const bool is_replacement_lagging : {false, true}) {
+    SCOPED_TRACE(is_replacement_lagging);
+    ReturningDiskScenario scenario(MakeAutomaticConfig(3));
+    scenario.WaitUntilTruncated(scenario.CommitRandomRequests(2));
+    scenario.world().RunFor(3s);
+    if (is_replacement_lagging) {
+      scenario.StopNodes({0});
+      scenario.CommitRandomRequests(2);
+    }
+    scenario.StopNodes({0, 1, 2});
+    AddFirstReleaseRecovery(scenario, 0);
+    if (!is_replacement_lagging) AddFirstReleaseRecovery(scenario, 1);
+    scenario.StartNodes({0, 1, 2});
+    scenario.world().RunFor(5s);
+    EXPECT_EQ(ListNodesWithDivergedLog(scenario),
+              is_replacement_lagging ? NodeList() : NodeList{2});
+    scenario.CheckFinalState();
+  }
 }
 
 }  // namespace
