@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MODEL_DIRECTORY = Path(__file__).resolve().parent
-MODEL_NAMES = ("log", "histories")
+MODEL_NAMES = ("log", "histories", "force_flag", "mixed_logs")
 MAX_SEARCH_DEPTH = 1_000_000
 MAX_MINIMIZED_DEPTH = 400
 
@@ -40,11 +40,15 @@ def check_model(
     model_name: str = "log",
 ) -> SearchResult:
     """Each of `parameters` is NAME=VALUE. Raises RuntimeError if the search is incomplete."""
-    known_names = re.findall(r"#ifndef (\w+)", (MODEL_DIRECTORY / "parameters.pml").read_text())
+    sources = [(MODEL_DIRECTORY / f"{stem}.pml").read_text() for stem in ("parameters", model_name)]
+    known_names = re.findall(r"#ifndef (\w+)", "".join(sources))
     for parameter in parameters:
         name, _, value = parameter.partition("=")
         if name not in known_names or not value.isdecimal():
-            raise ValueError(f"{parameter!r} is not NAME=NUMBER with a name from parameters.pml")
+            raise ValueError(
+                f"{parameter!r} is not NAME=NUMBER with a name from parameters.pml "
+                f"or {model_name}.pml"
+            )
 
     with tempfile.TemporaryDirectory() as directory:
         for path in MODEL_DIRECTORY.glob("*.pml"):

@@ -7,6 +7,7 @@
  * replaced_history_has_no_leader and only_running_history_stops_recovery. */
 
 #include "parameters.pml"
+#include "actions.pml"
 
 #define self _pid
 #define BIT(position) (1 << (position))
@@ -255,16 +256,6 @@ inline exchange_histories() {
       force_count != 1 || fork_count > 0 || can_former_history_run || !IS_SUPERSEDED(self);
   assert(only_running_history_stops_recovery)
 }
-
-#define CHOOSE_VALUE(maximum) choice = maximum; do :: choice > 0 -> choice-- :: break od; skip
-#define RUN_ACTION(guard, action) \
-  d_step { \
-    if \
-    :: guard -> printf("step: node=%d choice=%d ", self, choice); printf(#action); printf("\n"); action \
-    :: else \
-    fi; \
-    choice = 0 \
-  }
 
 active [NODE_COUNT] proctype run_node() {
   do

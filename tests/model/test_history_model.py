@@ -1,4 +1,4 @@
-"""Small configurations of the model of diverged histories."""
+"""Small configurations of the models of diverged histories, the force flag and mixed logs."""
 
 import pytest
 from check_model import check_model
@@ -40,3 +40,31 @@ def test_exhaustive_search_finds_no_violation(configuration):
 def test_assertion_is_violated_without_rule(configuration, rule, assertions):
     result = search_histories(f"{configuration} {rule}=0")
     assert result.violated_assertion in assertions.split()
+
+
+@pytest.mark.parametrize(
+    "model_name, disabled_rule, assertions",
+    [
+        ("force_flag", None, {None}),
+        ("force_flag", "VOTE_RECORDS_FLAG", {"intact_disk_forces_once"}),
+        ("force_flag", "LEADER_RECORDS_FLAG", {"known_recovery_is_not_repeated"}),
+        ("force_flag", "EACH_START_CHANGES_MAP", {"reported_flag_does_not_force"}),
+        (
+            "force_flag",
+            "CHECKS_FLAG_IN_MAP",
+            {"known_recovery_is_not_repeated", "reported_flag_does_not_force"},
+        ),
+        ("force_flag", "RECORDS_FLAG_RESET", {"start_without_flag_enables_it"}),
+        ("mixed_logs", None, {None}),
+        ("mixed_logs", "RENAMES_MIXED_LOG", {"replaceable_log_is_renamed"}),
+        ("mixed_logs", "REPLACEMENT_IS_VOTER", {"voter_has_committed_entries"}),
+        ("mixed_logs", "REPLACEMENT_HAS_COMMITS", {"voter_has_committed_entries"}),
+        ("mixed_logs", "COMPARES_CURRENT_COMMIT", {"voter_has_committed_entries"}),
+    ],
+)
+def test_assertion_is_violated_only_without_a_rule(
+    model_name: str, disabled_rule: str | None, assertions: set[str | None]
+) -> None:
+    parameters = ["NODE_COUNT=3", *([f"{disabled_rule}=0"] if disabled_rule else [])]
+    result = check_model(parameters, optimization_level=0, model_name=model_name)
+    assert result.violated_assertion in assertions, "\n".join(result.counterexample_steps)
