@@ -191,6 +191,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-fixed-role-founder-keeps-one-log-member](bug-fixed-role-founder-keeps-one-log-member.md): A founder with fixed roles kept one log member for life
 - [bug-force-elects-other-history](bug-force-elects-other-history.md): A forced recovery elected the log of the other history
 - [bug-force-flag-stays-armed](bug-force-flag-stays-armed.md): A forgotten flag forced a second recovery
+- [bug-force-flag-unrecorded-after-vote](bug-force-flag-unrecorded-after-vote.md): `--force-log-recovery` acted twice if its node stopped right after its vote
 - [bug-force-overrides-live-majority](bug-force-overrides-live-majority.md): A forced recovery erased the writes of a running majority
 - [bug-force-reuses-versions](bug-force-reuses-versions.md): One version named two graphs after a forced recovery
 - [bug-foreign-log-segment](bug-foreign-log-segment.md): The log accepted a segment of another member
@@ -243,6 +244,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
+- [bug-simulator-misses-commits-of-returned-nodes](bug-simulator-misses-commits-of-returned-nodes.md): The simulator's model missed the commits that returned nodes delivered
 - [bug-package-example-collides](bug-package-example-collides.md): The test of the package example failed by chance
 - [bug-padded-header-hides-row-names](bug-padded-header-hides-row-names.md): A header with trailing spaces disabled the check for row names
 - [bug-padding-taken-for-empty-field](bug-padding-taken-for-empty-field.md): The padding of a text table was taken for an empty field
