@@ -22,6 +22,19 @@ constexpr uint64_t kAllSlotsBytesPerInterval = 5 * kForestBytesPerInterval;
 constexpr uint64_t kMaxIntervalFactor = 4;
 // A read error can be transient, and the local file may be the only copy.
 constexpr Duration kLocalRetryDelay = 5s;
+constexpr size_t kMaxUnassignedSourceCount = 8;
+
+// A former replica keeps its checkpoint while the log continues it, and that may be the last copy.
+// The map does not name those nodes, so consecutive values of `retry_index` cover all nodes.
+void AddUnassignedSources(const wire::Placement& placement, size_t retry_index,
+                          std::vector<Address>& sources) {
+  for (size_t offset = 0; offset < kMaxUnassignedSourceCount; ++offset) {
+    const size_t index =
+        (retry_index * kMaxUnassignedSourceCount + offset) % placement.nodes_size();
+    const Address source{placement.nodes(index).id(), ServiceKind::kShard};
+    if (std::ranges::count(sources, source) == 0) sources.push_back(source);
+  }
+}
 
 bool IsCommitted(const CheckpointHeader& header, const LogBounds& bounds) {
   return header.version <= bounds.last_epoch_version && header.epoch <= bounds.last_epoch;
@@ -196,6 +209,10 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
   const Address self = member_.runtime().GetAddress();
   std::vector<Address> peers =
       GetAddresses(slot_ ? placement.slots(*slot_) : placement.forest(), self.service);
+  // Only the assigned replicas take part in a comparison.
+  if (slot_ && fallback == Fallback::kNone && not_found_count_ > 0) {
+    AddUnassignedSources(placement, not_found_count_ - 1, peers);
+  }
   std::erase(peers, self);
   // In a large cluster a few serving forests suffice. Before a rebuild, all must have been asked.
   const std::vector<NodeId> nearby_forests = member_.ListNearbyForests(8);
@@ -211,13 +228,15 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
       GetCheckpointMarginBytes(member_.options()), check_block,
       [this, fallback, peers, bounds,
        callback = std::move(callback)](const Result<CheckpointHeader>& header) {
+        const bool is_not_found = !header && header.error().code == wire::NOT_FOUND;
+        not_found_count_ += is_not_found;
         if (header) {
           LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
           local_retry_time_.reset();
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }
-        if (fallback == Fallback::kCompareLocalFile && header.error().code == wire::NOT_FOUND) {
+        if (fallback == Fallback::kCompareLocalFile && is_not_found) {
           return CompareLocalFile(peers, bounds, callback);
         }
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
@@ -239,6 +258,7 @@ void Checkpointer::CompareLocalFile(std::vector<Address> peers, const LogBounds&
 
 void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) {
   failure_time_.reset();
+  not_found_count_ = 0;
   stored_bytes_ = point.reader ? point.reader->file_bytes() : 0;
   Claim(point.GetHeader());
 }

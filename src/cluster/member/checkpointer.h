@@ -107,6 +107,7 @@ class Checkpointer {
   uint64_t stored_bytes_ = 0;              // Of the claimed one.
   std::shared_ptr<std::atomic<uint64_t>> written_bytes_;  // Of the last write.
   std::optional<TimePoint> local_retry_time_;             // Of a local file that was rejected.
+  size_t not_found_count_ = 0;  // Downloads that found no source since ClaimRecoveryPoint.
   std::unique_ptr<CheckpointDownload> download_;
   std::unique_ptr<CheckpointComparison> comparison_;
   Lifetime lifetime_;

@@ -1,0 +1,12 @@
+# A slot stayed unavailable although a former replica had its checkpoint
+
+| | |
+|---|---|
+| Found by | The simulator: `--resize`, seed 41003558. Seeds 42,000,000 to 42,007,999 passed without the fix. |
+| Symptom | A slot never loaded again. A running node had a checkpoint that the log continued, until its pending removal completed. |
+| Cause | The slot's third replica had failed, and the other two were voters, so the leader proposed to [drop it](bug-slot-with-two-replicas.md#where-the-replica-is-still-dropped). The log then lost its majority for 8 s. Meanwhile both other replicas lost their `shard/` directories, and the next leader committed the outdated proposal. The dropped replica kept its file, but downloads asked only assigned nodes, and a node without roles is never assigned again. |
+| Fix | After a download of a slot has found no source, each retry also asks 8 nodes of the map, in rotation. Their files pass the same checks as those of assigned nodes. The forest needs no such search, since it can be recomputed. |
+| Not chosen | Letting the simulator's fault model count proposed maps. At both faults the nodes' map had three replicas, and an intact copy existed. |
+| Test | `ResizeTest.SlotRecoversFromTheCheckpointOfAFormerReplica`. The seed passes with the same faults. |
+| Cost | None while an assigned node has the file. A retry that finds nothing waits for dead unassigned nodes as for dead replicas, for 8 retry intervals. Not measured. |
+| Limits | The file is deleted once the log is truncated beyond it, and a node whose removal completes is not asked. The slot then has two copies, as documented. |
