@@ -34,4 +34,4 @@ Counting it regardless would block the replacement of a dead member after an ord
 
 **Tests.** `test_only_a_node_that_misses_its_removal_delays_a_new_log_majority` and `OneHistoryTest.RemovedNodeCountsUnlessItHasStoredItsRemoval`. A simulated node now stores its removal before it exits, as a process does.
 
-**Cost.** One peer message, for whose reply the exit waits at most 2 s. After an election at that moment, the node counts like one that was removed while down.
+**Cost.** One peer message, for whose reply the exit waits at most 2 s. After an election at that moment, the node counted like one that was removed while down, until the map [stored the ids](bug-removal-confirmations-lost.md).

@@ -36,18 +36,7 @@ def test_only_a_node_that_misses_its_removal_delays_a_new_log_majority(make_clus
     assert cluster.fetch_json(6)["link_count"] == 1
 
 
-@pytest.mark.parametrize(
-    "is_confirmed_before_election",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="a leader ignores confirmations of an earlier term's removals"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_confirmed_before_election", [True, False])
 def test_growth_after_removal_and_election_does_not_wait_for_a_dead_gateway(
     make_cluster, is_confirmed_before_election
 ):
@@ -77,8 +66,7 @@ def test_growth_after_removal_and_election_does_not_wait_for_a_dead_gateway(
     cluster.seeds = [0, 1, 2]
     cluster.start_and_wait([8, 9, 10])
     running_nodes = {0, 1, 2, 3, 8, 9, 10}
-    timeout_s = 120 if is_confirmed_before_election else 10
-    assert poll_until(lambda: len(cluster.get_log_members()) == 5, timeout_s)
+    assert poll_until(lambda: len(cluster.get_log_members()) == 5, 120)
     cluster.put_link(0, 2)
     cluster.kill_nodes(running_nodes, signal.SIGTERM)
     cluster.start_and_wait(running_nodes)

@@ -11,6 +11,21 @@ namespace {
 using std::chrono_literals::operator""s;
 using testing::ElementsAre;
 
+wire::AdminRequest MakeAdminRequest(wire::AdminRequest::Action action,
+                                    const std::vector<NodeId>& nodes) {
+  wire::AdminRequest request;
+  request.set_action(action);
+  request.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  return request;
+}
+
+ClusterConfig MakeConfig(size_t node_count, Duration replacement_timeout) {
+  ClusterConfig config = MakeScenarioConfig(ChooseRoles(node_count));
+  config.has_fixed_roles = false;
+  config.options.replacement_timeout = replacement_timeout;
+  return config;
+}
+
 class ResizeScenario : public Scenario {
  public:
   explicit ResizeScenario(size_t node_count, Duration replacement_timeout = 60s)
@@ -20,22 +35,12 @@ class ResizeScenario : public Scenario {
 
   Result<wire::NodeList> ChangeNodes(wire::AdminRequest::Action action,
                                      const std::vector<NodeId>& nodes) {
-    wire::AdminRequest request;
-    request.set_action(action);
-    request.mutable_nodes()->Assign(nodes.begin(), nodes.end());
-    return Administer(request);
+    return Administer(MakeAdminRequest(action, nodes));
   }
 
   void CheckFinalState() { CheckRecovery(workload_); }
 
  private:
-  static ClusterConfig MakeConfig(size_t node_count, Duration replacement_timeout) {
-    ClusterConfig config = MakeScenarioConfig(ChooseRoles(node_count));
-    config.has_fixed_roles = false;
-    config.options.replacement_timeout = replacement_timeout;
-    return config;
-  }
-
   Workload workload_{client(), {}};
 };
 
@@ -137,6 +142,77 @@ TEST(ResizeTest, ADrainedLeaderHoldsNothingUntilItGetsRolesAgain) {
   ASSERT_TRUE(scenario.ChangeNodes(wire::AdminRequest::SET_ROLES, {leader}));
   EXPECT_EQ(scenario.WaitUntilSettled().entries(leader).primary_count(), 1);
   scenario.CheckFinalState();
+}
+
+TEST(ResizeTest, SlotRecoversFromTheCheckpointOfAFormerReplica) {
+  // With 20 gateways, one download does not ask all unassigned nodes.
+  for (const NodeId gateway_count : {0, 20}) {
+    SCOPED_TRACE(gateway_count);
+    std::vector roles(3, NodeRoles{true, true, true});
+    roles.resize(3 + gateway_count);
+    roles.push_back({.shard = true});
+    const NodeId former_replica = 3 + gateway_count;
+    ClusterConfig config = MakeScenarioConfig(roles);
+    config.options.replacement_timeout = 2s;
+    Scenario scenario(config);
+    scenario.WaitUntilTruncated(scenario.CommitRandomRequests(10));
+    // No write follows, so the log continues the checkpoints of former_replica.
+    ASSERT_TRUE(scenario.Administer(MakeAdminRequest(wire::AdminRequest::DRAIN, {former_replica})));
+    scenario.WaitUntilSettled();
+    const DirectoryImage former_files =
+        scenario.GetMachine(former_replica).disk().TakeSnapshot()[ServiceKind::kShard];
+    ASSERT_THAT(former_files, testing::Contains(testing::Key("slot-3.checkpoint")));
+    for (const NodeId node : {0, 1, 2}) {
+      Machine& machine = scenario.GetMachine(node);
+      machine.CutPower();
+      DiskImage image = machine.disk().TakeSnapshot();
+      for (const auto& [name, content] : former_files) image[ServiceKind::kShard].erase(name);
+      machine.disk().Restore(image);
+      machine.Start();
+    }
+    scenario.WaitUntilSettled();
+    scenario.CheckAllLinks();
+  }
+}
+
+// While the three removed gateways count, no new node is established without dead_node.
+TEST(ResizeTest, NewLeaderAcceptsTheConfirmationsOfEarlierRemovals) {
+  enum class Fault : uint8_t { kLostConfirmations, kUncommittedConfirmations };
+  for (const Fault fault : {Fault::kLostConfirmations, Fault::kUncommittedConfirmations}) {
+    SCOPED_TRACE(static_cast<int>(fault));
+    Scenario scenario(MakeConfig(3, 60s));
+    SimulatedCluster& cluster = scenario.cluster();
+    std::vector<NodeId> gateways(3);
+    for (NodeId& node : gateways) node = scenario.AddNode(NodeRoles());
+    const NodeId dead_node = scenario.AddNode(NodeRoles());
+    scenario.world().RunFor(3s);
+    scenario.GetMachine(dead_node).CutPower();
+
+    const NodeId leader = scenario.monitor().status().leader;
+    std::set<NodeId> confirming_nodes;
+    cluster.SetMessageFilter([&](const Envelope& envelope) {
+      if (envelope.message.cluster().membership().has_removal_confirmation()) {
+        confirming_nodes.insert(envelope.sender.node);
+        if (fault == Fault::kLostConfirmations) return Verdict::kDrop;
+      }
+      const bool has_entries = !envelope.message.log().raft().append_request().entries().empty();
+      return has_entries && !confirming_nodes.empty() ? Verdict::kDrop : Verdict::kDeliver;
+    });
+    ASSERT_TRUE(
+        scenario.Administer(MakeAdminRequest(wire::AdminRequest::REMOVE, gateways), leader));
+    scenario.WaitUntil("all gateways have stored their removal",
+                       [&] { return confirming_nodes.size() == gateways.size(); });
+    scenario.world().RunFor(std::chrono::milliseconds(20));
+    scenario.GetMachine(leader).CutPower();
+    cluster.SetMessageFilter(nullptr);
+    scenario.world().RunFor(5s);
+    for (const NodeId node : gateways) EXPECT_FALSE(scenario.GetMachine(node).IsUp());
+
+    scenario.GetMachine(leader).Start();
+    const NodeId new_node = scenario.AddNode();
+    scenario.world().RunFor(5s);
+    EXPECT_GT(GetEstablishedIdLimit(cluster.GetPlacement()), new_node);
+  }
 }
 
 }  // namespace

@@ -5,6 +5,11 @@
 #include "io/disk_task.h"
 
 namespace spantree {
+namespace {
+
+constexpr Duration kConfirmationRetryDelay = std::chrono::milliseconds(50);
+
+}  // namespace
 
 void MembershipStore::StoreChanges() {
   StoreOutages();
@@ -42,13 +47,16 @@ void MembershipStore::StoreChanges() {
       });
 }
 
-// After a failure, the leader's WitnessTable counts this node as if it were down.
+// If the exit's timeout precedes the reply, the WitnessTable may count this node as if it were
+// down.
 void MembershipStore::ConfirmRemoval() {
   is_confirming_removal_ = true;
   wire::Message request;
   AddMembership(request).mutable_removal_confirmation()->set_node(member_.node());
-  member_.log().CallLeader(std::move(request),
-                           [this](const auto&) { is_confirming_removal_ = false; });
+  member_.log().CallLeader(std::move(request), [this](const Result<wire::Message>& reply) {
+    is_confirming_removal_ = !reply;
+    if (!reply) member_.runtime().Schedule(kConfirmationRetryDelay, [this] { ConfirmRemoval(); });
+  });
 }
 
 void MembershipStore::StoreOutages() {

@@ -70,7 +70,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   get_condition_ = get_condition;
   ProbeLogNodes(placement, status);
 
-  witnesses_.StartInterval(placement);
+  witnesses_.StartInterval(placement, rpc_.runtime().GetTime() + kRemovalConfirmationTimeout);
   const wire::StoredEvidence witnessed =
       witnesses_.ComputeMajorityEvidence(placement, witnesses_.CountSilentRemovals(placement));
   log_.SetWitnessedIndex(
@@ -230,8 +230,10 @@ void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest
 
 void Reconciler::HandleRemovalConfirmation(const Caller& caller, NodeId node) {
   if (!log_.IsServingLeader()) return log_.RedirectToLeader(caller);
-  witnesses_.ConfirmRemoval(node);
-  rpc_.Reply(caller, {});
+  const auto placement = context_.map.GetPlacement();
+  if (!FindNode(*placement, node)) witnesses_.ConfirmRemoval(node);
+  // The node exits after the reply, so it could not repeat the confirmation to the next leader.
+  if (!IsListedOrSilentlyRemoved(*placement, node)) rpc_.Reply(caller, {});
 }
 
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement,
@@ -296,7 +298,8 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
     // The forced recovery may have lost node ids that are in use.
     next.set_next_node_id(next.next_node_id() + kMaxNodeCount);
   }
-  next.set_silent_removal_count(witnesses_.CountSilentRemovals(placement));
+  witnesses_.UpdateSilentRemovals(placement, next,
+                                  rpc_.runtime().GetTime() + kRemovalConfirmationTimeout);
   if (placement.revision() == log_revision &&
       next.SerializeAsString() == placement.SerializeAsString()) {
     return false;
@@ -306,9 +309,6 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
   if (std::ranges::any_of(placement.nodes(),
                           [&](const auto& node) { return !FindNode(next, node.id()); })) {
     next.set_last_removal_revision(next.revision());
-    witnesses_.RecordRemovals(placement, next,
-                              rpc_.runtime().GetTime() + kRemovalConfirmationTimeout);
-    next.set_silent_removal_count(witnesses_.CountSilentRemovals(next));
   }
   log_.ProposePlacement(std::move(next), log_revision);
   return true;

@@ -4,9 +4,20 @@
 
 namespace spantree {
 
-void WitnessTable::StartInterval(const wire::Placement& placement) {
+bool IsListedOrSilentlyRemoved(const wire::Placement& placement, NodeId node) {
+  return FindNode(placement, node) || std::ranges::count(placement.silent_removal_ids(), node) > 0;
+}
+
+void WitnessTable::StartInterval(const wire::Placement& placement,
+                                 TimePoint confirmation_deadline) {
   const auto is_removed = [&](const auto& entry) { return !FindNode(placement, entry.first); };
   std::erase_if(evidence_, is_removed);
+  const auto is_absent = [&](NodeId node) { return !IsListedOrSilentlyRemoved(placement, node); };
+  std::erase_if(stored_removals_, is_absent);
+  std::erase_if(confirmation_deadlines_, [&](const auto& entry) { return is_absent(entry.first); });
+  for (const NodeId node : placement.silent_removal_ids()) {
+    confirmation_deadlines_.try_emplace(node, confirmation_deadline);
+  }
 }
 
 wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement& placement,
@@ -32,33 +43,35 @@ wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement
   return result;
 }
 
-void WitnessTable::RecordRemovals(const wire::Placement& placement, const wire::Placement& next,
-                                  TimePoint confirmation_deadline) {
-  if (!inherited_removal_count_) inherited_removal_count_ = CountSilentRemovals(placement);
+void WitnessTable::UpdateSilentRemovals(const wire::Placement& placement, wire::Placement& next,
+                                        TimePoint confirmation_deadline) {
+  if (are_counted_removals_stored_) next.clear_silent_removal_count();
+  next.clear_silent_removal_ids();
+  for (const NodeId node : placement.silent_removal_ids()) {
+    if (!stored_removals_.contains(node)) next.add_silent_removal_ids(node);
+  }
   for (const wire::NodeInfo& node : placement.nodes()) {
     if (node.id() >= GetEstablishedIdLimit(placement) || FindNode(next, node.id())) continue;
+    next.add_silent_removal_ids(node.id());
     confirmation_deadlines_[node.id()] = confirmation_deadline;
   }
 }
 
 void WitnessTable::RecordStoredRemovals(const wire::Placement& placement) {
-  stored_removal_revision_ = placement.last_removal_revision();
-  if (inherited_removal_count_) inherited_removal_count_ = 0;
-  std::erase_if(confirmation_deadlines_,
-                [&](const auto& entry) { return !FindNode(placement, entry.first); });
+  are_counted_removals_stored_ = true;
+  for (const NodeId node : placement.silent_removal_ids()) stored_removals_.insert(node);
 }
 
-// Recounts instead of subtracting from the map's count, which may already reflect a confirmation.
 uint32_t WitnessTable::CountSilentRemovals(const wire::Placement& placement) const {
-  if (placement.last_removal_revision() <= stored_removal_revision_) return 0;
-  if (!inherited_removal_count_) return placement.silent_removal_count();
-  const auto is_removed = [&](const auto& entry) { return !FindNode(placement, entry.first); };
-  return *inherited_removal_count_ + std::ranges::count_if(confirmation_deadlines_, is_removed);
+  const auto is_unstored = [this](NodeId node) { return !stored_removals_.contains(node); };
+  return (are_counted_removals_stored_ ? 0 : placement.silent_removal_count()) +
+         std::ranges::count_if(placement.silent_removal_ids(), is_unstored);
 }
 
 bool WitnessTable::IsConfirmationPending(const wire::Placement& placement, TimePoint now) const {
-  return std::ranges::any_of(confirmation_deadlines_, [&](const auto& entry) {
-    return now < entry.second && !FindNode(placement, entry.first);
+  return std::ranges::any_of(placement.silent_removal_ids(), [&](NodeId node) {
+    const auto entry = confirmation_deadlines_.find(node);
+    return entry != confirmation_deadlines_.end() && now < entry->second;
   });
 }
 

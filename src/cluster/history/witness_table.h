@@ -6,41 +6,45 @@
 //
 // A removed node that has not stored its removal can return with its directory, and answer a census
 // from an older map. So it still counts toward the size of a majority
-// (Placement.silent_removal_count), until it or such a majority has stored the map without it. Only
-// the leader that has removed it learns of the former, and commits the lower count. All remaining
-// nodes always suffice.
+// (Placement.silent_removal_ids), until it or such a majority has stored the map without it. The
+// leader that learns of either commits a map without its id. All remaining nodes always suffice.
 // Without that majority, only a member change that keeps enough voters proceeds (Raft::IsStepSafe).
 #pragma once
 
 #include <map>
-#include <optional>
+#include <set>
 
 #include "cluster/topology/node_table.h"
 
 namespace spantree {
+
+// True while `node` is in the node table, or among the silent_removal_ids.
+bool IsListedOrSilentlyRemoved(const wire::Placement& placement, NodeId node);
 
 class WitnessTable {
  public:
   void RecordEvidence(NodeId node, const wire::StoredEvidence& evidence) {
     evidence_[node] = evidence;
   }
-  // Forgets the removed nodes. Call it once per report interval.
-  void StartInterval(const wire::Placement& placement);
+  // Forgets the removed nodes. Call it once per report interval. The silent removals of earlier
+  // terms get `confirmation_deadline`.
+  void StartInterval(const wire::Placement& placement, TimePoint confirmation_deadline);
   // Returns what a majority of the established nodes has stored, if `removed_count` further nodes
   // count toward its size.
   wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement,
                                                uint32_t removed_count);
-  // Call it when proposing `next`, which lacks nodes of `placement`.
-  void RecordRemovals(const wire::Placement& placement, const wire::Placement& next,
-                      TimePoint confirmation_deadline);
+  // Call it before proposing `next`, a changed copy of `placement`. Drops its silent removals that
+  // are confirmed or stored, and adds the established nodes that it removes.
+  void UpdateSilentRemovals(const wire::Placement& placement, wire::Placement& next,
+                            TimePoint confirmation_deadline);
   // `node` has stored a map that lacks it, so it never starts with that directory again.
-  void ConfirmRemoval(NodeId node) { confirmation_deadlines_.erase(node); }
+  void ConfirmRemoval(NodeId node) { stored_removals_.insert(node); }
   // A majority of the size that CountSilentRemovals requires has stored the removals of
   // `placement`.
   void RecordStoredRemovals(const wire::Placement& placement);
   // Returns how many removals up to `placement` are neither confirmed nor stored by a majority.
   uint32_t CountSilentRemovals(const wire::Placement& placement) const;
-  // True if one of these removals has a confirmation_deadline after `now`.
+  // True if a silent removal of `placement` has a confirmation_deadline after `now`.
   bool IsConfirmationPending(const wire::Placement& placement, TimePoint now) const;
   // True if the voters that have reported would all restart with a map that lists a removed node,
   // so that their census could wait for it.
@@ -51,11 +55,9 @@ class WitnessTable {
 
  private:
   std::map<NodeId, wire::StoredEvidence> evidence_;
-  // Of the unconfirmed removals that were proposed in this term, and that no majority has stored.
-  std::map<NodeId, TimePoint> confirmation_deadlines_;
-  // The silent removals of earlier terms. Absent until a removal is proposed in this term.
-  std::optional<uint32_t> inherited_removal_count_;
-  uint64_t stored_removal_revision_ = 0;
+  std::map<NodeId, TimePoint> confirmation_deadlines_;  // Of the proposed and the silent removals.
+  std::set<NodeId> stored_removals_;                    // By the node itself or by a majority.
+  bool are_counted_removals_stored_ = false;            // Those of Placement.silent_removal_count.
 };
 
 }  // namespace spantree
