@@ -229,6 +229,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0
 - [bug-mixed-log-survives-upgrade](bug-mixed-log-survives-upgrade.md): A log with discarded entries was trusted once d7e3101 had appended to it
 - [bug-deleted-diverged-checkpoint-hides-others](bug-deleted-diverged-checkpoint-hides-others.md): Deleting one diverged checkpoint hid those with higher numbers
+- [bug-former-replica-never-asked](bug-former-replica-never-asked.md): A slot stayed unavailable although a former replica had its checkpoint
 - [bug-former-member-renames-current-logs](bug-former-member-renames-current-logs.md): A former or lagging member made the current members rename their logs
 - [bug-mixed-units-under-unit-name](bug-mixed-units-under-unit-name.md): Costs in mixed units were stored if the column's title was `unit_name`
 - [bug-move-gives-memory-full](bug-move-gives-memory-full.md): An import that outgrew a small forest node exceeded its limit and got `memory_full`
