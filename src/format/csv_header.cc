@@ -34,6 +34,16 @@ std::string JoinNames(std::span<const CsvField> fields) {
   return fmt::to_string(fmt::join(fields | std::views::transform(&CsvField::name), ", "));
 }
 
+// True for a title such as "Cost (EUR)" or "cost in USD", if `name` is "cost".
+bool IsNameWithCurrency(std::string_view title, std::string_view name) {
+  if (!boost::istarts_with(title, name)) return false;
+  const size_t start = title.find_first_not_of(" ([", name.size());
+  if (start == name.size() || start == title.npos) return false;
+  title.remove_prefix(start);
+  if (title.starts_with("in ")) title.remove_prefix(3);
+  return IsCurrency(title.substr(0, title.find_last_not_of(" )]") + 1));
+}
+
 class ColumnMatcher {
  public:
   ColumnMatcher(std::span<const CsvField> fields, std::string_view mapping)
@@ -112,7 +122,16 @@ class ColumnMatcher {
         other_matches.push_back(index);
       }
     }
-    return exact_matches.empty() ? other_matches : exact_matches;
+    if (!exact_matches.empty()) return exact_matches;
+    // The name with a currency selects no column, but it makes an alias ambiguous.
+    if (other_matches.size() == 1 && normalized_titles[other_matches[0]] != expected &&
+        fields_[field].kind == CsvField::Kind::kNumber) {
+      for (size_t index = 0; index < titles.size(); ++index) {
+        if (IsNameWithCurrency(titles[index], expected) && !IsMapped(normalized_titles[index]))
+          other_matches.push_back(index);
+      }
+    }
+    return other_matches;
   }
 
   bool IsMapped(std::string_view normalized_title) const {
@@ -407,6 +426,10 @@ void CsvHeader::CheckLineIsNoRow(std::string_view line, char delimiter) const {
   if (IsComment(line) || !tokenizer.ReadRecord()) return;
   const CsvRecord record = tokenizer.fields();
   if (!IsRow(record) || !HasRowValues(record)) return;
+  for (size_t field = 0; field < fields_.size(); ++field) {
+    // A label such as "Project:" is no id.
+    if (fields_[field].name.ends_with("_id") && GetValue(record, field).ends_with(':')) return;
+  }
   // Without a number, only its field count distinguishes a title from a row.
   if (!HasNumberField() && !IsBlank(record.subspan(std::min(record.size(), titles_.size()))))
     return;
@@ -477,6 +500,26 @@ void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer
                   record.size(), has_titles_ ? "header" : "first row", titles_.size(),
                   record.size() < titles_.size() ? "complete or remove the row"
                                                  : "quote any value that contains the delimiter"));
+}
+
+void CsvHeader::CheckRowHasNoOtherDelimiter(const CsvTokenizer& row) const {
+  const auto check_column = [&](size_t index, bool is_last) {
+    if (index >= row.fields().size() || titles_[index].empty()) return;
+    const char character = is_last ? titles_[index].back() : titles_[index].front();
+    const std::string_view value = row.fields()[index];
+    if (!(is_last ? value.ends_with(character) : value.starts_with(character)) ||
+        kHeaderDelimiters.find(character) == value.npos || !IsFieldColumn(index) ||
+        row.IsQuoted(index)) {
+      return;
+    }
+    throw InputError(fmt::format(
+        "{} and its title {} both {} with {:?}, but the delimiter is {:?}; remove those characters "
+        "from every line, or only from the title if they are part of the value",
+        QuoteValue(value), QuoteValue(titles_[index]), is_last ? "end" : "start", character,
+        row.delimiter()));
+  };
+  check_column(0, /*is_last=*/false);
+  check_column(titles_.size() - 1, /*is_last=*/true);
 }
 
 void CsvHeader::CheckAlignment(const CsvTokenizer& row) const {

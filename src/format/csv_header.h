@@ -74,6 +74,10 @@ class CsvHeader {
   // With a field too many or too few, the values of the last record may be in the wrong columns.
   // Between detected spaces, so may those that are not under their titles.
   void CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer) const;
+  // A spreadsheet that expects another delimiter reads each line as one cell, and saves it with
+  // that delimiter for the empty cells beside it, as in "1,Aue,Hof;;". A site name would include
+  // them.
+  void CheckRowHasNoOtherDelimiter(const CsvTokenizer& row) const;
   // The last record is the first row. R writes a name before each row, and no title for it.
   // With `may_be_row_number`, the first field is no evidence of regular ids.
   void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,

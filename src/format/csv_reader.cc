@@ -36,6 +36,12 @@ bool ShowsDecimalPoint(std::string_view cost) {
   return cost.find('.') != cost.npos && !HasAmbiguousSeparator(cost);
 }
 
+// RRGGBB or RRGGBBAA.
+bool IsHexColor(std::string_view text) {
+  return (text.size() == 6 || text.size() == 8) &&
+         text.find_first_not_of("0123456789abcdefABCDEF") == text.npos;
+}
+
 bool IsTotalsLabel(std::string_view text) {
   if (text.ends_with(':')) text.remove_suffix(1);
   return IsAnyWord(text, {"total", "totals", "grand total", "sum", "summe", "gesamt", "ergebnis",
@@ -305,7 +311,10 @@ Update CsvReader::ParseRow() {
     for (const UpdateField field : {kSiteAField, kSiteBField})
       site_names->MarkExactName(fields[field]);
   }
-  if (site_names != nullptr) CheckRowHasNoTotals();
+  if (site_names != nullptr) {
+    header_.CheckRowHasNoOtherDelimiter(tokenizer_);
+    CheckRowHasNoTotals();
+  }
   const size_t name_byte_count = site_names != nullptr ? site_names->table().lines().size() : 0;
   Update update = ParseUpdate(fields, site_names);
   if (site_names != nullptr && site_names->table().lines().size() > name_byte_count)
@@ -348,8 +357,8 @@ void CsvReader::CheckRowHasNoTotals() const {
 }
 
 // A line that is commented out is still a valid row if its first column holds any text. A marker
-// can also be part of a value: of "#N/A", of every value of an extra column, or of "#12" unless
-// another value starts with a digit.
+// can also be part of a value: of "#N/A", of every value of an extra column, of "#12" unless
+// another value starts with a digit, or of an extra "#ff0000" unless another value may be a code.
 void CsvReader::CheckRowIsNoComment() {
   const std::string_view value = tokenizer_.fields()[0];
   const bool is_site = StartsWithSite();
@@ -362,14 +371,19 @@ void CsvReader::CheckRowIsNoComment() {
   if (suffix.size() == value.size()) {
     marked_texts_.has_unmarked_value = true;
     marked_numbers_.has_unmarked_value |= is_number;
+    marked_colors_.has_unmarked_value = marked_colors_.has_unmarked_value || is_site ||
+                                        IsHexColor(value) ||
+                                        std::ranges::any_of(value, IsDecimalDigit);
   } else if (!tokenizer_.IsQuoted(0) &&
              !(is_site
                    ? IsMissingValueMarker(value) || options_.site_names->AcceptsSuspectName(value)
                    : IsSpreadsheetError(value))) {
-    (is_number ? marked_numbers_ : marked_texts_).line_number = line_number_;
+    MarkedValues& marked_words =
+        value[0] == '#' && IsHexColor(value.substr(1)) ? marked_colors_ : marked_texts_;
+    (is_number ? marked_numbers_ : marked_words).line_number = line_number_;
     if (!is_number && (is_site || suffix.empty() || suffix[0] == ' ')) line_number = line_number_;
   }
-  for (const MarkedValues& values : {marked_texts_, marked_numbers_}) {
+  for (const MarkedValues& values : {marked_texts_, marked_numbers_, marked_colors_}) {
     if (line_number == 0 && values.has_unmarked_value) line_number = values.line_number;
   }
   if (line_number == 0) return;
@@ -473,7 +487,7 @@ std::string_view CsvReader::NormalizeCost(std::string_view text) {
 // Between commas, the point is decimal unless an integer suggests that it groups thousands.
 bool CsvReader::AssumeDecimalPoint(std::string_view cost) {
   if (tokenizer_.delimiter() != ',') return false;
-  // The marker of GraphCsvWriter: this is the only line that ends with CRLF.
+  // The marker in HTTP exports of earlier builds: this is the only line that ends with CRLF.
   if (has_export_header_ && tokenizer_.record_text().ends_with("\r\n") &&
       !tokenizer_.follows_crlf() &&
       tokenizer_.GetUnreadLines().find('\r') == std::string_view::npos) {

@@ -113,6 +113,7 @@ class CsvReader {
   bool has_read_cost_ = false;
   bool has_shown_exact_ids_ = false;
   uint64_t row_count_ = 0;
+  MarkedValues marked_colors_;
   MarkedValues marked_texts_;
   MarkedValues marked_numbers_;
   uint64_t line_number_ = 0;

@@ -36,6 +36,15 @@ std::string_view TrimSpaces(std::string_view text) {
   return text;
 }
 
+// Returns the opening quote after the tabs and spaces at `cursor`, or else `cursor`. The field must
+// end in its line, since the search for a header also reads tab-separated lines between commas.
+const char* SkipTabsBeforeQuote(const char* cursor, const char* end) {
+  const std::string_view text(std::find_if_not(cursor, end, IsSpace), end);
+  if (!text.starts_with('"')) return cursor;
+  const size_t index = text.find_first_of("\"\r\n", 1);
+  return index != text.npos && text[index] == '"' ? text.data() : cursor;
+}
+
 }  // namespace
 
 CsvTokenizer::CsvTokenizer(std::istream& input, std::string_view encoding) : input_(&input) {
@@ -97,6 +106,8 @@ bool CsvTokenizer::ReadRecord() {
   if (is_space_delimited) cursor = std::find_if_not(cursor, end, IsSpace);
   while (true) {
     while (cursor != end && *cursor == ' ') ++cursor;
+    if (cursor != end && *cursor == '\t' && delimiter_ != '\t') [[unlikely]]
+      cursor = SkipTabsBeforeQuote(cursor, end);
     if (cursor != end && *cursor == '"') {
       fields_.push_back(ReadQuotedField(cursor, end));
     } else {

@@ -167,5 +167,60 @@ TEST(GeoJsonTest, NeverGuessesAPosition) {
   }
 }
 
+TEST(PlannerFilesTest, TabsBeforeAQuotedFieldAreDropped) {
+  EXPECT_EQ(
+      ConvertCsv("from,\tto,\tcost\n\"Aue\",\t\"Hof\",\t1\n\t\"Hof\", \t \"Ulm, D\",\t\"2\"\n"),
+      "1,Aue,Hof,1\n2,Hof,\"Ulm, D\",2\n");
+  for (const char* text : {"from\tnote\tto\tcost\n\"Aue\"\t\t\"Hof\"\t1\n",
+                           "\t\"first\nnote\"\tfrom\tto\tcost\n0\tx\tAue\tHof\t1\n",
+                           "from,to,cost,note\nAue,\tHof,\t1,\t\"\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,Aue,Hof,1\n") << text;
+  }
+}
+
+TEST(PlannerFilesTest, DelimitersOfAnotherDialectAreNoPartOfAName) {
+  for (const char* text :
+       {"cost,from,to;;\n1,Aue,Hof;;\n", "cost;from;to,\n1;Aue;Hof,\n",
+        "cost,from,to;;\n1,\"Aue\",\"Hof\";;\n", ";from,to,cost\n;Aue,Hof,1\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 2", "but the delimiter is")) << text;
+  }
+  for (const char* text : {"cost,from,to;;\n1,Aue,Hof\n", "cost,from,to,note;;\n1,Aue,Hof,x;;\n",
+                           "cost;from;to;;\n1;Aue;Hof;;\n"}) {
+    EXPECT_EQ(ConvertCsv(text), "1,Aue,Hof,1\n") << text;
+  }
+  EXPECT_EQ(ConvertCsv("cost,from,to\n1,Aue,Hof;\n"), "1,Aue,\"Hof;\",1\n");
+}
+
+TEST(PlannerFilesTest, CostWithACurrencyMakesItsAliasAmbiguous) {
+  for (const std::string title : {"Cost (EUR)", "cost USD", "COST [kEUR]", "Cost in EUR"}) {
+    const std::string text = "from,to," + title + ",Weight\n5,6,1,40\n";
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("both name cost", title));
+    EXPECT_EQ(ConvertRows(text, "cost=" + title), "1,5,6,1\n");
+    EXPECT_EQ(ConvertRows(text, "cost=weight"), "1,5,6,40\n");
+    EXPECT_EQ(ConvertCsv("from,to," + title + ",cost\n5,6,1,40\n"), "1,5,6,40\n");
+  }
+  for (const std::string title : {"Cost centre", "cost_eur", "Cost ID"})
+    EXPECT_EQ(ConvertCsv("from,to," + title + ",Weight\n5,6,1,40\n"), "1,5,6,40\n") << title;
+}
+
+TEST(PlannerFilesTest, HexColorBesideWordsIsNoComment) {
+  const std::string table = "color,from,to,cost\n#ff0000,5,6,1\n";
+  EXPECT_EQ(ConvertCsv(table + "blue,6,7,1\n"), "1,5,6,1\n2,6,7,1\n");
+  for (const char* row : {"ffffff,6,7,1\n", "xy0001,6,7,1\n"})
+    EXPECT_THAT(ConvertCsv(table + row), IsErrorWith("line 2 seems to be commented out")) << row;
+  EXPECT_THAT(ConvertCsv("from,to,cost\nAue,Hof,1\n#ff0000,Hof,2\n"), IsErrorWith("commented out"));
+}
+
+TEST(PlannerFilesTest, TitleLineWithALabelAsItsLinkIdIsNoRow) {
+  const std::string table = "link_id;site_a;site_b;cost\n1;5;6;7\n";
+  EXPECT_EQ(ConvertCsv("Project:;FTTH North;Year:;2024\n" + table), "1,5,6,7\n");
+  EXPECT_THAT(ConvertCsv("L2;Aue;Hof;2024\n" + table), IsErrorWith("the header follows the row"));
+}
+
+TEST(PlannerFilesTest, SingleLineWithCrLfShowsTheDecimalPointOfAnEarlierExport) {
+  EXPECT_EQ(ConvertCsv(std::string(kGraphCsvHeader) + "1,5,6,950\n2,6,7,1.251\r\n"),
+            "1,5,6,950\n2,6,7,1.251\n");
+}
+
 }  // namespace
 }  // namespace spantree
