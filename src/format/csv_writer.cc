@@ -42,23 +42,25 @@ void AppendNamedRow(const Link& link, const SiteNameTable& names, bool forces_qu
 }
 
 // Returns false if no cost in the rows from `offset` on has a fraction.
-bool ShowDecimalPoint(std::string& text, size_t offset, char marker) {
-  std::optional<size_t> ambiguous_cost_end;
+bool ShowDecimalPoint(std::string& text, size_t offset, GraphCsvWriter::PointMarker marker) {
+  std::optional<size_t> marker_offset;
   while ((offset = text.find('.', offset)) != text.npos) {
     const size_t end = text.find('\n', offset);
     const size_t start = text.rfind(',', end) + 1;
     // A reader looks this far ahead.
-    if (end - ambiguous_cost_end.value_or(end) > CsvTokenizer::kMaxRecordBytes / 2) break;
+    if (end - marker_offset.value_or(end) > CsvTokenizer::kMaxRecordBytes / 2) break;
     const size_t quote_size = text[start] == '"' ? 1 : 0;
     const std::string_view cost =
         std::string_view(text).substr(start + quote_size, end - start - 2 * quote_size);
     offset = end;
     if (cost.find('.') == cost.npos) continue;
     if (!HasAmbiguousSeparator(cost)) return true;
-    ambiguous_cost_end = ambiguous_cost_end.value_or(marker == '\r' ? end : end - quote_size);
+    marker_offset = marker_offset.value_or(marker == GraphCsvWriter::PointMarker::kLeadingZero
+                                               ? text.find_first_not_of("\"-", start)
+                                               : end - quote_size);
   }
-  if (ambiguous_cost_end) text.insert(*ambiguous_cost_end, 1, marker);
-  return ambiguous_cost_end.has_value();
+  if (marker_offset) text.insert(*marker_offset, 1, '0');
+  return marker_offset.has_value();
 }
 
 }  // namespace
@@ -111,8 +113,8 @@ void GraphCsvWriter::AppendRows(std::span<const Link> links, const SiteNameTable
   }
   has_rows_ |= !links.empty();
   AppendGraphCsvRows(links, output);
-  has_shown_decimal_point_ = has_shown_decimal_point_ ||
-                             ShowDecimalPoint(output, offset, static_cast<char>(point_marker_));
+  has_shown_decimal_point_ = has_shown_decimal_point_ || point_marker_ == PointMarker::kNone ||
+                             ShowDecimalPoint(output, offset, point_marker_);
 }
 
 }  // namespace spantree

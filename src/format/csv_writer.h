@@ -29,14 +29,14 @@ bool NeedsQuotes(std::string_view name);
 // markers change no value. Unless the first row shows that sites are names, the first row with
 // a name has quotes that it does not need: around both sites, and around the link id too if both
 // sites need theirs. If the first cost with a fraction is ambiguous, as 1.251 is, and no cost near
-// it shows that the point is decimal, a PointMarker follows it. A row with a name that is not in
+// it shows that the point is decimal, it gets a PointMarker. A row with a name that is not in
 // Unicode NFC has quotes around its cost, since the name's NFC form may be another site.
 class GraphCsvWriter {
  public:
-  // A trailing zero survives a conversion of line ends, but the API's costs have none.
-  enum class PointMarker : char { kTrailingZero = '0', kCrLf = '\r' };
+  // The API's costs have no trailing zero. A file without an integer cost needs no marker.
+  enum class PointMarker : uint8_t { kNone, kTrailingZero, kLeadingZero };
 
-  explicit GraphCsvWriter(PointMarker point_marker = PointMarker::kCrLf)
+  explicit GraphCsvWriter(PointMarker point_marker = PointMarker::kLeadingZero)
       : point_marker_(point_marker) {}
 
   void AppendRows(std::span<const Link> links, const SiteNameTable& names, std::string& output);

@@ -1,4 +1,6 @@
 // GET /v1/tree/links.
+#include <algorithm>
+
 #include "format/csv_writer.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
@@ -9,11 +11,24 @@ namespace {
 // A Link and its text.
 constexpr size_t kBytesPerLink = 160;
 
+// A later page may have an integer cost.
+GraphCsvWriter::PointMarker SelectPointMarker(const ExportPage& first_page) {
+  const auto has_integer_cost = [](const Link& link) {
+    return link.cost.ToString().find('.') == std::string::npos;
+  };
+  return first_page.next || std::ranges::any_of(first_page.links, has_integer_cost)
+             ? GraphCsvWriter::PointMarker::kLeadingZero
+             : GraphCsvWriter::PointMarker::kNone;
+}
+
 // One pass over the pages of an export, as CSV.
 class ExportReader {
  public:
   ExportReader(Connection& connection, ExportPage first_page, bool has_names)
-      : connection_(connection), page_(std::move(first_page)), has_names_(has_names) {}
+      : connection_(connection),
+        page_(std::move(first_page)),
+        has_names_(has_names),
+        writer_(SelectPointMarker(page_)) {}
 
   bool IsAtEnd() const { return has_read_page_ && !page_.next; }
 

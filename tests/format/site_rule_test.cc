@@ -129,7 +129,7 @@ TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 5000; ++round) {
     SiteNameCollector collector;
-    GraphCsvWriter writer(round % 2 == 0 ? GraphCsvWriter::PointMarker::kCrLf
+    GraphCsvWriter writer(round % 2 == 0 ? GraphCsvWriter::PointMarker::kLeadingZero
                                          : GraphCsvWriter::PointMarker::kTrailingZero);
     std::string text(kGraphCsvHeader);
     std::vector<Link> links;
@@ -166,7 +166,7 @@ TEST(SiteRuleTest, ExportKeepsSpellingsThatCompositionWouldMerge) {
     for (uint64_t link_count = 1 + random() % 3; link_count > 0; --link_count)
       links.push_back(MakeLink(link_count, draw_site(), draw_site(), costs[random() % 3]));
     std::string text(kGraphCsvHeader);
-    GraphCsvWriter(round % 2 == 0 ? GraphCsvWriter::PointMarker::kCrLf
+    GraphCsvWriter(round % 2 == 0 ? GraphCsvWriter::PointMarker::kLeadingZero
                                   : GraphCsvWriter::PointMarker::kTrailingZero)
         .AppendRows(links, names, text);
     std::string expected;

@@ -103,3 +103,20 @@ def test_import_of_a_closed_standard_input_fails(start_cluster):
         ["sh", "-c", 'exec "$@" <&-', "sh", *command], capture_output=True, text=True, timeout=20
     )
     assert result.returncode == 1 and "no row was stored" in result.stderr
+
+
+def test_http_export_has_uniform_line_ends_and_only_a_necessary_marker(start_cluster):
+    endpoint = start_cluster(1).endpoints[0]
+    header = "link_id,site_a,site_b,cost"
+    for rows, expected_rows in [
+        ("1,5,6,1.251\n", ["1,5,6,1.251"]),
+        ("2,6,7,950\n", ["1,5,6,01.251", "2,6,7,950"]),
+        ("1,5,6,-1.251\n", ["1,5,6,-01.251", "2,6,7,950"]),
+        ("3,7,8,4.5\n", ["1,5,6,-1.251", "2,6,7,950", "3,7,8,4.5"]),
+    ]:
+        target = "/v1/updates?decimal_separator=point"
+        assert send_request(endpoint, target, f"{header}\n{rows}").status == 200
+        text = send_request(endpoint, "/v1/tree/links").text
+        assert sorted(text.split("\n")) == ["", *expected_rows, header]
+        assert send_request(endpoint, "/v1/updates", text).status == 200
+        assert sorted(send_request(endpoint, "/v1/tree/links").text.split()) == sorted(text.split())

@@ -5,6 +5,7 @@ the record's own links in full, and the count and the exact cost sum of all link
 """
 
 import json
+import re
 import time
 from collections.abc import Iterable
 from http.client import HTTPResponse, IncompleteRead
@@ -18,6 +19,8 @@ from .transport import NETWORK_ERRORS, HttpRequest
 WATCH_TIMEOUT_S = 2.0
 MEAN_STREAM_DURATION_S = 4.0
 PARSE_ERRORS = (ValueError, KeyError, TypeError, AttributeError)
+# The leading zero by which an export shows that the point of a cost such as 1.251 is decimal.
+POINT_MARKER = re.compile(r"(?<=[,-])0(?=[1-9][0-9]{0,2}\.[0-9]{3}$)")
 
 
 def summarize_links(manifest: Manifest, links: Iterable[dict[str, Any]]) -> dict[str, Any]:
@@ -137,7 +140,9 @@ def run_watch_probes(context: Context) -> None:
 def export_tree(client: Client) -> Operation:
     def read_export(response: HTTPResponse) -> dict[str, Any]:
         try:
-            rows = (line.decode().rstrip("\r").split(",") for line in iterate_lines(response))
+            rows = (
+                POINT_MARKER.sub("", line.decode()).split(",") for line in iterate_lines(response)
+            )
             header: list[str] = next(rows, [])
             if tuple(header) != LINK_FIELDS:
                 raise ValueError(f"header is {header}, expected {LINK_FIELDS}")
