@@ -42,12 +42,11 @@ std::string SiteNameClient::TakeUnsentNames(const SiteNameTable& names,
 const SiteNameTable& SiteNameClient::FetchNames(std::vector<SiteId> ids) {
   // They take 3.2 kB. nginx limits a request line to 8 KiB.
   constexpr size_t kMaxIdsPerUrl = 150;
-  constexpr size_t kMaxUrlCount = 8;
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   std::erase_if(ids, [&](SiteId id) { return !fetched_names_.FindName(id).empty(); });
   if (ids.empty() || !fetches_names_) return fetched_names_;
-  if (ids.size() > kMaxUrlCount * kMaxIdsPerUrl) return FetchAllNames();
+  // A node finds ids in its own copy of the names, whereas the list of all needs a log majority.
   for (size_t start = 0; start < ids.size(); start += kMaxIdsPerUrl) {
     const auto part = std::span(ids).subspan(start, std::min(kMaxIdsPerUrl, ids.size() - start));
     FetchTarget(fmt::format("/v1/sites?site_ids={}", fmt::join(part, ",")));

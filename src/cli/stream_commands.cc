@@ -83,8 +83,14 @@ void ExportTree(ClientCommand& command, const ExportFlags& flags) {
   SiteNameClient names(command.options());
   ProgressReporter progress("exporting");
   const auto print_links = [&](std::span<const Link> links) {
-    // Names are stored before their links, so one fetch after the export's start has them all.
-    if (!flags.prints_site_ids && !FindNamedSites(links).empty()) names.FetchAllNamesOnce();
+    std::vector<SiteId> named_sites;
+    if (!flags.prints_site_ids) named_sites = FindNamedSites(links);
+    if (command.options().min_version) {
+      names.FetchNames(std::move(named_sites));
+    } else if (!named_sites.empty()) {
+      // Names are stored before their links, so one fetch after the export's start has them all.
+      names.FetchAllNamesOnce();
+    }
     WriteOutput(formatter.FormatLinks(links, names.fetched_names()));
     progress.ReportRows(formatter.link_count());
   };
