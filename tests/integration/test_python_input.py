@@ -391,3 +391,43 @@ def test_refused_write_stores_no_name(cluster, client, monkeypatch, name_length,
     with pytest.raises(spantree.WriteError, match="memory_full.*stored_count=0"):
         client.apply_updates([Link(1, "a" * name_length, "b" * name_length, 1)] * row_count)
     assert send_request(cluster.endpoints[0], "/v1/sites").parse_json() == {"sites": []}
+
+
+def test_columns_may_name_the_site_columns_of_a_graphs_source_table(client):
+    columns = {"site_a": "Start", "site_b": "End", "cost": "km"}
+    write = functools.partial(client.put_links, columns=columns, replace=True)
+    graph = networkx.Graph([(1, 2, {"km": 5})])
+    for source in graph, graph.edges(data="km"), list(graph.edges(data=True)):
+        write(source)
+        assert get_links(client) == [Link(1, 1, 2, 5)]
+    edges = [(1, 2, {"km": 5, "Start": 7, "End": 8}), (2, 3, {"km": 6})]
+    for source in edges, edges[::-1]:
+        assert_refused(client, write, source, "only some edges have the attributes")
+    assert_refused(client, write, [(1, 2, {"km": 5, "Start": 7})], "'End'")
+    write(edges[:1])
+    assert get_links(client) == [Link(1, 7, 8, 5)]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_alias_with_an_equal_value_is_no_conflict(client, order):
+    edges = [(1, 2, {"weight": 5}), (2, 3, {"weight": 6, "cost": 6.0})]
+    for weight in 7, pandas.NA:
+        source = [*edges, (3, 4, {"weight": weight, "cost": 8})][::order]
+        assert_refused(client, client.put_links, source, "some rows have cost as 'weight'")
+    client.put_links(networkx.Graph(edges[::order]))
+    assert sorted(link.cost for link in get_links(client)) == [5, 6]
+
+
+def test_blank_surplus_field_of_a_dict_reader_is_ignored(client):
+    client.put_links(csv.DictReader(["id,from,to,cost", "1,1,2,5, "]))
+    assert get_links(client) == [Link(1, 1, 2, 5)]
+
+
+def test_cost_with_a_currency_makes_its_alias_ambiguous(client):
+    row = {"id": 1, "from": 1, "to": 2, "Weight": 40}
+    for source in [{**row, "Cost (EUR)": 3}], pandas.DataFrame([{**row, "cost in USD": 3}]):
+        assert_refused(client, client.put_links, source, "all name cost")
+    client.put_links([{**row, "Cost (EUR)": 3}], columns={"cost": "Cost (EUR)"})
+    client.put_links([{**row, "id": 2, "Cost centre": 3}])
+    client.put_links([{**row, "id": 3, "Cost (EUR)": 3, "cost": 4}])
+    assert [link.cost for link in get_links(client)] == [3, 40, 4]

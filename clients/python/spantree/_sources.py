@@ -37,6 +37,18 @@ def _has_symbol(title: object) -> bool:
     return any(each == "%" or unicodedata.category(each)[0] == "S" for each in str(title))
 
 
+def _is_cost_with_currency(title: object) -> bool:
+    """True for a title such as "Cost (EUR)" or "cost in USD"."""
+    return bool(re.fullmatch(r"(?i:cost)[ (\[]+(in )?[kMT]?[A-Z]{3}[ )\]]*", str(title)))
+
+
+def _are_values_equal(left: Any, right: Any) -> bool:
+    try:
+        return bool(left == right)
+    except (TypeError, ValueError, ArithmeticError):  # pandas.NA, an array or a signaling NaN.
+        return False
+
+
 def _find_titles(
     titles: Sequence[Any], columns: Columns, field_names: Iterable[str] = _FIELD_ALIASES
 ) -> list[Any]:
@@ -60,6 +72,9 @@ def _find_titles(
                 for title in matches
                 if free_titles[title] == names[0] and not _has_symbol(title)
             ] or matches
+            # The name with a currency selects no column, but it makes an alias ambiguous.
+            if name == "cost" and matches and free_titles[matches[0]] != name:
+                matches.extend(filter(_is_cost_with_currency, free_titles))
         if len(matches) > 1:
             raise ValueError(f"{matches} all name {name}; select one by the parameter columns")
         found_titles.append(matches[0] if matches else None)
@@ -108,6 +123,14 @@ class _Layout:
         _check_titles(titles, found_titles, columns, is_graph)
         # The title of each field or None, and its value in the second case.
         self.fields = list(zip(found_titles, _ABSENT_FIELD_VALUES))
+        # The index of a field, and a title of that field which another title takes precedence over.
+        self.shadowed_titles = [
+            (index, title)
+            for index, (name, aliases) in enumerate(_FIELD_ALIASES.items())
+            for title in titles
+            if found_titles[index] not in (None, title)
+            and _normalize_title(title) in (_normalize_title(name), *aliases)
+        ]
         has_reverse_cost = "reversecost" in map(_normalize_title, titles)
         self.is_routing_table = has_reverse_cost and "cost" not in columns
         ignored_titles = {_normalize_title(title) for title in titles if title not in found_titles}
@@ -159,37 +182,79 @@ class _MappingReader:
         self._is_graph = is_graph
         self._checks = ExtraColumnChecks(columns)
         self.layouts: dict[tuple[Any, ...], _Layout] = {}
-        # By field: the titles that rows use for it, and those that rows have but do not use for it.
+        # By field: the titles that rows use for it, and the shadowed ones with another value.
         self._titles = [(set[Any](), set[Any]()) for _ in _FIELD_ALIASES]
 
     def read_fields(self, values: Mapping[Any, Any]) -> list[Any]:
         if (layout := self.layouts.get(titles := tuple(values))) is None:
             layout = self.layouts[titles] = self._create_layout(titles)
         fields = [default if title is None else values[title] for title, default in layout.fields]
+        for index, title in layout.shadowed_titles:
+            unused = self._titles[index][1]
+            if title not in unused and not _are_values_equal(values[title], fields[index]):
+                unused.add(title)
+                self._check_title_conflicts()
         if layout.is_routing_table:
             _check_routing_cost(fields[4])
         for title, check_value in layout.extra_checks:
             check_value(values[title], fields[4])
         return fields
 
-    def _create_layout(self, titles: Sequence[Any]) -> _Layout:
+    def _select_columns(self, titles: Sequence[Any]) -> dict[str, Any]:
         columns = dict(self._columns)
         # A delete or a reprice need not have the keys of the other fields.
         if _find_titles(titles, columns, ["op"]) != [None]:
             for name in ("site_a", "site_b", "cost"):
                 if name in columns and columns[name] not in titles:
                     columns[name] = None
-        layout = _Layout(titles, columns, self._is_graph, self._checks)
-        for name, (title, _), (used, unused) in zip(_FIELD_ALIASES, layout.fields, self._titles):
+        return columns
+
+    def _create_layout(self, titles: Sequence[Any]) -> _Layout:
+        layout = _Layout(titles, self._select_columns(titles), self._is_graph, self._checks)
+        for (title, _), (used, _) in zip(layout.fields, self._titles):
             if title is not None:
                 used.add(title)
-                unused.update(set(titles) - {title})
+        self._check_title_conflicts()
+        return layout
+
+    def _check_title_conflicts(self) -> None:
+        for name, (used, unused) in zip(_FIELD_ALIASES, self._titles):
             if conflicts := used & unused:
                 raise ValueError(
                     f"some rows have {name} as {conflicts.pop()!r}, which other rows have beside "
                     f"it; complete the rows, or pass columns={{{name!r}: TITLE}}"
                 )
-        return layout
+
+
+class _EdgeReader(_MappingReader):
+    """Reads edge attributes. `columns` may name the site columns of the graph's source table."""
+
+    def __init__(self, columns: Columns, is_graph: bool) -> None:
+        super().__init__({"site_a": None, "site_b": None, **columns}, is_graph)
+        self._site_titles = [columns.get("site_a"), columns.get("site_b")]
+        self._has_site_attributes: bool | None = None
+
+    def _select_columns(self, titles: Sequence[Any]) -> dict[str, Any]:
+        columns = super()._select_columns(titles)
+        if not all(isinstance(columns[name], str) for name in ("site_a", "site_b")):
+            return columns
+        has_site_attributes = any(title in titles for title in self._site_titles)
+        if self._has_site_attributes not in (None, has_site_attributes):
+            raise ValueError(
+                f"only some edges have the attributes {self._site_titles}; complete the edges, or "
+                "omit site_a and site_b from columns to use their nodes"
+            )
+        self._has_site_attributes = has_site_attributes
+        return columns if has_site_attributes else {**columns, "site_a": None, "site_b": None}
+
+    def read_edge(self, edge: Sequence[Any]) -> list[Any]:
+        """`edge` is (u, v, [key,] attributes)."""
+        fields = self.read_fields(edge[-1])
+        if str(fields[0]).lower() == "put":
+            for index, title in enumerate(self._site_titles):
+                if title is None or (self._has_site_attributes is False and title not in edge[-1]):
+                    fields[2 + index] = edge[index]
+        return fields
 
 
 def _check_no_untitled_ids(row: Any, row_index: int, used_titles: Sequence[Any]) -> None:
@@ -219,7 +284,7 @@ def _check_unmapped_values(row: Sequence[Any], columns: Columns) -> None:
 
 def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
     mappings = _MappingReader(columns, is_graph)
-    edges = _MappingReader({"site_a": None, "site_b": None, **columns}, is_graph)
+    edges = _EdgeReader(columns, is_graph)
     titles = [title for title in columns.values() if title is not None]
     ignored_indices = [
         index for index, name in enumerate(_FIELD_ALIASES) if columns.get(name, "") is None
@@ -234,11 +299,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
         elif type(row) is Reprice:
             fields = "reprice", row.link_id, None, None, row.cost
         elif is_bare and 3 <= len(row) <= 4 and isinstance(row[-1], dict):
-            fields = edges.read_fields(row[-1])  # (u, v, [key,] attributes)
-            if str(fields[0]).lower() == "put":
-                for index, name in (2, "site_a"), (3, "site_b"):
-                    if columns.get(name) is None:
-                        fields[index] = row[index - 2]
+            fields = edges.read_edge(row)
         elif is_bare and titles:
             _check_unmapped_values(row, columns)
             fields = mappings.read_fields(dict(enumerate(row)))
@@ -252,8 +313,9 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             if type(row) is tuple and len(row) == 3:
                 key_check.add_tuple(row)
         elif isinstance(row, (dict, Mapping)):
-            # csv.DictReader has them under this key. An empty one is a trailing delimiter.
-            if any(surplus_fields := row.get(None) or ()):
+            # csv.DictReader has them under this key. A blank one is a trailing delimiter.
+            surplus_fields = row.get(None)
+            if surplus_fields and any(each and str(each).strip() for each in surplus_fields):
                 raise ValueError(
                     f"the fields {surplus_fields!r} have no title; quote any value that contains "
                     "the delimiter, such as a cost with a comma"
