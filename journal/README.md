@@ -184,6 +184,14 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
+- [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
+- [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
+- [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
+- [bug-export-mixed-line-ends](bug-export-mixed-line-ends.md): PostgreSQL refused an HTTP export
+- [bug-commands-need-majority-for-names](bug-commands-need-majority-for-names.md): Commands could not print site names without a log majority
+- [bug-color-taken-for-comment](bug-color-taken-for-comment.md): A hexadecimal color was refused as a comment
+- [bug-labelled-title-taken-for-row](bug-labelled-title-taken-for-row.md): A title line with labels was refused as a row
+- [bug-python-refuses-unambiguous-inputs](bug-python-refuses-unambiguous-inputs.md): Python refused three inputs that d7e3101 stored
 - [bug-export-saved-with-crlf](bug-export-saved-with-crlf.md): An export lost its markers when it was saved with CRLF
 - [bug-export-truncated-behind-tls-proxy](bug-export-truncated-behind-tls-proxy.md): Behind a proxy, a truncated export looked complete
 - [bug-export-truncated-for-http10-client](bug-export-truncated-for-http10-client.md): Behind nginx, a truncated export looked complete to an HTTP/1.0 client

@@ -14,3 +14,5 @@ A spreadsheet that replaces the digits after the 15th by zeros, without an expon
 **Test.** `CsvNumbersTest.ReadsAnAbbreviatedIdOnlyIfTheInputShowsThatIdsAreExact`.
 
 **Cost.** A file with such an id and none of that evidence is refused. The time is not measured.
+An independent tester of the clients (a model) found that this refusal had no upgrade step. It stays, since R with `quote=FALSE` and `%g`
+write the same bytes for different ids, and the changelog has the step.

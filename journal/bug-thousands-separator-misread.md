@@ -17,7 +17,7 @@ The API's encoding and an export can have `950` beside `1.251`. Two first attemp
 | Attempt | Problem | Now |
 |---|---|---|
 | No exception | A program that posts single updates as CSV got 400 whenever a price had three decimals | A `text/csv` body with the API's exact header of updates is defined to hold API values, and is read as before. A file that is posted without that type is refused like any other |
-| Every export pads one cost, as `1.2510` | The API promises costs without trailing zeros | Only the command pads; over HTTP that line ends with CRLF, which the command cannot use because Python's text mode removes it. Quotes would break readers that split at commas, and `awk` reads `"1.251"` as 0 |
+| Every export pads one cost, as `1.2510` | The API promises costs without trailing zeros | Only the command pads; over HTTP that cost has a [leading zero](bug-export-mixed-line-ends.md). Quotes would break readers that split at commas, and `awk` reads `"1.251"` as 0 |
 
 A review of that rule (a model) found that the placeholder `0` in the cost of a `delete` counted as an integer, so a file in `%.3f` was refused. Now `0` and `-1`
 do not count there. Any other cost of a `delete` is that of its link, and still counts.

@@ -1,0 +1,14 @@
+# `Weight` was stored instead of `Cost (EUR)`
+
+**Found by** an independent tester of the clients (a model).
+
+**Symptom.** A triangle had the total 80 instead of 3, whereas `Cost (€)` beside `Weight` was refused.
+
+**Cause.** The title is normalized to `costeur`, which matches no field, so the alias was the only match. Python had the same rule.
+
+**Fix.** `cost` with a currency after a space or a bracket makes an alias ambiguous; Python takes any three capitals for a currency.
+An identifier such as `cost_eur` stays an extra column, since programs that write it beside `weight` follow the documented alias.
+
+**Tests.** `PlannerFilesTest.CostWithACurrencyMakesItsAliasAmbiguous` and `test_cost_with_a_currency_makes_its_alias_ambiguous`.
+
+**Cost.** Such a table needs a column mapping, also if the weight is intended.
