@@ -12,6 +12,8 @@ namespace spantree {
 inline constexpr size_t kMaxPathLinkCount = 250'000;
 // Short paths have their own queue, so that long ones cannot starve them.
 inline constexpr size_t kMaxShortPathLinkCount = 4096;
+// A longer path would delay epochs, so it is computed on a lane.
+inline constexpr size_t kMaxForegroundPathLinkCount = 256;
 inline constexpr size_t kMaxLinksPerQuery = 10'000;
 // The search for 10,000 replacements would delay epochs (journal/slot-queries.md).
 inline constexpr size_t kMaxTolerancesPerQuery = 1000;

@@ -9,10 +9,10 @@ namespace {
 constexpr size_t kMinBulkElementCount = 1024;
 // A link and its JSON text.
 constexpr size_t kBytesPerElement = 200;
-constexpr auto kLongPathQueueTimeout = std::chrono::seconds(1);
+constexpr auto kPathQueueTimeout = std::chrono::seconds(1);
 
-// A long path costs up to 60 times as much as a short one, so it is computed only for a client that
-// is still connected when its turn comes.
+// Raises max_link_count in steps. Each costs 16 to 60 times as much as the previous one, so it is
+// computed only for a client that is still connected when it gets its permit.
 Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery query,
                                            std::optional<Version> min_version) {
   const auto call_api = [&](uint64_t max_link_count) {
@@ -20,21 +20,25 @@ Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery que
     return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, AnalysisQuery(query),
                                               min_version);
   };
-  Result<AnalysisResult> result = co_await call_api(kMaxShortPathLinkCount);
-  if (result || result.error().code != wire::TOO_LARGE) co_return result;
-
-  PermitQueue& queue = *connection.context().long_path_queue;
-  // A client that has shut down only its writes looks disconnected, and is served by an idle node.
-  const bool has_to_wait = !queue.HasFreePermit();
-  const auto acquire_permit = std::bind_front(&PermitQueue::AcquirePermit, &queue);
-  const auto permit = co_await connection.event_loop().AwaitCallback<PermitQueue::Permit>(
-      acquire_permit, std::chrono::steady_clock::now() + kLongPathQueueTimeout);
-  if (!permit || (has_to_wait && !connection.IsPeerConnected())) {
-    co_return Error{wire::OVERLOADED,
-                    fmt::format("the node has too many pending paths of over {} links",
-                                kMaxShortPathLinkCount)};
+  Result<AnalysisResult> result = co_await call_api(kMaxForegroundPathLinkCount);
+  while (!result && result.error().code == wire::TOO_LARGE &&
+         query.max_link_count < kMaxPathLinkCount) {
+    const bool is_short = query.max_link_count < kMaxShortPathLinkCount;
+    const ServerContext& context = connection.context();
+    PermitQueue& queue = is_short ? *context.short_path_queue : *context.long_path_queue;
+    // A client that has shut down only its writes looks disconnected. An idle node serves it.
+    const bool has_to_wait = !queue.HasFreePermit();
+    const auto acquire_permit = std::bind_front(&PermitQueue::AcquirePermit, &queue);
+    const auto permit = co_await connection.event_loop().AwaitCallback<PermitQueue::Permit>(
+        acquire_permit, std::chrono::steady_clock::now() + kPathQueueTimeout);
+    if (!permit || (has_to_wait && !connection.IsPeerConnected())) {
+      co_return Error{wire::OVERLOADED,
+                      fmt::format("the node has too many pending paths of over {} links",
+                                  query.max_link_count)};
+    }
+    result = co_await call_api(is_short ? kMaxShortPathLinkCount : kMaxPathLinkCount);
   }
-  co_return co_await call_api(kMaxPathLinkCount);
+  co_return result;
 }
 
 Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQuery query,

@@ -26,7 +26,9 @@ struct ServerContext {
   std::shared_ptr<ChangeCache> change_cache =
       std::make_shared<ChangeCache>(options.max_change_bytes);
   LookAlikeCache look_alike_cache;
-  // Long paths wait here and not at the forest replica, which cannot tell that a client has left.
+  // Paths wait here and not at the forest replica, which cannot tell that a client has left.
+  std::shared_ptr<PermitQueue> short_path_queue =
+      std::make_shared<PermitQueue>(/*permit_count=*/16, /*max_waiting_count=*/512);
   std::shared_ptr<PermitQueue> long_path_queue =
       std::make_shared<PermitQueue>(/*permit_count=*/2, /*max_waiting_count=*/512);
   // They parse and encode large messages, so that small requests do not wait behind them. Indexed

@@ -47,8 +47,9 @@ enum class Lane : uint8_t {
   kSecondCompute,  // Short compactions during a long one, at the same lower priority.
   kQuery,          // Large query batches, at the same lower priority.
   kIndex,          // The last epoch's path index or the log's snapshot, at normal priority.
+  kLongPath,       // Tree paths that would delay the work of kQuery, at the same lower priority.
 };
-inline constexpr size_t kLaneCount = 6;
+inline constexpr size_t kLaneCount = 7;
 
 // The units of work whose duration the simulator models.
 enum class Computation : uint8_t {

@@ -34,7 +34,8 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
              CreateLane(kind, "compute", /*is_background=*/true),
              CreateLane(kind, "compute2", /*is_background=*/true),
              CreateLane(kind, "query", /*is_background=*/true),
-             CreateLane(kind, "index")},
+             CreateLane(kind, "index"),
+             CreateLane(kind, "path", /*is_background=*/true)},
       local_{{options.node, kind}, options.tls} {
   reactor_.Post([this, create_service] {
     local_.service = create_service(*this);

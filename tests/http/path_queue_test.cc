@@ -12,17 +12,22 @@ namespace {
 
 using testing::StartsWith;
 
-// The path from site 0 to site N has N links. Long ones wait for FinishLongPaths.
+// The path from site 0 to site N has N links. One of over `max_immediate_link_count` links waits
+// for FinishLongPaths.
 class PathApi : public FakeApi {
  public:
+  explicit PathApi(uint64_t max_immediate_link_count = kMaxShortPathLinkCount)
+      : max_immediate_link_count_(max_immediate_link_count) {}
+
   void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version>,
                       Callback<AnalysisResult> callback) override {
     const auto& path = std::get<PathQuery>(query);
     if (path.site_b.value > path.max_link_count) {
       callback(Error{wire::TOO_LARGE});
-      return refusal_signal.release();
+      if (path.max_link_count == max_immediate_link_count_) refusal_signal.release();
+      return;
     }
-    if (path.site_b.value <= kMaxShortPathLinkCount) return callback(AnalysisResult());
+    if (path.site_b.value <= max_immediate_link_count_) return callback(AnalysisResult());
     computed_lengths.push_back(path.site_b.value);
     is_finishing_ ? callback(AnalysisResult()) : callbacks_.push_back(std::move(callback));
     computation_signal.release();
@@ -40,6 +45,7 @@ class PathApi : public FakeApi {
   std::vector<uint64_t> computed_lengths;
 
  private:
+  const uint64_t max_immediate_link_count_;
   std::vector<Callback<AnalysisResult>> callbacks_;
   bool is_finishing_ = false;
 };
@@ -66,6 +72,32 @@ TEST(PathQueueTest, AbandonedPathsAreDroppedAndDoNotDelayShortOnes) {
   EXPECT_THAT(RawConnection(*server).Call(MakeRequestLine(30'000)), StartsWith("200"));
   EXPECT_THAT(api.Modify([&](FakeApi::State&) { return api.computed_lengths; }),
               testing::ElementsAre(10'000, 10'000, 30'000));
+}
+
+TEST(PathQueueTest, AbandonedShortPathsAreDropped) {
+  constexpr int kPermitCount = 16;
+  PathApi api(/*max_immediate_link_count=*/256);
+  const auto server = api.StartServer();
+  std::list<RawConnection> running;
+  for (int index = 0; index < kPermitCount; ++index) {
+    running.emplace_back(*server).SendRequest(MakeRequestLine(1000));
+    api.computation_signal.acquire();
+  }
+  for (int index = 0; index < 20; ++index)
+    RawConnection(*server).SendRequest(MakeRequestLine(2000));
+  int refusal_count = 0;
+  while (refusal_count < kPermitCount + 20 &&
+         api.refusal_signal.try_acquire_for(std::chrono::seconds(5))) {
+    ++refusal_count;
+  }
+  EXPECT_THAT(RawConnection(*server).Call(MakeRequestLine(200)), StartsWith("200"));
+
+  api.FinishLongPaths();
+  for (RawConnection& connection : running) EXPECT_THAT(connection.Receive(), StartsWith("200"));
+  EXPECT_THAT(RawConnection(*server).Call(MakeRequestLine(3000)), StartsWith("200"));
+  std::vector<uint64_t> expected_lengths(kPermitCount, 1000);
+  expected_lengths.push_back(3000);
+  EXPECT_EQ(api.Modify([&](FakeApi::State&) { return api.computed_lengths; }), expected_lengths);
 }
 
 }  // namespace

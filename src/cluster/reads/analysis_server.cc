@@ -8,8 +8,6 @@
 namespace spantree {
 namespace {
 
-// A longer path would delay epochs, so it is computed on a lane.
-constexpr size_t kMaxForegroundPathLinkCount = 256;
 constexpr size_t kMaxLongPathCount = 8;
 constexpr size_t kMaxWaitingQueryCount = 512;
 // The pause after a round, as a multiple of its time on the service threads, which leaves most of
@@ -78,14 +76,14 @@ void AnalysisServer::AnswerPath(const Caller& caller, const PathQuery& query) {
                              "or divide the path at the link that path-max returns",
                              query.max_link_count, version)});
   };
-  if (*path) return send_path();
+  if (*path || query.max_link_count <= kMaxForegroundPathLinkCount) return send_path();
   const bool is_short = query.max_link_count <= kMaxShortPathLinkCount;
   size_t& path_count = is_short ? short_path_count_ : long_path_count_;
   if (path_count >= (is_short ? kMaxWaitingQueryCount : kMaxLongPathCount))
     return RefuseAsOverloaded(caller);
   ++path_count;
   member_.runtime().RunInBackground(
-      Lane::kQuery,
+      is_short ? Lane::kQuery : Lane::kLongPath,
       [path, view, query] { *path = FindTreePath(*view, query, query.max_link_count); },
       lifetime_.Guard([&path_count, send_path] {
         --path_count;

@@ -1,4 +1,4 @@
-// Answers a forest replica's analysis queries. Paths run on the query lane. The other queries wait
+// Answers a forest replica's analysis queries. Paths run on two lanes. The other queries wait
 // in one queue and share slot queries, of which one is active at a time.
 #pragma once
 
@@ -38,8 +38,8 @@ class AnalysisServer {
 
   Member& member_;
   const ForestReplica& replica_;
-  size_t short_path_count_ = 0;  // On the query lane, like the next.
-  size_t long_path_count_ = 0;
+  size_t short_path_count_ = 0;  // On Lane::kQuery.
+  size_t long_path_count_ = 0;   // On Lane::kLongPath.
   std::list<PendingQuery> waiting_queries_;
   std::list<PendingQuery> round_queries_;
   std::unique_ptr<SlotQueryRound> round_;
