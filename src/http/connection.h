@@ -51,6 +51,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Awaitable<bool> WriteChunk(std::string_view data);
   Awaitable<> FinishStream();
   bool IsPeerConnected();
+  // For any thread. It returns true once the peer has disconnected or `owner` has expired, which
+  // must precede the destruction of this connection.
+  AbandonmentCheck MakeAbandonmentCheck(std::weak_ptr<void> owner);
   void SetResetOnClose(bool sends_reset);
 
   // Calls `method` of the Api on its thread, with `arguments` and a callback for the result.

@@ -7,6 +7,14 @@
 #include "http/connection.h"
 
 namespace spantree {
+namespace {
+
+bool IsSocketConnected(int socket_descriptor) {
+  pollfd descriptor{.fd = socket_descriptor, .events = POLLRDHUP};
+  return ::poll(&descriptor, 1, 0) <= 0;
+}
+
+}  // namespace
 
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
@@ -90,9 +98,12 @@ Awaitable<> Connection::FinishStream() {
   SetResetOnClose(false);
 }
 
-bool Connection::IsPeerConnected() {
-  pollfd descriptor{.fd = stream_.socket().native_handle(), .events = POLLRDHUP};
-  return ::poll(&descriptor, 1, 0) <= 0;
+bool Connection::IsPeerConnected() { return IsSocketConnected(stream_.socket().native_handle()); }
+
+AbandonmentCheck Connection::MakeAbandonmentCheck(std::weak_ptr<void> owner) {
+  return [owner = std::move(owner), socket_descriptor = stream_.socket().native_handle()] {
+    return owner.expired() || !IsSocketConnected(socket_descriptor);
+  };
 }
 
 }  // namespace spantree

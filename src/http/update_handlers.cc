@@ -189,6 +189,9 @@ HandlerResult HandleUpdates(Connection& connection, Request& request) {
   // An acknowledgement may take seconds.
   std::string().swap(request.body);
 
+  // Without a session, nothing else keeps a delayed write from following its client's next one.
+  const auto handler_token = std::make_shared<std::monostate>();
+  if (!write->session) write->is_abandoned = connection.MakeAbandonmentCheck(handler_token);
   const bool is_staged = write->bulk_role != BulkRole::kNone;
   const auto range = co_await connection.CallApi<VersionRange>(&Api::Write, std::move(*write));
   if (!range) co_return MakeWriteErrorResponse(range.error());

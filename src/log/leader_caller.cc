@@ -35,7 +35,8 @@ LeaderCaller::LeaderCaller(Rpc& rpc, wire::LogMembers members)
       last_contact_time_(GetTime() - kNoLeaderTimeout),
       next_query_time_(GetTime()) {}
 
-void LeaderCaller::Call(wire::Message request, CallKind kind, Callback<wire::Message> callback) {
+void LeaderCaller::Call(wire::Message request, CallKind kind, Callback<wire::Message> callback,
+                        AbandonmentCheck is_abandoned) {
   if (calls_.size() >= kMaxOpenCalls) {
     rpc_.runtime().Schedule(Duration(0), lifetime_.Guard([callback = std::move(callback)] {
       callback(Error{wire::OVERLOADED, fmt::format("{} requests await the log", kMaxOpenCalls)});
@@ -44,6 +45,7 @@ void LeaderCaller::Call(wire::Message request, CallKind kind, Callback<wire::Mes
   }
   OpenCall& call = calls_[++last_call_id_];
   call = {std::move(request), kind, std::move(callback), GetTime(), GetTime()};
+  call.is_abandoned = std::move(is_abandoned);
   if (IsAwaitingMajority(last_call_id_, call)) return ScheduleMajorityCheck();
   SendIfDue(last_call_id_, call);
   if (call.sent_term == 0) QueryMembers();
@@ -120,11 +122,21 @@ void LeaderCaller::ResendCalls() {
 void LeaderCaller::SendIfDue(uint64_t call_id, OpenCall& call) {
   const TimePoint now = GetTime();
   if (!leader_ || (call.sent_term == term_ && now < call.next_send_time)) return;
-  if (IsAwaitingMajority(call_id, call)) return;
+  if (call.refusal || IsAwaitingMajority(call_id, call)) return;
   if (call.kind != CallKind::kRepeatable && now - last_contact_time_ > kMaxSilenceBeforeWrite) {
     return;
   }
   if (call.kind == CallKind::kAtMostOnceWrite && call.unrefused_sends > 0) return;
+  // A client that has shut down only its writes looks disconnected, and is served without a fault.
+  const bool is_delayed =
+      leader_change_time_ > call.start_time || now - call.start_time >= kResendInterval;
+  if (is_delayed && call.is_abandoned && call.is_abandoned()) {
+    call.refusal =
+        Error{wire::UNAVAILABLE,
+              "the client closed its connection while the request awaited the log leader"};
+    call.refusal_deadline = now;
+    return;
+  }
 
   wire::Message request = call.request;
   if (request.log().has_proposal()) {
@@ -154,6 +166,12 @@ void LeaderCaller::HandleReply(uint64_t call_id, NodeId member, uint64_t term,
   if (const auto position = calls_.find(call_id); position != calls_.end()) {
     OpenCall& call = position->second;
     if (!reply || !reply->log().redirect().is_outcome_unknown()) --call.unrefused_sends;
+    // The leader refuses all queued copies of a write together, which makes its outcome known.
+    if (!reply && call.unrefused_sends > 0 && call.request.log().proposal().has_write()) {
+      call.refusal = reply.error();
+      call.refusal_deadline = GetTime() + kTickInterval;
+      return;
+    }
     if (!is_redirect) return CompleteCall(call_id, std::move(reply));
     if (term == call.sent_term) call.next_send_time = GetTime();
     if (const wire::Redirect& redirect = reply->log().redirect(); redirect.has_committed_write()) {
@@ -229,6 +247,7 @@ std::string LeaderCaller::DescribeMissingLeader(TimePoint start_time) const {
 
 std::optional<Error> LeaderCaller::CheckDeadlines(const OpenCall& call) const {
   const TimePoint now = GetTime();
+  if (call.refusal && now >= call.refusal_deadline) return call.refusal;
   if (now - std::max(call.start_time, last_contact_time_) >= kNoLeaderTimeout &&
       !IsLeaderTransferring()) {
     return Error{wire::UNAVAILABLE, DescribeMissingLeader(call.start_time)};

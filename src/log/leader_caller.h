@@ -27,12 +27,17 @@ enum class CallKind : uint8_t {
   kAtMostOnceWrite,  // It is sent again only after a definite refusal.
 };
 
+// Returns true if nobody seems to wait for the result of a call any more.
+using AbandonmentCheck = std::function<bool()>;
+
 class LeaderCaller {
  public:
   LeaderCaller(Rpc& rpc, wire::LogMembers members);
 
-  // `callback` never runs before this returns.
-  void Call(wire::Message request, CallKind kind, Callback<wire::Message> callback);
+  // `callback` never runs before this returns. Once a leader change or a missing reply has delayed
+  // the request, it is sent only while `is_abandoned` is empty or returns false.
+  void Call(wire::Message request, CallKind kind, Callback<wire::Message> callback,
+            AbandonmentCheck is_abandoned = nullptr);
   void HandleHint(NodeId sender, const wire::LeaderHint& hint);
   // Ignores a list whose revision is not higher than the known one.
   void UpdateMembers(const wire::LogMembers& members);
@@ -51,8 +56,11 @@ class LeaderCaller {
     Callback<wire::Message> callback;
     TimePoint start_time;
     TimePoint next_send_time;
-    uint64_t sent_term = 0;   // Of the last send; 0 before the first.
-    int unrefused_sends = 0;  // Each of them may take effect.
+    AbandonmentCheck is_abandoned;
+    uint64_t sent_term = 0;        // Of the last send; 0 before the first.
+    int unrefused_sends = 0;       // Each of them may take effect.
+    std::optional<Error> refusal;  // Ends the sends, and at `refusal_deadline` the call.
+    TimePoint refusal_deadline;
   };
 
   TimePoint GetTime() const { return rpc_.runtime().GetTime(); }

@@ -117,12 +117,14 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
   }
   if (request.job_checksum) write.set_job_checksum(*request.job_checksum);
   write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
-  leader_caller_.Call(std::move(message),
-                      request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite,
-                      DecodeReply(std::move(callback), [](const wire::LogMessage& reply) {
-                        return VersionRange{Version(reply.proposal_reply().first_version()),
-                                            Version(reply.proposal_reply().last_version())};
-                      }));
+  leader_caller_.Call(
+      std::move(message), request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite,
+      DecodeReply(std::move(callback),
+                  [](const wire::LogMessage& reply) {
+                    return VersionRange{Version(reply.proposal_reply().first_version()),
+                                        Version(reply.proposal_reply().last_version())};
+                  }),
+      std::move(request.is_abandoned));
 }
 
 void LogClient::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {

@@ -23,6 +23,7 @@ struct WriteRequest {
   std::string site_names;  // As in SiteNameTable::lines(). A refused request stores none of them.
   std::optional<uint64_t> job_checksum;  // Stored with the updates in the session's job.
   wire::LookAlikeKeys look_alike_keys;   // Of `site_names`.
+  AbandonmentCheck is_abandoned;
 };
 
 // The updates (from_version, version] of one or more whole requests.
