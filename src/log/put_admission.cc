@@ -45,10 +45,25 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const EntryHead
                              put_count, budget.node, budget.put_count)};
   }
   if (is_complete) return std::nullopt;
-  const uint64_t pending_count =
-      CountPutsAfter(std::max(last.epoch_version, gap_end), last.version);
+  const uint64_t pending_count = CountPutsWithoutEpoch(last, gap_end);
   if (pending_count + put_count > limit_.fallback_put_count) return MakePendingPutsError();
   return std::nullopt;
+}
+
+bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last,
+                                     Version gap_end) const {
+  const std::optional<Error> refusal = CheckPuts(put_count, last, gap_end);
+  if (!refusal || refusal->code != wire::OVERLOADED ||
+      std::ranges::any_of(limit_.budgets, &PutBudget::is_losing_replica)) {
+    return false;
+  }
+  const uint64_t pending_count = CountPutsWithoutEpoch(last, gap_end);
+  // A report from during an epoch has too low a budget, which the next one corrects. So the current
+  // budgets decide only if the backlog is at least as large as the request.
+  if (pending_count < put_count) return true;
+  const auto is_sufficient = [&](uint64_t count) { return pending_count + put_count <= count; };
+  return std::ranges::all_of(limit_.budgets, is_sufficient, &PutBudget::put_count) &&
+         (limit_.is_complete || is_sufficient(limit_.fallback_put_count));
 }
 
 void PutAdmission::RecordRequest(const EntryHeader& entry, uint64_t put_count) {
@@ -63,6 +78,10 @@ uint64_t PutAdmission::CountPutsAfter(Version version, Version last_version) con
   const auto first = std::ranges::upper_bound(requests_, version, {}, &Request::last_version);
   if (first == requests_.end()) return update_count;
   return update_count - std::min(update_count, non_put_count_ - first->earlier_non_put_count);
+}
+
+uint64_t PutAdmission::CountPutsWithoutEpoch(const EntryHeader& last, Version gap_end) const {
+  return CountPutsAfter(std::max(last.epoch_version, gap_end), last.version);
 }
 
 }  // namespace spantree

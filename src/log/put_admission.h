@@ -22,6 +22,9 @@ class PutAdmission {
   // `gap_end` is the result of GetGapEnd.
   std::optional<Error> CheckPuts(uint64_t put_count, const EntryHeader& last,
                                  Version gap_end) const;
+  // True if CheckPuts refuses that request, and the cause is the age of the replicas' reports,
+  // not a backlog or the move of a replica.
+  bool AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last, Version gap_end) const;
   // Call it for each request that is appended.
   void RecordRequest(const EntryHeader& entry, uint64_t put_count);
 
@@ -34,6 +37,7 @@ class PutAdmission {
 
   // An upper bound: each update of an earlier term, or of an evicted Request, counts as a put.
   uint64_t CountPutsAfter(Version version, Version last_version) const;
+  uint64_t CountPutsWithoutEpoch(const EntryHeader& last, Version gap_end) const;
 
   const PutLimit& limit_;
   std::deque<Request> requests_;

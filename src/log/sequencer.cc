@@ -39,9 +39,8 @@ void Sequencer::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (replies_.IsFull()) {
     rpc_.ReplyWithError(caller, MakeQueueFullError());
   } else if (proposal.has_write()) {
-    const SessionId session(proposal.write().session());
-    HandleWrite(caller, std::move(*proposal.mutable_write()));
-    ResumeEarlyWrites(session);
+    EnqueueWrite(caller, std::move(*proposal.mutable_write()));
+    HandleQueuedWrites();
   } else if (proposal.has_committed_write()) {
     AcknowledgeCommittedWrite(caller, proposal.committed_write());
   } else if (proposal.has_restore()) {
@@ -87,6 +86,8 @@ void Sequencer::ProposeTruncation(Version version, Epoch epoch, uint64_t placeme
 void Sequencer::HandleTick() {
   const LogState& tail = UpdateTailState();
   backlog_limit_.RecordProgress(rpc_.runtime().GetTime(), tail.last_header().epoch_version);
+  if (raft_.IsTransferringLeadership() || raft_.MustYieldToFollowers()) RefuseQueuedWrites();
+  HandleQueuedWrites();
   RefuseExpiredEarlyWrites();
   if (bulk_admission_.backoff_end_time() > tail.catalog().next_bulk_run_time()) {
     wire::CatalogRequest request;
@@ -115,6 +116,7 @@ void Sequencer::RecordLogTime() {
 
 void Sequencer::RedirectAll(const wire::LeaderHint& hint) {
   replies_.RedirectAll(hint, committed_);
+  RefuseQueuedWrites();
   for (const auto& [key, early_write] : early_writes_) {
     rpc_.Reply(early_write.caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
   }

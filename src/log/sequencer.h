@@ -4,8 +4,13 @@
 // It validates against the state at the end of the log, which is not committed, and stale if this
 // leader has been deposed. So a final refusal waits for the commit of an entry appended after the
 // request arrived. Refusals that only ask for a retry go out at once.
+//
+// Writes are handled in the order of their arrival. One that lacks only newer memory reports waits
+// for them in a queue, and so do all later ones: neither its retry nor its client's next write may
+// be answered while it can still apply.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "log/backlog_limit.h"
@@ -42,6 +47,13 @@ class Sequencer {
   void RedirectAll(const wire::LeaderHint& hint);
 
  private:
+  struct QueuedWrite {
+    Caller caller;
+    wire::WriteProposal write;
+    uint64_t put_count = 0;
+    size_t byte_count = 0;
+    TimePoint deadline;
+  };
   // A write that has overtaken a predecessor in its session.
   struct EarlyWrite {
     Caller caller;
@@ -84,7 +96,11 @@ class Sequencer {
   void StartRestore(const Caller& caller, const wire::Restore& restore);
 
   // sequencer_writes.cc
-  void HandleWrite(const Caller& caller, wire::WriteProposal write);
+  void EnqueueWrite(const Caller& caller, wire::WriteProposal write);
+  bool MustAwaitReports(const QueuedWrite& queued);
+  void HandleQueuedWrites();
+  void RefuseQueuedWrites();
+  void HandleWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count);
   bool CheckSequence(const Caller& caller, const wire::WriteProposal& write);
   std::optional<Error> CheckAdmission(const wire::WriteProposal& write, uint64_t put_count);
   void AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count);
@@ -111,6 +127,10 @@ class Sequencer {
   LookAlikeGuard look_alike_guard_;
   PutAdmission put_admission_{options_.put_limit};
   ReplyQueue replies_;
+  std::deque<QueuedWrite> queued_writes_;
+  size_t queued_write_bytes_ = 0;
+  // Set until a put is appended, so that retries of a refused request do not delay each delete.
+  bool has_report_wait_expired_ = false;
   EarlyWrites early_writes_;
   size_t early_write_bytes_ = 0;
   uint64_t tick_count_ = 0;

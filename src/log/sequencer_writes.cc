@@ -1,4 +1,4 @@
-// The path of a write: sequence check, admission control, append.
+// The path of a write: queue, sequence check, admission control, append.
 #include "log/messages.h"
 #include "log/packed_updates.h"
 #include "log/sequencer.h"
@@ -7,15 +7,65 @@
 namespace spantree {
 namespace {
 
+// Two of the longest report intervals. The rest of kLeaderCallTimeout is for the write's epoch.
+constexpr Duration kReportWaitTimeout = std::chrono::seconds(2);
+constexpr size_t kMaxQueuedWriteBytes = 8 << 20;
 constexpr Duration kEarlyWriteTimeout = std::chrono::milliseconds(500);
 constexpr size_t kMaxEarlyWrites = 16'384;
 constexpr size_t kMaxEarlyWriteBytes = 128 << 20;
 
 }  // namespace
 
-void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write) {
-  if (write.has_session() && !CheckSequence(caller, write)) return;
+void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
   const uint64_t put_count = CountPayloadPuts(write.encoded_updates());
+  const size_t byte_count = sizeof(QueuedWrite) + write.ByteSizeLong();
+  const TimePoint deadline = rpc_.runtime().GetTime() + kReportWaitTimeout;
+  queued_write_bytes_ += byte_count;
+  queued_writes_.push_back({caller, std::move(write), put_count, byte_count, deadline});
+}
+
+bool Sequencer::MustAwaitReports(const QueuedWrite& queued) {
+  if (has_report_wait_expired_ || put_refusal_ || outage_refusal_) return false;
+  const LogState& tail = UpdateTailState();
+  if (!put_admission_.AwaitsOnlyReports(queued.put_count, tail.last_header(),
+                                        GetGapEnd(tail.restore().lost_versions())) ||
+      CheckStorage()) {
+    return false;
+  }
+  if (!queued.write.has_session()) return true;
+  const auto session = tail.sessions().find(SessionId(queued.write.session()));
+  return session != tail.sessions().end() &&
+         queued.write.sequence() == session->second.last_sequence + 1;
+}
+
+void Sequencer::HandleQueuedWrites() {
+  while (!queued_writes_.empty()) {
+    if (queued_write_bytes_ <= kMaxQueuedWriteBytes && MustAwaitReports(queued_writes_.front())) {
+      if (rpc_.runtime().GetTime() < queued_writes_.front().deadline) return;
+      has_report_wait_expired_ = true;
+    }
+    QueuedWrite queued = std::move(queued_writes_.front());
+    queued_writes_.pop_front();
+    queued_write_bytes_ -= queued.byte_count;
+    const SessionId session(queued.write.session());
+    HandleWrite(queued.caller, std::move(queued.write), queued.put_count);
+    ResumeEarlyWrites(session);
+  }
+}
+
+// After a redirect, their gateways would resend them to the next leader in any order.
+void Sequencer::RefuseQueuedWrites() {
+  for (; !queued_writes_.empty(); queued_writes_.pop_front()) {
+    rpc_.ReplyWithError(queued_writes_.front().caller,
+                        {wire::OVERLOADED,
+                         "the log leader stepped down while the request awaited "
+                         "the memory reports of the replicas"});
+  }
+  queued_write_bytes_ = 0;
+}
+
+void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count) {
+  if (write.has_session() && !CheckSequence(caller, write)) return;
   if (const std::optional<Error> error = CheckAdmission(write, put_count)) {
     return rpc_.ReplyWithError(caller, *error);
   }
@@ -101,6 +151,7 @@ void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uin
   entry.header.bulk_role = bulk_admission_.AdmitEntry(
       entry.header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
   put_admission_.RecordRequest(entry.header, put_count);
+  if (put_count > 0) has_report_wait_expired_ = false;
   AppendEntry(std::move(entry));
   ReplyToWrite(caller, write.bulk_role() != 0, versions);
 }
@@ -147,7 +198,8 @@ void Sequencer::ResumeEarlyWrites(SessionId session) {
     const uint64_t next_sequence = tail_.sessions().at(session).last_sequence + 1;
     if (next == early_writes_.end() || next->first > std::pair(session, next_sequence)) return;
     EarlyWrite early_write = TakeEarlyWrite(next);
-    HandleWrite(early_write.caller, std::move(early_write.write));
+    const uint64_t put_count = CountPayloadPuts(early_write.write.encoded_updates());
+    HandleWrite(early_write.caller, std::move(early_write.write), put_count);
   }
 }
 

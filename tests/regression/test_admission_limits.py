@@ -77,7 +77,6 @@ def format_puts(put_count):
     return "link_id,site_a,site_b,cost\n" + "".join(rows)
 
 
-@mark_known_issue("acknowledged puts count as pending until the next report", is_strict=False)
 def test_sequential_writer_waits_for_the_memory_reports(make_cluster):
     cluster = make_cluster(1, ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"], uses_proxy=False)
     cluster.start_and_wait([0])

@@ -68,6 +68,26 @@ TEST(PutLimitTest, BacklogFitsIntoTheReportedMemory) {
   scenario.CheckAllLinks();
 }
 
+TEST(PutLimitTest, SequentialWriterWaitsForTheReports) {
+  Scenario scenario(MakeConfig());
+  scenario.GetMachine(kForest).SetMemoryUtilization(0.89999);
+  scenario.world().RunFor(1s);
+  const Duration end_time = scenario.world().GetTime() + 1s;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    return envelope.sender == Address{kForest, ServiceKind::kGateway} &&
+                   envelope.message.cluster().has_report_batch() &&
+                   scenario.world().GetTime() < end_time
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
+  // The last report has the memory for two requests.
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(scenario.WriteOnce(0, MakePuts(1000, 90'000, 10))) << index;
+  }
+  EXPECT_GT(scenario.world().GetTime(), end_time);
+  scenario.CheckAllLinks();
+}
+
 TEST(PutLimitTest, DeletesAndRepricesUseNoneOfTheLimit) {
   Scenario scenario(MakeConfig());
   scenario.GetMachine(kForest).SetMemoryUtilization(0.89999);
