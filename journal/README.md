@@ -133,7 +133,9 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 One entry per bug: who found it, how it showed, its cause, its fix, its test and its cost.
 
+- [bug-abandoned-paths-fill-short-queue](bug-abandoned-paths-fill-short-queue.md): Abandoned paths still starved others on a busy machine
 - [bug-abandoned-paths-starve-others](bug-abandoned-paths-starve-others.md): Long paths without a client starved other paths
+- [bug-abandoned-write-sent-to-next-leader](bug-abandoned-write-sent-to-next-leader.md): A disconnected client's write applied after its next write
 - [bug-aborted-upgrade-spreads-origin](bug-aborted-upgrade-spreads-origin.md): After an aborted upgrade, the next one rejected every checkpoint
 - [bug-aborted-exports-hold-capacity](bug-aborted-exports-hold-capacity.md): Closed exports made a running one fail
 - [bug-aggregate-rows-become-links](bug-aggregate-rows-become-links.md): Further rows of aggregates were stored as links
