@@ -90,9 +90,12 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
         "  from    to    cost  type\n     5     6    1.00  a\n     6     7     2    b\n",
         "name  from  to  cost\nab       5   6     1\ncd       6   7     2\n"}) {
     EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,6,7,2\n") << text;
+    EXPECT_EQ(ConvertCsv(text, {.layout = {"", ' '}}), "1,5,6,1\n2,6,7,2\n") << text;
   }
   for (const char* text : {"from to cost type\n5    6  1 submarine\n6 7 2 x\n",
+                           "from to cost type\n5    6  1 submarine\n6 7 2 fiber\n",
                            "from to cost  type\n5    6  1 submarine\n6    7  2 submarine\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("not under their titles", "--delimiter")) << text;
     EXPECT_EQ(ConvertCsv(text, {.layout = {"", ' '}}), "1,5,6,1\n2,6,7,2\n") << text;
   }
 }
@@ -179,6 +182,13 @@ TEST(AmbiguousRowsTest, NeverChoosesBetweenTwoValidDelimiters) {
                            "R1|eth0,R2|eth1\n", "(0, 0) (0, 1)\n", "Aue, Sax, DE;Hof\n",
                            "1 2 Main St, north\n2 3 Elm, south\n", "1,2,a;b\n2,3,x,y;z\n"}) {
     EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("--delimiter")) << text;
+  }
+  for (const auto& [text, delimiter, expected] : {std::tuple("5 6 3,5\n", ' ', "1,5,6,1\n"),
+                                                  {"5,6,a;b\n", ',', "1,5,6,1\n"},
+                                                  {"Aue,Hof,a|b\n", ',', "1,Aue,Hof,1\n"}}) {
+    CsvOptions explicit_options = options;
+    explicit_options.layout.delimiter = delimiter;
+    EXPECT_EQ(ConvertCsv(text, explicit_options), expected) << text;
   }
   // A damaged row does not select the space.
   EXPECT_THAT(ConvertCsv("Old Mill,New Town\nOld Hof,New Aue,x\n", options), IsErrorWith("line 2"));
@@ -346,10 +356,13 @@ TEST(AmbiguousRowsTest, TrailingPaddingIsNoEmptyField) {
           "from to cost fibres\n5    6  1    48    \n6    7  2    96    \n"}) {
       EXPECT_EQ(ConvertCsv(text, options), "1,5,6,1\n2,6,7,2\n") << text;
     }
-    for (const char* text : {"from to cost note\n1 10001 2001 4500 \n",
-                             "source  target  weight note\n0      11      21     5.5     \n"}) {
+    for (const char* text :
+         {"from to cost note\n1 10001 2001 4500 \n", "from to cost fibres \n5 6 1 48 \n6 7 2 96 \n",
+          "source  target  weight note\n0      11      21     5.5     \n"}) {
       EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("row name", "remove the spaces")) << text;
     }
+    EXPECT_EQ(ConvertCsv("from to cost fibres\n5 6 1 48\n6 7 2 96\n", options),
+              "1,5,6,1\n2,6,7,2\n");
   }
 }
 

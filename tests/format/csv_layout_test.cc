@@ -52,8 +52,11 @@ TEST(CsvLayoutTest, ReadsOtherDelimitersOnRequest) {
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("--delimiter"));
     EXPECT_EQ(ConvertCsv(text, {.layout = {.delimiter = ParseDelimiter(name)}}), kExpectedRows);
   }
-  EXPECT_EQ(ConvertCsv("# from to cost\n5 6 1.5\n6  7 3\n", {.layout = {.delimiter = ' '}}),
-            kExpectedRows);
+  for (const char* text :
+       {"# from to cost\n5 6 1.5\n6  7 3\n", "id from to cost\n1 5 6 1.5\n2 6 7 3\n"}) {
+    EXPECT_EQ(ConvertCsv(text), kExpectedRows) << text;
+    EXPECT_EQ(ConvertCsv(text, {.layout = {.delimiter = ' '}}), kExpectedRows) << text;
+  }
   for (const char* text : {"", "\"", ".", "7", ";;"})
     EXPECT_THROW(ParseDelimiter(text), InputError);
 }

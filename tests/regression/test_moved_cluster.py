@@ -3,12 +3,13 @@
 import shutil
 import signal
 
+import pytest
 from fault_cluster import FaultCluster, poll_until, wait_for_result
 from known_issues import check_promise, mark_known_issue
 
 
-def start_cluster_with_one_link(make_cluster) -> FaultCluster:
-    cluster = make_cluster(3, uses_proxy=False)
+def start_cluster_with_one_link(make_cluster, node_count: int = 3) -> FaultCluster:
+    cluster = make_cluster(node_count, uses_proxy=False)
     cluster.start_and_wait(cluster.members)
     cluster.put_link(0, 1)
     return cluster
@@ -22,19 +23,19 @@ def replace_directories_by_copies(cluster: FaultCluster) -> None:
         shutil.rmtree(copy_directory)
 
 
-def start_with_forced_recovery(cluster: FaultCluster) -> None:
-    cluster.start_nodes(cluster.members - {0})
-    cluster.start_nodes([0], ["--force-log-recovery"])
+def start_with_forced_recovery(cluster: FaultCluster, forced_node: int = 0) -> None:
+    cluster.start_nodes(cluster.members - {forced_node})
+    cluster.start_nodes([forced_node], ["--force-log-recovery"])
 
 
 def is_read_answered(cluster: FaultCluster, timeout_s: float) -> bool:
     return bool(poll_until(lambda: cluster.send_request(0, "/v1/tree")[0] == 200, timeout_s))
 
 
-def wait_until_error_names_the_flag(cluster: FaultCluster) -> None:
+def wait_until_error_names_the_flag(cluster: FaultCluster, node: int = 0) -> None:
     wait_for_result(
-        lambda: "--force-log-recovery" in str(cluster.send_request(0, "/v1/tree")),
-        "the error of node 0 names --force-log-recovery",
+        lambda: "--force-log-recovery" in str(cluster.send_request(node, "/v1/tree")),
+        f"the error of node {node} names --force-log-recovery",
     )
 
 
@@ -63,18 +64,32 @@ def test_copies_that_ran_before_a_forced_recovery_do_not_restart_the_log(make_cl
 
 
 @mark_known_issue("a leader confirms the copies only after its first commit", is_strict=False)
-def test_forced_recovery_of_a_moved_cluster_survives_a_crash(make_cluster) -> None:
-    cluster = start_cluster_with_one_link(make_cluster)
+@pytest.mark.parametrize("node_count, keeps_flag", [(1, False), (3, False), (3, True), (5, False)])
+def test_forced_recovery_of_a_moved_cluster_survives_a_crash(
+    make_cluster, node_count: int, keeps_flag: bool
+) -> None:
+    cluster = start_cluster_with_one_link(make_cluster, node_count)
+    table = cluster.wait_until_settled()
+    forced_node = min(node for node, entry in table.items() if entry["log_member"])
+    cluster.kill_nodes(cluster.members)
     replace_directories_by_copies(cluster)
-    start_with_forced_recovery(cluster)
-    version = cluster.put_link(0, 2)
+    start_with_forced_recovery(cluster, forced_node)
+    version = cluster.put_link(forced_node, 2)
     cluster.kill_nodes(cluster.members)
 
+    cluster.start_nodes([forced_node], ["--force-log-recovery"] if keeps_flag else [])
     cluster.start_nodes(cluster.members)
     has_restarted = is_read_answered(cluster, timeout_s=6)
     if not has_restarted:
         wait_until_error_names_the_flag(cluster)
-        cluster.kill_nodes([0], signal.SIGTERM)
-        start_with_forced_recovery(cluster)
+        if keeps_flag:  # Only a start without the used flag makes it effective again.
+            cluster.kill_nodes([forced_node], signal.SIGTERM)
+            cluster.start_nodes([forced_node])
+            wait_until_error_names_the_flag(cluster, forced_node)
+        cluster.kill_nodes([forced_node], signal.SIGTERM)
+        start_with_forced_recovery(cluster, forced_node)
     assert cluster.fetch_json(0, f"/v1/tree?min_version={version}")["link_count"] == 2
+    next_version = cluster.put_link(0, 3)
+    assert next_version > version
     check_promise(has_restarted, "the log has needed a second forced recovery")
+    assert next_version < version + 1_000_000, "a second recovery has skipped versions"
