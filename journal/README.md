@@ -149,6 +149,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-census-waits-for-removed-nodes](bug-census-waits-for-removed-nodes.md): A restart waited for nodes whose removal was complete
 - [bug-certificate-reload-under-backlog](bug-certificate-reload-under-backlog.md): A new certificate lost messages that were in transit
 - [bug-checker-hides-bulk-status](bug-checker-hides-bulk-status.md): The history checker could not see a wrong 200 for a bulk request
+- [bug-checker-proxies-cause-timeouts](bug-checker-proxies-cause-timeouts.md): The history checker's proxies caused the timeouts that it reported
 - [bug-checkpoint-read-error](bug-checkpoint-read-error.md): One read error disabled an intact checkpoint
 - [bug-closed-standard-input](bug-closed-standard-input.md): `import -` hung if its standard input was closed
 - [bug-command-gives-up-before-live-endpoint](bug-command-gives-up-before-live-endpoint.md): A command failed although an endpoint could answer

@@ -17,3 +17,6 @@ the ratio was 1.0 with that fix, and 2.2 to 3.0 without.
 **On a loaded machine it still showed**, with 1 to 4 elections in four runs. A profile had the Raft thread busy for about 150 ms per report interval, and up to 500 ms:
 the planner asked for each replica's condition again in each of its steps. `CacheSlotConditions` now evaluates it once per plan. Three runs, alternating with the former
 build under a load average above 100, had no election, and the longest busy period was 99 ms. The test's ratio fell from 0.81–1.28 to 0.29–0.44 (12 runs each), and its limit from 2 to 0.8.
+
+**The test's margin.** It compares processor times, not wall-clock times, and fixes the nodes' thread counts. On three cores the ratio was 0.36–0.37 alone (4 runs), 0.30–0.44
+beside three busy processes at nice 19 (4 runs), and 0.45–0.48 beside 14 at nice 0 (3 runs). Each count was at least 51 ticks, so rounding cannot reach the limit.

@@ -29,4 +29,4 @@ one remaining assumption: in a healthy cluster, a read index takes less than 1.2
 
 The simulator missed the fault because computation took no time there. `Runtime::RecordComputation` now keeps a simulated thread busy.
 Without leases, `FreshnessTest` got a stale answer from a slow, a busy and a resumed replica in each of its seeds.
-The drain on 64 machines has not been repeated.
+The drain has been [repeated](suspected-bugs.md) only with 64 processes on one machine and a smaller graph.

@@ -50,6 +50,8 @@ These need more than the [fault model](../docs/guarantees.md#fault-model) allows
 | A slot has no usable checkpoint after a forced recovery | The loss of the log's majority. No state of the recovered history then exists. |
 | A sole member has a corrupt record | A cluster without a second copy |
 | `cluster init` founds a second cluster while the first is down | Emptied seeds and an explicit command |
+| An append rewrites a sector that holds synced bytes | A device that violates the [requirements on storage](../docs/formats.md#requirements-on-storage) |
+| No scrubbing finds latent damage in the log | Damage on a majority of its disks |
 | A restore reuses versions | A wrong clock, or a low `--base-version` |
 
 These were seen in earlier builds. They were tried with processes on one overloaded machine, and not reproduced:
@@ -59,8 +61,15 @@ These were seen in earlier builds. They were tried with processes on one overloa
 | Elections without a fault; a benchmark that did not end | Three nodes imported 5.1M links, and then got 600,000 updates/s for 30 s, four times what they sustained. The term stayed 1, and the benchmark ended, with an error for its backlog. |
 | A stall of 1.6 s after a partition of the leader, with a member down | Eight such partitions of seven nodes stalled a write for 0.28 to 0.32 s. |
 | `test_tls_cluster.py` failed; so did `fresh` at a load average of 148; the checker saw connection resets, and refused reads after a healed partition | Six of six runs of that test passed at a load average of about 60. The last two events were attributed to half-open connections and tunnels between machines, which loopback lacks. |
+| Readers of link details delay epochs | Six clients repeated batches of 10,000 beside 20,000 updates/s on three nodes. The longest lag was 414 ms, and the longest staleness 57 ms. |
 
-Two more were not tried. The read that was 2.7 s stale during a drain led to [read leases](read-leases.md), which `FreshnessTest` checks. The six forest machines that vanished had peaked at a third of their memory.
+Two events of 64 machines were tried with 64 processes in the same roles, on three cores, with 3M links and `tree-hits`. `check_freshness.py` read at every
+running forest node, and `verify` passed after all runs. The slots had about 70,000 links, more than the simulator and the checker reach.
+
+| Event | Attempt |
+|---|---|
+| A read was 2.7 s stale while an overload drained, which led to [read leases](read-leases.md) | Not reproduced: in four drains with lags of 8 to 23 s, the longest staleness of 94,000 reads was 1.35 s. In two of them, the forest threads of two replicas ran at nice 19. That is weak evidence, since the mutant `read_lease_ignores_version` also stayed below 2 s in two runs at this size. `FreshnessTest` remains the test of the leases. |
+| Six forest machines vanished; one such loss gave a lag of 36 s | The provider's loss of a machine cannot be repeated here. Memory did not run away: a forest node peaked at 369, 452 and 457 MiB after three consecutive overloads. In the third, six forest nodes were stopped for good, 5 s apart and the coordinator first. No other node exited, the longest staleness was 1.5 s and the longest lag 6.2 s, and the cluster was healthy again within 70 s of the last stop. |
 
 These are limits of speed, or missing features, and the documents state the ones that users meet:
 
@@ -68,5 +77,7 @@ These are limits of speed, or missing features, and the documents state the ones
 |---|---|
 | Speed | Lags and 504 under overload; stalls after a large import; 1.9 s until a C++ client leaves a cut-off leader; one request of 27.6 s with `--search levels` under repeated faults, which was not traced; Python's batch reader with many unknown names |
 | Speed and size at scale | 1,000 nodes that ask the seeds for a map; a join that moves most shards to another cell; repeated cell exchanges; a TLS client's unanswered queries; takeovers of 1.1 to 2.0 s at 325,000 updates/s; a shard's 125 bytes per link in a recovery, for whose [second copy](../docs/limits.md#memory) memory is now reserved |
-| Security | Certificates that are bound to a node, revocation, TLS key updates, and quotas per client |
+| Security | Certificates that are bound to a node, revocation, TLS key updates, and quotas per client for CPU, connections, sessions and site names; open connections that outlive their certificate; no authentication on loopback or with `--insecure`; a proxy that replaces `Host`; `*.token.old`, which is valid until it is deleted; per-user tokens, an audit log and encryption at rest |
+| Availability | The first election needs every founding member; a log member exits on a failed write or sync; a write needs a replica of the forest and of every slot; retries are answered for 32 requests and 10 minutes; a partitioned node answers `min_version` reads from its last view; `--wait` has no timeout; no downgrade; a fixed slot count |
+| Test coverage | The systemd sandbox has not run under systemd; Debian 13, arm64 and 1,000 nodes are not in CI; only scenarios, not random seeds, catch some [planted bugs](simulator.md) |
 | Diagnostics | The status shows a superseded node as unreachable, and names neither a lost slot nor a blocked member change. It is not `healthy` or `settled` then. |
