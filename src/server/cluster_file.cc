@@ -28,15 +28,19 @@ std::optional<ClusterIdentity> ReadClusterFile(const std::filesystem::path& dire
     }
     // Release 0.1.0 does not write this field, and its nodes found a cluster as soon as they run.
     const json::value* founded = cluster.as_object().if_contains("founded");
-    std::vector<std::string> http_urls;
-    for (const json::value& node : cluster.at("nodes").as_array())
-      http_urls.push_back(json::value_to<std::string>(node.at("http")));
+    std::vector<std::vector<std::string>> url_histories;
+    for (const json::value& node : cluster.at("nodes").as_array()) {
+      std::vector<std::string>& urls = url_histories.emplace_back();
+      if (const json::value* former_urls = node.as_object().if_contains("former_http"))
+        urls = json::value_to<std::vector<std::string>>(*former_urls);
+      urls.push_back(json::value_to<std::string>(node.at("http")));
+    }
     return ClusterIdentity{json::value_to<std::string>(cluster.at("cluster_name")),
                            ParseRoleList(json::value_to<std::string>(cluster.at("roles"))),
                            cluster.at("fixed_roles").as_bool(),
                            cluster.at("first_base_port").to_number<uint16_t>(),
-                           founded != nullptr ? founded->as_bool() : !http_urls.empty(),
-                           http_urls};
+                           founded != nullptr ? founded->as_bool() : !url_histories.empty(),
+                           url_histories};
   } catch (const std::exception& error) {
     throw InputError(
         fmt::format("cannot read {}: {}", (directory / kFileName).native(), error.what()));
@@ -52,6 +56,7 @@ void WriteClusterFile(const std::filesystem::path& directory, const ClusterIdent
                                    {"pid", node.pid},
                                    {"roles", json::value_from(GetRoleNames(identity.nodes[id]))},
                                    {"http", node.http_url},
+                                   {"former_http", json::value_from(node.former_http_urls)},
                                    {"data_dir", node.data_directory.native()},
                                    {"log", node.log_path.native()},
                                    {"command", json::value_from(node.command)}});

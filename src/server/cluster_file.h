@@ -15,12 +15,14 @@ struct ClusterIdentity {
   bool has_fixed_roles = false;
   uint16_t first_base_port = 0;  // It determines the addresses that identify the nodes.
   bool is_founded = false;  // Once true, `cluster up` never founds a cluster in this directory.
-  std::vector<std::string> previous_http_urls;  // Of each node at the last start, if known.
+  // For each node of the last start, if known: its former_http_urls, then its http_url.
+  std::vector<std::vector<std::string>> http_url_histories;
 };
 
 struct LocalNode {
   int pid = 0;
   std::string http_url;
+  std::vector<std::string> former_http_urls;  // That a cluster map may still have, oldest first.
   std::filesystem::path data_directory;
   std::filesystem::path log_path;
   std::vector<std::string> command;

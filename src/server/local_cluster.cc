@@ -11,6 +11,7 @@
 #include <set>
 #include <span>
 
+#include "cluster/gateway/api.h"
 #include "cluster/topology/node_table.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
@@ -67,13 +68,11 @@ void CheckPorts(uint16_t base_port, size_t port_count) {
   for (size_t index = 0; index < port_count; ++index) CheckPortIsFree(base_port + index);
 }
 
-// Each node corrects its own URL in the cluster map, once there is a leader. Until then the map has
-// those of an earlier base port, where the original of a copied directory may serve with the same
-// cluster id. `peers` has the advertised address of each of `nodes`. Their `previous_urls` may be
-// in the log but not yet in any membership file.
-void AddUrlReplacements(std::span<const std::string> peers,
-                        std::span<const std::string> previous_urls, std::span<LocalNode> nodes) {
-  std::set<std::string> replacements;
+// Returns the ids and URLs that the membership files have for each of `nodes`, whose advertised
+// addresses are `peers`.
+std::vector<std::set<NodeUrl>> ReadStoredUrls(std::span<const std::string> peers,
+                                              std::span<const LocalNode> nodes) {
+  std::vector<std::set<NodeUrl>> urls(nodes.size());
   for (const LocalNode& node : nodes) {
     const auto path = node.data_directory / GetServiceName(ServiceKind::kGateway);
     if (!std::filesystem::exists(path)) continue;
@@ -81,19 +80,55 @@ void AddUrlReplacements(std::span<const std::string> peers,
     if (!membership) continue;
     for (const wire::NodeInfo& stored : membership->placement.nodes()) {
       const auto peer = std::ranges::find(peers, FormatAddress(stored.address()));
-      if (peer == peers.end()) continue;
-      const size_t index = peer - peers.begin();
-      const auto add_replacement = [&](std::string_view old_url) {
-        const std::string& url = nodes[index].http_url;
-        if (url != old_url) replacements.insert(fmt::format("{}={}={}", stored.id(), old_url, url));
-      };
-      add_replacement(stored.http_url());
-      if (index < previous_urls.size()) add_replacement(previous_urls[index]);
+      if (peer != peers.end()) urls[peer - peers.begin()].emplace(stored.id(), stored.http_url());
     }
   }
-  if (replacements.empty()) return;
-  const std::string value = fmt::to_string(fmt::join(replacements, ","));
-  for (LocalNode& node : nodes) node.command.insert(node.command.end(), {"--replace-url", value});
+  return urls;
+}
+
+// The log may have any URL of `history` from the first stored one on, because a short run can
+// commit its URLs without updating a membership file.
+std::vector<std::string> SelectFormerUrls(std::vector<std::string> history,
+                                          const std::set<NodeUrl>& stored_urls,
+                                          std::string_view current_url) {
+  auto first = history.end();
+  for (const auto& [id, stored_url] : stored_urls) {
+    // A stored_url outside `history` may precede all of it.
+    const auto position = std::ranges::find(history, stored_url);
+    first = position == history.end() ? history.begin() : std::min(first, position);
+  }
+  history.erase(history.begin(), first);
+  if (!history.empty() && history.back() == current_url) history.pop_back();
+  return history;
+}
+
+// Each node corrects its own URL in the cluster map, once there is a leader. Until then the map has
+// those of an earlier base port, where the original of a copied directory may serve with the same
+// cluster id.
+void AddUrlReplacements(std::span<const std::string> peers, const ClusterIdentity& identity,
+                        std::span<LocalNode> nodes) {
+  const std::vector<std::set<NodeUrl>> stored_urls = ReadStoredUrls(peers, nodes);
+  std::set<std::string> replacements;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    LocalNode& node = nodes[index];
+    if (index < identity.http_url_histories.size()) {
+      node.former_http_urls =
+          SelectFormerUrls(identity.http_url_histories[index], stored_urls[index], node.http_url);
+    }
+    const auto add_replacement = [&](NodeId id, std::string_view old_url) {
+      if (old_url != node.http_url)
+        replacements.insert(fmt::format("{}={}={}", id, old_url, node.http_url));
+    };
+    for (const auto& [id, stored_url] : stored_urls[index]) {
+      add_replacement(id, stored_url);
+      for (const std::string& url : node.former_http_urls) add_replacement(id, url);
+    }
+  }
+  // One flag each, because the kernel limits a single argument to 128 KiB.
+  for (LocalNode& node : nodes) {
+    for (const std::string& replacement : replacements)
+      node.command.insert(node.command.end(), {"--replace-url", replacement});
+  }
 }
 
 std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
@@ -135,7 +170,7 @@ std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
     }
     node.command.insert(node.command.end(), options.node_flags.begin(), options.node_flags.end());
   }
-  AddUrlReplacements(peers, identity.previous_http_urls, nodes);
+  AddUrlReplacements(peers, identity, nodes);
   return nodes;
 }
 

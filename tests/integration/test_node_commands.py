@@ -1,6 +1,7 @@
 """The contract of `spantree cluster up` and `spantree node`."""
 
 import contextlib
+import fcntl
 import itertools
 import json
 import shutil
@@ -73,12 +74,14 @@ def test_copy_on_another_base_port_never_lists_the_original_urls(start_cluster, 
     )
 
 
-def test_urls_that_only_the_log_has_are_replaced_too(start_cluster, tmp_path) -> None:
-    original = start_cluster(3)
+def store_urls_only_in_log(original: Cluster) -> None:
     original.stop()
     paths = original.directory.glob("node-*/gateway/membership*")
-    memberships = {path: path.read_bytes() for path in paths}
-    original.base_port = find_free_ports(6)
+    # Hard links keep the files' identity, so the directories do not count as copies.
+    memberships = {path: original.directory / f"saved-{index}" for index, path in enumerate(paths)}
+    for path, saved_path in memberships.items():
+        saved_path.hardlink_to(path)
+    original.base_port = find_free_ports(2 * len(original.nodes))
     original.start()
     wait_until(
         lambda: all(url.encode() in min(memberships).read_bytes() for url in original.endpoints),
@@ -86,11 +89,64 @@ def test_urls_that_only_the_log_has_are_replaced_too(start_cluster, tmp_path) ->
     )
     original.stop()
     # A stop between the commit of the URLs and the update of these files leaves this state.
-    for path, content in memberships.items():
-        path.write_bytes(content)
+    for path, saved_path in memberships.items():
+        saved_path.replace(path)
+
+
+def test_urls_that_only_the_log_has_are_replaced_too(start_cluster, tmp_path) -> None:
+    original = start_cluster(3)
+    store_urls_only_in_log(original)
     check_first_answers_list_own_urls(
         Cluster(shutil.copytree(original.directory, tmp_path / "copy"), 3)
     )
+
+
+def fail_start_on_another_base_port(cluster: Cluster) -> None:
+    """The start rewrites cluster.json, but the locks keep its nodes from changing any file."""
+    base_port = find_free_ports(2 * len(cluster.nodes))
+    logs = {path: path.read_bytes() for path in cluster.directory.glob("node-*.log")}
+    with contextlib.ExitStack() as stack:
+        for path in cluster.directory.glob("node-*/lock"):
+            fcntl.flock(stack.enter_context(path.open()), fcntl.LOCK_EX)
+        arguments = ["--data-dir", cluster.directory, "--base-port", base_port]
+        assert_error(run_command("cluster", "up", *arguments), "in use by another process")
+    # The fixture rejects any error in these logs, also the expected ones of this start.
+    for path, content in logs.items():
+        path.write_bytes(content)
+
+
+def test_logged_urls_are_replaced_after_further_starts(start_cluster) -> None:
+    cluster = start_cluster(5, "--roles", "log+forest+shard,log,log,gateway,gateway")
+    store_urls_only_in_log(cluster)
+    for _ in range(2):
+        fail_start_on_another_base_port(cluster)
+    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+    expected_urls = [node["http"] for node in nodes]
+    with contextlib.ExitStack() as stack:
+        # Node 4 stays down, so the cluster map keeps its logged URL.
+        for node in nodes[:4]:
+            stack.callback(stack.enter_context(subprocess.Popen(node["command"])).kill)
+        path = cluster.directory / "node-0/gateway/membership"
+        wait_until(lambda: expected_urls[0].encode() in path.read_bytes(), "the map is current")
+        answer = ApiClient(expected_urls[:1]).fetch_json("/v1/endpoints")
+        assert answer["endpoints"] == expected_urls
+
+
+def test_cluster_file_drops_the_urls_before_the_stored_one(start_cluster) -> None:
+    cluster = start_cluster(1)
+    paths = [
+        cluster.directory / "node-0/gateway" / name for name in ("membership", "membership-copy")
+    ]
+    for _ in range(3):
+        url = cluster.endpoints[0]
+        wait_until(
+            lambda url=url: all(url.encode() in path.read_bytes() for path in paths),
+            f"the membership files have {url}",
+        )
+        cluster.stop()
+        cluster.base_port = find_free_ports(2)
+        cluster.start()
+        assert cluster.nodes[0]["former_http"] == [url]
 
 
 def check_first_answers_list_own_urls(copy: Cluster) -> None:
