@@ -110,15 +110,21 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   return byte_count;
 }
 
-/* HANG_WRITE_FLAG_FILE: every write to a log segment blocks while that file exists. */
+/* HANG_WRITE_FLAG_FILE: every write to a log segment blocks while that file exists.
+   TORN_WRITE_TEXT: SIGKILL after all but the last byte of a segment write that contains it. */
 ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
+  const char* text = getenv("TORN_WRITE_TEXT");
+  const int is_torn =
+      text && has_path_part(descriptor, "/segment-") && memmem(buffer, size, text, strlen(text));
   const char* flag_file = getenv("HANG_WRITE_FLAG_FILE");
   while (flag_file && has_path_part(descriptor, "/segment-") && access(flag_file, F_OK) == 0)
     usleep(10000);
   if (is_mirrored_segment(descriptor) && (first_dirty_offset < 0 || offset < first_dirty_offset))
     first_dirty_offset = offset;
-  return ((ssize_t (*)(int, const void*, size_t, off_t))dlsym(RTLD_NEXT, "pwrite"))(
-      descriptor, buffer, size, offset);
+  const ssize_t byte_count = ((ssize_t (*)(int, const void*, size_t, off_t))dlsym(
+      RTLD_NEXT, "pwrite"))(descriptor, buffer, size - is_torn, offset);
+  if (is_torn) raise(SIGKILL);
+  return byte_count;
 }
 
 /* HANG_OUTPUT_FLAG_FILE: every write to standard error blocks while that file exists. */

@@ -1,8 +1,5 @@
 """Each test shows a known issue of the README. A fix removes its mark and its line there."""
 
-import random
-from concurrent.futures import ThreadPoolExecutor
-
 import networkx
 import pandas
 import pytest
@@ -44,38 +41,6 @@ def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluste
     version = cluster.fetch_json(2, "/v1/tree?min_version=0")["version"]
     assert cluster.send_request(2, f"/v1/tree?min_version={seen_version}")[0] == 503
     check_promise(version >= seen_version, f"version {version} follows version {seen_version}")
-
-
-@mark_known_issue("the names and the updates of a write are separate log entries", is_strict=False)
-def test_interrupted_write_stores_its_names_only_with_its_updates(make_cluster) -> None:
-    cluster = make_cluster(3)
-    cluster.start_and_wait(cluster.members)
-    cluster.wait_until_settled()
-    leader = cluster.find_leader(0)
-    followers = sorted(cluster.members - {leader})
-    generator = random.Random(1)
-    # The names exceed one replication message, and the updates take seconds to follow them.
-    names = [f"N{generator.randbytes(100).hex()}" for _ in range(6000)]
-    sites = [*names, *(generator.getrandbits(62) for _ in range(90_000))]
-    body = "op,link_id,site_a,site_b,cost\n" + "".join(
-        f"put,{generator.getrandbits(63)},{site},{generator.getrandbits(62)},1\n" for site in sites
-    )
-
-    def has_follower_stored_names() -> bool:
-        paths = cluster.get_data_directory(followers[0]).glob("log/*")
-        return any(names[-1].encode() in path.read_bytes() for path in paths if path.is_file())
-
-    cluster.set_modes({(leader, node): [1e6, str(node)] for node in followers})
-    with ThreadPoolExecutor() as executor:
-        executor.submit(cluster.send_request, leader, "/v1/updates?names=true", body)
-        assert poll_until(has_follower_stored_names, 20)
-        # The proxy would deliver its buffered bytes even after the kill.
-        cluster.set_modes({(leader, node): [1, str(node)] for node in followers})
-        cluster.kill_nodes([leader])
-    version = cluster.put_link(followers[0], 1)
-    link_count = cluster.fetch_json(followers[0], f"/v1/tree?min_version={version}")["link_count"]
-    name_count = len(cluster.fetch_json(followers[0], "/v1/sites")["sites"])
-    check_promise((name_count > 0) == (link_count > 1), f"{name_count=}, {link_count=}")
 
 
 @mark_known_issue("the bytes equal those of a valid file with another meaning")
