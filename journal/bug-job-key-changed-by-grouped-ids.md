@@ -11,3 +11,14 @@
 **Test.** `AmbiguousRowsTest.OnlyCostsCountAsGroupedForTheKeyOfAJob` and `test_job_resumes_only_with_the_same_reading_of_grouped_ids`.
 
 **Cost.** A rerun with the other separator needs `--restart`. Such a job of an unreleased build with the other key starts at row 1, so the changelog says to finish it before the upgrade.
+
+**Open.** 0ef3cf4 is such a build. With its program, an import of 20,000 rows was interrupted, and repeated after the upgrade:
+
+| File | Result |
+|---|---|
+| With link ids | All rows were applied again, with the right totals. That also overwrites what other clients have written to those links meanwhile, without asking for `--restart`. |
+| Numbered rows | Refused before any row. `--replace` gave the right totals; `--first-link-id` would store the first rows twice. |
+
+Looking up the other key was not built. Only starting a job reveals its count, and a session has one job, so each such import would need a second
+session and the handling of a second evicted key, for a build that was never released.
+`test_job_with_key_of_0ef3cf4_ends_with_the_graph_of_its_file` passes, and `test_job_with_key_of_0ef3cf4_resumes` is an expected failure.
