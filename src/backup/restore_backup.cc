@@ -32,7 +32,10 @@ void WriteUpdates(BackupClient& client, BackupReader& backup, uint64_t begin, ui
   uint64_t remaining_count = end - begin;
   BulkWriteOptions options{.rows_per_request = kRowsPerBulkRequest,
                            .on_progress = [&](uint64_t count) { on_progress(begin + count); }};
-  if (remaining_count >= kMinBulkRowCount) options.bulk_start_row = 0;
+  // Ordinary epochs need more memory than a bulk import has needed in the backup's cluster. A run
+  // rebuilds the forest, so a small one must exceed the stored updates.
+  const auto min_bulk_count = std::clamp<uint64_t>(begin, kMaxUpdatesPerRequest, kMinBulkRowCount);
+  if (remaining_count >= min_bulk_count) options.bulk_start_row = 0;
   const RowSource source{[&](size_t max_count) {
                            const size_t count = std::min(max_count, remaining_count);
                            remaining_count -= count;

@@ -3,9 +3,11 @@
 import random
 import struct
 import time
+from pathlib import Path
 
 import pytest
 from fault_cluster import make_put, wait_for_result
+from known_issues import check_promise, mark_known_issue
 
 BINARY_HEADERS = {"Content-Type": "application/vnd.spantree.updates"}
 ENCODED_COST = 1 + 22 * 9 * 10**16
@@ -66,7 +68,6 @@ def test_next_leader_completes_the_removal_of_a_full_leader(make_cluster):
     assert [entry["slots"] for entry in table.values()] == [12] * 3
 
 
-@pytest.mark.xfail(strict=False, reason="no log member stores the proven capacities")
 def test_proven_capacity_survives_a_restart_of_all_log_members(make_cluster):
     cluster = make_cluster(3, ["--slots", 12, "--memory-limit", "300MiB"], 4, uses_proxy=False)
     cluster.start_and_wait(range(3))
@@ -113,6 +114,40 @@ def test_restore_resumes_after_the_remedy_for_memory_full(make_cluster, tmp_path
     assert result.returncode == 0, result.stderr
     assert target.fetch_json(0)["total_cost"] == expected_cost
     assert target.fetch_json(0, f"/v1/links/{link_count - 1}")["link"] is not None
+
+
+def restore_disjoint_links_into_equal_node(make_cluster, directory: Path, link_count: int) -> None:
+    path = directory / "graph.csv"
+    rows = (f"{index},{2 * index},{2 * index + 1},1\n" for index in range(link_count))
+    path.write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
+    flags = ["--memory-limit", "400MiB"]
+    source = make_cluster(1, uses_proxy=False)
+    source.start_and_wait([0])
+    # With `flags`, the import would stop at a count that depends on the timing of the reports.
+    assert source.run_command("import", path, "--bulk").returncode == 0
+    source.kill_nodes([0])
+    source.node_flags[0] = flags
+    source.start_and_wait([0])
+    assert source.run_command("backup", directory / "backup").returncode == 0
+    source.kill_nodes([0])
+
+    target = make_cluster(1, flags, uses_proxy=False)
+    target.start_and_wait([0])
+    result = target.run_command("restore", directory / "backup", "--timeout", 15)
+    check_promise("more memory" not in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+    assert target.fetch_json(0)["link_count"] == link_count
+
+
+def test_backup_of_a_full_node_fits_into_an_equal_node(make_cluster, tmp_path) -> None:
+    restore_disjoint_links_into_equal_node(make_cluster, tmp_path, 530_000)
+
+
+@mark_known_issue("a restore passes the memory threshold only by the margin of pending puts")
+def test_backup_of_a_node_without_its_reserves_fits_into_an_equal_node(
+    make_cluster, tmp_path
+) -> None:
+    restore_disjoint_links_into_equal_node(make_cluster, tmp_path, 800_000)
 
 
 def test_errors_name_a_log_disk_that_cannot_store_a_vote(make_cluster):

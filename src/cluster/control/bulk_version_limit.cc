@@ -10,6 +10,7 @@ constexpr double kMarginFraction = 0.1;
 // A service may report no progress for this long because it is busy with a backlog. A dead or
 // stalled one delays puts no longer.
 constexpr Duration kProgressTimeout = std::chrono::seconds(10);
+constexpr uint64_t kPutsPerRestoreRequest = 30'000;  // The client's kRowsPerBulkRequest.
 
 // A node releases its free pages only when it is short of memory, so one with room may report
 // little. Half of the margin therefore counts as free, or more if the largest request needs it. A
@@ -110,6 +111,39 @@ PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_
     }
   }
   return limit;
+}
+
+double GetFreeRestoreMarginBytes(const wire::NodeInfo& node, const wire::ServiceReport& report,
+                                 const ClusterOptions& options) {
+  const double excess_bytes =
+      report.required_memory_bytes() - options.max_memory_utilization * node.memory_bytes();
+  const bool has_max_site_count =
+      static_cast<ServiceKind>(report.service()) == ServiceKind::kForest &&
+      !report.replicas().empty() &&
+      report.replicas(0).memory_bytes() / kMemoryBytesPerSite >= options.max_site_count;
+  // Without excess_bytes, the node has a lower limit than `options`.
+  if (has_max_site_count || excess_bytes <= 0) return 0;
+  // The usable_bytes of a small forest node include a part of its epoch reserve. The puts keep
+  // only half of them, since the other half is for their epoch.
+  const double usable_bytes = GetUsableMarginBytes(node, /*is_leaving=*/false);
+  const double margin_bytes =
+      std::clamp(kMarginFraction * node.memory_bytes(), usable_bytes / 2, usable_bytes);
+  return std::max(margin_bytes - excess_bytes, 0.0);
+}
+
+void AddRestoreBudgets(const ReportTable& reports, const ClusterOptions& options, PutLimit& limit) {
+  const std::map<NodeId, double> bytes_per_put =
+      ComputeBytesPerPut(reports.placement(), kEpochBytesPerPut);
+  VisitAccountedReplicas(reports, [&](NodeId node, const ReportTable::ServiceState& state,
+                                      const wire::ReplicaReport& report) {
+    if (!state.report.is_memory_full() || !reports.IsReachable(state)) return false;
+    const double byte_count =
+        GetFreeRestoreMarginBytes(*FindNode(reports.placement(), node), state.report, options);
+    const auto put_count = static_cast<uint64_t>(byte_count / bytes_per_put.at(node));
+    limit.budgets.push_back(
+        {Version(report.accounted_version()), std::max(put_count, kPutsPerRestoreRequest), node});
+    return true;
+  });
 }
 
 PutLimit ComputeFallbackPutLimit(const wire::Placement& placement) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/control/report_table.h"
+#include "cluster/topology/config.h"
 
 namespace spantree {
 
@@ -12,6 +13,13 @@ Version ComputeBulkVersionLimit(const ReportTable& reports);
 
 // Whether the node is about to drop a replica, or has just dropped one.
 using LeavingNodeCheck = std::function<bool(NodeId)>;
+
+// The cluster of a backup may have passed the threshold of is_memory_full by its pending puts, so a
+// restore may pass it too. Returns the bytes that remain for that on the full `node`.
+double GetFreeRestoreMarginBytes(const wire::NodeInfo& node, const wire::ServiceReport& report,
+                                 const ClusterOptions& options);
+// Limits the puts of a restore to those bytes, or to one request.
+void AddRestoreBudgets(const ReportTable& reports, const ClusterOptions& options, PutLimit& limit);
 
 // A replica that catches up delays no write, so this counts only those that serve, and those of
 // leaving nodes and small forest nodes, which the graph may outgrow. It omits each budget that

@@ -1,6 +1,7 @@
 #include "cluster/control/capacity_table.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace spantree {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 // Sizes within 1% count as equal: the memory of equal machines differs by some pages, and the mean
 // slot size depends on which replicas serve.
 uint64_t AddTolerance(uint64_t byte_count) { return byte_count + byte_count / 100; }
+
+uint64_t RoundSizeDown(uint64_t byte_count) {
+  return byte_count - byte_count % std::max<uint64_t>(std::bit_floor(byte_count) / 512, 1);
+}
 
 }  // namespace
 
@@ -51,14 +56,25 @@ ProvenCapacity CapacityTable::GetCapacity(uint64_t limit_bytes) const {
   return next == capacities_.begin() ? ProvenCapacity() : std::prev(next)->second;
 }
 
-void CapacityTable::FillNotice(wire::OutageNotice& notice) const {
-  for (const auto& [key, served_size] : served_sizes_) {
-    wire::OutageNotice::ServedLoad& load = *notice.add_served_loads();
-    load.set_limit_bytes(key.limit_bytes);
-    load.set_has_forest(key.has_forest);
-    load.set_slot_count(key.slot_count);
-    load.set_forest_bytes(served_size.forest_bytes);
-    load.set_mean_slot_bytes(served_size.mean_slot_bytes);
+void CapacityTable::AddServedLoad(const LoadKey& key, const GraphSize& size,
+                                  wire::OutageNotice& notice) {
+  wire::OutageNotice::ServedLoad& load = *notice.add_served_loads();
+  load.set_limit_bytes(key.limit_bytes);
+  load.set_has_forest(key.has_forest);
+  load.set_slot_count(key.slot_count);
+  load.set_forest_bytes(size.forest_bytes);
+  load.set_mean_slot_bytes(size.mean_slot_bytes);
+}
+
+void CapacityTable::FillNotice(wire::OutageNotice& notice) {
+  notice_sizes_ = served_sizes_;
+  for (const auto& [key, size] : notice_sizes_) AddServedLoad(key, size, notice);
+}
+
+void CapacityTable::FillStoredNotice(wire::OutageNotice& notice) const {
+  for (const auto& [key, size] : notice_sizes_) {
+    AddServedLoad(key, {RoundSizeDown(size.forest_bytes), RoundSizeDown(size.mean_slot_bytes)},
+                  notice);
   }
 }
 
@@ -69,6 +85,7 @@ void CapacityTable::HandleNotice(const wire::OutageNotice& notice) {
     const LoadKey key{load.limit_bytes(), load.has_forest(), load.slot_count()};
     served_sizes_[key] = {load.forest_bytes(), load.mean_slot_bytes()};
   }
+  notice_sizes_ = served_sizes_;
 }
 
 }  // namespace spantree

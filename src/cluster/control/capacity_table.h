@@ -25,9 +25,14 @@ class CapacityTable {
   ProvenCapacity GetCapacity(uint64_t limit_bytes) const;
 
   // The leader sends the table to the other log members, so that its successor has it.
-  void FillNotice(wire::OutageNotice& notice) const;
+  void FillNotice(wire::OutageNotice& notice);
   // Takes effect in the next RecordLoads, which compares the entries with the graph's size.
   void HandleNotice(const wire::OutageNotice& notice);
+  // Adds the entries of the last sent or received notice, for a restart of all log members. The
+  // sizes are rounded down by less than 0.2%, so that few updates of the graph change them.
+  void FillStoredNotice(wire::OutageNotice& notice) const;
+  // The notices have ended, so no node lacks memory and nothing needs to be stored.
+  void ExpireNotice() { notice_sizes_.clear(); }
 
  private:
   struct LoadKey {
@@ -41,6 +46,9 @@ class CapacityTable {
     uint64_t mean_slot_bytes = 0;
   };
 
+  static void AddServedLoad(const LoadKey& key, const GraphSize& size, wire::OutageNotice& notice);
+
+  std::map<LoadKey, GraphSize> notice_sizes_;      // As in the last sent or received notice.
   std::map<LoadKey, GraphSize> served_sizes_;      // When a node last served that load.
   std::map<uint64_t, ProvenCapacity> capacities_;  // By limit_bytes; includes the lower limits.
 };

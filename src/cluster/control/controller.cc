@@ -29,6 +29,11 @@ ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
   return totals;
 }
 
+bool IsRestoring(const LogService& log) {
+  const LogBounds bounds = log.GetBounds();
+  return bounds.last_version < bounds.restored_version;
+}
+
 }  // namespace
 
 Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconciler& reconciler)
@@ -38,7 +43,10 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconcil
       reconciler_(reconciler),
       map_transfer_(context.map),
       reports_(rpc.runtime(), reconciler.outages()) {
-  reconciler.outages().Restore(context.status.GetOutages());
+  if (wire::OutageNotice notice; notice.ParseFromString(context.status.GetOutages())) {
+    reconciler.outages().HandleNotice(notice);
+    reports_.capacities().HandleNotice(notice);
+  }
   UpdatePutRefusal();
   RunPeriodicTasks();
 }
@@ -127,9 +135,11 @@ void Controller::RunPeriodicTasks() {
   reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
                         std::bind_front(&Controller::GetCondition, this));
   UpdateLeavingNodes();
-  log_.SetPutLimit(ComputePutLimit(
+  PutLimit put_limit = ComputePutLimit(
       reports_, [this](NodeId node) { return leaving_nodes_.contains(node); },
-      rpc_.runtime().GetTime()));
+      rpc_.runtime().GetTime());
+  if (IsRestoring(log_)) AddRestoreBudgets(reports_, context_.options, put_limit);
+  log_.SetPutLimit(std::move(put_limit));
   UpdateLogRetention();
   RefreshHealth();
   PublishOutages();
@@ -151,9 +161,10 @@ void Controller::PublishOutages() {
       table.PublishOutages(reports_.stamp().term(), std::move(outages), std::move(full_services),
                            /*is_notice_required=*/reports_.HasMemoryPressure());
   intervals_without_notice_ = 0;
+  reports_.capacities().ExpireNotice();
+  if (notice) reports_.capacities().FillNotice(*notice->mutable_cluster()->mutable_outage_notice());
   ApplyOutages();
   if (!notice) return;
-  reports_.capacities().FillNotice(*notice->mutable_cluster()->mutable_outage_notice());
   for (const NodeId node : ListLogMembers(log_.GetMembers())) {
     if (node != rpc_.runtime().GetAddress().node) rpc_.Send({node, ServiceKind::kLog}, *notice);
   }
@@ -165,18 +176,26 @@ void Controller::ExpireOutages() {
   if (++intervals_without_notice_ < kMaxIntervalsWithoutNotice) return;
   intervals_without_notice_ = 0;
   reconciler_.outages().HandleNotice({});
+  reports_.capacities().ExpireNotice();
   ApplyOutages();
 }
 
 void Controller::ApplyOutages() {
-  context_.status.SetOutages(reconciler_.outages().Serialize(context_.options.replacement_timeout));
+  wire::OutageNotice notice =
+      reconciler_.outages().MakeStoredNotice(context_.options.replacement_timeout);
+  reports_.capacities().FillStoredNotice(notice);
+  context_.status.SetOutages(notice.SerializeAsString());
   UpdatePutRefusal();
 }
 
 // A full service that is down or loading would have to apply the puts later.
 bool Controller::IsMemoryFull(Address address, const ReportTable::ServiceState& state) const {
   const bool is_reachable = reports_.IsReachable(state);
-  if (is_reachable && state.report.is_memory_full()) return true;
+  if (is_reachable && state.report.is_memory_full()) {
+    const wire::NodeInfo& node = *FindNode(reports_.placement(), address.node);
+    if (!IsRestoring(log_) || GetFreeRestoreMarginBytes(node, state.report, context_.options) == 0)
+      return true;
+  }
   if (!reconciler_.outages().full_services().contains(address)) return false;
   if (!is_reachable) return !GetCondition(address, 0).is_failed;
   // The first report of a boot has no replicas.

@@ -48,7 +48,7 @@ void OutageTable::HandleNotice(const wire::OutageNotice& notice) {
   for (const auto& service : notice.full_services()) full_services_.insert(DecodeService(service));
 }
 
-std::string OutageTable::Serialize(Duration timeout) const {
+wire::OutageNotice OutageTable::MakeStoredNotice(Duration timeout) const {
   wire::OutageNotice notice;
   for (const auto& [service, duration] : outages_) {
     if (duration < kStoredResolution) continue;
@@ -58,12 +58,7 @@ std::string OutageTable::Serialize(Duration timeout) const {
   }
   for (const Address service : full_services_)
     EncodeOutage(service, {}, *notice.add_full_services());
-  return notice.SerializeAsString();
-}
-
-void OutageTable::Restore(const std::string& bytes) {
-  wire::OutageNotice notice;
-  if (notice.ParseFromString(bytes)) HandleNotice(notice);
+  return notice;
 }
 
 }  // namespace spantree

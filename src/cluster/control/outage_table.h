@@ -29,8 +29,7 @@ class OutageTable {
   void HandleNotice(const wire::OutageNotice& notice);
 
   // The result changes rarely: durations are rounded down, and limited to just above `timeout`.
-  std::string Serialize(Duration timeout) const;
-  void Restore(const std::string& bytes);
+  wire::OutageNotice MakeStoredNotice(Duration timeout) const;
 
  private:
   bool IsEmpty() const { return outages_.empty() && full_services_.empty(); }

@@ -192,7 +192,7 @@ void Member::FillResourceState(wire::ServiceReport& report) const {
   // Free pages must neither make the node full, nor take the memory of the largest request.
   const uint64_t required_bytes = runtime().MeasureRequiredMemory(
       reserve.peak_array_bytes, max_bytes - std::min(max_bytes, kMaxRequestMemoryBytes));
-  report.set_required_memory_bytes(required_bytes);
+  report.set_required_memory_bytes(required_bytes + reserve.staged_bytes);
   report.set_is_memory_full(required_bytes > max_bytes);
   report.set_free_memory_bytes(max_bytes - std::min(max_bytes, required_bytes));
 }
