@@ -304,6 +304,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-requests-beside-stalled-roles](bug-requests-beside-stalled-roles.md): Writes and the status ignored two kinds of outage
 - [bug-restart-count-discards-log](bug-restart-count-discards-log.md): 256 restarts made every member discard its log
 - [bug-restart-with-member-down](bug-restart-with-member-down.md): With one of three members down, the restart of a second stops writes
+- [bug-restore-needs-more-memory](bug-restore-needs-more-memory.md): The backup of a full cluster did not fit into an equal one
 - [bug-restore-after-force-refused](bug-restore-after-force-refused.md): A cluster without writes refuses a restore after a forced recovery
 - [bug-resumed-leader-supersedes-recovery](bug-resumed-leader-supersedes-recovery.md): A resumed leader supersedes a recovered cluster
 - [bug-resumed-restore-hangs](bug-resumed-restore-hangs.md): A resumed restore took quadratic time
