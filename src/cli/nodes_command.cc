@@ -100,6 +100,49 @@ std::string FormatNodeTable(const json::value& list) {
   return table + fmt::format("\nsettled: {}\n", list.at("settled").as_bool());
 }
 
+// True if `endpoint` promptly names the cluster of `command`. The request has no token.
+bool IsInSameCluster(ClientCommand& command, Endpoint endpoint) try {
+  endpoint.token.clear();
+  endpoint.token_file.clear();
+  ClientCommand probe({.endpoints = {std::move(endpoint)}, .retry_timeout = kPollInterval});
+  probe.SendRequest("GET", "/v1/cluster-id");
+  return probe.client().GetFirstClusterId() == command.client().GetFirstClusterId();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+// Removed nodes exit, and --endpoints may name no other. Returns the options of `command` with some
+// nodes outside `removed_ids` as fallback endpoints.
+ClientOptions AddRemainingEndpoints(ClientCommand& command, const json::value& list,
+                                    const std::vector<uint64_t>& removed_ids) {
+  ClientOptions options = command.options();
+  options.preferred_endpoint_count = options.endpoints.size();
+  size_t probe_count = 0;
+  for (const json::value& node : list.at("nodes").as_array()) {
+    const bool is_removed =
+        std::ranges::count(removed_ids, node.at("id").to_number<uint64_t>()) > 0;
+    if (is_removed || node.at("state") != "active" || node.at("healthy") == false) continue;
+    const Endpoint advertised = ParseEndpoints(node.at("http").as_string()).front();
+    Endpoint endpoint = options.endpoints.front();
+    endpoint.host = advertised.host;
+    endpoint.port = advertised.port;
+    const bool exposes_token = !endpoint.token.empty() && !endpoint.tls;
+    if (!exposes_token && IsInSameCluster(command, endpoint)) options.endpoints.push_back(endpoint);
+    if (++probe_count == kReplicaCount) break;
+  }
+  return options;
+}
+
+json::value WaitForNodes(ClientCommand& command, json::value list, const NodesArguments& arguments,
+                         const std::vector<uint64_t>& ids) {
+  for (std::string last_text;; list = FetchNodeList(command)) {
+    const std::string text = DescribeRemainingWork(list, arguments, ids);
+    if (text.empty()) return list;
+    if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
   json::value list = FetchNodeList(command);
   std::vector<uint64_t> ids;
@@ -112,11 +155,10 @@ void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
     if (!arguments.role.empty()) suffix += "&role=" + arguments.role;
     list = ChangeNodes(command, suffix);
   }
-  for (std::string last_text; arguments.waits; list = FetchNodeList(command)) {
-    const std::string text = DescribeRemainingWork(list, arguments, ids);
-    if (text.empty()) break;
-    if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
-    std::this_thread::sleep_for(kPollInterval);
+  if (arguments.waits) {
+    ClientCommand poller(arguments.action == "remove" ? AddRemainingEndpoints(command, list, ids)
+                                                      : command.options());
+    list = WaitForNodes(poller, std::move(list), arguments, ids);
   }
   WriteOutput(command.is_json() ? serialize(list) + '\n' : FormatNodeTable(list));
 }
