@@ -160,6 +160,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-console-after-forced-recovery](bug-console-after-forced-recovery.md): The console kept lost answers after a forced recovery
 - [bug-console-stale-answers](bug-console-stale-answers.md): The console showed another cluster's, another site's or outdated values as current
 - [bug-constant-cost-ignores-separator](bug-constant-cost-ignores-separator.md): `--cost` ignored `--decimal-separator`
+- [bug-copied-local-cluster-stops-original](bug-copied-local-cluster-stops-original.md): A copy of a grown local cluster stopped its original
 - [bug-copy-lists-original-urls](bug-copy-lists-original-urls.md): A copied local cluster listed the URLs of the original
 - [bug-cpp-client-floor-after-forced-recovery](bug-cpp-client-floor-after-forced-recovery.md): The C++ client's floor passed the versions that a forced recovery had lost
 - [bug-cpp-client-write-after-restore](bug-cpp-client-write-after-restore.md): The C++ client continued after a restore had lost its writes
@@ -187,6 +188,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
+- [bug-removal-wait-loses-endpoint](bug-removal-wait-loses-endpoint.md): `nodes remove --wait` failed after it had removed its endpoint
 - [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
 - [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
 - [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`

@@ -131,15 +131,20 @@ void AddUrlReplacements(std::span<const std::string> peers, const ClusterIdentit
   }
 }
 
+std::vector<std::string> GetPeerAddresses(const ClusterIdentity& identity) {
+  const size_t node_count = identity.nodes.size();
+  std::vector<std::string> peers(node_count);
+  for (size_t id = 0; id < node_count; ++id)
+    peers[id] = fmt::format("{}:{}", kLoopbackAddress, identity.first_base_port + node_count + id);
+  return peers;
+}
+
 std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
                                      const ClusterIdentity& identity) {
   const size_t node_count = identity.nodes.size();
-  std::vector<std::string> peers;
+  const std::vector<std::string> peers = GetPeerAddresses(identity);
   std::string redirections;
-  peers.reserve(node_count);
   for (size_t id = 0; id < node_count; ++id) {
-    peers.push_back(
-        fmt::format("{}:{}", kLoopbackAddress, identity.first_base_port + node_count + id));
     redirections +=
         fmt::format(",{}={}:{}", peers[id], kLoopbackAddress, options.base_port + node_count + id);
   }
@@ -184,8 +189,10 @@ std::string FindLastLine(const std::filesystem::path& path, std::string_view tex
   return last_line;
 }
 
-// The directory of a local cluster holds all of its nodes, so it can be copied like any other.
-void AcceptRestoredCopy(const std::filesystem::path& data_directory) {
+// A directory that holds all nodes of its cluster can be copied like any other. A node outside
+// `peers` would connect the copy with its original, so such a copy remains unconfirmed.
+void AcceptRestoredCopy(const std::filesystem::path& data_directory,
+                        std::span<const std::string> peers) {
   const std::filesystem::path path = data_directory / GetServiceName(ServiceKind::kGateway);
   if (!std::filesystem::exists(path)) return;
   const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(path);
@@ -193,6 +200,9 @@ void AcceptRestoredCopy(const std::filesystem::path& data_directory) {
   if (!membership) return;
   MergeStoredHistories(*files, *membership);
   if (!membership->is_restored_copy) return;
+  for (const wire::NodeInfo& node : membership->placement.nodes()) {
+    if (std::ranges::count(peers, FormatAddress(node.address())) == 0) return;
+  }
   const FileDescriptor lock = LockDirectory(data_directory, kLockTimeout);
   WriteMembership(*files, *membership);
   WriteHistoryFile(*files, membership->history, /*is_restored_copy=*/false);
@@ -221,7 +231,7 @@ class Supervisor {
     // The name must be durable before any node records it.
     if (!ReadClusterFile(directory_)) WriteClusterFile(directory_, identity_, {});
     for (LocalNode& node : nodes_) {
-      AcceptRestoredCopy(node.data_directory);
+      AcceptRestoredCopy(node.data_directory, GetPeerAddresses(identity_));
       node.pid = processes_.emplace_back(node.command, node.log_path).pid();
     }
     WriteClusterFile(directory_, identity_, nodes_);
@@ -262,8 +272,10 @@ class Supervisor {
 
   std::string FormatEndpoints() const {
     std::string endpoints;
-    for (const LocalNode& node : nodes_) endpoints += "," + node.http_url;
-    return endpoints.substr(1);
+    for (size_t id = 0; id < nodes_.size(); ++id) {
+      if (!removed_nodes_.contains(id)) endpoints += "," + nodes_[id].http_url;
+    }
+    return endpoints.erase(0, 1);
   }
 
  private:

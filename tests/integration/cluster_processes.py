@@ -95,6 +95,7 @@ class Cluster:
         self.flags = flags
         self.base_port = find_free_ports(4 * node_count)
         self.nodes: list[dict[str, Any]] = []
+        self.ready_line = ""
         self._supervisor: Optional[subprocess.Popen[str]] = None
         self._restarted_processes: dict[int, subprocess.Popen[bytes]] = {}
 
@@ -110,7 +111,8 @@ class Cluster:
         )
         output = self._supervisor.stdout
         assert output and select.select([output], [], [], TIMEOUT_S)[0], "no ready line"
-        assert output.readline().startswith("ready")
+        self.ready_line = output.readline()
+        assert self.ready_line.startswith("ready")
         self.nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
 
     def stop(self, signal_number: int = signal.SIGTERM) -> Optional[int]:

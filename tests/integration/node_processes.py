@@ -24,9 +24,12 @@ class Nodes:
     def get_url(self, index: int) -> str:
         return f"http://127.0.0.1:{self.base_port + index}"
 
-    def start_node(self, index: int, seeds: Sequence[int], *flags: str) -> None:
+    def start_node(
+        self, index: int, seeds: Sequence[int], *flags: str, seeds_text: str = ""
+    ) -> None:
         command = [str(BINARY), "node", "--data-dir", f"{self.directory}/{index}", *flags]
-        command += ["--seeds", ",".join(map(self.get_address, seeds)), "--http-threads", "1"]
+        command += ["--seeds", seeds_text or ",".join(map(self.get_address, seeds))]
+        command += ["--http-threads", "1"]
         command += ["--http-port", str(self.base_port + index)]
         command += ["--peer-port", str(self.base_port + MAX_NODE_COUNT + index)]
         with (self.directory / f"{index}.log").open("w") as log_file:

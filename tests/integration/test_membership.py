@@ -97,6 +97,7 @@ def test_local_cluster_reopens_on_other_ports_and_without_a_removed_node(start_c
     cluster.stop()
     cluster.base_port = other_base_port
     cluster.start()
+    assert cluster.ready_line == f"ready {','.join(cluster.endpoints[:3])}\n"
     assert cluster.run_json_command("total")["total_cost"] == "2.5"
 
     def get_urls():
