@@ -18,5 +18,5 @@
 | Fix | The map holds `silent_removal_ids`, and any leader deletes a confirmed id. It replies once that is committed, and the node repeats the call until then. A new leader also lets admin requests wait for the ids that it inherits. A count in an earlier build's map still counts, until a majority has stored that map. |
 | Tests | The second case of the test above, formerly an expected failure; `ResizeTest.NewLeaderAcceptsTheConfirmationsOfEarlierRemovals`; `WitnessTableTest`. |
 | Model | With `HAS_REMOVAL_CONFIRMATIONS`, a confirmation counts for every leader. One removal, one election and one disk image among four nodes have no violation in 86,524 states. `STORES_REMOVAL_BEFORE_CONFIRMING=0` loses an entry. |
-| Cost | One field in the map. A removed node exits later, by up to a report interval and a resend of 300 ms; the limit is still 2 s. While a removal is silent, admin requests wait for 2 s after each election. Not measured. |
+| Cost | One field in the map, and peer protocol 4: an independent tester of this fix (a model) showed that a leader of the previous build ignored the field in a mixed cluster. A removed node exits later, by up to a report interval and a resend of 300 ms; the limit is still 2 s. While a removal is silent, admin requests wait for 2 s after each election. Not measured. |
 | Limits | A node whose confirmation no leader commits within those 2 s counts like one that was removed while down, since nothing proves that it has stored its removal. So does a node of an earlier release. |
