@@ -10,3 +10,14 @@
 | Test | `ResizeTest.SlotRecoversFromTheCheckpointOfAFormerReplica`. The seed passes with the same faults. |
 | Cost | None while an assigned node has the file. A retry that finds nothing waits for dead unassigned nodes as for dead replicas, for 8 retry intervals. Not measured. |
 | Limits | The file is deleted once the log is truncated beyond it, and a node whose removal completes is not asked. The slot then has two copies, as documented. |
+
+## A hung disk on an unassigned node
+
+| | |
+|---|---|
+| Found by | An independent tester of this fix (a model) |
+| Symptom | While the disk of a gateway hung, a slot's recovery took 61 s instead of 8 s, and a rebuild 81 s instead of 0.1 s. |
+| Cause | A download waits for any source that reports a busy disk. It asked neither the returning replicas nor its local file again. |
+| Fix | An unassigned source with a busy disk counts as silent. The two cases then took 7.8 s and 0.9 s, in one run each. |
+| Test | `CheckpointTransferTest.DoesNotWaitForAnOptionalSourceWhoseDiskHangs` |
+| Cost | A former replica must make its offer within about 3 s of a request. |

@@ -165,7 +165,9 @@ class CheckpointDownload::Attempt {
     } else if (reply.error().code == wire::NOT_FOUND) {
       download_.unrefused_sources_.erase(source);
     } else {
-      if (reply.error().code == wire::OVERLOADED) silent_intervals_[source] = 0;
+      if (reply.error().code == wire::OVERLOADED && !download_.optional_sources_.contains(source)) {
+        silent_intervals_[source] = 0;
+      }
       return;
     }
     silent_intervals_.erase(source);

@@ -96,6 +96,9 @@ class CheckpointDownload {
                      bool is_for_comparison = false);
   ~CheckpointDownload();
 
+  // Treats `source` as silent while its disk is too busy for an offer, instead of waiting for it.
+  void MarkOptional(Address source) { optional_sources_.insert(source); }
+
   // Of all attempts.
   uint64_t written_chunk_count() const { return written_chunk_count_; }
   // False if any source has offered a file at `minimum` or later, or has been silent.
@@ -112,6 +115,7 @@ class CheckpointDownload {
   std::map<Address, Duration> chunk_durations_;  // By source; 0 without a measurement.
   const TimePoint start_time_ = rpc_.runtime().GetTime();
   std::set<Address> unrefused_sources_;
+  std::set<Address> optional_sources_;
   std::string name_;
   CheckpointHeader minimum_;
   uint64_t min_free_bytes_;

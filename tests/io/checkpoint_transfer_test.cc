@@ -282,6 +282,15 @@ TEST_P(CheckpointTransferTest, WaitsForASourceWhoseDiskLaneIsBusy) {
   ExpectDownload(checkpoint);
 }
 
+TEST_P(CheckpointTransferTest, DoesNotWaitForAnOptionalSourceWhoseDiskHangs) {
+  Runtime& source = GetService(1).rpc.runtime();
+  GetDisk(1).options().sync_latency = minutes(60);
+  source.RunInBackground(Lane::kBulkDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
+  StartDownload();
+  GetService(0).download->MarkOptional({1});
+  ExpectError(wire::NOT_FOUND);
+}
+
 TEST_P(CheckpointTransferTest, LocalDiskErrorKeepsThePreviousFile) {
   const TestCheckpoint previous = StoreCheckpoint(0, 4);
   StoreCheckpoint(1, 5, 3);

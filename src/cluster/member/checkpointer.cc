@@ -209,6 +209,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
   const Address self = member_.runtime().GetAddress();
   std::vector<Address> peers =
       GetAddresses(slot_ ? placement.slots(*slot_) : placement.forest(), self.service);
+  const std::vector<Address> assigned_peers = peers;
   // Only the assigned replicas take part in a comparison.
   if (slot_ && fallback == Fallback::kNone && not_found_count_ > 0) {
     AddUnassignedSources(placement, not_found_count_ - 1, peers);
@@ -242,6 +243,10 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
         callback(header.error());
       });
+  // The hung disk of an unrelated node must not delay the next attempt.
+  for (const Address peer : peers) {
+    if (slot_ && std::ranges::count(assigned_peers, peer) == 0) download_->MarkOptional(peer);
+  }
 }
 
 void Checkpointer::CompareLocalFile(std::vector<Address> peers, const LogBounds& bounds,
