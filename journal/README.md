@@ -167,6 +167,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-cpp-client-write-order](bug-cpp-client-write-order.md): The C++ client's failed write could apply after its next write
 - [bug-crash-after-forced-recovery](bug-crash-after-forced-recovery.md): A crash after a forced recovery brought the former history back
 - [bug-crash-after-move-needs-second-force](bug-crash-after-move-needs-second-force.md): A crash after a move needs a second forced recovery
+- [bug-crash-loop-holds-log](bug-crash-loop-holds-log.md): A node in a crash loop was never replaced, and blocked the truncation of the log
 - [bug-crash-while-keeping-checkpoint](bug-crash-while-keeping-checkpoint.md): A crash while a checkpoint was kept left its slot unloadable
 - [bug-damaged-log-passes-as-new](bug-damaged-log-passes-as-new.md): A log with a damaged first entry passed for that of a new cluster
 - [bug-damage-before-first-election](bug-damage-before-first-election.md): A new cluster never elected a leader after damage to one member's `log/end`
@@ -175,6 +176,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-data-directory-entry-not-synced](bug-data-directory-entry-not-synced.md): The entry of an existing data directory was never synced
 - [bug-dead-learner-cannot-be-removed](bug-dead-learner-cannot-be-removed.md): A dead learner blocked every later member change
 - [bug-delayed-job-start](bug-delayed-job-start.md): A delayed or repeated job request changed a job wrongly
+- [bug-directory-sync-failures-ignored](bug-directory-sync-failures-ignored.md): Replicas moved back to a node whose directory syncs failed
 - [bug-disk-alert-follows-refusal](bug-disk-alert-follows-refusal.md): Writes could be refused without the disk alert firing
 - [bug-diverged-log-not-kept](bug-diverged-log-not-kept.md): The log of a replaced history was not always kept
 - [bug-election-loses-proven-capacities](bug-election-loses-proven-capacities.md): The removal of a full cluster's leader stalled

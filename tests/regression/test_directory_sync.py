@@ -5,7 +5,9 @@ import subprocess
 
 import pytest
 from cluster_processes import TIMEOUT_S
-from fault_cluster import NOT_SENT, wait_for_result
+from fault_cluster import NOT_SENT, poll_until, wait_for_result
+
+REPLACEMENT_TIMEOUT_S = 4
 
 
 def assert_start_fails_to_sync(cluster, directory):
@@ -72,3 +74,34 @@ def test_command_syncs_the_parent_of_its_output_directory(make_cluster, tmp_path
     )
     assert result.returncode == 1
     assert f"cannot sync {tmp_path}: Input/output error" in result.stderr
+
+
+def start_and_fail_directory_syncs(make_cluster, service: str):
+    flags = ["--replacement-timeout", REPLACEMENT_TIMEOUT_S, "--checkpoint-interval", 0.2]
+    cluster = make_cluster(4, flags, uses_proxy=False)
+    link_path = cluster.directory / "failing-directory"
+    cluster.set_library_faults(3, FAIL_FSYNC_PATH=link_path)
+    cluster.start_and_wait(range(4))
+    cluster.wait_until_settled()
+    link_path.symlink_to(cluster.get_data_directory(3) / service)
+    cluster.put_link(0, 1)
+    return cluster
+
+
+def test_slots_do_not_move_back_while_directory_syncs_fail(make_cluster):
+    cluster = start_and_fail_directory_syncs(make_cluster, "shard")
+
+    def count_slots() -> int:
+        return wait_for_result(cluster.list_nodes, "a node lists the nodes")[3]["slots"]
+
+    wait_for_result(lambda: count_slots() == 0, "the slots of node 3 are replaced")
+    assert not poll_until(count_slots, 2 * REPLACEMENT_TIMEOUT_S)
+    assert not cluster.list_exited_nodes()
+
+
+def test_failed_sync_of_the_gateway_directory_is_logged(make_cluster):
+    cluster = start_and_fail_directory_syncs(make_cluster, "gateway")
+    wait_for_result(
+        lambda: "cannot store the cluster state: cannot sync" in cluster.read_log(3),
+        "node 3 logs the failure",
+    )

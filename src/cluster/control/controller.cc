@@ -91,7 +91,7 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
     if (!report.has_stored_evidence()) continue;
     reconciler_.witnesses().RecordEvidence(report.node(), report.stored_evidence());
   }
-  reports_.AddReports(caller.address.node, batch);
+  reports_.AddReports(caller.address.node, batch, context_.options);
   wire::Message message;
   wire::ReportReply& reply = *message.mutable_cluster()->mutable_report_reply();
   map_transfer_.FillReply(batch, reply);
@@ -277,27 +277,31 @@ bool Controller::HasTimedOut(Address address) const {
                               context_.options.replacement_timeout);
 }
 
-// A set whose members have all failed keeps them all, even the dead ones. So a stalled replica
-// counts only if another works, and one that still serves only after the dead ones have left.
 bool Controller::IsStalledForTimeout(Address address, const wire::ReplicaReport& report) const {
-  if (report.stall_ms() == 0 ||
-      (GetStallDuration(report) <= context_.options.replacement_timeout && !HasTimedOut(address))) {
-    return false;
-  }
+  return report.stall_ms() > 0 &&
+         (GetStallDuration(report) > context_.options.replacement_timeout ||
+          HasTimedOut(address)) &&
+         CanReplaceReplica(address, report.slot(), report.is_serving());
+}
+
+// A set whose members have all failed keeps them all, even the dead ones. So a reachable replica
+// counts only if another works, and one that still serves only after the dead ones have left.
+bool Controller::CanReplaceReplica(Address address, Slot slot, bool is_serving) const {
   const wire::Placement& placement = reports_.placement();
   const wire::ReplicaSet& replicas =
-      address.service == ServiceKind::kForest ? placement.forest() : placement.slots(report.slot());
+      address.service == ServiceKind::kForest ? placement.forest() : placement.slots(slot);
   bool has_working_peer = false;
   bool has_dead_peer = false;
   for (const Address peer : GetAddresses(replicas, address.service)) {
     // After an outage of all disks, the first replica to recover must wait for the others' retries.
     const ReportTable::ServiceState& state = reports_.services().at(peer);
-    const wire::ReplicaReport* peer_report = reports_.FindReport(peer, report.slot());
-    has_working_peer |= reports_.IsHealthy(state) && reports_.IsServing(peer, report.slot()) &&
-                        peer_report->stall_ms() == 0 && !peer_report->has_recent_stall();
+    const wire::ReplicaReport* peer_report = reports_.FindReport(peer, slot);
+    has_working_peer |= reports_.IsHealthy(state) && reports_.IsServing(peer, slot) &&
+                        peer_report->stall_ms() == 0 && !peer_report->has_recent_stall() &&
+                        !state.restarts.is_in_crash_loop();
     has_dead_peer |= HasTimedOut(peer) && !reports_.IsReachable(state);
   }
-  return has_working_peer && !(has_dead_peer && report.is_serving());
+  return has_working_peer && !(has_dead_peer && is_serving);
 }
 
 ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
@@ -306,11 +310,15 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
   const ReportTable::ServiceState& state = entry->second;
   const wire::ReplicaReport* report = reports_.FindReport(address, slot);
   const wire::ReplicaReport* claim = reports_.FindClaim(address, slot);
+  const bool is_in_crash_loop = state.restarts.is_in_crash_loop();
+  const bool has_timed_out = report != nullptr && reports_.IsReachable(state)
+                                 ? IsStalledForTimeout(address, *report)
+                                 : HasTimedOut(address);
   return {
-      .is_failed = report != nullptr && reports_.IsReachable(state)
-                       ? IsStalledForTimeout(address, *report)
-                       : HasTimedOut(address),
-      .is_healthy = reports_.IsHealthy(state) && !state.report.has_recent_stall(),
+      .is_failed = has_timed_out ||
+                   (is_in_crash_loop && CanReplaceReplica(address, slot, /*is_serving=*/false)),
+      .is_healthy =
+          reports_.IsHealthy(state) && !state.report.has_recent_stall() && !is_in_crash_loop,
       .is_stalled = reports_.IsReachable(state) &&
                     (state.has_stalled_replica || state.report.has_storage_failure() ||
                      state.report.has_recent_stall()),

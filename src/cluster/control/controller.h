@@ -39,6 +39,7 @@ class Controller {
   bool HasTimedOut(Address address) const;
   // For a replica that is in the report of a reachable service.
   bool IsStalledForTimeout(Address address, const wire::ReplicaReport& report) const;
+  bool CanReplaceReplica(Address address, Slot slot, bool is_serving) const;
   void TruncateLog();
   void UpdateLeavingNodes();
   void UpdatePutRefusal();

@@ -3,8 +3,14 @@
 #include "cluster/control/join_protocol.h"
 #include "cluster/control/membership_file.h"
 #include "io/disk_task.h"
+#include "io/logging.h"
 
 namespace spantree {
+namespace {
+
+constexpr Duration kWarningInterval = std::chrono::seconds(10);
+
+}  // namespace
 namespace {
 
 constexpr Duration kConfirmationRetryDelay = std::chrono::milliseconds(50);
@@ -39,7 +45,7 @@ void MembershipStore::StoreChanges() {
       },
       [=, this](const Result<std::monostate>& result) {
         is_storing_ = false;
-        if (!result) return;
+        if (!result) return LogWriteFailure(result.error());
         stored_placement_ = placement;
         stored_history_ = history;
         stored_generation_ = generation;
@@ -70,8 +76,16 @@ void MembershipStore::StoreOutages() {
       },
       [this, outages](const Result<std::monostate>& result) {
         is_storing_outages_ = false;
-        if (result) stored_outages_ = outages;
+        if (!result) return LogWriteFailure(result.error());
+        stored_outages_ = outages;
       });
+}
+
+void MembershipStore::LogWriteFailure(const Error& error) {
+  const TimePoint now = member_.runtime().GetTime();
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + kWarningInterval;
+  LogWarning(member_.runtime(), "cannot store the cluster state: {}", error.message);
 }
 
 // The stamp of a linearizable reply covers every earlier commit, and the next report reply has a

@@ -31,6 +31,7 @@ class MembershipStore {
 
   void StoreOutages();
   void ConfirmRemoval();
+  void LogWriteFailure(const Error& error);
 
   Member& member_;
   NodeContext& context_;
@@ -43,6 +44,7 @@ class MembershipStore {
   bool is_confirming_removal_ = false;
   std::string stored_outages_ = context_.status.GetOutages();
   bool is_storing_outages_ = false;
+  TimePoint next_warning_time_;
 };
 
 }  // namespace spantree

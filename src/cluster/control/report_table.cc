@@ -71,7 +71,8 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
   }
 }
 
-void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
+void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch,
+                             const ClusterOptions& options) {
   const TimePoint now = batch_times_[sender] = runtime_.GetTime();
   stamp_.set_batch_number(stamp_.batch_number() + 1);
   for (wire::ServiceReport& report : *batch.mutable_reports()) {
@@ -89,6 +90,7 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch) {
     }
     state.report = std::move(report);
     RecordProgress(state, now);
+    state.restarts.RecordReport(state.report, now, options);
     state.has_stalled_replica = HasStalledReplica(state.report);
     state.estimated_bytes = 0;
     for (const auto& replica : state.report.replicas())

@@ -10,6 +10,7 @@
 
 #include "cluster/control/capacity_table.h"
 #include "cluster/control/outage_table.h"
+#include "cluster/control/restart_monitor.h"
 #include "cluster/topology/cluster_map.h"
 #include "cluster/topology/placement.h"
 
@@ -29,6 +30,7 @@ class ReportTable {
     // The last report in which all replicas served, or their lowest accounted version had advanced.
     TimePoint progress_time;
     Version progress_version;
+    RestartMonitor restarts;
   };
 
   ReportTable(const Runtime& runtime, const OutageTable& outages)
@@ -46,7 +48,7 @@ class ReportTable {
   void StartTerm(uint64_t term);
   // Starts to track the services that have become active, and forgets the inactive ones.
   void SetPlacement(const std::shared_ptr<const wire::Placement>& placement);
-  void AddReports(NodeId sender, wire::ReportBatch& batch);
+  void AddReports(NodeId sender, wire::ReportBatch& batch, const ClusterOptions& options);
 
   // A service whose hub is silent too remains reachable for as long as it needs to find another.
   bool IsReachable(const ServiceState& state) const;

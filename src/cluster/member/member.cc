@@ -231,14 +231,16 @@ void Member::ProbeStorage() {
       runtime(), wire::INTERNAL,
       [&files = runtime().GetFileSystem()] {
         TemporaryFile file(files, "probe.checkpoint");
+        // With this suffix, the next start removes the file after a crash.
+        const std::string name = fmt::format("probe{}", TemporaryFile::kSuffix);
         try {
           file.Write(0, "probe");
-          file.file()->Sync();
+          file.Commit(name);
         } catch (const IoError&) {
           file.Discard();
           throw;
         }
-        file.Discard();
+        files.RemoveFile(name);
         return std::monostate();
       },
       [this](const Result<std::monostate>& result) {

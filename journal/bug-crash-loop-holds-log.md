@@ -1,0 +1,25 @@
+# A node in a crash loop was never replaced, and blocked the truncation of the log
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** One of four nodes exited shortly after each start, for lack of inodes or by SIGKILL, and was restarted after 1 s. Its replicas stayed
+`recovering`, the log was never truncated, all writes ended in `disk_full`, and `nodes remove --wait` did not return. A node that served between its
+exits stopped the truncation too.
+
+**Cause.** Every timer started again with each boot: the leader's timeout for an unreachable service, the node's own stall detection, and the checkpoint
+interval. The rebalancer also waited for the replica, which counted as healthy and loading.
+
+**Fix.** The leader's `RestartMonitor` counts the boots of each service since its checkpoints last advanced or were current. A boot more than a
+replacement timeout after the second marks a crash loop; a service that has served meanwhile gets four checkpoint intervals more. The service is then
+unhealthy, and each replica that has a working peer is failed. The mark ends with a checkpoint of all replicas, or after half a timeout without a
+replica or a boot.
+
+**Rejected without a trial.** A timeout since the last progress would replace a slow load that follows one restart. A checkpoint at every start
+would add I/O and memory to each ordinary restart.
+
+**Limits.** The count is soft state, so after an election the replicas move back for one more timeout. The node's log member is not replaced
+while it answers in each boot; it does not block the truncation, and the node can be removed.
+
+**Tests.** `RepeatedRestartTest` in the simulator, and `RestartMonitorTest`.
+
+**Cost.** Nothing on the path of an update or a query. A repaired node gets its replicas back after half a timeout instead of at once.

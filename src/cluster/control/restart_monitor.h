@@ -1,0 +1,34 @@
+// Detects a forest or shard service that restarts repeatedly without completing its checkpoints.
+// Its reports prevent the timeout of an unreachable service, and each boot resets its checkpoint
+// interval and its ProgressMonitor, so it would block the truncation of the log indefinitely.
+#pragma once
+
+#include "cluster/topology/config.h"
+#include "graph/ids.h"
+#include "io/runtime.h"
+
+namespace spantree {
+
+// The boot count returns to 0 when all replicas serve and their checkpoints are current or have
+// advanced, or when one boot has had no replica for half of the replacement timeout.
+class RestartMonitor {
+ public:
+  void RecordReport(const wire::ServiceReport& report, TimePoint now,
+                    const ClusterOptions& options);
+
+  // The service has booted again more than the replacement timeout after its second boot. One that
+  // has served since then also gets the longest checkpoint interval. Only a boot sets this, so a
+  // load may take any time.
+  bool is_in_crash_loop() const { return is_in_crash_loop_; }
+
+ private:
+  int boot_count_ = 0;
+  bool is_in_crash_loop_ = false;
+  bool has_last_reply_ = true;  // Of the previous report.
+  bool has_served_ = false;     // Since `second_boot_time_`.
+  TimePoint second_boot_time_;
+  TimePoint active_time_;       // Of the last boot, or the last report with a replica.
+  Version checkpoint_version_;  // The lowest claim in the last report in which all replicas served.
+};
+
+}  // namespace spantree

@@ -1,0 +1,115 @@
+// A node that restarts repeatedly does not block the truncation of the log.
+#include <gtest/gtest.h>
+
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""s;
+
+constexpr Duration kReplacementTimeout = 12s;
+
+ClusterConfig MakeConfig() {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 2, 4));
+  config.options.replacement_timeout = kReplacementTimeout;
+  config.options.checkpoint_interval = kReplacementTimeout;
+  return config;
+}
+
+// Nodes 0 to 2 have the log, 3 and 4 the forest, and 5 to 8 the slots.
+class RepeatedRestartTest : public testing::Test {
+ protected:
+  static constexpr NodeId kForest = 4;
+  static constexpr NodeId kShard = 8;
+
+  RepeatedRestartTest() { scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5)); }
+
+  // A load begins with a request to the log. The reports pass through the gateway.
+  void BlockLoads(NodeId node) {
+    scenario.cluster().SetMessageFilter([node](const Envelope& envelope) {
+      return envelope.sender.node == node && envelope.sender.service != ServiceKind::kGateway &&
+                     envelope.destination.service == ServiceKind::kLog
+                 ? Verdict::kDrop
+                 : Verdict::kDeliver;
+    });
+  }
+
+  void RestartNode(NodeId node, int restart_count) {
+    for (int count = 0; count < restart_count; ++count) {
+      scenario.GetMachine(node).Crash();
+      scenario.GetMachine(node).Start();
+      scenario.world().RunFor(kReplacementTimeout / 4);
+    }
+  }
+
+  void ExpectTruncationDuringRestarts(NodeId node, int restart_count) {
+    scenario.GetMachine(node).Crash();
+    const Version version = scenario.CommitRandomRequests(5);
+    scenario.GetMachine(node).Start();
+    RestartNode(node, restart_count);
+    EXPECT_GE(scenario.monitor().status().bounds.truncated_version, version);
+  }
+
+  void ExpectReplacementAndReturn(NodeId node, std::string_view role) {
+    ExpectTruncationDuringRestarts(node, 12);
+    EXPECT_EQ(scenario.monitor().GetServiceState(node, role), "replaced");
+    const uint64_t revision = GetRevision();
+    RestartNode(node, 8);
+    EXPECT_EQ(GetRevision(), revision);
+
+    scenario.cluster().SetMessageFilter(nullptr);
+    scenario.WaitUntilSettled();
+    scenario.WaitUntilHealthy();
+    EXPECT_EQ(scenario.monitor().GetServiceState(node, role), "serving");
+    scenario.CheckAllLinks();
+  }
+
+  uint64_t GetRevision() { return scenario.cluster().GetPlacement().revision(); }
+
+  Scenario scenario{MakeConfig()};
+};
+
+TEST_F(RepeatedRestartTest, SlotsThatNeverLoadAreReplaced) {
+  BlockLoads(kShard);
+  ExpectReplacementAndReturn(kShard, "shard");
+}
+
+TEST_F(RepeatedRestartTest, ForestThatNeverLoadsIsReplaced) {
+  BlockLoads(kForest);
+  ExpectReplacementAndReturn(kForest, "forest");
+}
+
+TEST_F(RepeatedRestartTest, NewNodeThatNeverLoadsIsReplaced) {
+  BlockLoads(scenario.cluster().GetNodeCount());
+  ExpectReplacementAndReturn(scenario.AddNode(NodeRoles{.shard = true}), "shard");
+}
+
+TEST_F(RepeatedRestartTest, RestartsThatPostponeEachCheckpointDoNotBlockTruncation) {
+  ExpectTruncationDuringRestarts(kShard, 30);
+  scenario.WaitUntilSettled();
+  scenario.CheckAllLinks();
+}
+
+TEST_F(RepeatedRestartTest, RollingRestartsAndPowerLossesReplaceNothing) {
+  const uint64_t revision = GetRevision();
+  const NodeId node_count = scenario.cluster().GetNodeCount();
+  for (int round = 0; round < 5; ++round) {
+    // The log members keep running, because a new leader would count the boots from 0.
+    for (NodeId node = 3; node < node_count; ++node) {
+      scenario.CommitRandomRequests(1);
+      RestartNode(node, 1);
+    }
+  }
+  for (int round = 0; round < 5; ++round) {
+    for (NodeId node = 0; node < node_count; ++node) scenario.GetMachine(node).Crash();
+    scenario.cluster().StartAllNodes();
+    scenario.CommitRandomRequests(1);
+    scenario.world().RunFor(kReplacementTimeout / 2);
+  }
+  EXPECT_EQ(GetRevision(), revision);
+  scenario.CheckAllLinks();
+}
+
+}  // namespace
+}  // namespace spantree::sim
