@@ -2,6 +2,7 @@
 
 #include "log/leader_caller.h"
 #include "log/messages.h"
+#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
@@ -70,8 +71,10 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
   ReplyAfterConfirmation(caller, round, /*request_bytes=*/0, [this](const LogState& committed) {
     wire::Message message;
     wire::LogBounds& bounds = *message.mutable_log()->mutable_bounds() = committed.GetBounds();
+    // The epoch of a bulk run that precedes a forced recovery ends at a lost version.
+    const Version gap_end = GetGapEnd(bounds.lost_versions());
     bounds.set_observable_version(
-        std::max(inherited_version_, GetAcknowledgedVersion(committed)).value);
+        std::max({inherited_version_, GetAcknowledgedVersion(committed), gap_end}).value);
     return message;
   });
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "log/log_cluster.h"
 #include "log/log_state.h"
 #include "log/lost_versions.h"
 
@@ -83,6 +84,24 @@ TEST(VersionGapTest, WritesAfterTheLastEpochGetDistinctVersionsThatAreNotLost) {
   EXPECT_FALSE(lost_versions.CheckVersion(Version(3)));
   EXPECT_TRUE(lost_versions.CheckVersion(Version(4)));
   EXPECT_FALSE(lost_versions.CheckVersion(get_versions(2).first));
+}
+
+TEST(VersionGapTest, ObservableVersionIsNotLostAfterAForcedRecoveryDuringABulkRun) {
+  LogCluster cluster(3);
+  WriteRequest request = MakeWrite(1, 10);
+  request.bulk_role = BulkRole::kStart;
+  ASSERT_EQ(cluster.Write(request).value(), MakeRange(1, 10));
+  cluster.WaitUntilSettled();
+  cluster.options().force_recovery = true;
+  cluster.RestartAll();
+  cluster.GetMachine(2).Crash();
+  cluster.WaitForLeader();
+  ASSERT_TRUE(cluster.CommitDelta(/*epoch=*/1, /*version=*/10));
+
+  const LogBounds bounds = cluster.ReadBounds().value();
+  ASSERT_TRUE(bounds.lost_versions.CheckVersion(bounds.last_epoch_version));
+  EXPECT_EQ(bounds.observable_version, bounds.restored_version);
+  EXPECT_FALSE(bounds.lost_versions.CheckVersion(bounds.observable_version));
 }
 
 }  // namespace
