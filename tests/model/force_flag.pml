@@ -25,6 +25,10 @@
 #ifndef RECORDS_FLAG_RESET
 #define RECORDS_FLAG_RESET 1
 #endif
+/* 0 shows a known issue: a process that has not rejoined cannot tell whether its election succeeded. */
+#ifndef ALLOWS_REPEAT_IN_ONE_BOOT
+#define ALLOWS_REPEAT_IN_ONE_BOOT 1
+#endif
 
 #define HAS_FLAG(revision) ((flag_revisions >> (revision)) & 1)
 #define MAX(left, right) (left > right -> left : right)
@@ -98,7 +102,7 @@ inline restart_from_image() {
 /* `choice` is the newest map of the running nodes. One boot may repeat an election until it has
  * rejoined, or until the election hears a map of the forced history. */
 inline cast_forcing_vote() {
-  intact_disk_forces_once = !disk.has_forced || is_rolled_back || has_forced_in_this_boot;
+  intact_disk_forces_once = !disk.has_forced || is_rolled_back || (ALLOWS_REPEAT_IN_ONE_BOOT && has_forced_in_this_boot);
   assert(intact_disk_forces_once);
   known_recovery_is_not_repeated = !IS_KNOWN(disk.forced_revision);
   assert(known_recovery_is_not_repeated);
