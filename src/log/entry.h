@@ -80,15 +80,18 @@ struct Entry {
 // The state after the entries through `last_header`, which are discarded.
 struct Snapshot {
   EntryHeader last_header;
-  std::string encoded;       // A wire::LogSnapshot; empty for the initial state.
-  wire::LogMembers members;  // A copy from `encoded`.
-  wire::History history;     // The same.
+  std::string encoded;               // A wire::LogSnapshot; empty for the initial state.
+  wire::LogMembers members;          // A copy from `encoded`.
+  wire::History history;             // The same.
+  wire::UsedForceFlags force_flags;  // Of the cluster map in `encoded`.
 };
 
 // Returns the entry that follows `previous` and changes neither version nor epoch.
 Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload);
 
 bool HasAllPayloads(std::span<const Entry> entries);
+
+wire::UsedForceFlags ListUsedForceFlags(const wire::Placement& placement);
 
 std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded);
 wire::LogPosition EncodePosition(LogPosition position);

@@ -63,8 +63,8 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   state.set_forced_recovery_count(forced_recovery_count_);
   if (first_release_recovery_) *state.mutable_first_release_recovery() = *first_release_recovery_;
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
-  return std::make_shared<const Snapshot>(
-      Snapshot{last_header_, state.SerializeAsString(), members_, history_});
+  return std::make_shared<const Snapshot>(Snapshot{
+      last_header_, state.SerializeAsString(), members_, history_, ListUsedForceFlags(placement_)});
 }
 
 wire::LogBounds LogState::GetBounds() const {

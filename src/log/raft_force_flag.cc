@@ -10,15 +10,6 @@ namespace {
 // the other nodes bring their cluster map within that time too.
 constexpr uint64_t kForcedRecoveryDelayTicks = 40;
 
-wire::UsedForceFlags ListUsedForceFlags(const wire::Placement& placement) {
-  wire::UsedForceFlags flags;
-  flags.set_placement_revision(placement.revision());
-  for (const wire::NodeInfo& node : placement.nodes()) {
-    if (node.has_force_flag()) flags.add_nodes(node.id());
-  }
-  return flags;
-}
-
 bool ContainsNode(const wire::UsedForceFlags& flags, NodeId node) {
   return std::ranges::find(flags.nodes(), node) != flags.nodes().end();
 }
@@ -62,20 +53,20 @@ void Raft::FillForceFlags(wire::VoteResponse& response) const {
   // This log may end with an uncommitted map that the candidate lacks. IsForceFlagStale uses that
   // map, so a candidate that runs without its flag must learn of it.
   if (!response.is_granted() && !leader_) {
-    const wire::UsedForceFlags flags = ListUsedForceFlags(log_.FindLastPlacement());
+    const wire::UsedForceFlags& flags = log_.GetLastForceFlags();
     if (flags.placement_revision() > response.used_force_flags().placement_revision())
       *response.mutable_used_force_flags() = flags;
   }
   if (!can_force_recovery_ || !is_rejoining_ || uptime_ticks_ < kForcedRecoveryDelayTicks) return;
   response.set_forces_recovery(true);
   // A log that has a map is from a disk that has recorded every use through that map.
-  response.set_force_flag_reset_revision(
-      std::max(hard_state_.force_flag_reset_revision, log_.FindLastPlacement().revision()));
+  response.set_force_flag_reset_revision(std::max(hard_state_.force_flag_reset_revision,
+                                                  log_.GetLastForceFlags().placement_revision()));
 }
 
 bool Raft::IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const {
   if (!response.is_granted() || !response.forces_recovery()) return false;
-  wire::UsedForceFlags newest = ListUsedForceFlags(log_.FindLastPlacement());
+  wire::UsedForceFlags newest = log_.GetLastForceFlags();
   for (const auto& [other_voter, vote] : votes_) {
     const wire::UsedForceFlags& flags = vote.response.used_force_flags();
     if (flags.placement_revision() > newest.placement_revision()) newest = flags;

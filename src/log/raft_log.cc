@@ -1,7 +1,5 @@
 #include "log/raft_log.h"
 
-#include <ranges>
-
 #include "graph/check.h"
 #include "log/history.h"
 
@@ -39,6 +37,9 @@ void RaftLog::RecordEntry(const Entry& entry) {
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
   if (command.has_members()) member_lists_[entry.header.index] = command.members();
   if (command.has_timeline()) timelines_[entry.header.index] = command.timeline();
+  if (command.has_placement()) {
+    force_flags_[entry.header.index] = ListUsedForceFlags(command.placement());
+  }
   const wire::LogCommand::CommitRecord& record = command.commit_record();
   majority_unix_time_ms_ = std::max(majority_unix_time_ms_, record.majority_unix_time_ms());
   recorded_commit_index_ = std::max(recorded_commit_index_, record.commit_index());
@@ -65,16 +66,8 @@ wire::History RaftLog::GetHistory(LogIndex index) const {
   return history;
 }
 
-wire::Placement RaftLog::FindLastPlacement() const {
-  for (const Entry& entry : std::views::reverse(entries_)) {
-    wire::LogCommand command;
-    if (entry.header.kind == EntryKind::kCommand && command.ParseFromString(*entry.payload) &&
-        command.has_placement()) {
-      return command.placement();
-    }
-  }
-  wire::LogSnapshot state;
-  return state.ParseFromString(snapshot_->encoded) ? state.placement() : wire::Placement();
+const wire::UsedForceFlags& RaftLog::GetLastForceFlags() const {
+  return force_flags_.empty() ? snapshot_->force_flags : force_flags_.rbegin()->second;
 }
 
 const EntryHeader& RaftLog::GetHeader(LogIndex index) const {
@@ -138,6 +131,7 @@ void RaftLog::RemoveLastEntry() {
   entries_.pop_back();
   member_lists_.erase(index);
   timelines_.erase(index);
+  force_flags_.erase(index);
   durable_index_ = std::min(durable_index_, index - 1);
   evicted_index_ = std::min(evicted_index_, index - 1);
 }
@@ -151,6 +145,7 @@ void RaftLog::Compact(std::shared_ptr<const Snapshot> snapshot) {
   entries_.erase(entries_.begin(), entries_.begin() + (index - GetSnapshotIndex()));
   member_lists_.erase(member_lists_.begin(), member_lists_.upper_bound(index));
   timelines_.erase(timelines_.begin(), timelines_.upper_bound(index));
+  force_flags_.erase(force_flags_.begin(), force_flags_.upper_bound(index));
   snapshot_ = std::move(snapshot);
 }
 
@@ -161,6 +156,7 @@ void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   entries_.clear();
   member_lists_.clear();
   timelines_.clear();
+  force_flags_.clear();
   durable_index_ = 0;
   evicted_index_ = GetSnapshotIndex();
   undurable_bytes_ = cached_bytes_ = 0;

@@ -25,7 +25,8 @@ struct HardState {
   // This disk has voted in the first election, or has held every committed entry at some time.
   // Otherwise it may have replaced one with entries that it still lacks.
   bool has_joined = false;
-  // The member has had a leader with ForceFlag set, and has not started without it since.
+  // With ForceFlag set, the member has voted in a recovery election or has had a leader. It has not
+  // started without the flag since.
   bool has_used_force_flag = false;
   // Of the last cluster map that showed its ForceFlag while the member ran without flag and leader.
   uint64_t force_flag_reset_revision = 0;
@@ -83,8 +84,8 @@ class RaftLog {
   // These need an `index` from the snapshot's on. The history has no cluster id.
   const wire::Timeline& GetTimeline(LogIndex index) const;
   wire::History GetHistory(LogIndex index) const;
-  // Returns the last cluster map, which may be uncommitted. Takes linear time.
-  wire::Placement FindLastPlacement() const;
+  // Of the last cluster map, which may be uncommitted. Takes constant time, since votes need it.
+  const wire::UsedForceFlags& GetLastForceFlags() const;
 
   // Returns the first index after the snapshot whose header satisfies the monotonic `predicate`, or
   // the last index plus 1.
@@ -131,8 +132,9 @@ class RaftLog {
   std::shared_ptr<const Snapshot> snapshot_;
   std::shared_ptr<const Snapshot> durable_snapshot_;
   std::deque<Entry> entries_;
-  std::map<LogIndex, wire::LogMembers> member_lists_;  // Those in entries_.
-  std::map<LogIndex, wire::Timeline> timelines_;       // The same.
+  std::map<LogIndex, wire::LogMembers> member_lists_;     // Those in entries_.
+  std::map<LogIndex, wire::Timeline> timelines_;          // The same.
+  std::map<LogIndex, wire::UsedForceFlags> force_flags_;  // Of the cluster maps in entries_.
   LogIndex durable_index_;  // 0 while an installed snapshot is not durable.
   LogIndex evicted_index_;
   uint64_t undurable_bytes_ = 0;  // Of the entries after durable_index_.
