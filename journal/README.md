@@ -289,6 +289,8 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-quoted-cost-splits-site](bug-quoted-cost-splits-site.md): `--literal-names` with quoted costs stored a name in NFD as a second site
 - [bug-rebuild-waits-for-dead-source](bug-rebuild-waits-for-dead-source.md): A recomputation of the forest waited for a dead node once per slot
 - [bug-rebuild-after-growth-loses-slots](bug-rebuild-after-growth-loses-slots.md): A rebuild after a growth lost slots
+- [bug-read-gets-410-after-forced-recovery](bug-read-gets-410-after-forced-recovery.md): A read without `min_version` got `410` after a forced recovery during a bulk run
+- [bug-refused-votes-block-election](bug-refused-votes-block-election.md): With many sessions, a short loss of the majority left the log without a leader
 - [bug-refused-request-applied](bug-refused-request-applied.md): A request got 503 and took effect
 - [bug-remount-after-failed-sync](bug-remount-after-failed-sync.md): The remedy for a failed sync omitted the remount
 - [bug-removal-beside-dead-node](bug-removal-beside-dead-node.md): A removal left two running nodes
