@@ -11,3 +11,4 @@
 **Test.** `test_commands_print_many_site_names_without_a_log_majority`.
 
 **Cost.** One round trip per 150 names. On one machine, `export --min-version` with 240,001 names took 1.19 to 1.45 s instead of 0.38 to 0.60 s.
+A [later fix](bug-serial-name-lookups.md) limits this cost to clusters without a majority.

@@ -42,10 +42,12 @@ std::string SiteNameClient::TakeUnsentNames(const SiteNameTable& names,
 const SiteNameTable& SiteNameClient::FetchNames(std::vector<SiteId> ids) {
   // They take 3.2 kB. nginx limits a request line to 8 KiB.
   constexpr size_t kMaxIdsPerUrl = 150;
+  constexpr size_t kMaxUrlCount = 8;
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   std::erase_if(ids, [&](SiteId id) { return !fetched_names_.FindName(id).empty(); });
   if (ids.empty() || !fetches_names_) return fetched_names_;
+  if (ids.size() > kMaxUrlCount * kMaxIdsPerUrl && TryFetchAllNames()) return fetched_names_;
   // A node finds ids in its own copy of the names, whereas the list of all needs a log majority.
   for (size_t start = 0; start < ids.size(); start += kMaxIdsPerUrl) {
     const auto part = std::span(ids).subspan(start, std::min(kMaxIdsPerUrl, ids.size() - start));
@@ -55,6 +57,21 @@ const SiteNameTable& SiteNameClient::FetchNames(std::vector<SiteId> ids) {
 }
 
 const SiteNameTable& SiteNameClient::FetchAllNames() { return FetchTarget("/v1/sites"); }
+
+bool SiteNameClient::TryFetchAllNames() {
+  constexpr Duration kListingTimeout = std::chrono::seconds(3);
+  if (has_listing_failed_) return false;
+  ClientOptions options = command_.options();
+  options.retry_timeout = std::min(options.retry_timeout, kListingTimeout);
+  boost::asio::io_context io_context(1);
+  Client client(io_context, std::move(options));
+  const auto response = RunUntilComplete<boost::json::value>(io_context, [&](const auto& callback) {
+    client.SendRequest("GET", "/v1/sites", "", callback);
+  });
+  has_listing_failed_ = !response;
+  if (response) AddFetchedNames(*response);
+  return !has_listing_failed_;
+}
 
 std::string SiteNameClient::FindStoredVariant(std::string_view name, uint64_t key) {
   const SiteNameTable& names = FetchAllNamesOnce();
@@ -81,10 +98,14 @@ const SiteNameTable& SiteNameClient::FetchTarget(const std::string& target) {
     throw std::runtime_error(fmt::format(
         "cannot fetch site names (a read of ids with --site-ids needs none): {}", error.what()));
   }
+  AddFetchedNames(response);
+  return fetched_names_;
+}
+
+void SiteNameClient::AddFetchedNames(const boost::json::value& response) {
   for (const boost::json::value& site : response.at("sites").as_array()) {
     fetched_names_.AddName(site.at("name").as_string());
   }
-  return fetched_names_;
 }
 
 }  // namespace spantree

@@ -26,6 +26,9 @@ class SiteNameClient {
   // The result has at least the stored names of `ids`.
   const SiteNameTable& FetchNames(std::vector<SiteId> ids);
   const SiteNameTable& FetchAllNames();
+  // Returns false if this call or an earlier one failed within a short timeout, as it does without
+  // a log majority.
+  bool TryFetchAllNames();
   const SiteNameTable& FetchAllNamesOnce() {
     return std::exchange(has_fetched_all_, true) ? fetched_names_ : FetchAllNames();
   }
@@ -41,10 +44,12 @@ class SiteNameClient {
 
  private:
   const SiteNameTable& FetchTarget(const std::string& target);
+  void AddFetchedNames(const boost::json::value& response);
 
   ClientCommand command_;
   bool fetches_names_;
   bool has_fetched_all_ = false;
+  bool has_listing_failed_ = false;
   SiteNameTable fetched_names_;
   LookAlikeIndex look_alike_index_;  // Of a prefix of `fetched_names_`.
   size_t checked_byte_count_ = 0;
