@@ -38,10 +38,14 @@ std::string_view TrimSpaces(std::string_view text) {
 
 // Returns the opening quote after the tabs and spaces at `cursor`, or else `cursor`. The field must
 // end in its line, since the search for a header also reads tab-separated lines between commas.
-const char* SkipTabsBeforeQuote(const char* cursor, const char* end) {
+const char* SkipTabsBeforeQuote(const char* cursor, const char* end, char delimiter) {
   const std::string_view text(std::find_if_not(cursor, end, IsSpace), end);
   if (!text.starts_with('"')) return cursor;
-  const size_t index = text.find_first_of("\"\r\n", 1);
+  // A field that consists of one quote is a ditto mark.
+  if (text.size() > 2 && text[1] == delimiter && text[2] == '\t') return cursor;
+  size_t index = text.find_first_of("\"\r\n", 1);
+  while (index != text.npos && text.substr(index).starts_with(R"("")"))
+    index = text.find_first_of("\"\r\n", index + 2);
   return index != text.npos && text[index] == '"' ? text.data() : cursor;
 }
 
@@ -107,7 +111,7 @@ bool CsvTokenizer::ReadRecord() {
   while (true) {
     while (cursor != end && *cursor == ' ') ++cursor;
     if (cursor != end && *cursor == '\t' && delimiter_ != '\t') [[unlikely]]
-      cursor = SkipTabsBeforeQuote(cursor, end);
+      cursor = SkipTabsBeforeQuote(cursor, end, delimiter_);
     if (cursor != end && *cursor == '"') {
       fields_.push_back(ReadQuotedField(cursor, end));
     } else {

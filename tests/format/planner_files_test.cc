@@ -173,6 +173,8 @@ TEST(PlannerFilesTest, TabsBeforeAQuotedFieldAreDropped) {
       "1,Aue,Hof,1\n2,Hof,\"Ulm, D\",2\n");
   for (const char* text : {"from\tnote\tto\tcost\n\"Aue\"\t\t\"Hof\"\t1\n",
                            "\t\"first\nnote\"\tfrom\tto\tcost\n0\tx\tAue\tHof\t1\n",
+                           "\t\"Duct 4\"\"\n(type)\"\tfrom\tto\tcost\n0\tx\tAue\tHof\t1\n",
+                           "from,to,owner,type,cost\nAue,\tHof,\t\",\t\",\t1\n",
                            "from,to,cost,note\nAue,\tHof,\t1,\t\"\n"}) {
     EXPECT_EQ(ConvertCsv(text), "1,Aue,Hof,1\n") << text;
   }
