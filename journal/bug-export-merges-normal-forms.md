@@ -19,7 +19,7 @@ second site beside a stored one in NFC. That has [its own entry](bug-quoted-cost
 
 An export of an earlier release has no marker, and must be repeated. Links that a Python program passes from one cluster to another are ordinary input, and are converted.
 
-**Tests.** `SiteRuleTest.ExportKeepsSpellingsThatCompositionWouldMerge`, `OrdinaryFileMayMixComposedAndDecomposedNames`, and
+**Tests.** `CrLfMarkerTest.ExportKeepsSpellingsThatCompositionWouldMerge`, `OrdinaryFileMayMixComposedAndDecomposedNames`, and
 `test_export_with_both_normal_forms_of_a_name_keeps_two_sites`.
 
 **Cost.** An export normalizes each name that has a character from U+0300 on. The time is not measured.

@@ -15,6 +15,6 @@ That spelling can follow much later, so the collector reports that an id has cha
 | Merging only with a name that is stored in NFC | The other order of the two imports still splits the site, and an interrupted import of a real export could not resume |
 
 **Tests.** `test_literal_name_beside_a_quoted_cost_matches_its_normal_form` and `test_second_spelling_of_an_export_is_never_merged_with_the_first`.
-`SiteRuleTest.ExportKeepsSpellingsThatCompositionWouldMerge` had required the faulty rule, and now expects NFC for a name with one spelling.
+`CrLfMarkerTest.ExportKeepsSpellingsThatCompositionWouldMerge` had required the faulty rule, and now expects NFC for a name with one spelling.
 
 **Cost.** An export in which a name's NFD form precedes its NFC form cannot be piped into a cluster that lacks the former.

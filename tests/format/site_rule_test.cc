@@ -1,6 +1,7 @@
 // A site's text means the same site in every format.
 #include <boost/algorithm/string/replace.hpp>
 #include <random>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -122,6 +123,12 @@ TEST(SiteRuleTest, QuotedColumnsAreNotTheMarkerOfAnExport) {
   EXPECT_EQ(ConvertCsv(header + id_row + "2,\"12.0\",\"1 400\",1\n"), "1,5,6,1\n2,12,1400,1\n");
 }
 
+// Replaces the leading zero of a cost by the CRLF with which earlier builds marked its line.
+std::string ConvertToCrLfMarker(const std::string& text) {
+  static const std::regex marked_cost(R"(,("?-?)0([1-9]\d*\.\d{3}"?)\n)");
+  return std::regex_replace(text, marked_cost, ",$1$2\r\n");
+}
+
 TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
   const std::vector<std::string> sites = {"7",  "0",    "10115", "01067", "Aachen", "3-4",
                                           "=x", "a\"b", "1.5",   "# x",   "-5",     "Halle, S"};
@@ -146,10 +153,14 @@ TEST(SiteRuleTest, EveryExportIsReadBackWithoutAnOption) {
     std::string expected;
     AppendNamedCsvRows(links, collector.table(), expected);
     ASSERT_EQ(ConvertCsv(text), expected) << text;
+    ASSERT_EQ(ConvertCsv(ConvertToCrLfMarker(text)), expected) << text;
   }
 }
 
-TEST(SiteRuleTest, ExportKeepsSpellingsThatCompositionWouldMerge) {
+class CrLfMarkerTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(SiteRuleTest, CrLfMarkerTest, testing::Bool());
+
+TEST_P(CrLfMarkerTest, ExportKeepsSpellingsThatCompositionWouldMerge) {
   // The names with one first letter are equal in NFC.
   const std::vector<std::string> sites = {"Ko\u0308ln", "K\u00f6ln", "A\u030a, S", "\u00c5, S",
                                           "=o\u0308",   "=\u00f6",   "Bonn",       "7"};
@@ -169,6 +180,7 @@ TEST(SiteRuleTest, ExportKeepsSpellingsThatCompositionWouldMerge) {
     GraphCsvWriter(round % 2 == 0 ? GraphCsvWriter::PointMarker::kLeadingZero
                                   : GraphCsvWriter::PointMarker::kTrailingZero)
         .AppendRows(links, names, text);
+    if (GetParam()) text = ConvertToCrLfMarker(text);
     std::string expected;
     AppendNamedCsvRows(links, names, expected);
     const auto is_stored = [&](std::string_view name) {

@@ -60,9 +60,10 @@ class VerifiedCluster(Cluster):
         export = self.client.send_with_retries("/v1/tree/links")
         assert export.status == 200, export.text
         assert int(export.headers["Spantree-Version"]) == self.model.version
-        # One cost such as 1.251 may have a leading zero, which shows that its point is decimal.
-        text = re.sub(r"(?<=[,-])0(?=[1-9]\d{0,2}\.\d{3}\n)", "", export.text, count=1)
-        exported_links = parse_csv(text)
+        exported_links = parse_csv(export.text)
+        # Only the first cost with a fraction may have a leading zero, if it is ambiguous (1.251).
+        if link := next((each for each in exported_links if "." in each["cost"]), None):
+            link["cost"] = re.sub(r"^(-?)0(?=[1-9][0-9]{0,2}\.[0-9]{3}\Z)", r"\1", link["cost"])
         assert len(exported_links) == len(expected_tree.links)
         assert index_links(exported_links) == expected_tree.links
 

@@ -7,7 +7,7 @@ the record's own links in full, and the count and the exact cost sum of all link
 import json
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from http.client import HTTPResponse, IncompleteRead
 from typing import Any
 
@@ -20,7 +20,7 @@ WATCH_TIMEOUT_S = 2.0
 MEAN_STREAM_DURATION_S = 4.0
 PARSE_ERRORS = (ValueError, KeyError, TypeError, AttributeError)
 # The leading zero by which an export shows that the point of a cost such as 1.251 is decimal.
-POINT_MARKER = re.compile(r"(?<=[,-])0(?=[1-9][0-9]{0,2}\.[0-9]{3}$)")
+POINT_MARKER = re.compile(r"^(-?)0(?=[1-9][0-9]{0,2}\.[0-9]{3}\Z)")
 
 
 def summarize_links(manifest: Manifest, links: Iterable[dict[str, Any]]) -> dict[str, Any]:
@@ -137,17 +137,24 @@ def run_watch_probes(context: Context) -> None:
         probe_watch(client)
 
 
+def remove_point_marker(links: Iterator[dict[str, str]]) -> Iterator[dict[str, str]]:
+    """Only the first cost with a fraction may have the marker."""
+    for link in links:
+        yield {**link, "cost": POINT_MARKER.sub(r"\1", link["cost"])}
+        if "." in link["cost"]:
+            break
+    yield from links
+
+
 def export_tree(client: Client) -> Operation:
     def read_export(response: HTTPResponse) -> dict[str, Any]:
         try:
-            rows = (
-                POINT_MARKER.sub("", line.decode()).split(",") for line in iterate_lines(response)
-            )
+            rows = (line.decode().split(",") for line in iterate_lines(response))
             header: list[str] = next(rows, [])
             if tuple(header) != LINK_FIELDS:
                 raise ValueError(f"header is {header}, expected {LINK_FIELDS}")
             links = (dict(zip(LINK_FIELDS, row, strict=True)) for row in rows)
-            summary = summarize_links(client.context.manifest, links)
+            summary = summarize_links(client.context.manifest, remove_point_marker(links))
             return {"version": int(response.headers["Spantree-Version"]), **summary}
         except PARSE_ERRORS as error:
             return {"malformed": repr(error)}
