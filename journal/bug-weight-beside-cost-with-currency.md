@@ -6,7 +6,7 @@
 
 **Cause.** The title is normalized to `costeur`, which matches no field, so the alias was the only match. Python had the same rule.
 
-**Fix.** `cost` with a currency after a space or a bracket makes an alias ambiguous; Python takes any three capitals for a currency.
+**Fix.** `cost` with a currency after a space or a bracket makes an alias ambiguous; a [later fix](bug-cost-title-rules-differ.md) gave files and Python one rule.
 An identifier such as `cost_eur` stays an extra column, since programs that write it beside `weight` follow the documented alias.
 
 **Tests.** `PlannerFilesTest.CostWithACurrencyMakesItsAliasAmbiguous` and `test_cost_with_a_currency_makes_its_alias_ambiguous`.

@@ -35,13 +35,18 @@ std::string JoinNames(std::span<const CsvField> fields) {
 }
 
 // True for a title such as "Cost (EUR)" or "cost in USD", if `name` is "cost".
+// The Python client has the same rule in _currencies.py.
 bool IsNameWithCurrency(std::string_view title, std::string_view name) {
   if (!boost::istarts_with(title, name)) return false;
-  const size_t start = title.find_first_not_of(" ([", name.size());
-  if (start == name.size() || start == title.npos) return false;
+  title.remove_prefix(name.size());
+  if (boost::istarts_with(title, "s")) title.remove_prefix(1);
+  const size_t start = title.find_first_not_of(" ([/-");
+  if (start == 0 || start == title.npos || title[0] == '-') return false;
   title.remove_prefix(start);
-  if (title.starts_with("in ")) title.remove_prefix(3);
-  return IsCurrency(title.substr(0, title.find_last_not_of(" )]") + 1));
+  if (boost::istarts_with(title, "in ")) title.remove_prefix(3);
+  const std::string_view unit = title.substr(0, title.find_last_not_of(" )]") + 1);
+  if (unit == "all" || unit == "top") return false;  // Words, although also lowercase codes.
+  return IsCurrency(unit) || IsAnyWord(unit, {"euro", "euros", "dollar", "dollars"});
 }
 
 class ColumnMatcher {
@@ -124,10 +129,11 @@ class ColumnMatcher {
     }
     if (!exact_matches.empty()) return exact_matches;
     // The name with a currency selects no column, but it makes an alias ambiguous.
-    if (other_matches.size() == 1 && normalized_titles[other_matches[0]] != expected &&
+    if (other_matches.size() == 1 && !mapped_title &&
         fields_[field].kind == CsvField::Kind::kNumber) {
       for (size_t index = 0; index < titles.size(); ++index) {
-        if (IsNameWithCurrency(titles[index], expected) && !IsMapped(normalized_titles[index]))
+        if (index != other_matches[0] && IsNameWithCurrency(titles[index], expected) &&
+            !IsMapped(normalized_titles[index]))
           other_matches.push_back(index);
       }
     }

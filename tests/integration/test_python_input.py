@@ -431,3 +431,13 @@ def test_cost_with_a_currency_makes_its_alias_ambiguous(client):
     client.put_links([{**row, "id": 2, "Cost centre": 3}])
     client.put_links([{**row, "id": 3, "Cost (EUR)": 3, "cost": 4}])
     assert [link.cost for link in get_links(client)] == [3, 40, 4]
+
+
+def test_mistyped_site_titles_of_edges_are_refused(client):
+    columns = {"site_a": "Start", "site_b": "End", "cost": "km"}
+    write = functools.partial(client.put_links, columns=columns)
+    edges = [(0, 1, {"km": 5, "start": 70, "end": 80})]
+    for source in edges, networkx.Graph(edges), [(2, 3, {"km": 5}), *edges]:
+        assert_refused(client, write, source, "not among the edge attributes")
+    write = functools.partial(client.put_links, columns={"site_a": "name", "site_b": "name"})
+    assert_refused(client, write, [(0, 1, {"cost": 5})], "'name', not one of")

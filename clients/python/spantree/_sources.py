@@ -10,6 +10,7 @@ from types import NoneType
 from typing import Any
 
 from ._columns import read_column
+from ._currencies import is_cost_with_currency
 from ._extra_columns import ExtraColumnChecks, check_extra_value
 from ._model import Delete, Link, Put, Reprice
 from ._row_checks import EdgeKeyCheck, TableError, WidenedFloatCheck
@@ -37,11 +38,6 @@ def _has_symbol(title: object) -> bool:
     return any(each == "%" or unicodedata.category(each)[0] == "S" for each in str(title))
 
 
-def _is_cost_with_currency(title: object) -> bool:
-    """True for a title such as "Cost (EUR)" or "cost in USD"."""
-    return bool(re.fullmatch(r"(?i:cost)[ (\[]+(in )?[kMT]?[A-Z]{3}[ )\]]*", str(title)))
-
-
 def _are_values_equal(left: Any, right: Any) -> bool:
     try:
         return bool(left == right)
@@ -67,14 +63,16 @@ def _find_titles(
             # With a symbol, as in "cost %", the name may mean something else, like an alias.
             names = _normalize_title(name), *aliases
             matches = [title for title in titles if free_titles.get(title) in names]
-            matches = [
+            exact_matches = [
                 title
                 for title in matches
                 if free_titles[title] == names[0] and not _has_symbol(title)
-            ] or matches
+            ]
+            matches = exact_matches or matches
             # The name with a currency selects no column, but it makes an alias ambiguous.
-            if name == "cost" and matches and free_titles[matches[0]] != name:
-                matches.extend(filter(_is_cost_with_currency, free_titles))
+            if name == "cost" and matches and not exact_matches:
+                other_titles = [title for title in free_titles if title not in matches]
+                matches.extend(filter(is_cost_with_currency, other_titles))
         if len(matches) > 1:
             raise ValueError(f"{matches} all name {name}; select one by the parameter columns")
         found_titles.append(matches[0] if matches else None)
@@ -245,7 +243,17 @@ class _EdgeReader(_MappingReader):
                 "omit site_a and site_b from columns to use their nodes"
             )
         self._has_site_attributes = has_site_attributes
-        return columns if has_site_attributes else {**columns, "site_a": None, "site_b": None}
+        # One title for both sites is no pair of source columns.
+        if has_site_attributes or columns["site_a"] == columns["site_b"]:
+            return columns
+        columns.update(site_a=None, site_b=None)
+        # An unused attribute may be a site whose title is mistyped in `columns`.
+        if set(titles) - set(_find_titles(titles, columns)):
+            raise ValueError(
+                f"the site titles {self._site_titles} are not among the edge attributes {titles}; "
+                "correct them, or omit site_a and site_b from columns to use the nodes"
+            )
+        return columns
 
     def read_edge(self, edge: Sequence[Any]) -> list[Any]:
         """`edge` is (u, v, [key,] attributes)."""
