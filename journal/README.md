@@ -162,6 +162,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-constant-cost-ignores-separator](bug-constant-cost-ignores-separator.md): `--cost` ignored `--decimal-separator`
 - [bug-copied-local-cluster-stops-original](bug-copied-local-cluster-stops-original.md): A copy of a grown local cluster stopped its original
 - [bug-copy-lists-original-urls](bug-copy-lists-original-urls.md): A copied local cluster listed the URLs of the original
+- [bug-cost-title-rules-differ](bug-cost-title-rules-differ.md): Files and Python recognized different currencies in a cost title
 - [bug-cpp-client-floor-after-forced-recovery](bug-cpp-client-floor-after-forced-recovery.md): The C++ client's floor passed the versions that a forced recovery had lost
 - [bug-cpp-client-write-after-restore](bug-cpp-client-write-after-restore.md): The C++ client continued after a restore had lost its writes
 - [bug-cpp-client-write-order](bug-cpp-client-write-order.md): The C++ client's failed write could apply after its next write
@@ -190,7 +191,10 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
 - [bug-empty-site-list-returns-all](bug-empty-site-list-returns-all.md): An empty `site_ids` returned all sites
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
+- [bug-literal-quote-after-tab](bug-literal-quote-after-tab.md): Two valid files with a quote after a tab were refused
+- [bug-mistyped-site-titles-of-edges](bug-mistyped-site-titles-of-edges.md): Python stored the nodes of edges whose site titles were mistyped
 - [bug-removal-wait-loses-endpoint](bug-removal-wait-loses-endpoint.md): `nodes remove --wait` failed after it had removed its endpoint
+- [bug-serial-name-lookups](bug-serial-name-lookups.md): Commands sent one request per 150 site names
 - [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
 - [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
 - [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
