@@ -18,6 +18,7 @@
 | Found by | An independent tester of this fix (a model) |
 | Symptom | While the disk of a gateway hung, a slot's recovery took 61 s instead of 8 s, and a rebuild 81 s instead of 0.1 s. |
 | Cause | A download waits for any source that reports a busy disk. It asked neither the returning replicas nor its local file again. |
-| Fix | An unassigned source with a busy disk counts as silent. The two cases then took 7.8 s and 0.9 s, in one run each. |
-| Test | `CheckpointTransferTest.DoesNotWaitForAnOptionalSourceWhoseDiskHangs` |
-| Cost | A former replica must make its offer within about 3 s of a request. |
+| Failed attempt | An unassigned source with a busy disk counted as silent at once. A second tester (a model) delayed each open of the last copy by 100 ms, and only 5 of 48 slots recovered in 140 s. |
+| Fix | It counts as silent after a timeout, which starts at 2 s and doubles with each attempt. In one run each, the two cases took 9.6 s and 1.2 s, and the 48 slots 37 s. |
+| Test | `CheckpointTransferTest.WaitsForAHungSourceUntilItsBusyTimeout` |
+| Cost | With 500 ms per open, 18 slots recovered in 133 s instead of 45 s. A hung disk can still extend a long outage by up to its length. |

@@ -165,9 +165,10 @@ class CheckpointDownload::Attempt {
     } else if (reply.error().code == wire::NOT_FOUND) {
       download_.unrefused_sources_.erase(source);
     } else {
-      if (reply.error().code == wire::OVERLOADED && !download_.optional_sources_.contains(source)) {
-        silent_intervals_[source] = 0;
-      }
+      const auto deadline = download_.busy_deadlines_.find(source);
+      const bool is_expired =
+          deadline != download_.busy_deadlines_.end() && runtime_.GetTime() >= deadline->second;
+      if (reply.error().code == wire::OVERLOADED && !is_expired) silent_intervals_[source] = 0;
       return;
     }
     silent_intervals_.erase(source);

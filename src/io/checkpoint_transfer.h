@@ -96,8 +96,10 @@ class CheckpointDownload {
                      bool is_for_comparison = false);
   ~CheckpointDownload();
 
-  // Treats `source` as silent while its disk is too busy for an offer, instead of waiting for it.
-  void MarkOptional(Address source) { optional_sources_.insert(source); }
+  // After `timeout`, `source` counts as silent while its disk is too busy for an offer.
+  void SetBusyTimeout(Address source, Duration timeout) {
+    busy_deadlines_[source] = start_time_ + timeout;
+  }
 
   // Of all attempts.
   uint64_t written_chunk_count() const { return written_chunk_count_; }
@@ -115,7 +117,7 @@ class CheckpointDownload {
   std::map<Address, Duration> chunk_durations_;  // By source; 0 without a measurement.
   const TimePoint start_time_ = rpc_.runtime().GetTime();
   std::set<Address> unrefused_sources_;
-  std::set<Address> optional_sources_;
+  std::map<Address, TimePoint> busy_deadlines_;
   std::string name_;
   CheckpointHeader minimum_;
   uint64_t min_free_bytes_;

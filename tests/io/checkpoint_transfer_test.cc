@@ -282,12 +282,14 @@ TEST_P(CheckpointTransferTest, WaitsForASourceWhoseDiskLaneIsBusy) {
   ExpectDownload(checkpoint);
 }
 
-TEST_P(CheckpointTransferTest, DoesNotWaitForAnOptionalSourceWhoseDiskHangs) {
+TEST_P(CheckpointTransferTest, WaitsForAHungSourceUntilItsBusyTimeout) {
   Runtime& source = GetService(1).rpc.runtime();
   GetDisk(1).options().sync_latency = minutes(60);
   source.RunInBackground(Lane::kBulkDisk, [&] { source.GetFileSystem().SyncDirectory(); }, [] {});
   StartDownload();
-  GetService(0).download->MarkOptional({1});
+  GetService(0).download->SetBusyTimeout({1}, seconds(30));
+  world.RunFor(seconds(30));
+  EXPECT_FALSE(has_result());
   ExpectError(wire::NOT_FOUND);
 }
 

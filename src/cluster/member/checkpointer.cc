@@ -23,6 +23,7 @@ constexpr uint64_t kMaxIntervalFactor = 4;
 // A read error can be transient, and the local file may be the only copy.
 constexpr Duration kLocalRetryDelay = 5s;
 constexpr size_t kMaxUnassignedSourceCount = 8;
+constexpr size_t kMaxDoublingCount = 10;
 
 // A former replica keeps its checkpoint while the log continues it, and that may be the last copy.
 // The map does not name those nodes, so consecutive values of `retry_index` cover all nodes.
@@ -243,9 +244,12 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
         callback(header.error());
       });
-  // The hung disk of an unrelated node must not delay the next attempt.
+  // The hung disk of an unrelated node must not prevent the next attempt. The timeout doubles with
+  // each one, because the last copy may be on a slow disk.
+  const std::chrono::seconds busy_timeout(1 << std::min(not_found_count_, kMaxDoublingCount));
   for (const Address peer : peers) {
-    if (slot_ && std::ranges::count(assigned_peers, peer) == 0) download_->MarkOptional(peer);
+    if (slot_ && std::ranges::count(assigned_peers, peer) == 0)
+      download_->SetBusyTimeout(peer, busy_timeout);
   }
 }
 
