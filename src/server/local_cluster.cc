@@ -68,17 +68,24 @@ void CheckPorts(uint16_t base_port, size_t port_count) {
   for (size_t index = 0; index < port_count; ++index) CheckPortIsFree(base_port + index);
 }
 
+std::vector<wire::Placement> ReadStoredPlacements(std::span<const LocalNode> nodes) {
+  std::vector<wire::Placement> placements;
+  for (const LocalNode& node : nodes) {
+    const auto path = node.data_directory / GetServiceName(ServiceKind::kGateway);
+    if (!std::filesystem::exists(path)) continue;
+    const std::optional<Membership> membership = ReadMembership(*OpenPosixFileSystem(path));
+    if (membership) placements.push_back(membership->placement);
+  }
+  return placements;
+}
+
 // Returns the ids and URLs that the membership files have for each of `nodes`, whose advertised
 // addresses are `peers`.
 std::vector<std::set<NodeUrl>> ReadStoredUrls(std::span<const std::string> peers,
                                               std::span<const LocalNode> nodes) {
   std::vector<std::set<NodeUrl>> urls(nodes.size());
-  for (const LocalNode& node : nodes) {
-    const auto path = node.data_directory / GetServiceName(ServiceKind::kGateway);
-    if (!std::filesystem::exists(path)) continue;
-    const std::optional<Membership> membership = ReadMembership(*OpenPosixFileSystem(path));
-    if (!membership) continue;
-    for (const wire::NodeInfo& stored : membership->placement.nodes()) {
+  for (const wire::Placement& placement : ReadStoredPlacements(nodes)) {
+    for (const wire::NodeInfo& stored : placement.nodes()) {
       const auto peer = std::ranges::find(peers, FormatAddress(stored.address()));
       if (peer != peers.end()) urls[peer - peers.begin()].emplace(stored.id(), stored.http_url());
     }
@@ -189,10 +196,18 @@ std::string FindLastLine(const std::filesystem::path& path, std::string_view tex
   return last_line;
 }
 
-// A directory that holds all nodes of its cluster can be copied like any other. A node outside
-// `peers` would connect the copy with its original, so such a copy remains unconfirmed.
-void AcceptRestoredCopy(const std::filesystem::path& data_directory,
-                        std::span<const std::string> peers) {
+// True if the newest stored map has a node outside `peers`.
+bool HasExternalNode(std::span<const std::string> peers, std::span<const LocalNode> nodes) {
+  const std::vector<wire::Placement> placements = ReadStoredPlacements(nodes);
+  const auto newest = std::ranges::max_element(placements, {}, &wire::Placement::revision);
+  return newest != placements.end() &&
+         std::ranges::any_of(newest->nodes(), [&](const wire::NodeInfo& node) {
+           return std::ranges::count(peers, FormatAddress(node.address())) == 0;
+         });
+}
+
+// A directory that holds all nodes of its cluster can be copied like any other.
+void AcceptRestoredCopy(const std::filesystem::path& data_directory) {
   const std::filesystem::path path = data_directory / GetServiceName(ServiceKind::kGateway);
   if (!std::filesystem::exists(path)) return;
   const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(path);
@@ -200,9 +215,6 @@ void AcceptRestoredCopy(const std::filesystem::path& data_directory,
   if (!membership) return;
   MergeStoredHistories(*files, *membership);
   if (!membership->is_restored_copy) return;
-  for (const wire::NodeInfo& node : membership->placement.nodes()) {
-    if (std::ranges::count(peers, FormatAddress(node.address())) == 0) return;
-  }
   const FileDescriptor lock = LockDirectory(data_directory, kLockTimeout);
   WriteMembership(*files, *membership);
   WriteHistoryFile(*files, membership->history, /*is_restored_copy=*/false);
@@ -230,8 +242,10 @@ class Supervisor {
     }
     // The name must be durable before any node records it.
     if (!ReadClusterFile(directory_)) WriteClusterFile(directory_, identity_, {});
+    // An external node would connect the history of a copy with that of its original.
+    const bool accepts_copies = !HasExternalNode(GetPeerAddresses(identity_), nodes_);
     for (LocalNode& node : nodes_) {
-      AcceptRestoredCopy(node.data_directory, GetPeerAddresses(identity_));
+      if (accepts_copies) AcceptRestoredCopy(node.data_directory);
       node.pid = processes_.emplace_back(node.command, node.log_path).pid();
     }
     WriteClusterFile(directory_, identity_, nodes_);
