@@ -13,6 +13,7 @@ struct PutBudget {
   uint64_t put_count = 0;
   NodeId node = 0;
   bool is_losing_replica = false;
+  bool is_serving = true;  // False if the replica is silent or lags: no newer budget is due.
 };
 
 // How many puts the replicas have the memory for. A stored put can never be refused, so a replica

@@ -50,12 +50,14 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const EntryHead
   return std::nullopt;
 }
 
-bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last,
-                                     Version gap_end) const {
+bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last, Version gap_end,
+                                     bool is_waiting) const {
   const std::optional<Error> refusal = CheckPuts(put_count, last, gap_end);
-  if (!refusal || refusal->code != wire::OVERLOADED ||
-      std::ranges::any_of(limit_.budgets, &PutBudget::is_losing_replica)) {
-    return false;
+  if (!refusal || (refusal->code != wire::OVERLOADED && !is_waiting)) return false;
+  for (const PutBudget& budget : limit_.budgets) {
+    const bool is_exceeded =
+        CountPutsAfter(budget.accounted_version, last.version) + put_count > budget.put_count;
+    if (budget.is_losing_replica || (is_exceeded && !budget.is_serving)) return false;
   }
   const uint64_t pending_count = CountPutsWithoutEpoch(last, gap_end);
   // A report from during an epoch has too low a budget, which the next one corrects. So the current

@@ -23,8 +23,11 @@ class PutAdmission {
   std::optional<Error> CheckPuts(uint64_t put_count, const EntryHeader& last,
                                  Version gap_end) const;
   // True if CheckPuts refuses that request, and the cause is the age of the replicas' reports,
-  // not a backlog or the move of a replica.
-  bool AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last, Version gap_end) const;
+  // not a backlog or a replica that moves or does not serve. If `is_waiting`, an earlier call has
+  // returned true for the request, and MEMORY_FULL also counts: the first report after an epoch can
+  // precede the release of its memory.
+  bool AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last, Version gap_end,
+                         bool is_waiting) const;
   // Call it for each request that is appended.
   void RecordRequest(const EntryHeader& entry, uint64_t put_count);
 

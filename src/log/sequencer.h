@@ -53,6 +53,7 @@ class Sequencer {
     uint64_t put_count = 0;
     size_t byte_count = 0;
     TimePoint deadline;
+    bool is_waiting = false;  // MustAwaitReports has returned true for it.
   };
   // A write that has overtaken a predecessor in its session.
   struct EarlyWrite {
@@ -129,7 +130,8 @@ class Sequencer {
   ReplyQueue replies_;
   std::deque<QueuedWrite> queued_writes_;
   size_t queued_write_bytes_ = 0;
-  // Set until a put is appended, so that retries of a refused request do not delay each delete.
+  // Set until a put is appended with an empty queue, so that the copies of a request are refused
+  // together, and its retries do not delay each delete.
   bool has_report_wait_expired_ = false;
   EarlyWrites early_writes_;
   size_t early_write_bytes_ = 0;

@@ -1,4 +1,6 @@
 // The path of a write: queue, sequence check, admission control, append.
+#include <set>
+
 #include "log/messages.h"
 #include "log/packed_updates.h"
 #include "log/sequencer.h"
@@ -28,7 +30,8 @@ bool Sequencer::MustAwaitReports(const QueuedWrite& queued) {
   if (has_report_wait_expired_ || put_refusal_ || outage_refusal_) return false;
   const LogState& tail = UpdateTailState();
   if (!put_admission_.AwaitsOnlyReports(queued.put_count, tail.last_header(),
-                                        GetGapEnd(tail.restore().lost_versions())) ||
+                                        GetGapEnd(tail.restore().lost_versions()),
+                                        queued.is_waiting) ||
       CheckStorage()) {
     return false;
   }
@@ -40,8 +43,10 @@ bool Sequencer::MustAwaitReports(const QueuedWrite& queued) {
 
 void Sequencer::HandleQueuedWrites() {
   while (!queued_writes_.empty()) {
-    if (queued_write_bytes_ <= kMaxQueuedWriteBytes && MustAwaitReports(queued_writes_.front())) {
-      if (rpc_.runtime().GetTime() < queued_writes_.front().deadline) return;
+    if (QueuedWrite& first = queued_writes_.front(); MustAwaitReports(first)) {
+      first.is_waiting = true;
+      if (queued_write_bytes_ <= kMaxQueuedWriteBytes && rpc_.runtime().GetTime() < first.deadline)
+        return;
       has_report_wait_expired_ = true;
     }
     QueuedWrite queued = std::move(queued_writes_.front());
@@ -151,7 +156,7 @@ void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uin
   entry.header.bulk_role = bulk_admission_.AdmitEntry(
       entry.header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
   put_admission_.RecordRequest(entry.header, put_count);
-  if (put_count > 0) has_report_wait_expired_ = false;
+  if (put_count > 0 && queued_writes_.empty()) has_report_wait_expired_ = false;
   AppendEntry(std::move(entry));
   ReplyToWrite(caller, write.bulk_role() != 0, versions);
 }
@@ -183,7 +188,10 @@ void Sequencer::HoldEarlyWrite(const Caller& caller, wire::WriteProposal write) 
   }
   early_write_bytes_ += write.encoded_updates().size();
   const std::pair key(SessionId(write.session()), write.sequence());
-  const TimePoint deadline = rpc_.runtime().GetTime() + kEarlyWriteTimeout;
+  const auto copy = early_writes_.find(key);
+  const TimePoint deadline = copy != early_writes_.end()
+                                 ? copy->second.deadline
+                                 : rpc_.runtime().GetTime() + kEarlyWriteTimeout;
   early_writes_.emplace(key, EarlyWrite{caller, std::move(write), deadline});
 }
 
@@ -203,11 +211,16 @@ void Sequencer::ResumeEarlyWrites(SessionId session) {
   }
 }
 
+// The copies of a write share one deadline and are refused together, so its outcome is known.
 void Sequencer::RefuseExpiredEarlyWrites() {
+  if (early_writes_.empty()) return;
+  std::set<EarlyWrites::key_type> queued_keys;
+  for (const QueuedWrite& queued : queued_writes_)
+    queued_keys.emplace(SessionId(queued.write.session()), queued.write.sequence());
   const TimePoint now = rpc_.runtime().GetTime();
   for (auto next = early_writes_.begin(); next != early_writes_.end();) {
     const auto position = next++;
-    if (position->second.deadline > now) continue;
+    if (position->second.deadline > now || queued_keys.contains(position->first)) continue;
     const auto [session, sequence] = position->first;
     rpc_.ReplyWithError(
         TakeEarlyWrite(position).caller,

@@ -73,6 +73,54 @@ TEST_F(WriteQueueTest, RefusalOfAResentWriteHasAKnownOutcome) {
   EXPECT_EQ(cluster.Write(MakeWrite(1)).value(), MakeRange(61, 61));
 }
 
+TEST_F(WriteQueueTest, PutBetweenTwoCopiesDoesNotSeparateTheirRefusals) {
+  const auto resent_write = StartQueuedWrite(MakeSessionWrite(session, 1, 60));
+  const auto small_write = StartQueuedWrite(MakeWrite(1));
+  EXPECT_EQ(GetErrorCode(cluster.WaitForResult(resent_write)), wire::OVERLOADED);
+  EXPECT_EQ(cluster.WaitForResult(small_write).value(), MakeRange(61, 61));
+}
+
+TEST_F(WriteQueueTest, NoWriteWaitsForAReplicaThatDoesNotServe) {
+  cluster.GetService(leader).SetPutLimit(
+      {{{.put_count = 100, .is_serving = false}}, /*is_complete=*/true});
+  const Duration start_time = cluster.world().GetTime();
+  EXPECT_EQ(GetErrorCode(cluster.Write(MakeWrite(1, 60))), wire::OVERLOADED);
+  EXPECT_LT(cluster.world().GetTime() - start_time, 100ms);
+}
+
+TEST_F(WriteQueueTest, QueuedWriteOutlastsOneReportWithTooLowABudget) {
+  const auto write = StartQueuedWrite(MakeWrite(1, 60));
+  cluster.GetService(leader).SetPutLimit({{{Version(60), 50}}, /*is_complete=*/true});
+  cluster.world().RunFor(300ms);
+  SetAccountedVersion(60);
+  EXPECT_TRUE(cluster.WaitForResult(write));
+}
+
+TEST_F(WriteQueueTest, QueuedWriteGetsMemoryFullIfTheBudgetStaysTooLow) {
+  const auto write = StartQueuedWrite(MakeSessionWrite(session, 1, 60));
+  cluster.GetService(leader).SetPutLimit({{{Version(60), 50}}, /*is_complete=*/true});
+  EXPECT_EQ(GetErrorCode(cluster.WaitForResult(write)), wire::MEMORY_FULL);
+}
+
+TEST_F(WriteQueueTest, SequenceGapThatIsResentAfterTheQueueHasAKnownOutcome) {
+  StartQueuedWrite(MakeWrite(1, 60));
+  const auto early_write = StartQueuedWrite(MakeSessionWrite(session, 2, 1));
+  cluster.world().RunFor(300ms);
+  SetAccountedVersion(60);
+  EXPECT_EQ(GetErrorCode(cluster.WaitForResult(early_write)), wire::UNAVAILABLE);
+}
+
+TEST_F(WriteQueueTest, SequenceGapWithAQueuedCopyHasAKnownOutcome) {
+  StartQueuedWrite(MakeWrite(1, 60));
+  const auto early_write = StartQueuedWrite(MakeSessionWrite(session, 2, 1));
+  StartQueuedWrite(MakeWrite(1, 60));
+  cluster.world().RunFor(200ms);
+  SetAccountedVersion(60);
+  cluster.world().RunFor(1000ms);
+  SetAccountedVersion(120);
+  EXPECT_EQ(GetErrorCode(cluster.WaitForResult(early_write)), wire::UNAVAILABLE);
+}
+
 TEST_F(WriteQueueTest, FullQueueRefusesOnlyTheWriteThatExceedsTheBudget) {
   const auto first = StartQueuedWrite(MakeWrite(1, 60));
   WriteRequest deletes{.update_count = 100'000};

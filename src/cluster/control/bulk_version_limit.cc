@@ -96,7 +96,7 @@ PutLimit ComputePutLimit(const ReportTable& reports, const LeavingNodeCheck& is_
                                 GetUsableMarginBytes(*FindNode(placement, node), is_leaving(node));
       budgets.push_back({Version(report.accounted_version()),
                          static_cast<uint64_t>(byte_count / bytes_per_put.at(node)), node,
-                         is_leaving(node)});
+                         is_leaving(node), is_serving});
     }
     return is_serving;
   };
