@@ -389,4 +389,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-version-gap-covers-applied-writes](bug-version-gap-covers-applied-writes.md): The version gap of a forced recovery is mistaken for writes
 - [bug-watch-joins-two-clusters](bug-watch-joins-two-clusters.md): A watch continued in another cluster at the same address
 - [bug-watch-truncated-in-partition](bug-watch-truncated-in-partition.md): A partitioned node told a watch that retained changes were gone
+- [bug-write-queue-false-memory-full](bug-write-queue-false-memory-full.md): A queued write got `memory_full` on a half-empty cluster
+- [bug-write-queue-separates-refusals](bug-write-queue-separates-refusals.md): A sequence gap got 504 without a fault
+- [bug-write-queue-stalls-for-silent-replica](bug-write-queue-stalls-for-silent-replica.md): Writes stalled repeatedly after a small forest follower died
 - [bug-write-without-majority-applied](bug-write-without-majority-applied.md): A write just after the loss of the majority was not refused
