@@ -243,6 +243,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-lookups-block-member-change](bug-lookups-block-member-change.md): Frequent commands kept a dead log member from being replaced
 - [bug-many-slots-stall-leader](bug-many-slots-stall-leader.md): With 4,096 slots an idle cluster held elections
 - [bug-mapping-limit](bug-mapping-limit.md): A node with 128 GiB of arrays ran out of mappings
+- [bug-medium-paths-refused](bug-medium-paths-refused.md): Paths of 257 to 4,096 links got 429 under moderate load
 - [bug-memory-alert-follows-refusal](bug-memory-alert-follows-refusal.md): Puts could be refused without the memory alert firing
 - [bug-memory-full-lapses-at-election](bug-memory-full-lapses-at-election.md): Each new leader accepted puts while a node was full
 - [bug-misread-rows](bug-misread-rows.md): Rows were misread, dropped or invented with exit status 0

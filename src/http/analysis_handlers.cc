@@ -9,7 +9,10 @@ namespace {
 constexpr size_t kMinBulkElementCount = 1024;
 // A link and its JSON text.
 constexpr size_t kBytesPerElement = 200;
-constexpr auto kPathQueueTimeout = std::chrono::seconds(1);
+constexpr auto kLongPathQueueTimeout = std::chrono::seconds(1);
+constexpr auto kShortPathQueueTimeout = std::chrono::seconds(3);
+// Like a write, a short path is dropped only after this wait, since its client may still read.
+constexpr auto kShortPathGracePeriod = std::chrono::milliseconds(300);
 
 // Raises max_link_count in steps. Each costs 16 to 60 times as much as the previous one, so it is
 // computed only for a client that is still connected when it gets its permit.
@@ -28,10 +31,13 @@ Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery que
     PermitQueue& queue = is_short ? *context.short_path_queue : *context.long_path_queue;
     // A client that has shut down only its writes looks disconnected. An idle node serves it.
     const bool has_to_wait = !queue.HasFreePermit();
+    const auto start_time = std::chrono::steady_clock::now();
     const auto acquire_permit = std::bind_front(&PermitQueue::AcquirePermit, &queue);
     const auto permit = co_await connection.event_loop().AwaitCallback<PermitQueue::Permit>(
-        acquire_permit, std::chrono::steady_clock::now() + kPathQueueTimeout);
-    if (!permit || (has_to_wait && !connection.IsPeerConnected())) {
+        acquire_permit, start_time + (is_short ? kShortPathQueueTimeout : kLongPathQueueTimeout));
+    const bool is_in_grace_period =
+        is_short && std::chrono::steady_clock::now() < start_time + kShortPathGracePeriod;
+    if (!permit || (has_to_wait && !is_in_grace_period && !connection.IsPeerConnected())) {
       co_return Error{wire::OVERLOADED,
                       fmt::format("the node has too many pending paths of over {} links",
                                   query.max_link_count)};

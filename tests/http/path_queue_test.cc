@@ -3,6 +3,7 @@
 
 #include <list>
 #include <semaphore>
+#include <thread>
 
 #include "http/fake_api.h"
 #include "http/raw_connection.h"
@@ -61,10 +62,13 @@ TEST(PathQueueTest, AbandonedPathsAreDroppedAndDoNotDelayShortOnes) {
   for (int index = 0; index < 2; ++index) {
     running.emplace_back(*server).SendRequest(MakeRequestLine(10'000));
     api.computation_signal.acquire();
+    api.refusal_signal.acquire();
   }
-  for (int index = 0; index < 20; ++index)
+  // One request at a time, so that none is dropped in the queue of short paths.
+  for (int index = 0; index < 20; ++index) {
     RawConnection(*server).SendRequest(MakeRequestLine(20'000));
-  for (int index = 0; index < 22; ++index) api.refusal_signal.acquire();
+    api.refusal_signal.acquire();
+  }
   EXPECT_THAT(RawConnection(*server).Call(MakeRequestLine(300)), StartsWith("200"));
 
   api.FinishLongPaths();
@@ -91,6 +95,7 @@ TEST(PathQueueTest, AbandonedShortPathsAreDropped) {
     ++refusal_count;
   }
   EXPECT_THAT(RawConnection(*server).Call(MakeRequestLine(200)), StartsWith("200"));
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // Beyond kShortPathGracePeriod.
 
   api.FinishLongPaths();
   for (RawConnection& connection : running) EXPECT_THAT(connection.Receive(), StartsWith("200"));
@@ -98,6 +103,38 @@ TEST(PathQueueTest, AbandonedShortPathsAreDropped) {
   std::vector<uint64_t> expected_lengths(kPermitCount, 1000);
   expected_lengths.push_back(3000);
   EXPECT_EQ(api.Modify([&](FakeApi::State&) { return api.computed_lengths; }), expected_lengths);
+}
+
+// Returns the response to a short path that waits for a permit for `wait_duration`.
+std::string FetchQueuedShortPath(std::chrono::milliseconds wait_duration, bool is_half_closed) {
+  PathApi api(/*max_immediate_link_count=*/256);
+  const auto server = api.StartServer();
+  std::list<RawConnection> running;
+  for (int index = 0; index < 16; ++index) {
+    running.emplace_back(*server).SendRequest(MakeRequestLine(1000));
+    api.computation_signal.acquire();
+  }
+  RawConnection queued(*server);
+  queued.SendRequest(MakeRequestLine(2000));
+  if (is_half_closed) queued.ShutDownWrites();
+  std::this_thread::sleep_for(wait_duration);
+  api.FinishLongPaths();
+  for (RawConnection& connection : running) EXPECT_THAT(connection.Receive(), StartsWith("200"));
+  return queued.Receive();
+}
+
+TEST(PathQueueTest, ShortPathOfAHalfClosedConnectionSurvivesABriefWait) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const std::string response =
+      FetchQueuedShortPath(std::chrono::milliseconds(20), /*is_half_closed=*/true);
+  if (std::chrono::steady_clock::now() - start_time >= std::chrono::milliseconds(300))
+    GTEST_SKIP() << "the scheduling delay exceeded kShortPathGracePeriod";
+  EXPECT_THAT(response, StartsWith("200"));
+}
+
+TEST(PathQueueTest, ShortPathWaitsForOverOneSecond) {
+  EXPECT_THAT(FetchQueuedShortPath(std::chrono::milliseconds(1200), /*is_half_closed=*/false),
+              StartsWith("200"));
 }
 
 }  // namespace

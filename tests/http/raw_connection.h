@@ -44,6 +44,7 @@ class RawConnection {
     return Receive();
   }
   std::string GetHeader(std::string_view name) const { return response_[name]; }
+  void ShutDownWrites() { socket_.shutdown(boost::asio::ip::tcp::socket::shutdown_send); }
   void WaitUntilReadable() { socket_.wait(boost::asio::ip::tcp::socket::wait_read); }
 
  private:
