@@ -25,17 +25,20 @@ wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Ver
   return client.Call(request).restore();
 }
 
-// Writes the updates with the indexes [begin, end).
+// Writes the updates with the indexes [begin, end) that are at least `stored_count`.
 void WriteUpdates(BackupClient& client, BackupReader& backup, uint64_t begin, uint64_t end,
-                  const ProgressCallback& on_progress) {
-  if (begin >= end) return;
-  uint64_t remaining_count = end - begin;
-  BulkWriteOptions options{.rows_per_request = kRowsPerBulkRequest,
-                           .on_progress = [&](uint64_t count) { on_progress(begin + count); }};
+                  uint64_t stored_count, const ProgressCallback& on_progress) {
+  const uint64_t first_index = std::max(begin, stored_count);
+  if (first_index >= end) return;
+  uint64_t remaining_count = end - first_index;
+  BulkWriteOptions options{
+      .rows_per_request = kRowsPerBulkRequest,
+      .on_progress = [&](uint64_t count) { on_progress(first_index + count); }};
   // Ordinary epochs need more memory than a bulk import has needed in the backup's cluster. A run
-  // rebuilds the forest, so a small one must exceed the stored updates.
+  // rebuilds the forest, so a small one must exceed the preceding updates. `stored_count` has no
+  // effect on the choice, so that a resumed restore also uses a run.
   const auto min_bulk_count = std::clamp<uint64_t>(begin, kMaxUpdatesPerRequest, kMinBulkRowCount);
-  if (remaining_count >= min_bulk_count) options.bulk_start_row = 0;
+  if (end - begin >= min_bulk_count) options.bulk_start_row = 0;
   const RowSource source{[&](size_t max_count) {
                            const size_t count = std::min(max_count, remaining_count);
                            remaining_count -= count;
@@ -91,8 +94,8 @@ boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& ba
   for (uint64_t index = 0; index < stored_count;) {
     index += backup.ReadUpdates(std::min(stored_count - index, kRowsPerBulkRequest)).size();
   }
-  WriteUpdates(client, backup, stored_count, backup.link_count(), on_progress);
-  WriteUpdates(client, backup, std::max(stored_count, backup.link_count()), backup.update_count(),
+  WriteUpdates(client, backup, 0, backup.link_count(), stored_count, on_progress);
+  WriteUpdates(client, backup, backup.link_count(), backup.update_count(), stored_count,
                on_progress);
 
   boost::json::object expected = backup.manifest().tree;

@@ -11,6 +11,8 @@ constexpr double kMarginFraction = 0.1;
 // stalled one delays puts no longer.
 constexpr Duration kProgressTimeout = std::chrono::seconds(10);
 constexpr uint64_t kPutsPerRestoreRequest = 30'000;  // The client's kRowsPerBulkRequest.
+// A node of up to this size needs all of its reserves to load a bulk run.
+constexpr double kMaxNodeBytesWithoutRestoreMargin = 128 << 20;
 
 // A node releases its free pages only when it is short of memory, so one with room may report
 // little. Half of the margin therefore counts as free, or more if the largest request needs it. A
@@ -128,7 +130,8 @@ double GetFreeRestoreMarginBytes(const wire::NodeInfo& node, const wire::Service
   const double usable_bytes = GetUsableMarginBytes(node, /*is_leaving=*/false);
   const double margin_bytes =
       std::clamp(kMarginFraction * node.memory_bytes(), usable_bytes / 2, usable_bytes);
-  return std::max(margin_bytes - excess_bytes, 0.0);
+  const double max_margin_bytes = (node.memory_bytes() - kMaxNodeBytesWithoutRestoreMargin) / 3;
+  return std::max(std::min(margin_bytes, max_margin_bytes) - excess_bytes, 0.0);
 }
 
 void AddRestoreBudgets(const ReportTable& reports, const ClusterOptions& options, PutLimit& limit) {

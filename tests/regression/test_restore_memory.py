@@ -1,0 +1,91 @@
+"""The memory that a restore needs on a small node, and after an interruption."""
+
+import subprocess
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from fault_cluster import FaultCluster, wait_for_result
+from known_issues import check_promise, mark_known_issue
+from test_admission_limits import read_peak_mib
+
+
+def generate_dense_rows(link_count: int, site_count: int) -> Iterable[str]:
+    for index in range(link_count):
+        site_a, site_b = index % site_count, index * 7919 % (site_count - 4)
+        yield f"{index},{site_a},{site_b},{index * 31 % 9973}\n"
+
+
+def make_backup(make_cluster, directory: Path, rows: Iterable[str]) -> Path:
+    path = directory / "graph.csv"
+    path.write_text("link_id,site_a,site_b,cost\n" + "".join(rows))
+    source = make_cluster(1, uses_proxy=False)
+    source.start_and_wait([0])
+    assert source.run_command("import", path, "--bulk").returncode == 0
+    assert source.run_command("backup", directory / "backup").returncode == 0
+    source.kill_nodes([0])
+    return directory / "backup"
+
+
+def restore_until_full(make_cluster, backup: Path, limit_mib: int) -> FaultCluster:
+    target = make_cluster(1, uses_proxy=False)
+    target.node_flags[0] = ["--memory-limit", f"{limit_mib}MiB"]
+    target.start_and_wait([0])
+    result = target.run_command("restore", backup, "--timeout", 6)
+    assert "repeat the command" in result.stderr, result.stderr
+    return target
+
+
+def wait_for_forest_metrics(cluster: FaultCluster) -> dict[str, int]:
+    """Returns them once the forest has all stored updates."""
+
+    def get_current_metrics():
+        status = cluster.fetch_json(0, "/v1/status")
+        (forest,) = (service for service in status["services"] if service["role"] == "forest")
+        return forest["metrics"].get("version") == status["version"] and forest["metrics"]
+
+    return wait_for_result(get_current_metrics, "the forest has all stored updates")
+
+
+def test_resumed_restore_uses_a_bulk_run(make_cluster, tmp_path) -> None:
+    link_count = 800_000
+    rows = (f"{index},{2 * index},{2 * index + 1},1\n" for index in range(link_count))
+    backup = make_backup(make_cluster, tmp_path, rows)
+    target = restore_until_full(make_cluster, backup, 400)  # Stores more than half of the links.
+    target.kill_nodes([0])
+    target.node_flags[0] = ["--memory-limit", "2GiB"]
+    target.start_and_wait([0])
+    run_count = wait_for_forest_metrics(target)["bulk_epochs_total"]
+
+    result = target.run_command("restore", backup)
+    assert result.returncode == 0, result.stderr
+    assert target.fetch_json(0)["link_count"] == link_count
+    assert wait_for_forest_metrics(target)["bulk_epochs_total"] > run_count
+
+
+@mark_known_issue("a very small node reserves too little for a bulk run", is_strict=False)
+def test_restore_keeps_a_small_node_within_its_memory_limit(make_cluster, tmp_path) -> None:
+    limit_mib = 120
+    backup = make_backup(make_cluster, tmp_path, generate_dense_rows(1_000_000, 5003))
+    target = restore_until_full(make_cluster, backup, limit_mib)
+    wait_for_forest_metrics(target)
+    peak_mib = read_peak_mib(target)
+    check_promise(peak_mib <= limit_mib, f"{peak_mib=}")
+
+
+@mark_known_issue("the links of an ended bulk run need more memory", is_strict=False)
+def test_restore_of_a_full_node_resumes_near_its_end(make_cluster, tmp_path) -> None:
+    link_count, base_version = 1_680_000, 10**9  # An uninterrupted restore of link_count fits.
+    backup = make_backup(make_cluster, tmp_path, generate_dense_rows(link_count, 50_021))
+    target = make_cluster(1, ["--memory-limit", "300MiB"], uses_proxy=False)
+    target.start_and_wait([0])
+    arguments = ["restore", backup, "--timeout", 6, "--base-version", base_version]
+    with subprocess.Popen(target.make_command(*arguments)) as process:
+        while process.poll() is None:
+            if target.fetch_json(0, "/v1/status")["version"] >= base_version + 0.9 * link_count:
+                process.kill()
+            time.sleep(0.005)
+    wait_for_forest_metrics(target)
+
+    result = target.run_command(*arguments)
+    check_promise(result.returncode == 0, result.stderr)
