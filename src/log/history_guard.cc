@@ -224,9 +224,9 @@ std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   if (voters.empty()) return obstacle;
   if (!obstacle.empty()) obstacle += ". ";
   return fmt::format(
-      "{}The --force-log-recovery of {} has no effect, since it was already used and the disk is "
-      "from before that; remove it. To force again, use another member, or run that one without "
-      "the flag for some seconds beside the other nodes, and then with it",
+      "{}The --force-log-recovery of {} has no effect, since it was already used in an election "
+      "that may have succeeded; remove it. To force again, use another member, or run that one "
+      "without the flag for some seconds beside the other nodes, and then with it",
       obstacle, authority_.DescribeNodes(voters));
 }
 

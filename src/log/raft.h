@@ -225,6 +225,8 @@ class Raft {
   wire::UsedForceFlags GetKnownForceFlags() const;
   void RecordForceFlagUse();
   void RecordForceFlagReset();
+  bool IsForcingRecovery() const;
+  bool MayHaveSucceeded(const wire::ForcingVote& forcing_vote) const;
   void FillForceFlags(wire::VoteResponse& response) const;
   bool IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const;
 
@@ -276,6 +278,8 @@ class Raft {
   LogIndex commit_index_;
   bool is_rejoining_ = true;
   bool can_force_recovery_ = false;
+  std::map<uint64_t, Term> forcing_vote_terms_;  // By the candidate's nonce; see wire::ForcingVote.
+  Term forced_leader_term_ = 0;                  // See wire::VoteResponse.
   bool is_disk_nearly_full_ = false;
   bool is_storage_stalled_ = false;
   bool is_stopping_ = false;

@@ -191,6 +191,7 @@ bool Raft::CanCastOrdinaryVote(NodeId candidate) const {
 void Raft::RecordRecoveryVote(const wire::RaftMessage& message) {
   RecordForceFlagUse();
   voted_timeline_id_ = MakeTimelineId(message.boot_nonce(), term());
+  if (IsForcingRecovery()) forcing_vote_terms_.try_emplace(message.boot_nonce(), term());
   const auto& voters = message.vote_request().recovery_voters();
   if (log_.GetLastHeader().term >= recovery_vote_term_) {
     recovery_voters_.assign(voters.begin(), voters.end());

@@ -1,6 +1,8 @@
 // --force-log-recovery acts once, until the member has started without it. HardState records the
 // use, but a rollback of the disk removes that record. The cluster map has it too, so a flag also
 // has no effect while it is in a map that the member has not seen in a start without it.
+// Within one boot, the flag acts in another election only if the earlier ones are known to have
+// failed.
 #include "log/raft.h"
 
 namespace spantree {
@@ -48,6 +50,10 @@ void Raft::RecordForceFlagReset() {
   for (const auto& [voter, vote] : votes_) record_reset(vote.response.used_force_flags());
 }
 
+bool Raft::IsForcingRecovery() const {
+  return can_force_recovery_ && is_rejoining_ && uptime_ticks_ >= kForcedRecoveryDelayTicks;
+}
+
 void Raft::FillForceFlags(wire::VoteResponse& response) const {
   *response.mutable_used_force_flags() = GetKnownForceFlags();
   // This log may end with an uncommitted map that the candidate lacks. IsForceFlagStale uses that
@@ -57,15 +63,33 @@ void Raft::FillForceFlags(wire::VoteResponse& response) const {
     if (flags.placement_revision() > response.used_force_flags().placement_revision())
       *response.mutable_used_force_flags() = flags;
   }
-  if (!can_force_recovery_ || !is_rejoining_ || uptime_ticks_ < kForcedRecoveryDelayTicks) return;
+  response.set_forced_leader_term(forced_leader_term_);
+  if (!IsForcingRecovery()) return;
   response.set_forces_recovery(true);
+  for (const auto& [candidate_nonce, vote_term] : forcing_vote_terms_) {
+    wire::ForcingVote& forcing_vote = *response.add_forcing_votes();
+    forcing_vote.set_candidate_nonce(candidate_nonce);
+    forcing_vote.set_term(vote_term);
+  }
   // A log that has a map is from a disk that has recorded every use through that map.
   response.set_force_flag_reset_revision(std::max(hard_state_.force_flag_reset_revision,
                                                   log_.GetLastForceFlags().placement_revision()));
 }
 
+// Only the candidate's boot knows the result. After a vote in a later term it can no longer win.
+bool Raft::MayHaveSucceeded(const wire::ForcingVote& forcing_vote) const {
+  for (const auto& [voter, vote] : votes_) {
+    if (vote.boot_nonce == forcing_vote.candidate_nonce())
+      return vote.response.forced_leader_term() >= forcing_vote.term();
+  }
+  return true;
+}
+
 bool Raft::IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const {
   if (!response.is_granted() || !response.forces_recovery()) return false;
+  for (const wire::ForcingVote& forcing_vote : response.forcing_votes()) {
+    if (MayHaveSucceeded(forcing_vote)) return true;
+  }
   wire::UsedForceFlags newest = log_.GetLastForceFlags();
   for (const auto& [other_voter, vote] : votes_) {
     const wire::UsedForceFlags& flags = vote.response.used_force_flags();

@@ -21,6 +21,7 @@ void Raft::BecomeLeader(bool is_forced) {
   SetLeader(config_.self);
   failed_election_count_ = 0;
   failed_pre_vote_ = {};
+  if (is_forced) forced_leader_term_ = term();
   FinishRejoining();
   wire::LogCommand command;
   if (!recovery_nonces_.empty()) *command.mutable_timeline() = MakeTimeline(is_forced);

@@ -356,6 +356,34 @@ TEST(RejoiningTest, ForceFlagUseIsDurableBeforeTheElectionSucceeds) {
   }
 }
 
+TEST(RejoiningTest, ForceFlagElectsOneLeaderEvenIfItsMemberNeverRejoins) {
+  for (const bool restarts_winner : {false, true}) {
+    SCOPED_TRACE(restarts_winner);
+    RaftGroup group = CommitWithoutC();
+    const auto count_leader_terms = [&] {
+      std::set<Term> terms;
+      for (int tick = 0; tick < 400; ++tick) {
+        for (const NodeId node : {kB, kC}) group.Tick(node);
+        group.Settle({kB, kC}, [&](const RaftGroup::Packet& packet) {
+          if (packet.body.has_append_request()) terms.insert(packet.body.term());
+          return !packet.body.has_append_request();
+        });
+      }
+      return terms.size();
+    };
+    group.Restart(kB);
+    group.Restart(kC, /*force_recovery=*/true);
+    EXPECT_EQ(count_leader_terms(), 1u);
+    if (restarts_winner) group.Restart(kB);
+    EXPECT_EQ(count_leader_terms(), 0u);
+
+    group.Restart(kC);
+    group.Settle({kC});
+    group.Restart(kC, /*force_recovery=*/true);
+    EXPECT_EQ(count_leader_terms(), 1u);
+  }
+}
+
 TEST(RejoiningTest, ForceFlagHasNoEffectOnAnEmptyDisk) {
   RaftGroup group = StartGroup(3);
   group.GetDisk(kC) = {};

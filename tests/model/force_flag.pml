@@ -25,9 +25,11 @@
 #ifndef RECORDS_FLAG_RESET
 #define RECORDS_FLAG_RESET 1
 #endif
-/* 0 shows a known issue: a process that has not rejoined cannot tell whether its election succeeded. */
-#ifndef ALLOWS_REPEAT_IN_ONE_BOOT
-#define ALLOWS_REPEAT_IN_ONE_BOOT 1
+#ifndef CHECKS_EARLIER_RESULT
+#define CHECKS_EARLIER_RESULT 1
+#endif
+#ifndef REQUIRES_EARLIER_CANDIDATE
+#define REQUIRES_EARLIER_CANDIDATE 1
 #endif
 
 #define HAS_FLAG(revision) ((flag_revisions >> (revision)) & 1)
@@ -49,7 +51,9 @@ typedef Disk {
 
 Disk disk, image;
 bool is_rolled_back, has_flag, can_force_recovery, has_leader, has_forcing_vote, has_reported_flag;
-bool has_forced_in_this_boot, is_rejoining = true;
+bool is_rejoining = true;
+/* Of the candidates that this boot has voted for. A candidate's restart erases its result. */
+bool has_candidate, has_candidate_won, has_candidate_restarted;
 bool needs_forced_map; /* A forced leader has not committed its first map. */
 byte last_revision, flag_revisions, choice;
 
@@ -59,6 +63,9 @@ hidden byte start_without_flag_enables_it;
 /* Raft::IsForceFlagStale. */
 #define IS_FLAG_STALE(revision) \
   (CHECKS_FLAG_IN_MAP && HAS_FLAG(revision) && revision > MAX(disk.reset_revision, disk.log_revision))
+/* Raft::MayHaveSucceeded. */
+#define MAY_HAVE_SUCCEEDED \
+  ((CHECKS_EARLIER_RESULT && has_candidate_won) || (REQUIRES_EARLIER_CANDIDATE && has_candidate_restarted))
 #define HAS_ROOM (last_revision < MAX_MAP_REVISION)
 #define SET_ONCE(variable, value) variable = (variable == 0 -> value : variable)
 #define IS_KNOWN(revision) (revision != 0 && choice >= revision)
@@ -90,7 +97,14 @@ inline restart_member() {
   has_leader = false;
   has_forcing_vote = false;
   has_reported_flag = false;
-  has_forced_in_this_boot = false
+  has_candidate = false;
+  has_candidate_won = false;
+  has_candidate_restarted = false
+}
+
+inline restart_candidate() {
+  has_candidate_won = false;
+  has_candidate_restarted = true
 }
 
 inline restart_from_image() {
@@ -99,10 +113,9 @@ inline restart_from_image() {
   restart_member()
 }
 
-/* `choice` is the newest map of the running nodes. One boot may repeat an election until it has
- * rejoined, or until the election hears a map of the forced history. */
+/* `choice` is the newest map of the running nodes. One boot may repeat an election that has failed. */
 inline cast_forcing_vote() {
-  intact_disk_forces_once = !disk.has_forced || is_rolled_back || (ALLOWS_REPEAT_IN_ONE_BOOT && has_forced_in_this_boot);
+  intact_disk_forces_once = !disk.has_forced || is_rolled_back;
   assert(intact_disk_forces_once);
   known_recovery_is_not_repeated = !IS_KNOWN(disk.forced_revision);
   assert(known_recovery_is_not_repeated);
@@ -110,12 +123,13 @@ inline cast_forcing_vote() {
   assert(reported_flag_does_not_force);
   disk.has_used_force_flag = disk.has_used_force_flag || VOTE_RECORDS_FLAG;
   has_forcing_vote = true;
+  has_candidate = true;
   has_leader = false
 }
 
 inline win_forced_election() {
   has_forcing_vote = false;
-  has_forced_in_this_boot = true;
+  has_candidate_won = true;
   disk.has_forced = true;
   image.has_forced = true;
   needs_forced_map = true
@@ -169,9 +183,10 @@ active proctype run_member() {
       :: CHOOSE_VALUE(1); RUN_ACTION(true, restart_member())
       :: CHOOSE_VALUE(1); RUN_ACTION(true, restart_from_image())
       :: RUN_ACTION(true, copy_disk(disk, image))
-      :: can_force_recovery && is_rejoining ->
+      :: can_force_recovery && is_rejoining && !MAY_HAVE_SUCCEEDED ->
         CHOOSE_VALUE(last_revision); RUN_ACTION(!IS_FLAG_STALE(choice), cast_forcing_vote())
       :: RUN_ACTION(has_forcing_vote, win_forced_election())
+      :: RUN_ACTION(has_candidate, restart_candidate())
       :: RUN_ACTION(needs_forced_map && HAS_ROOM, commit_forced_map())
       :: RUN_ACTION(!needs_forced_map && !has_reported_flag && HAS_ROOM, update_own_entry())
       :: RUN_ACTION(true, follow_leader())

@@ -2,7 +2,6 @@
 
 import pytest
 from check_model import check_model
-from known_issues import check_promise, mark_known_issue
 
 FORKS = "NODE_COUNT=2 MAX_FORCED_RECOVERIES=0"
 FORCED_RECOVERIES = "NODE_COUNT=2 MAX_FORKS=0"
@@ -48,6 +47,8 @@ def test_assertion_is_violated_without_rule(configuration, rule, assertions):
     [
         ("force_flag", None, {None}),
         ("force_flag", "VOTE_RECORDS_FLAG", {"intact_disk_forces_once"}),
+        ("force_flag", "CHECKS_EARLIER_RESULT", {"intact_disk_forces_once"}),
+        ("force_flag", "REQUIRES_EARLIER_CANDIDATE", {"intact_disk_forces_once"}),
         ("force_flag", "LEADER_RECORDS_FLAG", {"known_recovery_is_not_repeated"}),
         ("force_flag", "EACH_START_CHANGES_MAP", {"reported_flag_does_not_force"}),
         (
@@ -69,11 +70,3 @@ def test_assertion_is_violated_only_without_a_rule(
     parameters = ["NODE_COUNT=3", *([f"{disabled_rule}=0"] if disabled_rule else [])]
     result = check_model(parameters, optimization_level=0, model_name=model_name)
     assert result.violated_assertion in assertions, "\n".join(result.counterexample_steps)
-
-
-@mark_known_issue("a process that has voted but has not rejoined can force a second recovery")
-def test_force_flag_acts_once_within_one_boot() -> None:
-    parameters = ["NODE_COUNT=3", "ALLOWS_REPEAT_IN_ONE_BOOT=0"]
-    result = check_model(parameters, optimization_level=0, model_name="force_flag")
-    assert result.violated_assertion in (None, "intact_disk_forces_once")
-    check_promise(result.violated_assertion is None, "\n".join(result.counterexample_steps))

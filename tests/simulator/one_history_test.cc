@@ -731,6 +731,14 @@ TEST(ForcedRecoveryTest, FlagDoesNotForceAgainAfterACrashThatFollowsItsVote) {
   ExpectWaitForNodesOneAndTwo(scenario);
 }
 
+TEST(ForcedRecoveryTest, FlagDoesNotForceAgainAfterAPauseThatFollowsItsVote) {
+  ReturningDiskScenario scenario(MakeFiveVoterConfig());
+  PauseNodeZeroAfterItsForcingVote(scenario);
+  CommitOnNodesOneAndTwo(scenario);
+  scenario.GetMachine(0).Resume();
+  ExpectWaitForNodesOneAndTwo(scenario);
+}
+
 TEST(ForcedRecoveryTest, LeaderRecordsTheFlagOfAVoterThatStopsAfterItsVote) {
   for (const bool is_rolled_back : {false, true}) {
     SCOPED_TRACE(is_rolled_back);
