@@ -186,6 +186,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-empty-slot-waits-after-upgrade](bug-empty-slot-waits-after-upgrade.md): An empty slot of an earlier release waits for its other replicas
 - [bug-eviction-after-failed-sync](bug-eviction-after-failed-sync.md): A restart after a failed sync could corrupt the log
 - [bug-fast-clock-supersedes-recovery](bug-fast-clock-supersedes-recovery.md): A clock that was ahead stops a later forced recovery
+- [bug-force-flag-acts-twice-in-one-boot](bug-force-flag-acts-twice-in-one-boot.md): `--force-log-recovery` acted twice in one boot
 - [bug-force-flag-reuse-keeps-revision](bug-force-flag-reuse-keeps-revision.md): A second start with `--force-log-recovery` was not recorded in the cluster map
 - [bug-force-overwrites-last-checkpoint](bug-force-overwrites-last-checkpoint.md): A forced recovery overwrote the last checkpoint of the former history
 - [bug-foreign-empty-checkpoint-downloaded](bug-foreign-empty-checkpoint-downloaded.md): An emptied replica downloads the empty checkpoint of another slot
