@@ -9,15 +9,20 @@ exits stopped the truncation too.
 **Cause.** Every timer started again with each boot: the leader's timeout for an unreachable service, the node's own stall detection, and the checkpoint
 interval. The rebalancer also waited for the replica, which counted as healthy and loading.
 
-**Fix.** The leader's `RestartMonitor` counts the boots of each service since its checkpoints last advanced or were current. A boot more than a
-replacement timeout after the second marks a crash loop; a service that has served meanwhile gets four checkpoint intervals more. The service is then
-unhealthy, and each replica that has a working peer is failed. The mark ends with a checkpoint of all replicas, or after half a timeout without a
-replica or a boot.
+**Fix.** The leader's `RestartMonitor` counts the boots of each service since it last served, or, while the log is full, since its checkpoints last
+advanced or were current. A boot more than a replacement timeout after the second marks a crash loop. The service is then unhealthy, and each replica
+that has a working peer is failed. The mark ends when the count returns to 0, or after half a timeout without a replica or a boot.
+
+**Failed attempt.** The first version marked a service that served without a checkpoint for four intervals, whatever the size of the log. An
+independent tester of this fix (a model) restarted three forest nodes in turn, without substitutes. Two serving replicas were dropped, and the loss of the
+third stopped writes for 78 to 97 s. After a common repair, the first replica to recover also caused the others to be dropped. A replica is now failed
+only if it has booted since its peer's recovery.
 
 **Rejected without a trial.** A timeout since the last progress would replace a slow load that follows one restart. A checkpoint at every start
 would add I/O and memory to each ordinary restart.
 
-**Limits.** The count is soft state, so after an election the replicas move back for one more timeout. The node's log member is not replaced
+**Limits.** A node that serves, but crashes in each checkpoint, causes `disk_full` for a timeout before it is replaced.
+The count is soft state, so after an election the replicas move back for one more timeout. The node's log member is not replaced
 while it answers in each boot; it does not block the truncation, and the node can be removed.
 
 **Tests.** `RepeatedRestartTest` in the simulator, and `RestartMonitorTest`.

@@ -13,7 +13,7 @@ class RestartMonitorTest : public testing::Test {
   void ReportWithoutReplicas(Duration time, bool has_last_reply) {
     wire::ServiceReport report;
     if (has_last_reply) report.mutable_last_reply();
-    monitor.RecordReport(report, TimePoint() + time, options);
+    monitor.RecordReport(report, TimePoint() + time, options, is_log_full);
   }
 
   void ReportBoot(Duration time) {
@@ -27,7 +27,7 @@ class RestartMonitorTest : public testing::Test {
     replica.set_is_serving(is_serving);
     replica.set_checkpoint_version(checkpoint_version);
     replica.set_replayed_version(100);
-    monitor.RecordReport(report, TimePoint() + time, options);
+    monitor.RecordReport(report, TimePoint() + time, options, is_log_full);
   }
 
   void ReportServingBoots(uint64_t checkpoint_version) {
@@ -38,6 +38,7 @@ class RestartMonitorTest : public testing::Test {
   }
 
   ClusterOptions options;
+  bool is_log_full = true;
   RestartMonitor monitor;
 };
 
@@ -71,6 +72,12 @@ TEST_F(RestartMonitorTest, ServingWithoutCheckpointsIsACrashLoopUntilACheckpoint
   ReportServingBoots(/*checkpoint_version=*/5);
   EXPECT_TRUE(monitor.is_in_crash_loop());
   ReportReplica(400s, /*is_serving=*/true, 6);
+  EXPECT_FALSE(monitor.is_in_crash_loop());
+}
+
+TEST_F(RestartMonitorTest, ServingIsNoCrashLoopWhileTheLogHasSpace) {
+  is_log_full = false;
+  ReportServingBoots(/*checkpoint_version=*/5);
   EXPECT_FALSE(monitor.is_in_crash_loop());
 }
 

@@ -20,15 +20,17 @@ ClusterConfig MakeConfig() {
 // Nodes 0 to 2 have the log, 3 and 4 the forest, and 5 to 8 the slots.
 class RepeatedRestartTest : public testing::Test {
  protected:
+  static constexpr NodeId kOtherForest = 3;
   static constexpr NodeId kForest = 4;
   static constexpr NodeId kShard = 8;
 
   RepeatedRestartTest() { scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5)); }
 
   // A load begins with a request to the log. The reports pass through the gateway.
-  void BlockLoads(NodeId node) {
-    scenario.cluster().SetMessageFilter([node](const Envelope& envelope) {
-      return envelope.sender.node == node && envelope.sender.service != ServiceKind::kGateway &&
+  void BlockLoads(NodeId node, std::optional<NodeId> other_node = std::nullopt) {
+    scenario.cluster().SetMessageFilter([node, other_node](const Envelope& envelope) {
+      return (envelope.sender.node == node || envelope.sender.node == other_node) &&
+                     envelope.sender.service != ServiceKind::kGateway &&
                      envelope.destination.service == ServiceKind::kLog
                  ? Verdict::kDrop
                  : Verdict::kDeliver;
@@ -85,10 +87,28 @@ TEST_F(RepeatedRestartTest, NewNodeThatNeverLoadsIsReplaced) {
   ExpectReplacementAndReturn(scenario.AddNode(NodeRoles{.shard = true}), "shard");
 }
 
-TEST_F(RepeatedRestartTest, RestartsThatPostponeEachCheckpointDoNotBlockTruncation) {
-  ExpectTruncationDuringRestarts(kShard, 30);
-  scenario.WaitUntilSettled();
+TEST_F(RepeatedRestartTest, ReplicaThatServesBetweenRestartsIsKeptWhileTheLogHasSpace) {
+  const uint64_t revision = GetRevision();
+  scenario.GetMachine(kForest).Crash();
+  scenario.CommitRandomRequests(5);
+  scenario.GetMachine(kForest).Start();
+  RestartNode(kForest, 30);
+  EXPECT_EQ(GetRevision(), revision);
   scenario.CheckAllLinks();
+}
+
+TEST_F(RepeatedRestartTest, FirstReplicaThatRecoversDoesNotReplaceOneThatStillLoads) {
+  const uint64_t revision = GetRevision();
+  BlockLoads(kForest, kOtherForest);
+  for (int round = 0; round < 8; ++round) {
+    scenario.GetMachine(kOtherForest).Crash();
+    scenario.GetMachine(kOtherForest).Start();
+    RestartNode(kForest, 1);
+  }
+  BlockLoads(kForest);
+  scenario.CommitRandomRequests(1);
+  scenario.world().RunFor(2s);
+  EXPECT_EQ(GetRevision(), revision);
 }
 
 TEST_F(RepeatedRestartTest, RollingRestartsAndPowerLossesReplaceNothing) {

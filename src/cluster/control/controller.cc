@@ -91,7 +91,7 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
     if (!report.has_stored_evidence()) continue;
     reconciler_.witnesses().RecordEvidence(report.node(), report.stored_evidence());
   }
-  reports_.AddReports(caller.address.node, batch, context_.options);
+  reports_.AddReports(caller.address.node, batch, context_.options, log_.GetStatus().is_full);
   wire::Message message;
   wire::ReportReply& reply = *message.mutable_cluster()->mutable_report_reply();
   map_transfer_.FillReply(batch, reply);
@@ -290,15 +290,18 @@ bool Controller::CanReplaceReplica(Address address, Slot slot, bool is_serving) 
   const wire::Placement& placement = reports_.placement();
   const wire::ReplicaSet& replicas =
       address.service == ServiceKind::kForest ? placement.forest() : placement.slots(slot);
+  const RestartMonitor& restarts = reports_.services().at(address).restarts;
   bool has_working_peer = false;
   bool has_dead_peer = false;
   for (const Address peer : GetAddresses(replicas, address.service)) {
     // After an outage of all disks, the first replica to recover must wait for the others' retries.
     const ReportTable::ServiceState& state = reports_.services().at(peer);
     const wire::ReplicaReport* peer_report = reports_.FindReport(peer, slot);
-    has_working_peer |= reports_.IsHealthy(state) && reports_.IsServing(peer, slot) &&
-                        peer_report->stall_ms() == 0 && !peer_report->has_recent_stall() &&
-                        !state.restarts.is_in_crash_loop();
+    has_working_peer |=
+        reports_.IsHealthy(state) && reports_.IsServing(peer, slot) &&
+        peer_report->stall_ms() == 0 && !peer_report->has_recent_stall() &&
+        !state.restarts.is_in_crash_loop() &&
+        (!restarts.is_in_crash_loop() || restarts.HasBootedSinceRecoveryOf(state.restarts));
     has_dead_peer |= HasTimedOut(peer) && !reports_.IsReachable(state);
   }
   return has_working_peer && !(has_dead_peer && is_serving);

@@ -9,10 +9,6 @@ namespace spantree {
 namespace {
 
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
-
-}  // namespace
-namespace {
-
 constexpr Duration kConfirmationRetryDelay = std::chrono::milliseconds(50);
 
 }  // namespace

@@ -48,7 +48,8 @@ class ReportTable {
   void StartTerm(uint64_t term);
   // Starts to track the services that have become active, and forgets the inactive ones.
   void SetPlacement(const std::shared_ptr<const wire::Placement>& placement);
-  void AddReports(NodeId sender, wire::ReportBatch& batch, const ClusterOptions& options);
+  void AddReports(NodeId sender, wire::ReportBatch& batch, const ClusterOptions& options,
+                  bool is_log_full);
 
   // A service whose hub is silent too remains reachable for as long as it needs to find another.
   bool IsReachable(const ServiceState& state) const;

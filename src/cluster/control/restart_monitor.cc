@@ -3,15 +3,9 @@
 #include <algorithm>
 
 namespace spantree {
-namespace {
-
-// For the largest replicas. See Checkpointer::IsDue.
-constexpr int kMaxIntervalsPerCheckpoint = 4;
-
-}  // namespace
 
 void RestartMonitor::RecordReport(const wire::ServiceReport& report, TimePoint now,
-                                  const ClusterOptions& options) {
+                                  const ClusterOptions& options, bool is_log_full) {
   // Consecutive reports without last_reply are retries, or boots that end before their second
   // report.
   const bool is_new_boot =
@@ -19,14 +13,9 @@ void RestartMonitor::RecordReport(const wire::ServiceReport& report, TimePoint n
       (has_last_reply_ || now - active_time_ >= options.replacement_timeout / 4);
   has_last_reply_ = report.has_last_reply();
   if (is_new_boot) {
-    active_time_ = now;
-    if (++boot_count_ <= 2) {
-      second_boot_time_ = now;
-      has_served_ = false;
-    }
-    const Duration checkpoint_delay =
-        has_served_ ? kMaxIntervalsPerCheckpoint * options.checkpoint_interval : Duration();
-    is_in_crash_loop_ |= now - second_boot_time_ > options.replacement_timeout + checkpoint_delay;
+    active_time_ = last_boot_time_ = now;
+    if (++boot_count_ <= 2) second_boot_time_ = now;
+    is_in_crash_loop_ |= now - second_boot_time_ > options.replacement_timeout;
   }
   const auto& replicas = report.replicas();
   if (!replicas.empty()) active_time_ = now;
@@ -38,12 +27,12 @@ void RestartMonitor::RecordReport(const wire::ServiceReport& report, TimePoint n
       min_version = std::min(min_version, Version(replica.checkpoint_version()));
       are_checkpoints_current &= replica.checkpoint_version() >= replica.replayed_version();
     }
-    has_recovered = min_version > checkpoint_version_ || are_checkpoints_current;
+    has_recovered = !is_log_full || min_version > checkpoint_version_ || are_checkpoints_current;
     checkpoint_version_ = min_version;
-    has_served_ = true;
   }
   if (has_recovered) {
     boot_count_ = 0;
+    if (is_in_crash_loop_) recovery_time_ = now;
     is_in_crash_loop_ = false;
   }
 }

@@ -9,24 +9,29 @@
 
 namespace spantree {
 
-// The boot count returns to 0 when all replicas serve and their checkpoints are current or have
-// advanced, or when one boot has had no replica for half of the replacement timeout.
+// The boot count returns to 0 when one boot has had no replica for half of the replacement timeout,
+// or when all replicas serve. While the log is full, which makes every checkpoint due, their
+// checkpoints must also be current or have advanced.
 class RestartMonitor {
  public:
-  void RecordReport(const wire::ServiceReport& report, TimePoint now,
-                    const ClusterOptions& options);
+  void RecordReport(const wire::ServiceReport& report, TimePoint now, const ClusterOptions& options,
+                    bool is_log_full);
 
-  // The service has booted again more than the replacement timeout after its second boot. One that
-  // has served since then also gets the longest checkpoint interval. Only a boot sets this, so a
-  // load may take any time.
+  // The service has booted again more than the replacement timeout after its second boot. Only a
+  // boot sets this, so a load may take any time.
   bool is_in_crash_loop() const { return is_in_crash_loop_; }
+  // False while the same repair may have ended the crash loops of this service and of `peer`.
+  bool HasBootedSinceRecoveryOf(const RestartMonitor& peer) const {
+    return last_boot_time_ >= peer.recovery_time_;
+  }
 
  private:
   int boot_count_ = 0;
   bool is_in_crash_loop_ = false;
   bool has_last_reply_ = true;  // Of the previous report.
-  bool has_served_ = false;     // Since `second_boot_time_`.
   TimePoint second_boot_time_;
+  TimePoint last_boot_time_;
+  TimePoint recovery_time_ = TimePoint::min();  // The end of the last crash loop.
   TimePoint active_time_;       // Of the last boot, or the last report with a replica.
   Version checkpoint_version_;  // The lowest claim in the last report in which all replicas served.
 };
