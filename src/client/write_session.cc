@@ -62,6 +62,7 @@ void WriteSession::UseOnlySession(SessionId session) {
   SPANTREE_CHECK(writes_.empty(), "pending_write_count={}", writes_.size());
   last_session_ = session_ = session;
   first_sequence_ = 1;
+  last_acknowledgement_ = {};
   renews_session_ = false;
 }
 
@@ -148,6 +149,9 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
           retry_state_ = {};
           transport_->RaiseVersionFloor(range->last);
           has_written_ = true;
+          if (sequence > last_acknowledgement_.sequence) {
+            last_acknowledgement_ = {sequence, range->last};
+          }
           std::exchange(write.callback, nullptr)(range);
         } else {
           HandleAttemptError(write, sequence, range.error());
@@ -174,6 +178,15 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
   const auto response = co_await transport_->SendAttempt(request, routing, write.timeout);
   const auto latency = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - start_time);
   AdjustWindow(write.body.size(), latency, response.has_value());
+  // An acknowledged sequence is never resent, so no retry succeeds if a forced recovery lost it.
+  if (!response && sequence == first_sequence_ &&
+      response.error().message.find("awaits an earlier sequence") != std::string::npos) {
+    const HttpRequest read{
+        .target = fmt::format("/v1/tree?min_version={}", last_acknowledgement_.version)};
+    Duration timeout = transport_->GetAttemptTimeout(0);
+    const auto tree = co_await transport_->SendAttempt(read, routing, timeout);
+    if (!tree && tree.error().code == wire::HISTORY_TRUNCATED) co_return tree.error();
+  }
   co_return ParseResponse(response, ParseVersionRange);
 }
 
@@ -214,6 +227,7 @@ void WriteSession::ResolveFailure() {
       error.code == wire::SESSION_EXPIRED && first_sequence_ > 1 && !writes_.front().may_be_applied;
   session_.reset();
   first_sequence_ = 1;
+  last_acknowledgement_ = {};
   retry_state_ = {};
   if (has_expired_while_idle && renews_session_) {
     for (PendingWrite& write : writes_) write.may_be_applied = false;

@@ -43,6 +43,11 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     Error error;
   };
 
+  struct Acknowledgement {
+    uint64_t sequence = 0;
+    Version version;
+  };
+
   // Starts whatever the current state allows.
   void Advance();
   boost::asio::awaitable<Result<SessionId>> ReplaceSession();
@@ -59,7 +64,8 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   std::optional<SessionId> last_session_;  // Outlasts a failure, which resets session_.
   bool renews_session_ = true;
   bool has_written_ = false;
-  uint64_t first_sequence_ = 1;  // Of writes_.front().
+  uint64_t first_sequence_ = 1;           // Of writes_.front().
+  Acknowledgement last_acknowledgement_;  // With the highest sequence of session_.
   size_t running_call_count_ = 0;
   std::optional<Failure> failure_;
   // Limits the bodies of the pipelined writes, but never excludes the first.

@@ -3,6 +3,7 @@
 #include "format/fields.h"
 #include "http/handlers.h"
 #include "http/metrics_text.h"
+#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
@@ -24,7 +25,7 @@ std::string FormatStatus(const ClusterStatus& status, NodeId node) {
       {"available", status.is_available},
       {"healthy", status.is_healthy},
       {"version", status.bounds.last_version.value},
-      {"visible_version", status.bounds.last_epoch_version.value},
+      {"visible_version", GetVisibleVersion(status.bounds).value},
       {"epoch", status.bounds.last_epoch.value},
       {"truncated_version", status.bounds.truncated_version.value},
       {"services", std::move(services)}};
@@ -45,7 +46,7 @@ HandlerResult HandleStatus(Connection& connection, Request& request) {
       ParseStatusDetail(request.target.FindParameter("detail").value_or("standard"));
   const auto status = co_await connection.CallApi<ClusterStatus>(&Api::GetStatus, detail);
   if (!status) co_return MakeErrorResponse(status.error());
-  connection.RaiseVersionFloor(status->bounds.last_epoch_version);
+  connection.RaiseVersionFloor(GetVisibleVersion(status->bounds));
   co_return Response{FormatStatus(*status, connection.context().options.node)};
 }
 

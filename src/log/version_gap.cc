@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/log_client.h"
 #include "log/log_state.h"
 
 namespace spantree {
@@ -18,6 +19,15 @@ void SkipVersions(EntryHeader& header, int64_t unix_time_ms) {
   const bool is_usable = clock_version > header.version && clock_version.value <= kMaxBaseVersion;
   header.sequence = is_usable ? clock_version - header.version : kSkippedCountWithoutClock;
   header.version = header.version + header.sequence;
+}
+
+Version GetVisibleVersion(const LogBounds& bounds) {
+  const uint64_t version = bounds.last_epoch_version.value;
+  const wire::LostVersions lost_versions = bounds.lost_versions.EncodeRanges();
+  for (const wire::VersionRange& range : lost_versions.ranges()) {
+    if (range.first() <= version && version <= range.last()) return Version(range.first() - 1);
+  }
+  return bounds.last_epoch_version;
 }
 
 }  // namespace spantree

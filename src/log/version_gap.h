@@ -7,6 +7,8 @@
 
 namespace spantree {
 
+struct LogBounds;
+
 // No cluster sustains 4 million updates per second. At that rate from 2026 on, base versions stay
 // below kMaxBaseVersion until 2088.
 inline constexpr int64_t kVersionsPerMillisecond = 4000;
@@ -29,5 +31,9 @@ inline Version GetGapEnd(const wire::LostVersions& lost_versions) {
   const auto& ranges = lost_versions.ranges();
   return Version(ranges.empty() ? 0 : ranges.rbegin()->last() + 1);
 }
+
+// Returns `last_epoch_version`, or the version before its range if it is lost. That is the case
+// between the epoch of a bulk run that precedes a forced recovery and the epoch of the gap.
+Version GetVisibleVersion(const LogBounds& bounds);
 
 }  // namespace spantree

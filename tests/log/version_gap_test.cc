@@ -102,6 +102,18 @@ TEST(VersionGapTest, ObservableVersionIsNotLostAfterAForcedRecoveryDuringABulkRu
   ASSERT_TRUE(bounds.lost_versions.CheckVersion(bounds.last_epoch_version));
   EXPECT_EQ(bounds.observable_version, bounds.restored_version);
   EXPECT_FALSE(bounds.lost_versions.CheckVersion(bounds.observable_version));
+  EXPECT_EQ(GetVisibleVersion(bounds), Version(0));
+}
+
+TEST(VersionGapTest, VisibleVersionPrecedesTheLostRangeOfTheLastEpoch) {
+  wire::LostVersions lost_versions;
+  AddLostVersions(lost_versions, Version(5), Version(20));
+  LogBounds bounds;
+  bounds.lost_versions = LostVersions(lost_versions);
+  for (const auto& [epoch_version, expected] : {std::pair(5, 5), {6, 5}, {19, 5}, {20, 20}}) {
+    bounds.last_epoch_version = Version(epoch_version);
+    EXPECT_EQ(GetVisibleVersion(bounds), Version(expected));
+  }
 }
 
 }  // namespace

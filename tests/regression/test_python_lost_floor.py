@@ -1,8 +1,11 @@
 """The Python client reports a version floor that a forced recovery has lost."""
 
+import itertools
+
 import pytest
 import spantree
 from spantree import Put
+from spantree._writer import Writer
 
 
 def test_client_reports_its_lost_floor_and_keeps_a_covered_one(make_cluster):
@@ -61,3 +64,36 @@ def test_client_reports_a_lost_version_below_or_between_its_floors(make_cluster,
             other_client.is_in_tree(2, min_version=lost_version)
         with pytest.raises(spantree.SpantreeError, match="history_truncated"):
             writing_client.is_in_tree(2)
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+@pytest.mark.parametrize("keeps_session", [False, True])
+def test_put_links_reports_its_lost_request(make_cluster, monkeypatch, is_bulk, keeps_session):
+    monkeypatch.setattr("spantree._writer.MAX_ROWS_PER_REQUEST", 2)
+    monkeypatch.setattr("spantree._writer._MIN_BULK_ROW_COUNT", 4 if is_bulk else 5)
+    monkeypatch.setattr("spantree._writer._BULK_TIMEOUT_S", 30)
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+    encode_body = Writer._encode_body
+    request_indexes = itertools.count()
+
+    def recover_before_last_request(writer, rows):
+        if next(request_indexes) == 1:
+            lose_later_writes(cluster, old_disk)
+        # A broken connection would make the outcome of the next request unknown.
+        writer._transport.close_connections()
+        return encode_body(writer, rows)
+
+    with spantree.Client(cluster.get_endpoints(), timeout_s=30) as client:
+        if keeps_session:
+            client.apply_updates([Put(1, 1, 2, 1)])
+        cluster.kill_nodes([0])
+        old_disk = cluster.copy_disk(0, "copy")
+        cluster.start_and_wait([0])
+        monkeypatch.setattr(Writer, "_encode_body", recover_before_last_request)
+        with pytest.raises(spantree.WriteError, match="history_truncated") as error:
+            client.put_links([(index, index, index + 1, 1) for index in range(10, 14)])
+        assert error.value.stored_count == 0
+        assert error.value.unknown_count == (2 if keeps_session else 4)
+        with pytest.raises(spantree.WriteError, match="history_truncated.*unknown_count=0"):
+            client.apply_updates([Put(6, 6, 7, 1)])

@@ -14,6 +14,10 @@ class RetryableError(SpantreeError):
     """One attempt has failed."""
 
 
+class LostVersionError(SpantreeError):
+    """Ends the retries of a write because an earlier write of its session has a lost version."""
+
+
 class WriteError(SpantreeError):
     """The first `stored_count` updates are stored, the next `unknown_count` may be, no others."""
 

@@ -3,6 +3,7 @@
 import csv
 import http.client
 import io
+import itertools
 import json
 import threading
 from collections.abc import Callable, Iterator
@@ -11,7 +12,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import _model as model
-from ._errors import RetryableError, SpantreeError
+from ._errors import LostVersionError, RetryableError, SpantreeError
 from ._process import ProcessLocal, get_process_key
 from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
 from ._values import (
@@ -99,6 +100,26 @@ class Reader:
             if floor and version >= floor + _MIN_VERSION_GAP:
                 self._unverified_floors.add(floor)
             self.version_floor = max(version, floor)
+
+    def record_version_gaps(self, version_ranges: list[range]) -> bool:
+        """Passes the gaps between one call's requests to check_version_gap. True if any exist."""
+        versions = {
+            previous[-1]
+            for previous, current in itertools.pairwise(version_ranges)
+            if current[-1] >= previous[-1] + _MIN_VERSION_GAP
+        }
+        self._unverified_floors.update(versions)
+        return bool(versions)
+
+    def check_lost_version(self, version: int) -> None:
+        """Makes one attempt. Raises LostVersionError if `version` is lost, and no other error."""
+        request = Request("GET", f"/v1/tree?min_version={version}", may_be_stale=True)
+        try:
+            self._transport.send_request(request, RetryState(0))
+        except SpantreeError as error:
+            if error.code == "history_truncated":
+                self._unverified_floors.add(version)
+                raise LostVersionError(error.code, error.message) from None
 
     def check_version_gap(self) -> None:
         """Raises history_truncated if the floor has jumped out of a range of lost versions."""

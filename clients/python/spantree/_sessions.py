@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 
-from ._errors import SpantreeError
+from ._errors import LostVersionError, RetryableError, SpantreeError
 from ._idle_pool import IdlePool
 from ._transport import Request, RetryState, Transport
 
@@ -27,6 +27,7 @@ _CLOSE_ATTEMPT_COUNT = 3
 class Session:
     session_id: str
     next_sequence: int = 1
+    last_version: int = 0
 
 
 class UnacknowledgedSessions:
@@ -109,11 +110,13 @@ class SessionPool:
         transport: Transport,
         unacknowledged: UnacknowledgedSessions,
         check_cluster: Callable[[Any], None],
+        check_lost_version: Callable[[int], None],
     ) -> None:
         """`check_cluster` gets the response headers of each new session, before its first write."""
         self._transport = transport
         self._unacknowledged = unacknowledged
         self._check_cluster = check_cluster
+        self._check_lost_version = check_lost_version
         # A session is reused only after a success, so its next sequence is always known.
         self._idle_sessions = IdlePool[Session]()
         self._resources = transport, self._idle_sessions, unacknowledged
@@ -126,7 +129,7 @@ class SessionPool:
         _release_resources(*self._resources)
 
     def send_write(self, parameters: str, body: bytes, state: RetryState) -> range:
-        """Returns the versions. After any error but outcome_unknown, nothing was applied."""
+        """Returns the versions. Only outcome_unknown or LostVersionError may follow an effect."""
         with _report_as_not_applied():
             self._close_abandoned_sessions(state)
             session = self._take_session(state)
@@ -147,17 +150,28 @@ class SessionPool:
         position = f"session={session.session_id}&sequence={session.next_sequence}"
         request = Request("POST", f"/v1/updates?{position}&{parameters}", body)
         state.may_be_applied = False
+
+        def check_failure(error: RetryableError) -> None:
+            # Every earlier sequence was acknowledged: it is lost, or the leader is outdated.
+            if "awaits an earlier sequence" in error.message:
+                self._check_lost_version(session.last_version)
+
         try:
             versions = self._unacknowledged.run_request(
                 session.session_id,
-                lambda: self._transport.fetch_response(request, state, _parse_versions),
+                lambda: self._transport.fetch_response(
+                    request, state, _parse_versions, check_failure
+                ),
             )
+        except LostVersionError:
+            raise
         except SpantreeError as error:
             # Every node gives an invalid request the same answer.
             if state.may_be_applied and error.code != "invalid_argument":
                 raise SpantreeError("outcome_unknown", error.message) from None
             raise
         session.next_sequence += 1
+        session.last_version = versions.stop - 1
         return versions
 
     @contextmanager

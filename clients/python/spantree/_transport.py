@@ -86,7 +86,11 @@ class Transport:
         return self.fetch_response(request, state, _parse_json)
 
     def fetch_response(
-        self, request: Request, state: RetryState, parse_response: Callable[[Any, bytes], Content]
+        self,
+        request: Request,
+        state: RetryState,
+        parse_response: Callable[[Any, bytes], Content],
+        check_failure: Callable[[RetryableError], None] | None = None,
     ) -> Content:
         """Repeats the request until `parse_response` accepts the headers and the body."""
         if (byte_count := len(request.body or b"")) > MAX_BODY_BYTES:
@@ -102,6 +106,8 @@ class Transport:
                         message = f"status 200 with the body {body[:200]!r}"
                         raise http.client.HTTPException(message) from None
             except RetryableError as error:
+                if check_failure:
+                    check_failure(error)
                 self.wait_before_retry(state, error)
 
     @contextmanager

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 
 from . import _model as model
-from ._errors import SpantreeError, WriteError
+from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
 from ._reader import Reader
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
@@ -21,13 +21,20 @@ _MIN_BULK_ROW_COUNT = 1_000_000
 _BULK_TIMEOUT_S = 600.0
 
 
+def _make_write_error(error: SpantreeError, stored_count: int, unknown_count: int) -> WriteError:
+    if error.code == "history_truncated":
+        # Any of the acknowledged rows may be lost.
+        stored_count, unknown_count = 0, stored_count + unknown_count
+    return WriteError(error.code, error.message, stored_count, unknown_count)
+
+
 @contextmanager
 def _raise_as_write_error(stored_count: int) -> Iterator[None]:
     """For the reads before and after the requests of a write."""
     try:
         yield
     except SpantreeError as error:
-        raise WriteError(error.code, error.message, stored_count) from None
+        raise _make_write_error(error, stored_count, 0) from None
 
 
 class Writer:
@@ -37,7 +44,11 @@ class Writer:
         self._reader = reader
         self._sessions = ProcessLocal(
             functools.partial(
-                SessionPool, transport, UnacknowledgedSessions(), reader.check_cluster
+                SessionPool,
+                transport,
+                UnacknowledgedSessions(),
+                reader.check_cluster,
+                reader.check_lost_version,
             )
         )
 
@@ -73,8 +84,16 @@ class Writer:
                 with _raise_as_write_error(row_count):
                     self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
             finally:
+                self._reader.record_version_gaps(result.version_ranges)
                 self._reader.raise_floor(result.version)
+            self._check_version_gaps(result, row_count)
         return result
+
+    def _check_version_gaps(self, result: model.WriteResult, row_count: int) -> None:
+        """Raises history_truncated if a restore or forced recovery may have lost some rows."""
+        if self._reader.record_version_gaps(result.version_ranges):
+            with _raise_as_write_error(row_count):
+                self._reader.check_version_gap()
 
     def _check_unused_ids(self, link_ids: range, session: Session, version: int) -> None:
         for start in range(0, len(link_ids), _MAX_LINKS_PER_QUERY):
@@ -97,11 +116,12 @@ class Writer:
         is_bulk: bool = False,
         session: Session | None = None,
     ) -> model.WriteResult:
-        """After a successful bulk run, the caller raises the version floor."""
+        """After a successful bulk run, the caller raises the version floor and checks for gaps."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
         result = model.WriteResult([])
         stored_count = 0
         rows: list[str] = []
+        state = RetryState(timeout_s)
         pool = self._sessions.get_value()
         send_write: Callable[[str, bytes, RetryState], range] = pool.send_write
         if session:
@@ -115,7 +135,8 @@ class Writer:
                 is_last = stored_count + len(rows) == len(all_rows)
                 bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
                 body, parameters = self._encode_body(rows)
-                versions = send_write(f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s))
+                state.restart_timeout()
+                versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
                 result.version_ranges.append(versions)
                 # A floor inside a bulk run would block other threads' reads until the run ends.
                 if not is_bulk:
@@ -123,9 +144,14 @@ class Writer:
                 stored_count += len(rows)
         except SpantreeError as error:
             if stored_count:
+                self._reader.record_version_gaps(result.version_ranges)
                 self._reader.raise_floor(result.version)
-            unknown_count = len(rows) if error.code == "outcome_unknown" else 0
-            raise WriteError(error.code, error.message, stored_count, unknown_count) from None
+            is_unknown = error.code == "outcome_unknown" or (
+                isinstance(error, LostVersionError) and state.may_be_applied
+            )
+            raise _make_write_error(error, stored_count, len(rows) if is_unknown else 0) from None
+        if not is_bulk:
+            self._check_version_gaps(result, stored_count)
         return result
 
     def _encode_body(self, rows: list[str]) -> tuple[bytes, str]:

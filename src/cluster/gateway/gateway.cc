@@ -8,6 +8,7 @@
 #include "io/logging.h"
 #include "io/struct_codec.h"
 #include "log/members.h"
+#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
@@ -336,7 +337,7 @@ void Gateway::CheckReadiness(Callback<Version> callback) {
       if (!status.is_available) return Error{wire::UNAVAILABLE, status.outage_cause};
       if (const auto error = CheckCatchUp()) return *error;
       has_log_caught_up_ = has_log_caught_up_ || HasLogCaughtUp(status, is_log_started);
-      if (has_log_caught_up_) return status.bounds.last_epoch_version;
+      if (has_log_caught_up_) return GetVisibleVersion(status.bounds);
       return MakeCatchUpError(ServiceKind::kLog, node(), "it is not an active voter yet");
     };
     GetStatus(StatusDetail::kUnprobed, MapResult<ClusterStatus>(callback, get_readiness));
