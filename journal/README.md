@@ -382,10 +382,13 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-errors-omit-full-log-disks](bug-errors-omit-full-log-disks.md): Errors did not name completely full log disks
 - [bug-force-flag-stays-stale](bug-force-flag-stays-stale.md): A start without `--force-log-recovery` did not re-enable the flag
 - [bug-grown-copy-stops-original](bug-grown-copy-stops-original.md): A node that joins the copy of a local cluster stops the original
+- [bug-put-links-skips-lost-rows](bug-put-links-skips-lost-rows.md): `put_links` succeeded although a forced recovery had lost some of its rows
 - [bug-restore-exceeds-small-memory-limit](bug-restore-exceeds-small-memory-limit.md): A restore took a very small node beyond its memory limit
 - [bug-resumed-restore-needs-more-memory](bug-resumed-restore-needs-more-memory.md): A resumed restore did not fit where an uninterrupted one did
 - [bug-restore-names-no-memory-remedy](bug-restore-names-no-memory-remedy.md): A restore that ran out of memory named no remedy
 - [bug-returned-node-keeps-discarded-links](bug-returned-node-keeps-discarded-links.md): A node that had returned under 0.1.0 kept the discarded links
+- [bug-session-retries-after-lost-requests](bug-session-retries-after-lost-requests.md): Clients retried until their timeout after a forced recovery had lost requests of their session
+- [bug-status-returns-lost-version](bug-status-returns-lost-version.md): `/healthz` and `/v1/status` returned a lost version
 - [bug-stored-name-too-long-in-nfc](bug-stored-name-too-long-in-nfc.md): A stored name that exceeds 255 bytes in NFC was refused in writes
 - [bug-upgrade-soon-after-force](bug-upgrade-soon-after-force.md): An upgrade directly after a forced recovery left no usable checkpoint
 - [bug-upgrade-revives-discarded-log](bug-upgrade-revives-discarded-log.md): After an upgrade, a log that a forced recovery had discarded replaced the real one
