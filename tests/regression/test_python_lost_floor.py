@@ -97,3 +97,8 @@ def test_put_links_reports_its_lost_request(make_cluster, monkeypatch, is_bulk, 
         assert error.value.unknown_count == (2 if keeps_session else 4)
         with pytest.raises(spantree.WriteError, match="history_truncated.*unknown_count=0"):
             client.apply_updates([Put(6, 6, 7, 1)])
+
+
+def test_write_error_counts_no_update_as_stored_after_a_loss():
+    error = spantree.WriteError("history_truncated", "lost", stored_count=3, unknown_count=2)
+    assert (error.stored_count, error.unknown_count) == (0, 5)

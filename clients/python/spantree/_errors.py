@@ -25,6 +25,9 @@ class WriteError(SpantreeError):
         self, code: str, message: str, stored_count: int = 0, unknown_count: int = 0
     ) -> None:
         super().__init__(code, message)
+        if code == "history_truncated":
+            # Any of the acknowledged updates may be lost.
+            stored_count, unknown_count = 0, stored_count + unknown_count
         self.stored_count = stored_count
         self.unknown_count = unknown_count
 

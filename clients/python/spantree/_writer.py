@@ -21,20 +21,13 @@ _MIN_BULK_ROW_COUNT = 1_000_000
 _BULK_TIMEOUT_S = 600.0
 
 
-def _make_write_error(error: SpantreeError, stored_count: int, unknown_count: int) -> WriteError:
-    if error.code == "history_truncated":
-        # Any of the acknowledged rows may be lost.
-        stored_count, unknown_count = 0, stored_count + unknown_count
-    return WriteError(error.code, error.message, stored_count, unknown_count)
-
-
 @contextmanager
 def _raise_as_write_error(stored_count: int) -> Iterator[None]:
     """For the reads before and after the requests of a write."""
     try:
         yield
     except SpantreeError as error:
-        raise _make_write_error(error, stored_count, 0) from None
+        raise WriteError(error.code, error.message, stored_count) from None
 
 
 class Writer:
@@ -149,7 +142,8 @@ class Writer:
             is_unknown = error.code == "outcome_unknown" or (
                 isinstance(error, LostVersionError) and state.may_be_applied
             )
-            raise _make_write_error(error, stored_count, len(rows) if is_unknown else 0) from None
+            unknown_count = len(rows) if is_unknown else 0
+            raise WriteError(error.code, error.message, stored_count, unknown_count) from None
         if not is_bulk:
             self._check_version_gaps(result, stored_count)
         return result
