@@ -175,11 +175,12 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
                                                      transport_->options().max_attempt_timeout));
   }
   const auto start_time = std::chrono::steady_clock::now();
+  const bool were_predecessors_acknowledged = sequence == first_sequence_;
   const auto response = co_await transport_->SendAttempt(request, routing, write.timeout);
   const auto latency = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - start_time);
   AdjustWindow(write.body.size(), latency, response.has_value());
   // An acknowledged sequence is never resent, so no retry succeeds if a forced recovery lost it.
-  if (!response && sequence == first_sequence_ &&
+  if (!response && were_predecessors_acknowledged &&
       response.error().message.find("awaits an earlier sequence") != std::string::npos) {
     const HttpRequest read{
         .target = fmt::format("/v1/tree?min_version={}", last_acknowledgement_.version)};

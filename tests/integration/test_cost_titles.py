@@ -6,6 +6,7 @@ from cluster_processes import run_command
 AMBIGUOUS_TITLES = [
     *("Cost (EUR)", "cost (eur)", "Cost (Euro)", "COST IN EUR", "Costs [kUSD]", "Cost/SEK"),
     *("Cost - EUR", "Cost (k\u20ac)", "Cost (US$)", "Cost in \u20ac", "Cost (KEUR)", "Cost (kr)"),
+    " Cost (EUR)",
 ]
 UNRELATED_TITLES = ["cost all", "cost top", "COST CTR", "Cost (OLD)", "cost_eur", "cost-eur"]
 

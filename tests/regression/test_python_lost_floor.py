@@ -5,6 +5,7 @@ import itertools
 import pytest
 import spantree
 from spantree import Put
+from spantree._transport import Transport
 from spantree._writer import Writer
 
 
@@ -72,6 +73,8 @@ def test_put_links_reports_its_lost_request(make_cluster, monkeypatch, is_bulk, 
     monkeypatch.setattr("spantree._writer.MAX_ROWS_PER_REQUEST", 2)
     monkeypatch.setattr("spantree._writer._MIN_BULK_ROW_COUNT", 4 if is_bulk else 5)
     monkeypatch.setattr("spantree._writer._BULK_TIMEOUT_S", 30)
+    # A timeout would make the outcome of the last request unknown.
+    monkeypatch.setattr("spantree._transport.MIN_ATTEMPT_TIMEOUT_S", 30)
     cluster = make_cluster(1, uses_proxy=False)
     cluster.start_and_wait([0])
     encode_body = Writer._encode_body
@@ -97,6 +100,34 @@ def test_put_links_reports_its_lost_request(make_cluster, monkeypatch, is_bulk, 
         assert error.value.unknown_count == (2 if keeps_session else 4)
         with pytest.raises(spantree.WriteError, match="history_truncated.*unknown_count=0"):
             client.apply_updates([Put(6, 6, 7, 1)])
+
+
+@pytest.mark.parametrize("keeps_session", [False, True])
+def test_unknown_outcome_does_not_hide_lost_requests(make_cluster, monkeypatch, keeps_session):
+    monkeypatch.setattr("spantree._writer.MAX_ROWS_PER_REQUEST", 1)
+    monkeypatch.setattr("spantree._transport.MIN_ATTEMPT_TIMEOUT_S", 30)
+    cluster = make_cluster(1, uses_proxy=False)
+    cluster.start_and_wait([0])
+    fetch_response = Transport.fetch_response
+    # More lost requests than the window of a session.
+    last_sequence = 40 + keeps_session
+
+    def recover_during_last_request(transport, request, state, *arguments):
+        if f"&sequence={last_sequence}&" in request.target:
+            lose_later_writes(cluster, old_disk)
+            state.may_be_applied = True
+        return fetch_response(transport, request, state, *arguments)
+
+    with spantree.Client(cluster.get_endpoints(), timeout_s=120) as client:
+        if keeps_session:
+            client.apply_updates([Put(1, 1, 2, 1)])
+        cluster.kill_nodes([0])
+        old_disk = cluster.copy_disk(0, "copy")
+        cluster.start_and_wait([0])
+        monkeypatch.setattr(Transport, "fetch_response", recover_during_last_request)
+        with pytest.raises(spantree.WriteError, match="history_truncated") as error:
+            client.put_links([(index, index, index + 1, 1) for index in range(10, 50)])
+        assert (error.value.stored_count, error.value.unknown_count) == (0, 40)
 
 
 def test_write_error_counts_no_update_as_stored_after_a_loss():

@@ -23,7 +23,7 @@ _CURRENCY_PATTERN = (
 
 def is_cost_with_currency(title: object) -> bool:
     """True for a title such as "Cost (EUR)" or "cost in USD"."""
-    if not (match := re.fullmatch(r"(?ais)costs?[ (\[/][ (\[/-]*(?:in )?(.*)", str(title))):
+    if not (match := re.fullmatch(r"(?ais)\s*costs?[ (\[/][ (\[/-]*(?:in )?(.*)", str(title))):
         return False
     unit = match[1].rstrip(" )]")
     if any(unicodedata.category(each) == "Sc" for each in unit):

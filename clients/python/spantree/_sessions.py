@@ -168,6 +168,8 @@ class SessionPool:
         except SpantreeError as error:
             # Every node gives an invalid request the same answer.
             if state.may_be_applied and error.code != "invalid_argument":
+                if error.code in ("session_expired", "sequence_conflict") and session.last_version:
+                    self._check_lost_version(session.last_version)
                 raise SpantreeError("outcome_unknown", error.message) from None
             raise
         session.next_sequence += 1
