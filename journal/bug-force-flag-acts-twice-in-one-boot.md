@@ -7,7 +7,7 @@
 | Cause | A voter cannot tell a failed election from one whose winner it never hears, so its flag stayed active until it rejoined. |
 | Fix | The voter's responses list the candidate boots that its flag has supported, and each response has the last term in which its boot won a forced election. The flag counts only if all those boots vote, and none has won since. No stored format changes. |
 | Tests | `ForcedRecoveryTest.FlagDoesNotForceAgainAfterAPauseThatFollowsItsVote`, `RejoiningTest.ForceFlagElectsOneLeaderEvenIfItsMemberNeverRejoins`, and `force_flag.pml` |
-| Cost | If the candidate restarts during the election, or wins and steps down before a majority has rejoined, the operator must force again. The error names that remedy. This was already so when the node with the flag was the candidate. The first case is inherent: a candidate that failed cannot be told from one that won, acknowledged writes with members that are now down, and returned with an older disk. |
+| Cost | If the candidate restarts during the election, or wins and steps down before a majority has rejoined, the operator must force again. The error names that remedy; an independent tester of this fix (a model) found it missing when the node with the flag had won, and it was added. This was already so when the node with the flag was the candidate. The first case is inherent: a candidate that failed cannot be told from one that won, acknowledged writes with members that are now down, and returned with an older disk. |
 
 Four prototypes preceded the fix. Each ran in the simulator with five voters and 30 seeds per case, for a recovery with one member down and for a move.
 All prevented the second recovery, which otherwise occurred with 30 of 30 seeds, and all succeeded without faults. The table counts the runs that recovered without the operator.

@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::string_view kSilentMembersRemedy =
     "start them, with an empty data directory if the disk is lost. If they run, check the network "
-    "and their /healthz. Only if a minority is gone for good, see --force-log-recovery";
+    "and their /healthz. Only if a minority is gone for good, see --force-log-recovery; "
+    "a node that has already used that flag must first start without it";
 
 uint64_t CountFirstReleaseRecoveries(const RaftLog& log) {
   wire::LogSnapshot state;
