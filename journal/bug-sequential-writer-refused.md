@@ -25,3 +25,6 @@
 |---|---|---|---|
 | 3,000 MiB, 1.5M | 4.0 to 4.8 s | 4.1 to 5.3 s | 4.3 to 4.6 s |
 | 400 MiB, 600,000 | 1.4 to 1.5 s | 2.5 to 3.0 s | 2.6 to 3.0 s |
+
+When the queue overflows, every queued write above the budget gets 429. On nodes of 400 MiB, eight writers of 100,000 puts had 65 and 66 requests
+accepted in 25 s. Without the queue they had 47, and with its first version 109 and 118.

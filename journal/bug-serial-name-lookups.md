@@ -6,7 +6,7 @@
 
 **Cause.** The fix for reads without a log majority replaced the list of all names by serial lookups by id.
 
-**Fix.** A command with many names requests the list first. If that fails for 3 s, it looks up by id from then on. The same commands took 0.7, 1.7 and
+**Fix.** A command with many names, and `export` with any, requests the list first. If that fails for 3 s, it looks up by id from then on. The same commands took 0.7, 1.7 and
 1.2 s, and 0.7, 2.3 and 1.1 s with a415ad4 (one run each).
 
 **Test.** `test_request_count_does_not_grow_with_the_names_while_a_majority_exists`.
