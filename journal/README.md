@@ -195,6 +195,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-literal-quote-after-tab](bug-literal-quote-after-tab.md): Two valid files with a quote after a tab were refused
 - [bug-mistyped-site-titles-of-edges](bug-mistyped-site-titles-of-edges.md): Python stored the nodes of edges whose site titles were mistyped
 - [bug-removal-wait-loses-endpoint](bug-removal-wait-loses-endpoint.md): `nodes remove --wait` failed after it had removed its endpoint
+- [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-serial-name-lookups](bug-serial-name-lookups.md): Commands sent one request per 150 site names
 - [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
 - [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name

@@ -9,14 +9,15 @@ exits stopped the truncation too.
 **Cause.** Every timer started again with each boot: the leader's timeout for an unreachable service, the node's own stall detection, and the checkpoint
 interval. The rebalancer also waited for the replica, which counted as healthy and loading.
 
-**Fix.** The leader's `RestartMonitor` counts the boots of each service since it last served, or, while the log is full, since its checkpoints last
+**Fix.** The leader's `RestartMonitor` counts the boots of each service since it last served, or, while writes await a truncation, since its checkpoints last
 advanced or were current. A boot more than a replacement timeout after the second marks a crash loop. The service is then unhealthy, and each replica
 that has a working peer is failed. The mark ends when the count returns to 0, or after half a timeout without a replica or a boot.
 
 **Failed attempt.** The first version marked a service that served without a checkpoint for four intervals, whatever the size of the log. An
 independent tester of this fix (a model) restarted three forest nodes in turn, without substitutes. Two serving replicas were dropped, and the loss of the
 third stopped writes for 78 to 97 s. After a common repair, the first replica to recover also caused the others to be dropped. A replica is now failed
-only if it has booted since its peer's recovery.
+only if it has booted since its peer's recovery. The second version considered only a full log, and another tester (a model) found that an import then
+waited between two bulk runs for as long as the node restarted (`BulkRunTest.NextRunDoesNotAwaitANodeThatRestartsBeforeEachCheckpoint`).
 
 **Rejected without a trial.** A timeout since the last progress would replace a slow load that follows one restart. A checkpoint at every start
 would add I/O and memory to each ordinary restart.

@@ -27,8 +27,9 @@ struct LogStatus {
   Version min_slot_version;  // See LogState.
   // On the leader: members whose disk is hung or completely full.
   std::vector<NodeId> stalled_members;
-  bool is_quorum_stalled = false;  // On the leader: every majority has such a member.
-  bool is_full = false;            // On the leader: writes get DISK_FULL.
+  bool is_quorum_stalled = false;     // On the leader: every majority has such a member.
+  bool is_full = false;               // On the leader: writes get DISK_FULL.
+  bool is_between_bulk_runs = false;  // On the leader: the next run awaits a truncation.
   uint64_t site_name_bytes = 0;
   uint64_t entry_header_bytes = 0;    // The memory that the entries take without their payloads.
   int64_t majority_unix_time_ms = 0;  // On the leader: Raft::GetMajorityUnixTimeMs.

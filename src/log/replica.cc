@@ -103,6 +103,7 @@ LogStatus Replica::GetStatus() const {
     status.stalled_members = raft_.ListStalledMembers();
     status.is_quorum_stalled = raft_.IsQuorumStalled();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
+    status.is_between_bulk_runs = sequencer_ && sequencer_->IsBetweenBulkRuns();
     status.majority_unix_time_ms = raft_.GetMajorityUnixTimeMs();
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";

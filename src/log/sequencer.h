@@ -35,6 +35,7 @@ class Sequencer {
   void ProposePlacement(wire::Placement placement, uint64_t base_revision);
   void ProposeTruncation(Version version, Epoch epoch, uint64_t placement_revision);
   void SetBulkVersionLimit(Version version) { bulk_admission_.SetVersionLimit(version); }
+  bool IsBetweenBulkRuns() const { return bulk_admission_.IsBetweenRuns(); }
   void SetLogRetained(bool is_retained) { bulk_admission_.SetLogRetained(is_retained); }
   void SetWriteRefusal(std::optional<Error> refusal) { write_refusal_ = std::move(refusal); }
   void SetOutageRefusal(std::optional<Error> refusal) { outage_refusal_ = std::move(refusal); }

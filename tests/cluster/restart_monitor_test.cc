@@ -13,7 +13,7 @@ class RestartMonitorTest : public testing::Test {
   void ReportWithoutReplicas(Duration time, bool has_last_reply) {
     wire::ServiceReport report;
     if (has_last_reply) report.mutable_last_reply();
-    monitor.RecordReport(report, TimePoint() + time, options, is_log_full);
+    monitor.RecordReport(report, TimePoint() + time, options, needs_truncation);
   }
 
   void ReportBoot(Duration time) {
@@ -27,7 +27,7 @@ class RestartMonitorTest : public testing::Test {
     replica.set_is_serving(is_serving);
     replica.set_checkpoint_version(checkpoint_version);
     replica.set_replayed_version(100);
-    monitor.RecordReport(report, TimePoint() + time, options, is_log_full);
+    monitor.RecordReport(report, TimePoint() + time, options, needs_truncation);
   }
 
   void ReportServingBoots(uint64_t checkpoint_version) {
@@ -38,7 +38,7 @@ class RestartMonitorTest : public testing::Test {
   }
 
   ClusterOptions options;
-  bool is_log_full = true;
+  bool needs_truncation = true;
   RestartMonitor monitor;
 };
 
@@ -76,7 +76,7 @@ TEST_F(RestartMonitorTest, ServingWithoutCheckpointsIsACrashLoopUntilACheckpoint
 }
 
 TEST_F(RestartMonitorTest, ServingIsNoCrashLoopWhileTheLogHasSpace) {
-  is_log_full = false;
+  needs_truncation = false;
   ReportServingBoots(/*checkpoint_version=*/5);
   EXPECT_FALSE(monitor.is_in_crash_loop());
 }

@@ -21,9 +21,14 @@ static int has_path_part(int descriptor, const char* part) {
   return strstr(path, part) != NULL;
 }
 
-/* KILL_AFTER_RENAME_COUNT: SIGKILL after that many renames to log/NAME.diverged. */
+/* KILL_AFTER_RENAME_COUNT: SIGKILL after that many renames to log/NAME.diverged.
+   KILL_AT_CHECKPOINT_FLAG_FILE: SIGKILL before the rename of a checkpoint while that file exists.
+ */
 int renameat(int source_directory, const char* source, int directory, const char* destination) {
   static int rename_count;
+  const char* flag_file = getenv("KILL_AT_CHECKPOINT_FLAG_FILE");
+  if (flag_file && strstr(destination, ".checkpoint") && access(flag_file, F_OK) == 0)
+    raise(SIGKILL);
   int result = ((int (*)(int, const char*, int, const char*))dlsym(RTLD_NEXT, "renameat"))(
       source_directory, source, directory, destination);
   const char* limit = getenv("KILL_AFTER_RENAME_COUNT");
@@ -104,7 +109,7 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   }
   part = is_service_thread ? getenv("HANG_READ_PATH") : NULL;
   if (part && has_path_part(descriptor, part)) sleep(1000);
-  const ssize_t byte_count = ((ssize_t (*)(int, void*, size_t, off_t))dlsym(RTLD_NEXT, "pread"))(
+  const ssize_t byte_count = ((ssize_t(*)(int, void*, size_t, off_t))dlsym(RTLD_NEXT, "pread"))(
       descriptor, buffer, size, offset);
   evict_segment_once(descriptor, byte_count);
   return byte_count;
@@ -121,7 +126,7 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
     usleep(10000);
   if (is_mirrored_segment(descriptor) && (first_dirty_offset < 0 || offset < first_dirty_offset))
     first_dirty_offset = offset;
-  const ssize_t byte_count = ((ssize_t (*)(int, const void*, size_t, off_t))dlsym(
+  const ssize_t byte_count = ((ssize_t(*)(int, const void*, size_t, off_t))dlsym(
       RTLD_NEXT, "pwrite"))(descriptor, buffer, size - is_torn, offset);
   if (is_torn) raise(SIGKILL);
   return byte_count;
@@ -131,7 +136,8 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
 ssize_t write(int descriptor, const void* buffer, size_t size) {
   const char* flag_file = getenv("HANG_OUTPUT_FLAG_FILE");
   while (flag_file && descriptor == STDERR_FILENO && access(flag_file, F_OK) == 0) usleep(10000);
-  return ((ssize_t (*)(int, const void*, size_t))dlsym(RTLD_NEXT, "write"))(descriptor, buffer, size);
+  return ((ssize_t(*)(int, const void*, size_t))dlsym(RTLD_NEXT, "write"))(descriptor, buffer,
+                                                                           size);
 }
 
 /* FAIL_FSYNC_PATH: fsync of exactly that file or directory fails with EIO. */

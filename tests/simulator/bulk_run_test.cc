@@ -192,6 +192,25 @@ TEST(BulkRunTest, ContinuesWithAnotherRunAfterItsSizeLimit) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, NextRunDoesNotAwaitANodeThatRestartsBeforeEachCheckpoint) {
+  ClusterConfig config = MakeBulkConfig();
+  config.options.log.max_bulk_run_updates = 1;  // Each run has two requests.
+  config.options.replacement_timeout = 12s;
+  config.options.checkpoint_interval = 1000s;
+  BulkScenario scenario(std::move(config));
+  scenario.AddNode(NodeRoles{.shard = true});
+  scenario.WaitUntilSettled();
+  const Version version = scenario.StoreNewLinks(2);
+  for (int restart_count = 0; restart_count < 20; ++restart_count) {
+    scenario.GetMachine(kFirstShard).Crash();
+    if (restart_count == 0) scenario.WaitUntilVisible(version);
+    scenario.GetMachine(kFirstShard).Start();
+    scenario.world().RunFor(3s);
+  }
+  EXPECT_GE(scenario.monitor().status().bounds.truncated_version, version);
+  scenario.CheckAllLinks();
+}
+
 TEST(BulkRunTest, EndsBeforeItFillsTheDiskOfTheLog) {
   BulkScenario scenario;
   scenario.StoreNewLinks(5);

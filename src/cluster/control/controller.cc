@@ -91,7 +91,9 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
     if (!report.has_stored_evidence()) continue;
     reconciler_.witnesses().RecordEvidence(report.node(), report.stored_evidence());
   }
-  reports_.AddReports(caller.address.node, batch, context_.options, log_.GetStatus().is_full);
+  const LogStatus status = log_.GetStatus();
+  reports_.AddReports(caller.address.node, batch, context_.options,
+                      status.is_full || status.is_between_bulk_runs);
   wire::Message message;
   wire::ReportReply& reply = *message.mutable_cluster()->mutable_report_reply();
   map_transfer_.FillReply(batch, reply);
@@ -100,8 +102,8 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   const LogBounds bounds = log_.GetBounds();
   reply.set_truncated_version(bounds.truncated_version.value);
   reply.set_last_epoch_version(bounds.last_epoch_version.value);
-  const LogStatus status = log_.GetStatus();
   reply.set_is_log_full(status.is_full);
+  if (status.is_between_bulk_runs) reply.set_required_checkpoint_version(bounds.last_version.value);
   reply.set_site_name_bytes(status.site_name_bytes);
   if (rpc_.runtime().GetUnixTimeMs() - status.majority_unix_time_ms < kMaxMajorityAgeMs) {
     reply.set_majority_unix_time_ms(status.majority_unix_time_ms);

@@ -72,7 +72,7 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
 }
 
 void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch, const ClusterOptions& options,
-                             bool is_log_full) {
+                             bool needs_truncation) {
   const TimePoint now = batch_times_[sender] = runtime_.GetTime();
   stamp_.set_batch_number(stamp_.batch_number() + 1);
   for (wire::ServiceReport& report : *batch.mutable_reports()) {
@@ -90,7 +90,7 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch, const Clus
     }
     state.report = std::move(report);
     RecordProgress(state, now);
-    state.restarts.RecordReport(state.report, now, options, is_log_full);
+    state.restarts.RecordReport(state.report, now, options, needs_truncation);
     state.has_stalled_replica = HasStalledReplica(state.report);
     state.estimated_bytes = 0;
     for (const auto& replica : state.report.replicas())

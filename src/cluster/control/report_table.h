@@ -49,7 +49,7 @@ class ReportTable {
   // Starts to track the services that have become active, and forgets the inactive ones.
   void SetPlacement(const std::shared_ptr<const wire::Placement>& placement);
   void AddReports(NodeId sender, wire::ReportBatch& batch, const ClusterOptions& options,
-                  bool is_log_full);
+                  bool needs_truncation);
 
   // A service whose hub is silent too remains reachable for as long as it needs to find another.
   bool IsReachable(const ServiceState& state) const;

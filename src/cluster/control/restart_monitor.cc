@@ -5,7 +5,7 @@
 namespace spantree {
 
 void RestartMonitor::RecordReport(const wire::ServiceReport& report, TimePoint now,
-                                  const ClusterOptions& options, bool is_log_full) {
+                                  const ClusterOptions& options, bool needs_truncation) {
   // Consecutive reports without last_reply are retries, or boots that end before their second
   // report.
   const bool is_new_boot =
@@ -27,7 +27,8 @@ void RestartMonitor::RecordReport(const wire::ServiceReport& report, TimePoint n
       min_version = std::min(min_version, Version(replica.checkpoint_version()));
       are_checkpoints_current &= replica.checkpoint_version() >= replica.replayed_version();
     }
-    has_recovered = !is_log_full || min_version > checkpoint_version_ || are_checkpoints_current;
+    has_recovered =
+        !needs_truncation || min_version > checkpoint_version_ || are_checkpoints_current;
     checkpoint_version_ = min_version;
   }
   if (has_recovered) {

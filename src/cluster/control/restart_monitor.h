@@ -10,12 +10,12 @@
 namespace spantree {
 
 // The boot count returns to 0 when one boot has had no replica for half of the replacement timeout,
-// or when all replicas serve. While the log is full, which makes every checkpoint due, their
-// checkpoints must also be current or have advanced.
+// or when all replicas serve. While writes await a truncation of the log (`needs_truncation`),
+// their checkpoints must also be current or have advanced.
 class RestartMonitor {
  public:
   void RecordReport(const wire::ServiceReport& report, TimePoint now, const ClusterOptions& options,
-                    bool is_log_full);
+                    bool needs_truncation);
 
   // The service has booted again more than the replacement timeout after its second boot. Only a
   // boot sets this, so a load may take any time.

@@ -294,7 +294,9 @@ bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
       slot_ ? estimated_bytes * member_.slot_count() / kAllSlotsBytesPerInterval
             : estimated_bytes / kForestBytesPerInterval,
       1, kMaxIntervalFactor);
+  const Version required_version = member_.required_checkpoint_version();
   return is_due_ || failure_time_.has_value() || member_.is_log_full() ||
+         (claim_.version < required_version && required_version <= version) ||
          version >= claim_.version + interval_updates_ * factor ||
          member_.runtime().GetTime() >=
              interval_start_time_ + interval_ * static_cast<int64_t>(factor);

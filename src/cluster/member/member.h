@@ -58,6 +58,7 @@ class Member : public Service {
 
   // As of the controller's last reply.
   bool is_log_full() const { return is_log_full_; }
+  Version required_checkpoint_version() const { return required_checkpoint_version_; }
   TimePoint report_send_time() const { return report_send_time_; }
   bool IsForestServing(NodeId node) const;
   // The same, for CellRanking::GetApplyDuration.
@@ -116,6 +117,7 @@ class Member : public Service {
   wire::ReportStamp last_reply_stamp_;
   bool has_reported_ = false;
   bool is_log_full_ = false;
+  Version required_checkpoint_version_;
   TimePoint report_send_time_;
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
