@@ -21,7 +21,7 @@ The [majority check before each write](bug-write-without-majority-applied.md) ca
 
 That check is the probable cause of the higher lag; it was not measured alone.
 
-With all later corrections, among them the node's version floor and the admission by memory:
+With later corrections, among them the node's version floor and the admission by memory:
 
 | | d7e3101 | 74496e5 |
 |---|---|---|
@@ -31,5 +31,19 @@ With all later corrections, among them the node's version floor and the admissio
 | CPU time of the whole run, s | 367, 365, 371 | 360, 364, 362 |
 
 The median lag is 6 ms higher, as it was at 539d0ee. The slowest 1% of the queries are slower; the cause was not isolated.
+
+With all corrections:
+
+| | d7e3101 | 36ef04d |
+|---|---|---|
+| Median lag, ms | 14.3, 14.3, 13.9 | 19.2, 18.7, 19.5 |
+| p99.9 lag, ms | 31.6, 29.6, 35.3 | 37.1, 36.1, 37.6 |
+| p99 of a query with `min_version`, ms | 3.8, 3.8, 3.7 | 3.8, 4.2, 3.7 |
+| p99.9 of that query, ms | 6.4, 5.7, 7.1 | 6.7, 60.4, 6.8 |
+| Import to first answer, ms | 1,874, 1,585, 1,397 | 2,002, 1,948, 1,959 |
+| CPU time of the whole run, s | 371, 366, 364 | 362, 363, 358 |
+
+The median lag is 5 ms higher, and the import's median 24%. The difference in the queries' p99 did not repeat. Their p99.9 has outliers near 60 ms in both:
+in a comparison with 5f80e5b, d7e3101 had one in three runs, and 5f80e5b two.
 
 Overload, failover times and larger graphs were not measured. Each bug's entry has its cost in availability, format and protocol.

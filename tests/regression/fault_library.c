@@ -109,7 +109,7 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   }
   part = is_service_thread ? getenv("HANG_READ_PATH") : NULL;
   if (part && has_path_part(descriptor, part)) sleep(1000);
-  const ssize_t byte_count = ((ssize_t(*)(int, void*, size_t, off_t))dlsym(RTLD_NEXT, "pread"))(
+  const ssize_t byte_count = ((ssize_t (*)(int, void*, size_t, off_t))dlsym(RTLD_NEXT, "pread"))(
       descriptor, buffer, size, offset);
   evict_segment_once(descriptor, byte_count);
   return byte_count;
@@ -126,7 +126,7 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
     usleep(10000);
   if (is_mirrored_segment(descriptor) && (first_dirty_offset < 0 || offset < first_dirty_offset))
     first_dirty_offset = offset;
-  const ssize_t byte_count = ((ssize_t(*)(int, const void*, size_t, off_t))dlsym(
+  const ssize_t byte_count = ((ssize_t (*)(int, const void*, size_t, off_t))dlsym(
       RTLD_NEXT, "pwrite"))(descriptor, buffer, size - is_torn, offset);
   if (is_torn) raise(SIGKILL);
   return byte_count;
@@ -136,8 +136,8 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
 ssize_t write(int descriptor, const void* buffer, size_t size) {
   const char* flag_file = getenv("HANG_OUTPUT_FLAG_FILE");
   while (flag_file && descriptor == STDERR_FILENO && access(flag_file, F_OK) == 0) usleep(10000);
-  return ((ssize_t(*)(int, const void*, size_t))dlsym(RTLD_NEXT, "write"))(descriptor, buffer,
-                                                                           size);
+  return ((ssize_t (*)(int, const void*, size_t))dlsym(RTLD_NEXT, "write"))(descriptor, buffer,
+                                                                            size);
 }
 
 /* FAIL_FSYNC_PATH: fsync of exactly that file or directory fails with EIO. */
