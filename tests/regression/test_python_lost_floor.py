@@ -5,6 +5,7 @@ import itertools
 import pytest
 import spantree
 from spantree import Put
+from spantree._errors import RetryableError
 from spantree._transport import Transport
 from spantree._writer import Writer
 
@@ -112,10 +113,19 @@ def test_unknown_outcome_does_not_hide_lost_requests(make_cluster, monkeypatch, 
     # More lost requests than the window of a session.
     last_sequence = 40 + keeps_session
 
+    open_response = Transport.open_response
+    read_errors = []
+
+    def fail_first_read(transport, request, *arguments):
+        if request.target.startswith("/v1/tree") and read_errors:
+            raise read_errors.pop()
+        return open_response(transport, request, *arguments)
+
     def recover_during_last_request(transport, request, state, *arguments):
         if f"&sequence={last_sequence}&" in request.target:
             lose_later_writes(cluster, old_disk)
             state.may_be_applied = True
+            read_errors.append(RetryableError("unavailable", "no forest replica serves yet"))
         return fetch_response(transport, request, state, *arguments)
 
     with spantree.Client(cluster.get_endpoints(), timeout_s=120) as client:
@@ -125,6 +135,7 @@ def test_unknown_outcome_does_not_hide_lost_requests(make_cluster, monkeypatch, 
         old_disk = cluster.copy_disk(0, "copy")
         cluster.start_and_wait([0])
         monkeypatch.setattr(Transport, "fetch_response", recover_during_last_request)
+        monkeypatch.setattr(Transport, "open_response", fail_first_read)
         with pytest.raises(spantree.WriteError, match="history_truncated") as error:
             client.put_links([(index, index, index + 1, 1) for index in range(10, 50)])
         assert (error.value.stored_count, error.value.unknown_count) == (0, 40)

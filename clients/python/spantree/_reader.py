@@ -111,11 +111,11 @@ class Reader:
         self._unverified_floors.update(versions)
         return bool(versions)
 
-    def check_lost_version(self, version: int) -> None:
-        """Makes one attempt. Raises LostVersionError if `version` is lost, and no other error."""
+    def check_lost_version(self, version: int, timeout_s: float) -> None:
+        """Raises LostVersionError if `version` is found to be lost, and no other error."""
         request = Request("GET", f"/v1/tree?min_version={version}", may_be_stale=True)
         try:
-            self._transport.send_request(request, RetryState(0))
+            self._transport.send_request(request, RetryState(timeout_s))
         except SpantreeError as error:
             if error.code == "history_truncated":
                 self._unverified_floors.add(version)

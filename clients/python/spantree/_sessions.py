@@ -110,7 +110,7 @@ class SessionPool:
         transport: Transport,
         unacknowledged: UnacknowledgedSessions,
         check_cluster: Callable[[Any], None],
-        check_lost_version: Callable[[int], None],
+        check_lost_version: Callable[[int, float], None],
     ) -> None:
         """`check_cluster` gets the response headers of each new session, before its first write."""
         self._transport = transport
@@ -154,7 +154,7 @@ class SessionPool:
         def check_failure(error: RetryableError) -> None:
             # Every earlier sequence was acknowledged: it is lost, or the leader is outdated.
             if "awaits an earlier sequence" in error.message:
-                self._check_lost_version(session.last_version)
+                self._check_lost_version(session.last_version, 0)
 
         try:
             versions = self._unacknowledged.run_request(
@@ -169,7 +169,7 @@ class SessionPool:
             # Every node gives an invalid request the same answer.
             if state.may_be_applied and error.code != "invalid_argument":
                 if error.code in ("session_expired", "sequence_conflict") and session.last_version:
-                    self._check_lost_version(session.last_version)
+                    self._check_lost_version(session.last_version, max(state.get_remaining_s(), 0))
                 raise SpantreeError("outcome_unknown", error.message) from None
             raise
         session.next_sequence += 1
