@@ -29,3 +29,7 @@ while it answers in each boot; it does not block the truncation, and the node ca
 **Tests.** `RepeatedRestartTest` in the simulator, and `RestartMonitorTest`.
 
 **Cost.** Nothing on the path of an update or a query. A repaired node gets its replicas back after half a timeout instead of at once.
+
+**Still open.** That delay also applies if no replica of the set works. An independent tester (a model) let two of three forest nodes crash in each
+checkpoint of an import, repaired them, and killed the third. Writes stopped for 30 to 33 s. No fix was attempted; without the replacement, the import
+never ends. `test_repaired_nodes_replace_the_last_forest_replica_promptly` is the expected failure.

@@ -1,19 +1,17 @@
-"""A shard node that crashes in each checkpoint, under a supervisor that restarts it."""
+"""Nodes that crash in each checkpoint, under a supervisor that restarts them."""
 
 import subprocess
 
-from fault_cluster import wait_for_result
+from fault_cluster import make_put, poll_until, wait_for_result
+from known_issues import check_promise, mark_known_issue
 
 ROW_COUNT = 300_000
-CRASHING_NODE = 4
 
 
-def test_import_continues_after_a_full_bulk_run(make_cluster, tmp_path):
-    flags = ["--replacement-timeout", 4, "--checkpoint-interval", 1000]
-    cluster = make_cluster(5, flags=[*flags, "--max-bulk-run-updates", 200_000], uses_proxy=False)
-    cluster.node_flags = {node: ["--role", "shard" if node else "log+forest"] for node in range(5)}
-    cluster.set_library_faults(CRASHING_NODE, KILL_AT_CHECKPOINT_FLAG_FILE=tmp_path / "kill")
-    cluster.start_and_wait(range(5))
+def import_during_crashes(cluster, crashing_nodes, tmp_path):
+    for node in crashing_nodes:
+        cluster.set_library_faults(node, KILL_AT_CHECKPOINT_FLAG_FILE=tmp_path / "kill")
+    cluster.start_and_wait(list(cluster.node_flags))
     cluster.wait_until_settled()
     (tmp_path / "kill").touch()
     path = tmp_path / "links.csv"
@@ -34,6 +32,26 @@ def test_import_continues_after_a_full_bulk_run(make_cluster, tmp_path):
     finally:
         process.kill()
     assert process.wait() == 0
-    assert set(restarted_nodes) == {CRASHING_NODE}
+    assert set(restarted_nodes) == crashing_nodes
     tree = cluster.fetch_json(0)
     assert (tree["version"], tree["total_cost"]) == (ROW_COUNT, "1000")
+    (tmp_path / "kill").unlink()
+    restart_exited_nodes()
+
+
+def test_import_continues_after_a_full_bulk_run(make_cluster, tmp_path):
+    flags = ["--replacement-timeout", 4, "--checkpoint-interval", 1000]
+    cluster = make_cluster(5, flags=[*flags, "--max-bulk-run-updates", 200_000], uses_proxy=False)
+    cluster.node_flags = {node: ["--role", "shard" if node else "log+forest"] for node in range(5)}
+    import_during_crashes(cluster, {4}, tmp_path)
+
+
+@mark_known_issue("a crash loop ends only half a timeout after the last boot", is_strict=False)
+def test_repaired_nodes_replace_the_last_forest_replica_promptly(make_cluster, tmp_path):
+    flags = ["--replacement-timeout", 20, "--checkpoint-interval", 1000]
+    cluster = make_cluster(4, flags=[*flags, "--max-bulk-run-updates", 200_000], uses_proxy=False)
+    cluster.node_flags = {node: ["--role", "forest+shard" if node else "log"] for node in range(4)}
+    import_during_crashes(cluster, {1, 2}, tmp_path)
+    cluster.kill_nodes([3])
+    is_accepted = poll_until(lambda: cluster.send_updates(0, make_put(1, 1, 2, 1))[0] == 200, 5)
+    check_promise(is_accepted, "no write succeeded within 5 s")
