@@ -44,3 +44,7 @@ But it costs availability unless C's process has really ended, because B then re
 
 So it helped only if C's host is up, where C can simply be started, and it added an unbounded outage without any restart. An earlier trigger makes that outage more likely.
 B cannot leave the pin by itself: A would not know, and B's disk can be rolled back, which is the second execution above. A fix needs proof that C's boot has ended, which the network does not give.
+
+**Review.** An independent reviewer (a model) found that the argument holds for crashes among three nodes, but not for planned restarts or larger
+clusters. With five nodes, three could store each commit's term and index before its acknowledgement. That was neither built nor modelled: it adds
+a sync to every write, and the log's majority alone could no longer commit in a partition.

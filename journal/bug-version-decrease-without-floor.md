@@ -49,3 +49,6 @@ the processor time per query probably rose.
 | Median of a `min_version` query, ms | 0.61, 0.39, 1.55 | 0.52, 0.42, 0.40 |
 | Its p99, ms | 332, 2.3, 223 | 40, 3.1, 1.8 |
 | Queries per CPU second of the forest nodes | 4,581, 3,741, 3,784 | 3,303, 3,669, 3,268 |
+
+**Not built.** An independent reviewer (a model) noted that a healthy cluster could ask the leader for a floor at each such read. That would
+give every `min_version` read the round trip that it exists to avoid, and would leave the partition case.
