@@ -75,6 +75,7 @@ paths:
         - {name: encoding, in: query, description: Only for a CSV body, schema: {type: string}}
         - {name: cost, in: query, description: Only for a CSV body, schema: {type: string}}
         - {name: round_costs, in: query, description: Only for a CSV body, schema: {type: boolean}}
+        - {name: row_names, in: query, description: Only for a CSV body, schema: {type: boolean}}
         - {name: ignore_extra_columns, in: query, description: Only for a CSV body, schema: {type: boolean}}
         - {name: literal_names, in: query, schema: {type: boolean}}
       requestBody:

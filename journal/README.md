@@ -86,6 +86,8 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 - [parsing](parsing.md): Parsing CSV and JSON exactly
 - [file-checks](file-checks.md): Refusing damaged files; the times of the planner's interfaces
+- [ambiguous-layouts](ambiguous-layouts.md): Row names and titles between spaces need an option instead of a guess
+- [extra-column-table](extra-column-table.md): One table of titles decides which extra columns are checked
 - [misread-inputs](misread-inputs.md): Suspect names, separators, extra columns and gzip members
 - [site-names](site-names.md): Names as hashed ids
 - [resuming-imports](resuming-imports.md): Resuming without applying a row twice
@@ -194,11 +196,14 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
 - [bug-literal-quote-after-tab](bug-literal-quote-after-tab.md): Two valid files with a quote after a tab were refused
 - [bug-mistyped-site-titles-of-edges](bug-mistyped-site-titles-of-edges.md): Python stored the nodes of edges whose site titles were mistyped
+- [bug-ordinary-files-refused](bug-ordinary-files-refused.md): Comments and the name `Nan` were refused, and two errors named the wrong option
 - [bug-removal-wait-loses-endpoint](bug-removal-wait-loses-endpoint.md): `nodes remove --wait` failed after it had removed its endpoint
 - [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-serial-name-lookups](bug-serial-name-lookups.md): Commands sent one request per 150 site names
+- [bug-shifted-row](bug-shifted-row.md): A row with one extra field was stored if its last field was empty
 - [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
 - [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
+- [bug-truncated-pipe](bug-truncated-pipe.md): A pipe that ended inside its last cost stored the first digits
 - [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
 - [bug-export-mixed-line-ends](bug-export-mixed-line-ends.md): PostgreSQL refused an HTTP export
 - [bug-commands-need-majority-for-names](bug-commands-need-majority-for-names.md): Commands could not print site names without a log majority

@@ -14,3 +14,5 @@ stay extra columns, since they can be unrelated to an intended `weight`; this is
 **Test.** `test_files_and_python_refuse_the_same_cost_titles`.
 
 **Cost.** More tables need a column mapping. Python has a copy of the currency codes.
+
+**Replaced.** Both sides now look only for [the word cost or price](bug-weight-beside-cost-with-currency.md), and have no list of currencies.

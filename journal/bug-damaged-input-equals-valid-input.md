@@ -10,8 +10,6 @@ that without an option. A reader must treat both alike, so it either stores the 
 | A spreadsheet has replaced the digits of an id after the 15th by zeros | The export of a cluster with the site 1234567890123450 | The default notation of a spreadsheet, `1.23457E+15`; separators in so long an id; two link ids that have become equal |
 | A row has an unquoted `2,5`, and omits the number after it | A link with the cost 2 and the capacity 5 | A row that keeps its empty last field; a next column that holds text, by its title or by any other row |
 | Every cost is from 1,000 to 999,999, with a thousands point, between commas | The output of `%.3f` | Any integer cost, or one with two points, anywhere in the file |
-| Between single spaces, a row name or a second word makes up for an empty cell | A row with one word per title | [Any padding that is out of place](bug-space-delimiter-shifts-columns.md) |
-| An R table has unquoted row names and an empty last column, and its rows mostly have gaps, or all have words among their ids | Rows that end with a delimiter, with a sparse numeric column, or a text column before the cost | [Every other such table](bug-row-names-with-gaps.md) |
 
 | Rejected | Why |
 |---|---|
@@ -20,6 +18,7 @@ that without an option. A reader must treat both alike, so it either stores the 
 | Requiring `--decimal-separator` for `1.251` between commas | [Tried](bug-thousands-separator-misread.md): it refused the output of `%.3f` |
 
 Two cases that were listed here could be told apart, and are fixed: [mixed units](bug-mixed-units-under-unit-name.md) by their values, and
-[two normal forms in an export](bug-export-merges-normal-forms.md) by a marker. The cases in Python have [their own argument](bug-python-converted-values.md).
+[two normal forms in an export](bug-export-merges-normal-forms.md) by a marker. Row names and titles of two words are now
+[refused together with the valid files that equal them](ambiguous-layouts.md). The cases in Python have [their own argument](bug-python-converted-values.md).
 
 **Test.** `test_known_issues.py::test_damaged_file_is_read_as_intended_or_refused`, expected to fail.

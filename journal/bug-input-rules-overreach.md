@@ -31,3 +31,5 @@ The time is not measured.
 **A further independent tester (a model)** found that these corrections had reopened three cases. A comment that ends with `!` passed as a spreadsheet's
 error value, which now cannot contain a space. One row with another field count hid a second delimiter; one that gives only numbers now counts despite it.
 Mixed units under `unit_name` have [their own entry](bug-mixed-units-under-unit-name.md).
+
+**Later.** [One table of titles](extra-column-table.md) has replaced the rules for extra columns.

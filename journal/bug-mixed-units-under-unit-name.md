@@ -9,6 +9,8 @@
 That list had only 20 currencies, so a developer (a model) stored `EUR` beside `HUF`, and any two under `Währung`. It now has the codes of ISO 4217 and Unicode's currency signs,
 and applies to common translations of the title too.
 
-**Tests.** `ExtraColumnsTest.ValuesTellUnitsFromOrganizations` and `RefusesAnyTwoCurrencies`.
+**Tests.** `ExtraColumnsTest.ValuesTellUnitsFromCounts` and `RefusesAnyTwoCurrencies`.
 
 **Cost.** Organizations that are named `MM` and `FT` need `--ignore-extra-columns`.
+
+**Later.** [One table of titles](extra-column-table.md) has replaced the rules for extra columns.

@@ -12,3 +12,5 @@ alignment alone proves nothing, since columns of equal width remain aligned with
 **Test.** `AmbiguousRowsTest.RefusesRowNamesUnderAPaddedHeader`.
 
 **Cost.** Other tables whose rows are also valid if shifted need their trailing spaces removed, as the error says.
+
+**Replaced.** The reader now [refuses these layouts and names an option](ambiguous-layouts.md) instead of judging ids, gaps or alignment.

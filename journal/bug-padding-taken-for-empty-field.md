@@ -13,3 +13,5 @@ The first exemption was [removed later](bug-padded-header-hides-row-names.md), a
 **Test.** `AmbiguousRowsTest.TrailingPaddingIsNoEmptyField`.
 
 **Cost.** None.
+
+**Replaced.** The reader now [refuses these layouts and names an option](ambiguous-layouts.md) instead of judging ids, gaps or alignment.

@@ -11,3 +11,5 @@
 **Test.** `test_abbreviated_delete_and_numeric_unit_are_refused` and `test_short_float32_of_renamed_itertuples_is_refused`.
 
 **Cost.** A column of numeric ids with the title `unit` must be removed.
+
+**Later.** [One table of titles](extra-column-table.md) has replaced the rules for extra columns.

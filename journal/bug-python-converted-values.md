@@ -25,3 +25,6 @@ tuples would close the first two, and break every documented program that passes
 `test_widened_float32_costs_among_other_floats_are_refused`.
 
 **Cost.** Tuples whose costs are all the integer 0 need `columns` in a program that imports NetworkX.
+
+**Later.** Both checks ran only if NetworkX or NumPy was imported, so an unrelated import changed the result of a call. They now always run, and the `array` module
+does the `float32` arithmetic. Removing them instead would have stored the keys again. `test_result_does_not_depend_on_the_imported_modules` checks it.

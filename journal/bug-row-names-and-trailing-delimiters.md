@@ -19,3 +19,5 @@ previous release. The refusal stays, since a spreadsheet's thousands separator g
 **Tests.** `AmbiguousRowsTest.RefusesARowNameThatATitleOfTwoWordsHides` and `ReadsRowsWithATrailingDelimiterIfAShiftWouldDamageTheirIds`.
 
 **Cost.** An indented header above rows that are not indented may need editing. The time is not measured.
+
+**Replaced.** The reader now [refuses these layouts and names an option](ambiguous-layouts.md) instead of judging ids, gaps or alignment.

@@ -14,3 +14,5 @@ Allowing any number of gaps was tried first, and would refuse a clean file with 
 **Tests.** `AmbiguousRowsTest.RefusesRowNamesAlthoughSomeRowsHaveGaps`, `ReadsASparseNumericColumnBeforeATrailingDelimiter` and `RefusesRowNamesUnderAHeaderThatHasLostItsIndent`.
 
 **Cost.** Rows that end with a delimiter which the header lacks are refused despite a few gaps, if their first column is unique and a number follows the cost.
+
+**Replaced.** The reader now [refuses these layouts and names an option](ambiguous-layouts.md) instead of judging ids, gaps or alignment.

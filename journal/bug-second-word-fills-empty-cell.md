@@ -12,3 +12,5 @@ Requiring edges of all rows was rejected: it refuses decimal-aligned tables, and
 **Test.** `AmbiguousRowsTest.RefusesASecondWordInTheColumnOfAnEmptyCell`.
 
 **Cost.** Of 288 generated tables that were read correctly, 5 now need `--delimiter space`.
+
+**Replaced.** The reader now [refuses these layouts and names an option](ambiguous-layouts.md) instead of judging ids, gaps or alignment.

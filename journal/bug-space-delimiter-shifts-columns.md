@@ -18,3 +18,5 @@ The tester also suggested that `1500` shows `12.345` to be a fraction, which wou
 **Tests.** `AmbiguousRowsTest.RefusesFieldsBetweenSpacesThatAreNotUnderTheirTitles` and `ReadsATrailingDelimiterIfAShiftWouldMakeAFractionASite`.
 
 **Cost.** An irregularly spaced table with extra columns needs `--delimiter space`. Its rows are scanned twice; the time is not measured.
+
+**Replaced.** The reader now [refuses these layouts and names an option](ambiguous-layouts.md) instead of judging ids, gaps or alignment.

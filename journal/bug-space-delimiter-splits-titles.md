@@ -13,3 +13,5 @@ That header cannot be told from `from to total cost`, so such a title over value
 **Test.** `AmbiguousRowsTest.DetectsNoSpaceDelimiterInsideTitles`.
 
 **Cost.** A space-delimited file with a column such as `EUR` needs `--delimiter space`, as in the releases.
+
+**Replaced.** The reader now [refuses these layouts and names an option](ambiguous-layouts.md) instead of judging ids, gaps or alignment.

@@ -12,3 +12,7 @@ An identifier such as `cost_eur` stays an extra column, since programs that writ
 **Tests.** `PlannerFilesTest.CostWithACurrencyMakesItsAliasAmbiguous` and `test_cost_with_a_currency_makes_its_alias_ambiguous`.
 
 **Cost.** Such a table needs a column mapping, also if the weight is intended.
+
+**Second fix.** The guess about `cost_eur` was wrong: `Weight` was still stored beside it, and beside `EUR cost` and `cost:Double`. An alias is now refused beside any
+title with the word cost or price, also in the plural or in camel case. A search for the substring would also have refused `Costa` and `priced`. Both lists of
+currencies are gone. `Cost centre` beside `weight` now needs `--columns cost=weight`. `test_cost_titles.py` compares files and Python.

@@ -55,6 +55,7 @@ class FileImport {
       throw InputError("--resume excludes --job '', which disables resuming");
     }
     InputFile input(options_.path);
+    options_.csv.is_pipe = !input.is_seekable();
     if (input.is_seekable()) {
       ProgressReporter progress("validating");
       file_rows_ = ValidateCsvFile(input, options_.csv, [&](uint64_t row_count) {
@@ -63,6 +64,7 @@ class FileImport {
       CheckSkippedRowCount(file_rows_->row_count);
     }
     CsvReader reader(input.stream(), options_.csv);
+    ignored_columns_ = reader.ListIgnoredColumns();
     if (options_.has_explicit_first_link_id && reader.HasField(kLinkIdField)) {
       throw InputError(
           "the input has a link_id column; omit --first-link-id, or ignore the column with "
@@ -254,6 +256,8 @@ class FileImport {
     const auto& summary = std::get<TreeSummary>(results.results.at(0));
     boost::json::object object = {{"row_count", report_.stored_row_count}};
     if (skipped_row_count_ > 0) object["skipped_row_count"] = skipped_row_count_;
+    if (!ignored_columns_.empty())
+      object["ignored_columns"] = boost::json::value_from(ignored_columns_);
     if (report_.versions) {
       object["first_version"] = report_.versions->first.value;
       object["last_version"] = report_.versions->last.value;
@@ -273,6 +277,7 @@ class FileImport {
       options_.has_literal_names, [this](std::string_view name) { return IsStoredName(name); },
       std::bind_front(&SiteNameClient::FindStoredVariant, &site_name_client_)};
   std::optional<RowSummary> file_rows_;  // Absent for a pipe.
+  std::vector<std::string> ignored_columns_;
   std::optional<DistinctLinkIds> pipe_link_ids_;
   std::optional<ImportSession> session_;
   std::optional<ImportJob> job_;

@@ -1,7 +1,7 @@
 // Stores the rows of a CSV file or pipe in order and exactly once, across interruptions.
 //
 // No row is sent before it and all earlier rows are validated; a file is validated completely
-// first. Files and pipes accept the same inputs.
+// first. Files and pipes accept the same inputs, except that a pipe must end with a line end.
 #pragma once
 
 #include "cli/client_command.h"

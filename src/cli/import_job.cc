@@ -15,6 +15,7 @@ std::string DeriveJobName(const ImportOptions& options, uint64_t content_hash) {
   // Defaults add nothing, so that the keys of stored jobs remain valid.
   if (csv.layout.delimiter) option_text += fmt::format("\ndelimiter={}", *csv.layout.delimiter);
   if (!csv.layout.has_header) option_text += "\nheader=false";
+  if (csv.layout.has_row_names == true) option_text += "\nrow_names=true";
   if (!csv.encoding.empty()) option_text += "\nencoding=" + csv.encoding;
   if (csv.constant_cost) option_text += "\ncost=" + csv.constant_cost->ToString();
   return fmt::format("{:016x}", ComputeChecksum(option_text, content_hash));

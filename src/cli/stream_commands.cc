@@ -12,7 +12,7 @@ namespace {
 struct ExportFlags {
   std::string format;
   std::string sites_path;
-  std::string column_mapping;
+  CsvLayout sites_layout;
   std::string encoding;
   bool drops_leading_zeros = false;
   bool prints_site_ids = false;
@@ -30,8 +30,9 @@ class TreeFormatter {
     text_ = is_json_ ? R"({"links":[)" : kGraphCsvHeader;
     if (flags.sites_path.empty()) return;
     try {
-      geojson_writer_.emplace(InputFile(flags.sites_path).stream(), flags.column_mapping,
-                              flags.encoding, flags.drops_leading_zeros);
+      InputFile input(flags.sites_path);
+      geojson_writer_.emplace(input.stream(), flags.sites_layout, flags.encoding,
+                              flags.drops_leading_zeros, /*is_pipe=*/!input.is_seekable());
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", flags.sites_path, error.what()));
     }
@@ -155,8 +156,23 @@ void AddExportCommand(CLI::App& app) {
       ->check(CLI::IsMember({"csv", "geojson"}));
   command.add_option("--sites", flags->sites_path,
                      "A CSV file with site_id or name, longitude and latitude");
-  command.add_option("--columns", flags->column_mapping, "The titles in the sites file")
+  command
+      .add_option("--columns", flags->sites_layout.column_mapping, "The titles in the sites file")
       ->type_name("FIELD=TITLE,...")
+      ->needs("--sites");
+  command
+      .add_option_function<std::string>(
+          "--delimiter",
+          [flags](const std::string& text) {
+            flags->sites_layout.delimiter = ParseDelimiter(text);
+          },
+          "The delimiter of the sites file; by default it is detected")
+      ->needs("--sites");
+  command
+      .add_flag_function(
+          "--row-names,!--no-row-names",
+          [flags](int64_t count) { flags->sites_layout.has_row_names = count > 0; },
+          "Each row of the sites file starts with a row name that has no title")
       ->needs("--sites");
   command.add_option("--encoding", flags->encoding, "The encoding of the sites file")
       ->needs("--sites");

@@ -20,6 +20,10 @@ void AddFormatOptions(CLI::App& command, ImportOptions& options) {
       "--delimiter",
       [&](const std::string& text) { options.csv.layout.delimiter = ParseDelimiter(text); },
       "A character, tab, or space for any run of spaces and tabs; by default it is detected");
+  command.add_flag_function(
+      "--row-names,!--no-row-names",
+      [&](int64_t count) { options.csv.layout.has_row_names = count > 0; },
+      "Each row starts with a row name that has no title, as in R's write.table");
   command.add_option("--encoding", options.csv.encoding,
                      "The input's encoding, such as windows-1252 or utf-16; by default UTF-8");
   command.add_flag("--ignore-extra-columns", options.csv.ignores_extra_columns,

@@ -41,15 +41,16 @@ void LoadRecords(const VerifyOptions& options, verify::History& history,
   Version version;
   for (const path& file : options.csv_files) {
     ReadRecordFile(file, [&](std::istream& input) {
-      version = verify::ReadConsecutiveUpdates(input, version, history);
+      version = verify::ReadConsecutiveUpdates(input, version, history, !is_regular_file(file));
     });
   }
   for (const path& directory : options.run_directories) {
     run_reader.ReadRun(directory, history, observations);
   }
   for (const path& file : options.extra_update_files) {
-    ReadRecordFile(file,
-                   [&](std::istream& input) { verify::ReadVersionedUpdates(input, history); });
+    ReadRecordFile(file, [&](std::istream& input) {
+      verify::ReadVersionedUpdates(input, history, !is_regular_file(file));
+    });
   }
 }
 

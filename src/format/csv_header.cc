@@ -13,7 +13,6 @@
 #include "format/fields.h"
 #include "format/row_delimiter.h"
 #include "format/unicode_text.h"
-#include "format/units.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -21,10 +20,17 @@ namespace {
 
 constexpr size_t kMaxRecordsBeforeHeader = 100;
 constexpr size_t kMaxHeaderBytes = 256 << 10;  // Including the lines before the header.
-constexpr size_t kMaxSampledRowCount = 100;
+constexpr size_t kMaxSampledRowCount = 1000;
 // A longer title is compared without Unicode folding, which can expand a text elevenfold.
 constexpr size_t kMaxFoldedTitleBytes = 255;
 constexpr std::string_view kHeaderDelimiters = ",;\t|";
+constexpr std::string_view kSpaceDelimiterRemedy =
+    "pass --delimiter space (HTTP: delimiter=space) if there is no empty cell and no row name, and "
+    "no unquoted title or "
+    "value contains a space, and otherwise save the table with commas";
+constexpr std::string_view kRowNamesRemedy =
+    "if each row starts with a row name that has no title, as R writes it, pass --row-names (HTTP: "
+    "row_names=true)";
 
 std::string QuoteLine(std::string_view line) {
   return QuoteValue(line.substr(0, line.find_last_not_of("\r\n") + 1));
@@ -34,19 +40,25 @@ std::string JoinNames(std::span<const CsvField> fields) {
   return fmt::to_string(fmt::join(fields | std::views::transform(&CsvField::name), ", "));
 }
 
-// True for a title such as "Cost (EUR)" or "cost in USD", if `name` is "cost".
-// The Python client has the same rule in _currencies.py.
-bool IsNameWithCurrency(std::string_view title, std::string_view name) {
-  if (!boost::istarts_with(title, name)) return false;
-  title.remove_prefix(name.size());
-  if (boost::istarts_with(title, "s")) title.remove_prefix(1);
-  const size_t start = title.find_first_not_of(" ([/-");
-  if (start == 0 || start == title.npos || title[0] == '-') return false;
-  title.remove_prefix(start);
-  if (boost::istarts_with(title, "in ")) title.remove_prefix(3);
-  const std::string_view unit = title.substr(0, title.find_last_not_of(" )]") + 1);
-  if (unit == "all" || unit == "top") return false;  // Words, although also lowercase codes.
-  return IsCurrency(unit) || IsAnyWord(unit, {"euro", "euros", "dollar", "dollars"});
+// True if `title` has the word cost or price, as "cost_eur" and "UnitPrice" do. A word is a run of
+// ASCII letters, which camel case also ends. The Python package has the same rule in _sources.py.
+bool HasCostWord(std::string_view title) {
+  const auto is_lower = [&](size_t index) {
+    return index < title.size() && title[index] >= 'a' && title[index] <= 'z';
+  };
+  const auto is_upper = [&](size_t index) {
+    return index < title.size() && title[index] >= 'A' && title[index] <= 'Z';
+  };
+  for (size_t start = 0, end = 0; start < title.size(); start = end = std::max(end, start + 1)) {
+    while (is_upper(end) && !is_lower(end + 1)) ++end;
+    if (end == start) {
+      if (is_upper(end)) ++end;
+      while (is_lower(end)) ++end;
+    }
+    if (IsAnyWord(title.substr(start, end - start), {"cost", "costs", "price", "prices"}))
+      return true;
+  }
+  return false;
 }
 
 class ColumnMatcher {
@@ -85,10 +97,12 @@ class ColumnMatcher {
     return matches;
   }
 
+  size_t CountMatchedFields(CsvRecord record) const {
+    return std::ranges::count_if(MatchColumns(record), std::not_fn(&std::vector<size_t>::empty));
+  }
+
   bool IsHeader(CsvRecord record) const {
-    if (record.size() < 2) return false;
-    return std::ranges::count_if(MatchColumns(record), std::not_fn(&std::vector<size_t>::empty)) >=
-           2;
+    return record.size() >= 2 && CountMatchedFields(record) >= 2;
   }
 
   // For an input without a header, whose titles are indices.
@@ -128,11 +142,10 @@ class ColumnMatcher {
       }
     }
     if (!exact_matches.empty()) return exact_matches;
-    // The name with a currency selects no column, but it makes an alias ambiguous.
-    if (other_matches.size() == 1 && !mapped_title &&
-        fields_[field].kind == CsvField::Kind::kNumber) {
+    // A title such as cost_eur selects no column, but it makes an alias ambiguous.
+    if (other_matches.size() == 1 && !mapped_title && expected == "cost") {
       for (size_t index = 0; index < titles.size(); ++index) {
-        if (index != other_matches[0] && IsNameWithCurrency(titles[index], expected) &&
+        if (index != other_matches[0] && HasCostWord(titles[index]) &&
             !IsMapped(normalized_titles[index]))
           other_matches.push_back(index);
       }
@@ -181,21 +194,59 @@ bool IsHorizontalRule(CsvRecord record) {
 
 // A name may start with the comment character, as "#12" does.
 bool IsComment(std::string_view line) {
-  const size_t length = line.find_first_not_of("#%");
+  const size_t length = line.starts_with("//") ? 2 : line.find_first_not_of("#%");
   return length > 0 && (length == line.npos || line.find_first_of(" \r\n") == length);
 }
 
-size_t CountTrailingSpaces(std::string_view line) {
-  line = line.substr(0, line.find_first_of("\r\n"));
-  return line.size() - (line.find_last_not_of(' ') + 1);
+// Between spaces, the marker of a comment is a field of its own, and no title.
+CsvRecord RereadTitles(CsvTokenizer& tokenizer, char delimiter) {
+  const CsvRecord record = RereadRecord(tokenizer, delimiter);
+  return record.subspan(delimiter == ' ' && IsAnyWord(record[0], {"#", "%", "//"}) ? 1 : 0);
 }
 
-// Spaces beyond the last title may be an empty field: columns of equal width remain aligned with a
-// header that has lost its indent.
-bool IsPaddedToLastTitle(const std::vector<WordSpan>& titles, std::string_view line) {
-  const std::vector<WordSpan> fields = FindWordSpans(line);
-  return !fields.empty() && AreFieldsPaddedToTitles(titles, fields) &&
-         fields.back().end + CountTrailingSpaces(line) == titles.back().end;
+bool HasUnquotedDoubleSpace(std::string_view line) {
+  bool is_in_quotes = false;
+  for (; !line.empty(); line.remove_prefix(1)) {
+    is_in_quotes ^= line[0] == '"';
+    if (!is_in_quotes && line.starts_with("  ")) return true;
+  }
+  return false;
+}
+
+// Like ReadRecord, but first skips each comment in which one of `delimiters` leaves a quote open,
+// as the comma does in `# delimiter: ","`. That quote would include the next lines in the comment.
+bool ReadRecordBeforeRows(CsvTokenizer& tokenizer, std::string_view delimiters) {
+  while (tokenizer.consumed_bytes() <= kMaxHeaderBytes) {
+    const std::string_view text = tokenizer.GetUnreadText();
+    const size_t length = IsComment(text) ? text.find_first_of("\r\n") : text.npos;
+    const auto is_well_formed = [&](char delimiter) {
+      return CsvTokenizer(text.substr(0, length), delimiter).TryReadRecord();
+    };
+    if (length == text.npos || std::ranges::all_of(delimiters, is_well_formed)) break;
+    tokenizer.SkipRecords(1, length + (text.substr(length).starts_with("\r\n") ? 2 : 1));
+  }
+  return tokenizer.ReadRecord();
+}
+
+// NumPy writes the header as a comment, but a comment may also describe the header below it. `text`
+// follows such a comment. True if its leading comments or its first other line include a header.
+bool StartsWithHeader(std::string_view text, const ColumnMatcher& matcher, char delimiter) try {
+  const std::string delimiters = fmt::format("{} {}", kHeaderDelimiters, delimiter);
+  for (CsvTokenizer lines(text.substr(0, kMaxHeaderBytes), delimiter);
+       ReadRecordBeforeRows(lines, delimiters);) {
+    for (const char candidate : delimiters) {
+      const CsvRecord record = RereadTitles(lines, candidate);
+      // A row may link two sites with names such as "source" and "target".
+      if (matcher.IsHeader(record) &&
+          (std::ranges::none_of(record, IsNumber) || matcher.CountMatchedFields(record) > 2)) {
+        return true;
+      }
+    }
+    if (!IsBlank(lines.fields()) && MeasureCommentMarker(lines.record_text()) == 0) break;
+  }
+  return false;
+} catch (const InputError&) {
+  return false;  // A line that is malformed under its real delimiter is reported as a row.
 }
 
 struct HeaderSearch {
@@ -209,44 +260,39 @@ HeaderSearch SearchHeader(CsvTokenizer& tokenizer, const ColumnMatcher& matcher,
                           std::string_view delimiters) {
   HeaderSearch search;
   tokenizer.set_delimiter(delimiters[0]);
-  while (search.skipped_lines.size() < kMaxRecordsBeforeHeader && tokenizer.ReadRecord()) {
+  while (search.skipped_lines.size() < kMaxRecordsBeforeHeader &&
+         ReadRecordBeforeRows(tokenizer, delimiters)) {
     if (tokenizer.consumed_bytes() > kMaxHeaderBytes) {
       if (search.first_line.empty())
         search.first_line = fmt::format("there is none in the first {} bytes", kMaxHeaderBytes);
       break;
     }
+    const bool has_comment_marker = MeasureCommentMarker(tokenizer.record_text()) > 0;
     bool resembles_row = false;
     for (const char delimiter : delimiters) {
-      CsvRecord record = RereadRecord(tokenizer, delimiter);
-      const bool is_comment = delimiter == ' ' && record[0] == "#";
-      if (is_comment) record = record.subspan(1);
-      if (tokenizer.consumed_bytes() <= kMaxHeaderBytes && matcher.IsHeader(record)) {
+      const CsvRecord record = RereadTitles(tokenizer, delimiter);
+      if (tokenizer.consumed_bytes() <= kMaxHeaderBytes && matcher.IsHeader(record) &&
+          !(has_comment_marker &&
+            StartsWithHeader(tokenizer.GetUnreadLines(), matcher, delimiter))) {
         search.titles.assign(record.begin(), record.end());
         return search;
       }
-      resembles_row |= !is_comment && ResemblesRow(record);
+      resembles_row |= !has_comment_marker && ResemblesRow(record);
     }
     if (search.first_line.empty() && !IsBlank(tokenizer.fields())) {
       search.first_line =
           fmt::format("line {} is {}", tokenizer.line_number(), QuoteLine(tokenizer.record_text()));
     }
     if (resembles_row) break;
-    search.skipped_lines.emplace_back(tokenizer.record_text());
+    if (!IsComment(tokenizer.record_text()))
+      search.skipped_lines.emplace_back(tokenizer.record_text());
   }
   return search;
 }
 
-// `words` are those of the header `line`. Another delimiter, a unit as in "weight (km)", or a
-// repeated word as in "From site To site" shows a space inside a title, so the values may contain
-// spaces too.
-bool HasMultiwordTitle(std::string_view line, std::span<const std::string> words) {
+bool HasHeaderDelimiter(std::string_view line) {
   line = line.substr(0, line.find_last_not_of(" \t\r\n") + 1);
-  const auto is_unit = [](std::string_view word) {
-    return word.find_first_of("([") == 0 || IsCurrency(word);
-  };
-  return line.find_first_of(kHeaderDelimiters, line.find_first_not_of(" \t")) != line.npos ||
-         std::ranges::any_of(words, is_unit) ||
-         std::set<std::string_view>(words.begin(), words.end()).size() < words.size();
+  return line.find_first_of(kHeaderDelimiters, line.find_first_not_of(" \t")) != line.npos;
 }
 
 // A title line such as "Links from Aachen to Bonn" also has two titles between spaces. So the space
@@ -255,9 +301,8 @@ bool IsSpaceDelimited(std::string_view text, const ColumnMatcher& matcher) try {
   CsvTokenizer other_tokenizer(text, kHeaderDelimiters[0]);
   if (!SearchHeader(other_tokenizer, matcher, kHeaderDelimiters).titles.empty()) return false;
   CsvTokenizer tokenizer(text, ' ');
-  const std::vector<std::string> titles = SearchHeader(tokenizer, matcher, " ").titles;
-  const size_t title_count = titles.size();
-  if (title_count == 0 || HasMultiwordTitle(tokenizer.record_text(), titles)) return false;
+  const size_t title_count = SearchHeader(tokenizer, matcher, " ").titles.size();
+  if (title_count == 0 || HasHeaderDelimiter(tokenizer.record_text())) return false;
   while (tokenizer.ReadRecord()) {
     // One more field may be a row name, for which a later check names the remedy.
     if (!IsHorizontalRule(tokenizer.fields())) return tokenizer.fields().size() - title_count <= 1;
@@ -357,20 +402,19 @@ size_t MeasureCommentMarker(std::string_view text) {
 
 CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
                      const CsvLayout& layout)
-    : fields_(fields), has_titles_(layout.has_header) {
+    : fields_(fields),
+      has_titles_(layout.has_header),
+      may_have_row_names_(has_titles_ && !layout.has_row_names.has_value()) {
   const ColumnMatcher matcher(fields, layout.column_mapping);
   HeaderSearch search =
       (has_titles_ ? SeekHeader : SeekFirstRow)(tokenizer, matcher, fields, layout.delimiter);
   titles_ = std::move(search.titles);
+  // R's write.csv has this empty title already.
+  if (has_titles_ && layout.has_row_names == true && !titles_[0].empty())
+    titles_.emplace(titles_.begin());
   const std::vector<std::vector<size_t>> matches_by_field =
       matcher.MatchColumns(std::vector<std::string_view>(titles_.begin(), titles_.end()));
   line_number_ = tokenizer.line_number();
-  if (has_titles_ && tokenizer.delimiter() == ' ') {
-    indent_size_ = tokenizer.record_text().find_first_not_of(" \t");
-    title_spans_ = FindWordSpans(tokenizer.record_text());
-    // The header may be a comment.
-    if (title_spans_.size() > titles_.size()) title_spans_.erase(title_spans_.begin());
-  }
   for (size_t field = 0; field < fields.size(); ++field) {
     const std::vector<size_t>& matches = matches_by_field[field];
     if (matches.size() > 1) {
@@ -394,11 +438,29 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
     if (has_titles_ && !matches.empty())
       field_titles_.push_back(NormalizeTitle(titles_[matches[0]]));
   }
-  // R quotes its titles, and writes a row name before a row that may have an empty field.
-  checks_alignment_ =
-      !title_spans_.empty() && !layout.delimiter && (HasExtraColumn() || tokenizer.IsQuoted(0));
+  min_field_count_ = titles_.size();
+  while (!IsFieldColumn(min_field_count_ - 1) &&
+         (!has_titles_ || titles_[min_field_count_ - 1].empty()))
+    --min_field_count_;
+  field_count_ = min_field_count_;
+  if (has_titles_ && tokenizer.delimiter() == ' ') {
+    indent_size_ = tokenizer.record_text().find_first_not_of(" \t");
+    if (!layout.delimiter) CheckTitlesBetweenSpaces(tokenizer);
+  }
   for (const std::string& line : search.skipped_lines)
     CheckLineIsNoRow(line, tokenizer.delimiter());
+}
+
+// Any extra word may be part of a title, as in "total cost", or stand above an empty column.
+void CsvHeader::CheckTitlesBetweenSpaces(const CsvTokenizer& header) {
+  requires_single_spaces_ = std::ranges::all_of(std::views::iota(size_t{0}, header.fields().size()),
+                                                std::bind_front(&CsvTokenizer::IsQuoted, &header));
+  const std::vector<std::string> extra_titles = ListExtraTitles();
+  if (requires_single_spaces_ || extra_titles.empty()) return;
+  throw InputError(fmt::format(
+      "line {}: the columns are ambiguous: between spaces, {} may be an extra column, an empty one "
+      "or part of another title; {}",
+      line_number_, QuoteValue(extra_titles[0]), kSpaceDelimiterRemedy));
 }
 
 bool CsvHeader::HasNumberField() const {
@@ -407,20 +469,23 @@ bool CsvHeader::HasNumberField() const {
   });
 }
 
-bool CsvHeader::HasExtraColumn() const {
-  return column_indices_.size() - std::ranges::count(column_indices_, kNoColumn) < titles_.size();
+std::vector<std::string> CsvHeader::ListExtraTitles() const {
+  std::vector<std::string> titles;
+  for (size_t index = 0; index < titles_.size(); ++index) {
+    if (IsFieldColumn(index) || titles_[index].empty()) continue;
+    titles.push_back(IsUtf8(titles_[index]) ? titles_[index] : fmt::to_string(index + 1));
+  }
+  return titles;
 }
 
-// True if `record` could be stored, apart from its field count and, with `allows_gaps`, missing
-// values.
-bool CsvHeader::HasRowValues(CsvRecord record, bool allows_gaps) const {
+// True if `record` could be stored, apart from its field count.
+bool CsvHeader::HasRowValues(CsvRecord record) const {
   bool has_values = true;
   for (size_t field = 0; field < fields_.size(); ++field) {
     if (!HasField(field)) continue;
     const std::string_view value = GetValue(record, field);
     // The operation decides which other fields have a value.
     if (fields_[field].kind == CsvField::Kind::kOperation) return IsOperationName(value);
-    if (allows_gaps && IsMissingValueMarker(value)) continue;
     has_values &= fields_[field].kind == CsvField::Kind::kNumber ? IsNumber(value) : !value.empty();
   }
   return has_values;
@@ -429,15 +494,17 @@ bool CsvHeader::HasRowValues(CsvRecord record, bool allows_gaps) const {
 // Sorting a file moves rows above its header, where they would be skipped as title lines.
 void CsvHeader::CheckLineIsNoRow(std::string_view line, char delimiter) const {
   CsvTokenizer tokenizer(line, delimiter);
-  if (IsComment(line) || !tokenizer.ReadRecord()) return;
+  if (!tokenizer.ReadRecord()) return;
   const CsvRecord record = tokenizer.fields();
   if (!IsRow(record) || !HasRowValues(record)) return;
   for (size_t field = 0; field < fields_.size(); ++field) {
     // A label such as "Project:" is no id.
     if (fields_[field].name.ends_with("_id") && GetValue(record, field).ends_with(':')) return;
   }
-  // Without a number, only its field count distinguishes a title from a row.
-  if (!HasNumberField() && !IsBlank(record.subspan(std::min(record.size(), titles_.size()))))
+  // Only its field count distinguishes a row from "#bbox:5,47,15,55", or without a number field
+  // from any title.
+  if ((!HasNumberField() || MeasureCommentMarker(line) > 0) &&
+      !IsBlank(record.subspan(std::min(record.size(), titles_.size()))))
     return;
   throw InputError(fmt::format(
       "line {}: the header follows the row {}; move the header above all rows, or remove that line",
@@ -495,17 +562,57 @@ bool CsvHeader::HasOnlyFieldsFrom(size_t first_field) const {
                             std::views::iota(size_t{0}, titles_.size()));
 }
 
-void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer) const {
-  const CsvRecord record = tokenizer.fields();
-  if (checks_alignment_ && record.size() == titles_.size()) CheckAlignment(tokenizer);
-  if (record.size() < titles_.size() ? allows_fewer : IsBlank(record.subspan(titles_.size()))) {
-    return;
+bool CsvHeader::IsDelete(CsvRecord record) const {
+  return fields_[0].kind == CsvField::Kind::kOperation &&
+         IsAnyWord(GetValue(record, 0), {"delete"});
+}
+
+// Passes the last record and the next rows of its table to `on_row`.
+void CsvHeader::SampleRows(const CsvTokenizer& tokenizer,
+                           const std::function<void(const CsvTokenizer&)>& on_row) const {
+  on_row(tokenizer);
+  CsvTokenizer next_rows(tokenizer.GetUnreadLines(), tokenizer.delimiter());
+  for (size_t count = 1; count < kMaxSampledRowCount && next_rows.TryReadRecord(); ++count) {
+    if (IsHorizontalRule(next_rows.fields())) continue;
+    if (!IsRow(next_rows.fields())) break;
+    on_row(next_rows);
   }
-  throw InputError(
-      fmt::format("{} has {} fields, but the {} has {}; {}", QuoteLine(tokenizer.record_text()),
-                  record.size(), has_titles_ ? "header" : "first row", titles_.size(),
-                  record.size() < titles_.size() ? "complete or remove the row"
-                                                 : "quote any value that contains the delimiter"));
+}
+
+// The shortest complete row decides, so that a shifted row is refused even if it is the first. A
+// delete may omit fields, so it decides only in a sample of deletes.
+void CsvHeader::DetectFieldCount(const CsvTokenizer& tokenizer, bool is_first_row) {
+  if (tokenizer.fields().size() <= field_count_) return;
+  std::pair shortest_row(/*is_delete=*/true, is_first_row ? SIZE_MAX : field_count_);
+  SampleRows(tokenizer, [&](const CsvTokenizer& row) {
+    if (row.fields().size() >= min_field_count_)
+      shortest_row = std::min(shortest_row, {IsDelete(row.fields()), row.fields().size()});
+  });
+  field_count_ = shortest_row.second;
+}
+
+void CsvHeader::CheckFieldCount(const CsvTokenizer& tokenizer) const {
+  const CsvRecord record = tokenizer.fields();
+  const std::string_view line = tokenizer.record_text();
+  if (requires_single_spaces_ && HasUnquotedDoubleSpace(line)) {
+    throw InputError(fmt::format("{} may have an empty cell between two spaces; {}",
+                                 QuoteLine(line), kSpaceDelimiterRemedy));
+  }
+  if (record.size() == field_count_ && field_count_ <= titles_.size()) return;
+  const bool has_untitled_value =
+      record.size() > titles_.size() && !IsBlank(record.subspan(titles_.size()));
+  const bool is_long = has_untitled_value || record.size() > field_count_;
+  if (!is_long && (record.size() == field_count_ || IsDelete(record))) return;
+  const size_t expected_count = has_untitled_value ? titles_.size() : field_count_;
+  const std::string_view title_line = has_titles_ ? "the header" : "the first row";
+  std::string message = fmt::format(
+      "{} has {} fields, but {} has {}; {}", QuoteLine(line), record.size(),
+      expected_count == titles_.size() ? title_line : "a complete row", expected_count,
+      is_long ? "quote any value that contains the delimiter, or remove the extra fields"
+              : "complete or remove the row");
+  if (may_have_row_names_ && has_untitled_value && field_count_ == titles_.size() + 1)
+    message += fmt::format("; {}", kRowNamesRemedy);
+  throw InputError(message);
 }
 
 void CsvHeader::CheckRowHasNoOtherDelimiter(const CsvTokenizer& row) const {
@@ -528,104 +635,59 @@ void CsvHeader::CheckRowHasNoOtherDelimiter(const CsvTokenizer& row) const {
   check_column(titles_.size() - 1, /*is_last=*/true);
 }
 
-void CsvHeader::CheckAlignment(const CsvTokenizer& row) const {
-  const std::vector<WordSpan> spans = FindWordSpans(row.record_text());
-  if (spans.size() == title_spans_.size() && AreFieldsUnderTitles(title_spans_, spans)) return;
-  throw InputError(fmt::format(
-      "the fields of {} are not under their titles, so its columns are ambiguous; if the table has "
-      "a row name, an empty cell, or a space in a title or a value, save it with commas, and "
-      "otherwise pass --delimiter space (HTTP: delimiter)",
-      QuoteLine(row.record_text())));
-}
-
-// The title without a field is the first word of two, which must not both be titles of fields.
-bool CsvHeader::IsAlignedWithoutFirstField(const CsvTokenizer& row) const {
-  if (title_spans_.size() != titles_.size()) return false;
-  const std::vector<WordSpan> spans = FindWordSpans(row.record_text());
-  if (spans.size() != titles_.size()) return false;
-  const size_t index = FindTitleThatHidesRowName(title_spans_, spans);
-  return index != SIZE_MAX && !(IsFieldColumn(index) && IsFieldColumn(index + 1));
-}
-
-// pandas and R print row names to the left of the header. Between spaces, a title of two words
-// hides that extra field from the count. If the header has lost its indent, only the alignment of
-// the rows shows them.
-void CsvHeader::CheckFirstFieldHasTitle(const CsvTokenizer& tokenizer) const {
-  const std::string_view line = tokenizer.record_text();
-  const size_t field_end = line.find_first_of(" \t", line.find_first_not_of(" \t"));
-  if (tokenizer.fields().size() != titles_.size() || !HasExtraColumn()) return;
-  if (field_end <= indent_size_) {
-    throw InputError(fmt::format(
-        "{} starts to the left of the header, so its columns are ambiguous; if the first field is "
-        "a row name, add a title above it and quote each title that has a space, and otherwise "
-        "remove the spaces before the header",
-        QuoteLine(line)));
-  }
-  if (!IsAlignedWithoutFirstField(tokenizer)) return;
-  CsvTokenizer next_rows(tokenizer.GetUnreadLines(), tokenizer.delimiter());
-  for (size_t count = 1; count < kMaxSampledRowCount && next_rows.TryReadRecord(); ++count) {
-    if (next_rows.fields().size() != titles_.size() || !IsRow(next_rows.fields())) break;
-    if (!IsAlignedWithoutFirstField(next_rows)) return;
-  }
-  throw InputError(fmt::format(
-      "{} is aligned like a row name before columns with a title of two words, so its columns are "
-      "ambiguous; if the first field is a row name, add a title for it and quote each title that "
-      "has a space, and otherwise add a space between the last two titles",
-      QuoteLine(line)));
-}
-
-// If the last column is empty, such rows look like rows that end with a delimiter. They are
-// ambiguous if the first fields are distinct and the rows are also valid without them, apart from
-// gaps: in up to half of them, since more suggest a sparse extra column, or in all but one after
-// quotes. The exception is regular ids that the shift makes invalid, or irregular in all rows.
-void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
-                                     const std::function<IdPattern(CsvRecord)>& classify_ids,
-                                     bool may_be_row_number) const {
-  CheckFirstFieldHasTitle(tokenizer);
-  std::set<std::string> row_names;
-  std::set<IdPattern> shifted_patterns;
-  bool is_regular = classify_ids != nullptr;
-  bool is_padded = true;
-  size_t complete_row_count = 0;
-  const auto may_have_name = [&](const CsvTokenizer& row) {
-    const CsvRecord shifted_record = row.fields().subspan(1);
-    if (classify_ids) {
-      is_regular &= classify_ids(row.fields()) == IdPattern::kRegular;
-      shifted_patterns.insert(classify_ids(shifted_record));
-    }
+// If the last column is empty, rows with names look like rows that end with a delimiter. Both
+// readings are possible unless the first fields repeat, or dropping them leaves no row with its
+// numbers or turns a fraction into an id.
+bool CsvHeader::MayEndWithEmptyColumn(const CsvTokenizer& tokenizer) const {
+  const auto has_extra_field = [&](const CsvTokenizer& row) {
     const std::string_view line = row.record_text();
-    const bool has_dropped_field = row.delimiter() == ' ' && CountTrailingSpaces(line) > 0;
-    is_padded &= has_dropped_field && IsPaddedToLastTitle(title_spans_, line);
-    complete_row_count += HasRowValues(shifted_record) ? 1 : 0;
-    // Beside a complete row, no value rules out a quoted row name.
-    const bool is_plausible_if_shifted = HasRowValues(shifted_record, /*allows_gaps=*/true) ||
-                                         (complete_row_count > 0 && row.IsQuoted(0));
-    return row.fields().size() + (has_dropped_field ? 1 : 0) == titles_.size() + 1 &&
-           is_plausible_if_shifted && row_names.emplace(row.fields()[0]).second;
+    const bool ends_with_space =
+        row.delimiter() == ' ' && line[line.find_last_not_of("\r\n")] == ' ';
+    return row.fields().size() + (ends_with_space ? 1 : 0) == titles_.size() + 1;
   };
-  if (!has_titles_ || !may_have_name(tokenizer)) return;
-  CsvTokenizer next_rows(tokenizer.GetUnreadLines(), tokenizer.delimiter());
-  while (row_names.size() < kMaxSampledRowCount && next_rows.TryReadRecord()) {
-    // Concatenated tables repeat their row names.
-    if (IsHorizontalRule(next_rows.fields())) continue;
-    if (!IsRow(next_rows.fields())) break;
-    if (!may_have_name(next_rows)) return;
-  }
-  if (is_padded) return;
-  const bool has_shift_damaged_ids =
-      shifted_patterns.contains(IdPattern::kInvalid) ||
-      (!may_be_row_number && !shifted_patterns.contains(IdPattern::kRegular));
-  const size_t min_complete_row_count = tokenizer.IsQuoted(0) ? 1 : (row_names.size() + 1) / 2;
-  if (complete_row_count < min_complete_row_count || (is_regular && has_shift_damaged_ids)) return;
-  const bool has_extra_field = tokenizer.fields().size() > titles_.size();
+  if (IsFieldColumn(titles_.size() - 1) || !has_extra_field(tokenizer)) return false;
+  const auto has_value = [&](CsvRecord record, CsvField::Kind kind, const auto& predicate) {
+    return std::ranges::any_of(std::views::iota(size_t{0}, fields_.size()), [&](size_t field) {
+      return HasField(field) && fields_[field].kind == kind && predicate(GetValue(record, field));
+    });
+  };
+  const auto is_fraction = [](std::string_view value) {
+    return IsNumber(value) && IsDecimalDigit(value[0]) && value.find_first_of(".,") != value.npos &&
+           !MayBeFormattedInteger(value);
+  };
+  std::set<std::string> row_names;
+  bool has_names = true;
+  bool has_valid_shifted_row = false;
+  bool has_fractional_id = false;
+  bool has_shifted_fractional_id = false;
+  SampleRows(tokenizer, [&](const CsvTokenizer& row) {
+    using enum CsvField::Kind;
+    const CsvRecord shifted_record = row.fields().subspan(1);
+    has_names = has_names && has_extra_field(row) && row_names.emplace(row.fields()[0]).second;
+    has_valid_shifted_row |= !has_value(shifted_record, kNumber, std::not_fn(IsNumber)) &&
+                             !has_value(shifted_record, kOperation, std::not_fn(IsOperationName));
+    has_fractional_id |= has_value(row.fields(), kText, is_fraction);
+    has_shifted_fractional_id |= has_value(shifted_record, kText, is_fraction);
+  });
+  return has_names && has_valid_shifted_row && (has_fractional_id || !has_shifted_fractional_id);
+}
+
+void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const {
+  if (!may_have_row_names_) return;
+  const std::string_view line = tokenizer.record_text();
+  // pandas and R print row names to the left of the header.
+  const bool starts_before_header =
+      line.find_first_of(" \t", line.find_first_not_of(" \t")) <= indent_size_ &&
+      !ListExtraTitles().empty();
+  if (!starts_before_header && !MayEndWithEmptyColumn(tokenizer)) return;
   throw InputError(fmt::format(
-      "{} {}, so its columns are ambiguous; if the first field is a row name, as R writes it, "
-      "{}, and otherwise {}",
-      QuoteLine(tokenizer.record_text()),
-      has_extra_field ? "has one field more than the header" : "may end with an empty field",
-      has_extra_field ? "add a title before the first one"
-                      : "save the table with commas and without row names",
-      has_extra_field ? "after the last" : "remove the spaces at the end of each row"));
+      "{} {}, so its columns are ambiguous; {}, and otherwise pass --no-row-names (HTTP: "
+      "row_names=false)",
+      QuoteLine(line),
+      starts_before_header ? "starts to the left of the header"
+                           : "ends with a delimiter that may precede an empty field",
+      tokenizer.delimiter() == ' ' ? "if the first field is a row name, save the table with commas"
+                                   : kRowNamesRemedy));
 }
 
 // In a record with a real multiline field, at most one line looks like a row.
@@ -636,7 +698,7 @@ void CsvHeader::CheckQuotesHideNoRow(const CsvTokenizer& tokenizer, std::string_
   size_t row_count = 0;
   for (CsvTokenizer lines(text, tokenizer.delimiter()); lines.TryReadRecord();) {
     const bool has_operation = HasField(0) && fields_[0].kind == CsvField::Kind::kOperation;
-    if (lines.fields().size() < titles_.size() && !has_operation) continue;
+    if (lines.fields().size() < std::min(field_count_, titles_.size()) && !has_operation) continue;
     if (!HasRowValues(lines.fields()) || ++row_count < 2) continue;
     throw InputError(fmt::format(
         "a quoted field continues on line {}, which looks like a row; if the quotes are literal, "

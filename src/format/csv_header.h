@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "format/csv_tokenizer.h"
-#include "format/table_alignment.h"
 
 namespace spantree {
 
@@ -26,6 +25,8 @@ struct CsvLayout {
   std::string column_mapping;     // The value of --columns: "FIELD=TITLE,...".
   std::optional<char> delimiter;  // By default it is detected.
   bool has_header = true;         // Otherwise the titles are the column indices: 1, 2 and so on.
+  // Whether each row starts with a field that has no title. By default, rows that may are refused.
+  std::optional<bool> has_row_names;
 };
 
 // Accepts a punctuation character, a tab or a space, or the name of a common delimiter. Throws
@@ -37,12 +38,6 @@ std::string NormalizeTitle(std::string_view title);
 bool IsBlank(CsvRecord record);
 // Returns the length of the #, %, // or -- with which `text` starts, or 0.
 size_t MeasureCommentMarker(std::string_view text);
-
-enum class IdPattern : uint8_t {
-  kRegular,  // The link id is an integer, and the sites are two integers or two words.
-  kMixed,    // A word or a gap among integers, which real tables have in some rows.
-  kInvalid,  // A site is a number but no integer, like a cost.
-};
 
 // A field is an index into `fields`. Every failure is an InputError.
 class CsvHeader {
@@ -64,6 +59,8 @@ class CsvHeader {
   size_t GetColumnIndex(size_t field) const { return column_indices_[field]; }
   std::string_view GetTitle(size_t column_index) const { return titles_[column_index]; }
   bool IsFieldColumn(size_t column_index) const;
+  // The titles of the columns that hold no field. One that is not UTF-8 is replaced by its index.
+  std::vector<std::string> ListExtraTitles() const;
   void RequireField(size_t field) const;
   // True if the columns are exactly the fields from `first_field` on, in order.
   bool HasOnlyFieldsFrom(size_t first_field) const;
@@ -71,18 +68,20 @@ class CsvHeader {
   std::string_view GetValue(CsvRecord record, size_t field) const {
     return column_indices_[field] < record.size() ? record[column_indices_[field]] : "";
   }
+  // The field count of every row but a delete. It differs from column_count() if only the header or
+  // only the rows end with a delimiter.
+  size_t field_count() const { return field_count_; }
+  // Sets field_count() from the last record and the next rows. It must precede CheckFieldCount for
+  // each row up to the first that is no delete.
+  void DetectFieldCount(const CsvTokenizer& tokenizer, bool is_first_row);
   // With a field too many or too few, the values of the last record may be in the wrong columns.
-  // Between detected spaces, so may those that are not under their titles.
-  void CheckFieldCount(const CsvTokenizer& tokenizer, bool allows_fewer) const;
+  void CheckFieldCount(const CsvTokenizer& tokenizer) const;
   // A spreadsheet that expects another delimiter reads each line as one cell, and saves it with
   // that delimiter for the empty cells beside it, as in "1,Aue,Hof;;". A site name would include
   // them.
   void CheckRowHasNoOtherDelimiter(const CsvTokenizer& row) const;
   // The last record is the first row. R writes a name before each row, and no title for it.
-  // With `may_be_row_number`, the first field is no evidence of regular ids.
-  void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer,
-                            const std::function<IdPattern(CsvRecord)>& classify_ids = {},
-                            bool may_be_row_number = true) const;
+  void CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const;
   // Two literal quotes, such as ditto marks, make the rows between them one field of the last
   // record. `remedy` is for a field that really has such lines.
   void CheckQuotesHideNoRow(const CsvTokenizer& tokenizer, std::string_view remedy) const;
@@ -93,21 +92,25 @@ class CsvHeader {
   static constexpr size_t kNoColumn = SIZE_MAX;
 
   bool HasNumberField() const;
-  bool HasExtraColumn() const;
-  void CheckAlignment(const CsvTokenizer& row) const;
-  bool HasRowValues(CsvRecord record, bool allows_gaps = false) const;
+  bool HasRowValues(CsvRecord record) const;
+  bool IsDelete(CsvRecord record) const;
+  void CheckTitlesBetweenSpaces(const CsvTokenizer& header);
   void CheckLineIsNoRow(std::string_view line, char delimiter) const;
-  bool IsAlignedWithoutFirstField(const CsvTokenizer& row) const;
-  void CheckFirstFieldHasTitle(const CsvTokenizer& tokenizer) const;
+  void SampleRows(const CsvTokenizer& tokenizer,
+                  const std::function<void(const CsvTokenizer&)>& on_row) const;
+  bool MayEndWithEmptyColumn(const CsvTokenizer& tokenizer) const;
 
   std::span<const CsvField> fields_;
   bool has_titles_;
+  bool may_have_row_names_;
   std::vector<std::string> titles_;
   std::vector<size_t> column_indices_;
   std::vector<std::string> field_titles_;  // Normalized.
   size_t indent_size_ = 0;                 // Of a header between spaces.
-  std::vector<WordSpan> title_spans_;      // Of the same.
-  bool checks_alignment_ = false;
+  // R quotes all titles and joins fields by one space, so two spaces enclose an empty field.
+  bool requires_single_spaces_ = false;
+  size_t min_field_count_ = 0;  // Up to the last column that has a title or holds a field.
+  size_t field_count_ = 0;
   uint64_t line_number_ = 0;
   uint64_t row_count_at_footer_ = 0;
 };

@@ -64,41 +64,26 @@ bool HasExactNameMarker(const CsvTokenizer& row) {
          (!row.IsQuoted(0) || HasNameMarker(row));
 }
 
-IdPattern ClassifyIds(const CsvHeader& header, CsvRecord record) {
-  const std::array sites = {header.GetValue(record, kSiteAField),
-                            header.GetValue(record, kSiteBField)};
-  const auto is_other_number = [](std::string_view site) {
-    return IsNumber(site) && !MayBeFormattedInteger(site) && !IsMissingValueMarker(site);
-  };
-  if (std::ranges::any_of(sites, is_other_number)) return IdPattern::kInvalid;
-  const bool is_regular = (!header.HasField(kLinkIdField) ||
-                           MayBeFormattedInteger(header.GetValue(record, kLinkIdField))) &&
-                          (std::ranges::all_of(sites, MayBeFormattedInteger) ||
-                           std::ranges::all_of(sites, ResemblesSiteName));
-  return is_regular ? IdPattern::kRegular : IdPattern::kMixed;
-}
-
-// R's row names are quoted or integers, so such a first field is no evidence of regular ids, except
-// for an unquoted integer under the title of the link id.
-void CheckRowsHaveNoNames(const CsvHeader& header, const CsvTokenizer& first_row) {
-  const CsvRecord record = first_row.fields();
-  const bool starts_with_link_id = header.GetColumnIndex(kLinkIdField) == 0;
-  const bool may_be_row_number =
-      first_row.IsQuoted(0) || (!starts_with_link_id && MayBeFormattedInteger(record[0]));
-  header.CheckRowsHaveNoNames(first_row, std::bind_front(ClassifyIds, std::cref(header)),
-                              may_be_row_number);
-}
-
-// An unquoted comma in a cost passes the check of the field count if the last column is empty.
-void CheckCostIsNotSplit(const CsvHeader& header, CsvRecord record) {
+// An unquoted comma in every cost passes the check of the field count if the last column is empty.
+void CheckCostIsNotSplit(const CsvHeader& header, CsvRecord record,
+                         CsvNumberFormat& number_format) {
   if (record.size() <= header.column_count()) return;
-  const std::string_view split_cost = JoinSplitCost(header, record);
+  const std::string_view split_cost = JoinSplitCost(header, record, number_format);
   if (split_cost.empty()) return;
-  throw InputError(
-      fmt::format("cost {} may continue in the next field: the row has {} fields, but the header "
-                  "has {}; quote {}, or remove the extra field",
-                  QuoteValue(header.GetValue(record, kCostField)), record.size(),
-                  header.column_count(), QuoteValue(split_cost)));
+  throw InputError(fmt::format(
+      "cost {} may continue in the next field: the row has {} fields, but the header "
+      "has {}; quote {}; if these are two values, pass --no-row-names if the rows end with a "
+      "delimiter, or --row-names if they start with a row name (HTTP: row_names)",
+      QuoteValue(header.GetValue(record, kCostField)), record.size(), header.column_count(),
+      QuoteValue(split_cost)));
+}
+
+// A column such as "action" may describe the work on a link instead of an update.
+std::string DescribeOpRemedy(const CsvHeader& header) {
+  return fmt::format(
+      "if the column {} does not hold put, delete or reprice, ignore it with --columns op= (HTTP: "
+      "columns)",
+      QuoteValue(header.GetTitle(header.GetColumnIndex(kOpField))));
 }
 
 // A table of changes often repeats the whole link in a delete or a reprice. With a single site, the
@@ -112,7 +97,7 @@ void ClearUnusedFields(std::span<std::string_view> fields) {
 }  // namespace
 
 CsvReader::CsvReader(std::istream& input, CsvOptions options)
-    : tokenizer_(input, options.encoding),
+    : tokenizer_(input, options.encoding, options.is_pipe),
       options_(std::move(options)),
       header_(tokenizer_, kUpdateFields, options_.layout) {
   CheckHeader();
@@ -133,7 +118,12 @@ void CsvReader::CheckHeader() {
                        kGraphCsvHeader.substr(0, kGraphCsvHeader.size() - 1);
   // R quotes its titles, and rounds no id.
   has_shown_exact_ids_ = options_.layout.has_header && tokenizer_.IsQuoted(0);
-  if (HasField(kOpField) || !options_.first_link_id) header_.RequireField(kLinkIdField);
+  try {
+    if (HasField(kOpField) || !options_.first_link_id) header_.RequireField(kLinkIdField);
+  } catch (const InputError& error) {
+    if (!HasField(kOpField)) throw;
+    throw InputError(fmt::format("{}, or {}", error.what(), DescribeOpRemedy(header_)));
+  }
   // A file of deletes or reprices needs no site columns.
   if (!HasField(kOpField)) {
     for (const UpdateField field : {kSiteAField, kSiteBField}) header_.RequireField(field);
@@ -195,6 +185,8 @@ bool CsvReader::ReadRow(Update& update) {
 std::string CsvReader::AppendRemedy(std::string message) const {
   if (IsTotalsLabel(tokenizer_.fields()[0])) {
     message += "; remove a row of totals";
+  } else if (message.starts_with("op ")) {
+    message += "; correct the value, or " + DescribeOpRemedy(header_);
   } else if (message.ends_with(" is missing")) {
     message += "; fill in the value or remove the row";
   } else if (message.ends_with("thousands separators")) {
@@ -285,6 +277,14 @@ bool CsvReader::ConsumePlainRow(size_t length) {
 
 Update CsvReader::ParseRow() {
   CheckRowIsNoComment();
+  if (!has_read_cost_) {
+    header_.DetectFieldCount(tokenizer_, /*is_first_row=*/row_count_ == 1);
+    // Plain rows would bypass CheckFieldCount.
+    allows_plain_rows_ &= header_.field_count() == header_.column_count();
+  }
+  // Extra fields are the cause of any invalid value. For a short row, the missing value is named.
+  const size_t column_count = std::min(header_.field_count(), header_.column_count());
+  if (tokenizer_.fields().size() > column_count) header_.CheckFieldCount(tokenizer_);
   std::array<std::string_view, kUpdateFields.size()> fields;
   for (size_t field = 0; field < fields.size(); ++field) {
     fields[field] = header_.GetValue(tokenizer_.fields(), field);
@@ -292,7 +292,7 @@ Update CsvReader::ParseRow() {
   if (!HasField(kOpField)) fields[kOpField] = "put";
   if (!HasField(kLinkIdField)) fields[kLinkIdField] = "0";
   if (HasField(kOpField) && !IsAnyWord(fields[kOpField], {"put"})) {
-    if (tokenizer_.fields().size() >= header_.column_count()) ClearUnusedFields(fields);
+    if (tokenizer_.fields().size() >= column_count) ClearUnusedFields(fields);
   } else if (options_.constant_cost) {
     fields[kCostField] = normalized_fields_[kCostField];
   }
@@ -320,9 +320,10 @@ Update CsvReader::ParseRow() {
   if (site_names != nullptr && site_names->table().lines().size() > name_byte_count)
     CheckRowIsNoHeader(fields[kSiteAField], fields[kSiteBField]);
   const bool is_delete = update.operation == Operation::kDelete;
-  header_.CheckFieldCount(tokenizer_, /*allows_fewer=*/is_delete);
-  CheckCostIsNotSplit(header_, tokenizer_.fields());
-  if (row_count_ == 1) CheckRowsHaveNoNames(header_, tokenizer_);
+  header_.CheckFieldCount(tokenizer_);
+  if (options_.layout.has_row_names != false)
+    CheckCostIsNotSplit(header_, tokenizer_.fields(), number_format_);
+  if (row_count_ == 1) header_.CheckRowsHaveNoNames(tokenizer_);
   if (extra_columns_) header_.CheckQuotesHideNoRow(tokenizer_, kExtraColumnsRemedy);
   if (extra_columns_ && !is_delete) extra_columns_->CheckRow(tokenizer_.fields(), update);
   if (!HasField(kLinkIdField)) {

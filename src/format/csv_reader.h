@@ -34,6 +34,7 @@ struct CsvOptions {
   bool refuses_site_names = false;     // With detects_site_names: no row shows names.
   // The input is the API's CSV encoding of updates, whose decimal separator is the point.
   bool is_api_encoding = false;
+  bool is_pipe = false;  // As in CsvTokenizer.
 };
 
 struct RowSummary {
@@ -64,6 +65,7 @@ class CsvReader {
   [[noreturn]] void RejectRow(std::string_view message) const;
 
   bool HasField(UpdateField field) const { return header_.HasField(field); }
+  std::vector<std::string> ListIgnoredColumns() const { return header_.ListExtraTitles(); }
   // True for a graph.csv with link ids, where a repeated id would silently replace a link.
   bool NeedsDistinctIds() const { return HasField(kLinkIdField) && !HasField(kOpField); }
   // The line on which the last row returned, or else the header, starts. The first line is 1.

@@ -14,8 +14,8 @@ using CsvFields = std::span<const std::string_view>;
 
 // Calls `on_row` for each row after `header`. Adds the line number to any InputError.
 inline void ReadCsvTable(std::istream& input, std::string_view header,
-                         const std::function<void(CsvFields)>& on_row) {
-  CsvTokenizer tokenizer(input);
+                         const std::function<void(CsvFields)>& on_row, bool is_pipe = false) {
+  CsvTokenizer tokenizer(input, /*encoding=*/{}, is_pipe);
   if (!tokenizer.ReadRecord() || fmt::to_string(fmt::join(tokenizer.fields(), ",")) != header) {
     throw InputError(fmt::format("line 1: expected the header \"{}\"", header));
   }

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <experimental/simd>
 
+#include "format/fields.h"
 #include "format/input_signature.h"
 #include "graph/check.h"
 
@@ -51,7 +52,8 @@ const char* SkipTabsBeforeQuote(const char* cursor, const char* end, char delimi
 
 }  // namespace
 
-CsvTokenizer::CsvTokenizer(std::istream& input, std::string_view encoding) : input_(&input) {
+CsvTokenizer::CsvTokenizer(std::istream& input, std::string_view encoding, bool is_pipe)
+    : input_(&input), is_pipe_(is_pipe) {
   StartInput(encoding);
 }
 
@@ -86,7 +88,7 @@ void CsvTokenizer::RefillBuffer() {
 
 std::string_view CsvTokenizer::GetUnreadLines() const {
   const std::string_view text = GetUnreadText();
-  if (!has_unbuffered_input_ && text.size() == unread_.size()) return text;
+  if (!is_pipe_ && !has_unbuffered_input_ && text.size() == unread_.size()) return text;
   return text.substr(0, text.find_last_of("\r\n") + 1);
 }
 
@@ -134,6 +136,13 @@ bool CsvTokenizer::ReadRecord() {
   if (record_text_.size() > kMaxRecordBytes) {
     throw InputError(
         fmt::format("line {}: the row is longer than {} bytes", line_number_, kMaxRecordBytes));
+  }
+  if (is_pipe_ && !IsLineEnd(record_text_.back()) && !TrimSpaces(record_text_).empty()) {
+    throw InputError(fmt::format(
+        "line {}: the pipe ends without a line end after {}, so the row may be truncated; check "
+        "that its producer has finished, and if the row is complete, append a line end, as in "
+        "(PRODUCER && echo) | spantree ..., or save the input as a file",
+        line_number_, QuoteValue(record_text_)));
   }
   follows_crlf_ = std::exchange(ends_with_crlf_, record_text_.ends_with("\r\n"));
   unread_.remove_prefix(record_text_.size());

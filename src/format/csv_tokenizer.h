@@ -24,7 +24,8 @@ class CsvTokenizer {
 
   // `input` and `text` must outlive the tokenizer. Both constructors convert from `encoding` unless
   // it is empty, skip a byte order mark, and throw InputError for the signature of another format.
-  explicit CsvTokenizer(std::istream& input, std::string_view encoding = {});
+  // A pipe also ends if its producer fails, so with `is_pipe` the last record needs a line end.
+  explicit CsvTokenizer(std::istream& input, std::string_view encoding = {}, bool is_pipe = false);
   explicit CsvTokenizer(std::string_view text, std::string_view encoding = {});
   // For records from within an input.
   CsvTokenizer(std::string_view text, char delimiter)
@@ -33,7 +34,7 @@ class CsvTokenizer {
   CsvTokenizer& operator=(const CsvTokenizer&) = delete;
 
   bool IsAtEnd();
-  // Returns false at the end of the input. Throws InputError for a malformed quoted field.
+  // Returns false at the end of the input. Throws InputError for a malformed or truncated record.
   bool ReadRecord();
   // For a preview, which may end within a quoted field: returns false for a malformed record too.
   bool TryReadRecord();
@@ -74,6 +75,7 @@ class CsvTokenizer {
   std::string_view UnescapeQuotes(std::string_view field);
 
   std::istream* input_ = nullptr;
+  bool is_pipe_ = false;
   std::optional<TextDecoder> decoder_;
   bool has_unbuffered_input_ = false;
   std::string buffer_;

@@ -1,34 +1,60 @@
 #include "format/extra_columns.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <cctype>
+#include <map>
+#include <ranges>
 
 #include "format/fields.h"
-#include "format/units.h"
 #include "graph/check.h"
 
 namespace spantree {
 namespace {
 
+using Kind = ExtraColumns::Kind;
+
+// COST stands for a title of the cost. tests/integration/test_extra_columns.py keeps this table
+// equal to those of docs/files.md and of the Python package.
+constexpr auto kTitlesByKind = std::to_array<std::pair<Kind, std::string_view>>({
+    {Kind::kChange,
+     "change change_type op op_code op_type operation operation_type action action_type event "
+     "event_type cmd command diff"},
+    {Kind::kStatus, "status"},
+    {Kind::kDeleted,
+     "delete deleted deleted_at deleted_on to_delete fivetran_deleted remove removed removed_at "
+     "disabled inactive"},
+    {Kind::kActive, "active enabled in_service aktiv actif"},
+    {Kind::kUnit,
+     "unit uom unit_of_measure COST_unit COST_units currency currency_code COST_currency ccy curr "
+     "währung devise moneda einheit"},
+    {Kind::kUnitOrCount, "units unit_name unit_code"},
+    {Kind::kReverseCost, "reverse_COST rev_COST r_COST COST_reverse"},
+});
+
 constexpr std::string_view kAbsentLinkDefect =
     "which may mark an absent link, but the link would be stored; remove the row, or give it the "
-    "op "
-    "delete";
+    "op delete";
 
-bool ContainsAnyWord(std::string_view text, std::initializer_list<std::string_view> words) {
-  return std::ranges::any_of(words,
-                             [&](std::string_view word) { return text.find(word) != text.npos; });
+// All titles are normalized.
+Kind ClassifyTitle(std::string_view title,
+                   const std::map<std::string, Kind, std::less<>>& kinds_by_title) {
+  std::string_view stem = title;
+  if (stem.starts_with("is")) stem.remove_prefix(2);
+  if (stem.ends_with("flag")) stem.remove_suffix(4);
+  if (const auto entry = kinds_by_title.find(stem); entry != kinds_by_title.end())
+    return entry->second;
+  // Only the check for an unquoted decimal comma uses kText.
+  for (const char* word : {"note", "comment", "remark", "descr", "bemerk", "beschreib", "kommentar",
+                           "notiz", "remarque", "coment", "observac", "opmerk"}) {
+    if (title.find(word) != title.npos) return Kind::kText;
+  }
+  return title.empty() ? Kind::kText : Kind::kOther;
 }
 
-bool IsReverseTitle(std::string_view title, std::string_view forward_title) {
-  return (title.ends_with(forward_title) &&
-          IsAnyWord(title.substr(0, title.size() - forward_title.size()),
-                    {"reverse", "rev", "r"})) ||
-         (title.starts_with(forward_title) &&
-          IsAnyWord(title.substr(forward_title.size()), {"reverse", "rev"}));
-}
-
-// The words are those of English and of localized spreadsheets. A number is true unless it is zero.
+// The words are those of English and of localized spreadsheets. A number or a date is true unless
+// it is zero, as in MySQL's 0000-00-00.
 std::optional<bool> ParseFlag(std::string_view value) {
   if (IsAnyWord(value, {"f", "false", "n", "no", "off", "falsch", "faux", "falso", "onwaar", "nein",
                         "non", "nee"})) {
@@ -39,7 +65,7 @@ std::optional<bool> ParseFlag(std::string_view value) {
                         "oui",  "si",        "s\u00ed",    "sim",  "\u2713", "\u2714"})) {
     return true;
   }
-  if (!IsNumber(value)) return std::nullopt;
+  if (value.empty() || !(IsDecimalDigit(value[0]) || IsNumber(value))) return std::nullopt;
   return value.substr(0, value.find_first_of("eE")).find_first_of("123456789") != value.npos;
 }
 
@@ -49,10 +75,9 @@ bool IsMissingFlag(std::string_view value) {
   return value.empty() || (std::ranges::any_of(value, is_letter) && IsMissingValueMarker(value));
 }
 
-// MySQL writes a date of zeros.
 bool DeniesDeletion(std::string_view value) {
   if (const std::optional<bool> flag = ParseFlag(value)) return !*flag;
-  return value.find_first_not_of("0-:. ") == value.npos || IsMissingFlag(value) ||
+  return value.find_first_not_of("-.") == value.npos || IsMissingFlag(value) ||
          IsAnyWord(value, {"active", "enabled"});
 }
 
@@ -60,36 +85,10 @@ bool ConfirmsPresence(std::string_view value) {
   return ParseFlag(value).value_or(IsAnyWord(value, {"active", "enabled", "aktiv", "actif"}));
 }
 
-// Returns the title without an affix that marks a flag, as in is_active and active_flag.
-std::string_view RemoveFlagAffix(std::string_view title) {
-  if (title.starts_with("is")) title.remove_prefix(2);
-  for (const std::string_view suffix : {"flag", "ind", "yn"}) {
-    if (title.ends_with(suffix)) return title.substr(0, title.size() - suffix.size());
-  }
-  return title;
-}
-
-// A prefix, as in length_unit, names what the unit measures. Many things have a unit, such as
-// business_unit, but a currency is that of the cost unless the prefix is another column's title.
-bool IsCostUnitTitle(std::string_view title, std::span<const std::string_view> cost_titles,
-                     const ExtraColumns::TitleSet& extra_titles) {
-  for (const std::string_view word : {"currency", "ccy", "unitofmeasure", "units", "unit", "uom"}) {
-    const size_t index = title.find(word);
-    if (index == title.npos ||
-        !IsAnyWord(title.substr(index + word.size()), {"", "code", "iso", "id", "name"})) {
-      continue;
-    }
-    const std::string_view prefix = title.substr(0, index);
-    // A bare unit_name or unit_id may be that of an organization or a device.
-    if (prefix.empty() && IsAnyWord(word, {"unit", "units"})) return title == word;
-    if (prefix.empty() || std::ranges::count(cost_titles, prefix) > 0) return true;
-    return !extra_titles.contains(prefix) && (word[0] == 'c' || cost_titles[0].starts_with(prefix));
-  }
-  return false;
-}
-
-bool NamesOtherOperationThanPut(std::string_view value) {
-  return IsAnyWord(value, {"del", "delete", "deleted", "deletion", "remove", "removed", "reprice"});
+bool NamesOtherOperationThanPut(std::string_view value, Kind kind) {
+  return IsAnyWord(value, {"delete", "deleted", "deletion", "remove", "removed", "reprice"}) ||
+         (kind == Kind::kChange && IsAnyWord(value, {"d", "del", "drop", "rm", "-"})) ||
+         (kind == Kind::kStatus && IsAnyWord(value, {"del"}));
 }
 
 // True for digits with an optional fraction.
@@ -102,13 +101,16 @@ bool IsPlainNumber(std::string_view text) {
 }  // namespace
 
 // Quotes and spaces would separate the two views by more than the comma.
-std::string_view JoinSplitCost(const CsvHeader& header, CsvRecord record) {
+std::string_view JoinSplitCost(const CsvHeader& header, CsvRecord record,
+                               CsvNumberFormat& number_format) {
   const std::string_view cost = header.GetValue(record, kCostField);
   const std::string_view next_value = header.GetValue(record.subspan(1), kCostField);
   if (cost.empty() || cost.end() + 1 != next_value.begin() || *cost.end() != ',' ||
       cost.find('.') != cost.npos || !IsPlainNumber(next_value)) {
     return {};
   }
+  const bool may_group_thousands = next_value.substr(0, next_value.find('.')).size() == 3;
+  if (!may_group_thousands && number_format.DetectDecimalPoint()) return {};
   return {cost.begin(), next_value.end()};
 }
 
@@ -118,56 +120,38 @@ ExtraColumns::ExtraColumns(const CsvHeader& header, CsvNumberFormat& number_form
       header.HasField(kCostField)
           ? NormalizeTitle(header.GetTitle(header.GetColumnIndex(kCostField)))
           : "cost";
-  TitleSet extra_titles;
+  std::vector<std::string> extra_titles;
   for (size_t index = 0; index < header.column_count(); ++index) {
     if (header.IsFieldColumn(index)) continue;
     columns_.push_back({index});
-    extra_titles.insert(NormalizeTitle(header.GetTitle(index)));
+    extra_titles.push_back(NormalizeTitle(header.GetTitle(index)));
   }
+  if (columns_.empty()) return;
   // Other columns may refer to the cost by a generic word, unless that is a title too.
-  std::vector<std::string_view> cost_titles = {cost_title};
-  for (const std::string_view title : {"cost", "weight", "price"}) {
-    if (!extra_titles.contains(title)) cost_titles.push_back(title);
+  std::vector<std::string> cost_titles = {cost_title};
+  for (const char* title : {"cost", "weight", "price"}) {
+    if (std::ranges::count(extra_titles, title) == 0) cost_titles.emplace_back(title);
   }
-  for (Column& column : columns_) {
-    const std::string title = NormalizeTitle(header.GetTitle(column.index));
-    column.kind = ClassifyTitle(title, cost_titles, extra_titles);
+  std::map<std::string, Kind, std::less<>> kinds_by_title;
+  for (const auto& [kind, titles] : kTitlesByKind) {
+    for (const auto range : std::views::split(titles, ' ')) {
+      std::string title(range.begin(), range.end());
+      std::erase(title, '_');
+      for (const std::string& replacement : cost_titles)
+        kinds_by_title.try_emplace(boost::replace_first_copy(title, "COST", replacement), kind);
+    }
   }
-}
-
-ExtraColumns::Kind ExtraColumns::ClassifyTitle(std::string_view title,
-                                               std::span<const std::string_view> cost_titles,
-                                               const TitleSet& extra_titles) {
-  const auto is_reverse = [&](std::string_view forward) { return IsReverseTitle(title, forward); };
-  if (std::ranges::any_of(cost_titles, is_reverse) || IsReverseTitle(cost_titles[0], title))
-    return Kind::kReverseCost;
-  if (IsCostUnitTitle(title, cost_titles, extra_titles)) return Kind::kUnit;
-  if (IsAnyWord(title, {"unitname", "unitcode", "unitid", "unitiso", "cur", "curr", "w\u00e4hrung",
-                        "waehrung", "devise", "moneda", "moeda", "valuta", "waluta", "einheit",
-                        "unit\u00e9", "unidad", "unidade", "eenheid"})) {
-    return Kind::kUnitOrOrganization;
-  }
-  const std::string_view flag = RemoveFlagAffix(title);
-  if (ContainsAnyWord(title, {"delete", "remove"}) || IsAnyWord(flag, {"disabled", "inactive"})) {
-    return Kind::kDeletedFlag;
-  }
-  if (IsAnyWord(flag, {"active", "enabled", "aktiv", "actif"})) return Kind::kActiveFlag;
-  if (title.empty() ||
-      ContainsAnyWord(title, {"note", "comment", "remark", "descr", "bemerk", "beschreib",
-                              "kommentar", "notiz", "remarque", "coment", "observac", "opmerk"})) {
-    return Kind::kText;
-  }
-  if (title.starts_with("change") || ContainsAnyWord(title, {"operation"}) ||
-      IsAnyWord(title, {"opcode", "optype", "actiontype", "cmd", "command", "event", "diff"})) {
-    return Kind::kOperation;
-  }
-  return Kind::kOther;
+  // With --columns cost=reverse_cost, the column cost holds the other direction.
+  if (cost_title == "reversecost") kinds_by_title["cost"] = Kind::kReverseCost;
+  for (size_t index = 0; index < columns_.size(); ++index)
+    columns_[index].kind = ClassifyTitle(extra_titles[index], kinds_by_title);
 }
 
 void ExtraColumns::CheckRow(CsvRecord record, const Update& update) {
   for (Column& column : columns_) {
+    if (column.index >= record.size()) break;  // Only the header ends with a delimiter.
     // A reprice need not repeat the attributes of its link.
-    if (column.kind == Kind::kActiveFlag && update.operation == Operation::kReprice &&
+    if (column.kind == Kind::kActive && update.operation == Operation::kReprice &&
         IsMissingFlag(record[column.index])) {
       continue;
     }
@@ -183,23 +167,24 @@ void ExtraColumns::CheckRow(CsvRecord record, const Update& update) {
 
 std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord record, Cost cost) {
   const std::string_view value = record[column.index];
+  // Most rows repeat the flag or the unit, and only a number can be the second half of a cost.
+  if (!value.empty() && value == column.first_value && !IsDecimalDigit(value[0]))
+    return std::nullopt;
   if (column.kind == Kind::kReverseCost) return FindDirectedCost(value, cost);
-  if (column.kind == Kind::kActiveFlag) {
+  if (column.kind == Kind::kActive) {
     if (std::optional<std::string> defect = FindInactiveLink(column, value)) return defect;
   }
   if (value.empty()) return std::nullopt;
-  if (!header_.HasField(kOpField) &&
-      (NamesOtherOperationThanPut(value) ||
-       (column.kind == Kind::kOperation && IsAnyWord(value, {"d", "-", "drop", "rm"})))) {
+  if (!header_.HasField(kOpField) && NamesOtherOperationThanPut(value, column.kind)) {
     return "but the header has no column op, so the row would be stored as a put; name a column "
            "of put, delete and reprice with --columns 'op=TITLE'";
   }
-  if (column.kind == Kind::kDeletedFlag && !DeniesDeletion(value))
+  if (column.kind == Kind::kDeleted && !DeniesDeletion(value))
     return std::string(kAbsentLinkDefect);
-  if (column.kind == Kind::kUnit ||
-      (column.kind == Kind::kUnitOrOrganization && IsKnownUnit(value))) {
+  if ((column.kind == Kind::kUnit || (column.kind == Kind::kUnitOrCount && !IsNumber(value))) &&
+      value != column.first_value && !IsMissingFlag(value) && value != "-") {
     if (column.first_value.empty()) column.first_value = value;
-    if (value != column.first_value) {
+    if (!boost::iequals(value, column.first_value)) {
       return fmt::format("but an earlier row has {}; convert all costs to one unit",
                          QuoteValue(column.first_value));
     }
@@ -256,19 +241,16 @@ std::optional<std::string> ExtraColumns::FindSplitCost(const Column& column, Csv
                            (!is_text && std::isalpha(static_cast<unsigned char>(value[0])) != 0 &&
                             !IsMissingValueMarker(value));
   } else if (is_text || first_split_cost_.empty()) {
-    const std::string_view split_cost = JoinSplitCost(header_, record);
-    if (split_cost.empty() || !IsPlainNumber(value)) return std::nullopt;
-    const bool may_group_thousands =
-        split_cost.substr(0, split_cost.find('.')).size() == split_cost.find(',') + 4;
-    if (!may_group_thousands && number_format_.DetectDecimalPoint()) return std::nullopt;
+    if (!IsPlainNumber(value)) return std::nullopt;
+    const std::string_view split_cost = JoinSplitCost(header_, record, number_format_);
+    if (split_cost.empty()) return std::nullopt;
     first_split_cost_ = split_cost;
     has_text_after_cost_ |= is_text;
   }
   if (first_split_cost_.empty() || !has_text_after_cost_) return std::nullopt;
   return fmt::format(
       "but a number in a column of text suggests that {} is one cost with an unquoted decimal "
-      "comma "
-      "or thousands separator; quote such costs",
+      "comma or thousands separator; quote such costs",
       QuoteValue(first_split_cost_));
 }
 

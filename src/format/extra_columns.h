@@ -1,10 +1,9 @@
 // Checks the columns of a graph.csv or updates.csv that hold no field. Ignoring one is wrong if it
 // changes the meaning of a row: it deletes the link, gives it another cost or unit, or holds the
-// second half of its cost.
+// second half of its cost. docs/files.md has the table of titles, which the Python package shares.
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -16,36 +15,32 @@ namespace spantree {
 
 class ExtraColumns {
  public:
-  using TitleSet = std::set<std::string, std::less<>>;
+  enum class Kind : uint8_t {
+    kOther,
+    kText,
+    kChange,
+    kStatus,
+    kDeleted,
+    kActive,
+    kUnit,
+    kUnitOrCount,
+    kReverseCost
+  };
 
   // The fields of `header` are those of UpdateField. Both arguments must outlive this object.
   ExtraColumns(const CsvHeader& header, CsvNumberFormat& number_format);
 
-  // `record` is a put or a reprice with all columns. Throws InputError.
+  // `record` is a put or a reprice that has passed CheckFieldCount. Throws InputError.
   void CheckRow(CsvRecord record, const Update& update);
 
  private:
-  enum class Kind : uint8_t {
-    kOther,
-    kText,
-    kOperation,
-    kDeletedFlag,
-    kActiveFlag,
-    kUnit,
-    kUnitOrOrganization,
-    kReverseCost
-  };
-
   struct Column {
     size_t index = 0;
     Kind kind = Kind::kOther;
-    std::string first_value;  // Of a unit or a kActiveFlag.
+    std::string first_value;  // Of a unit or a kActive column.
     bool has_empty_value = false;
   };
 
-  // All titles are normalized. The first of `cost_titles` is that of the cost column.
-  static Kind ClassifyTitle(std::string_view title, std::span<const std::string_view> cost_titles,
-                            const TitleSet& extra_titles);
   // These return the cause and the remedy.
   std::optional<std::string> FindDefect(Column& column, CsvRecord record, Cost cost);
   static std::optional<std::string> FindInactiveLink(Column& column, std::string_view value);
@@ -62,6 +57,7 @@ class ExtraColumns {
 
 // Returns the cost and the next field, with the comma between them, if they could be one unquoted
 // number. Otherwise returns an empty text.
-std::string_view JoinSplitCost(const CsvHeader& header, CsvRecord record);
+std::string_view JoinSplitCost(const CsvHeader& header, CsvRecord record,
+                               CsvNumberFormat& number_format);
 
 }  // namespace spantree

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include "format/csv_numbers.h"
 #include "format/site_fields.h"
 #include "format/unicode_text.h"
 #include "graph/check.h"
@@ -13,22 +14,24 @@ namespace {
 
 std::string DescribeIdRemedy(std::string_view field_name, std::string_view text,
                              std::string_view suffix) {
-  const bool is_number = suffix.size() < text.size() && !suffix.empty() && !ResemblesSiteName(text);
+  constexpr std::string_view kNameRemedy =
+      "; if it is a name, pass --site-names (HTTP: names=true)";
+  const bool is_site = field_name == "site_a" || field_name == "site_b";
+  const bool is_number = suffix.size() < text.size() && !suffix.empty() && IsNumber(text);
   if (is_number && (suffix.find_first_of("eE") != suffix.npos || suffix.substr(1) == "0")) {
     return "; floating-point notation may have lost digits, so store the value as text";
   }
-  if (is_number && !HasOnlyDigits(text))
-    return "; write it without a fraction or thousands separators";
+  if (is_number && !HasOnlyDigits(text)) {
+    return fmt::format("{}; write an integer without a fraction or thousands separators",
+                       is_site && !MayBeFormattedInteger(text) ? kNameRemedy : "");
+  }
   if (IsMissingValueMarker(text))
     return ", but a missing-value marker; fill in the value or remove the row";
   if (text.size() <= kMaxSiteNameBytes && IsUtf8(text)) {
     if (const auto character = FindInvisibleCharacter(text))
       return fmt::format("; remove the character {}", *character);
   }
-  if ((field_name == "site_a" || field_name == "site_b") && ResemblesSiteName(text)) {
-    return "; if it is a name, pass --site-names (HTTP: names=true)";
-  }
-  return {};
+  return std::string(is_site ? kNameRemedy : "");
 }
 
 [[noreturn]] void RejectUnsigned(std::string_view field_name, std::string_view text,
@@ -67,8 +70,11 @@ bool IsMissingValueMarker(std::string_view text) {
   const auto is_punctuation = [](unsigned char byte) { return std::ispunct(byte) != 0; };
   while (!text.empty() && is_punctuation(text.front())) text.remove_prefix(1);
   while (!text.empty() && is_punctuation(text.back())) text.remove_suffix(1);
+  // No program writes these in another letter case, in which they are names such as Nan and NAT.
+  constexpr auto kExactMarkers =
+      std::to_array<std::string_view>({"NA", "na", "NaN", "nan", "NAN", "NaT", "nil", "NIL"});
+  if (std::ranges::count(kExactMarkers, text) > 0) return true;
   return IsAnyWord(text, {"",
-                          "na",
                           "n/a",
                           "n.a",
                           "n. a",
@@ -77,11 +83,8 @@ bool IsMissingValueMarker(std::string_view text) {
                           "n.d",
                           "k.a",
                           "k. a",
-                          "nan",
-                          "nat",
                           "null",
                           "none",
-                          "nil",
                           "inf",
                           "infinity",
                           "missing",

@@ -39,11 +39,11 @@ double ParseDegrees(std::string_view field_name, std::string_view text, int limi
 
 }  // namespace
 
-GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, const std::string& column_mapping,
-                             std::string_view encoding, bool drops_leading_zeros)
+GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, const CsvLayout& layout,
+                             std::string_view encoding, bool drops_leading_zeros, bool is_pipe)
     : drops_leading_zeros_(drops_leading_zeros) {
-  CsvTokenizer tokenizer(sites_input, encoding);
-  CsvHeader header(tokenizer, kSiteFields, {column_mapping});
+  CsvTokenizer tokenizer(sites_input, encoding, is_pipe);
+  CsvHeader header(tokenizer, kSiteFields, layout);
   if (!header.HasField(kNameField)) header.RequireField(kSiteIdField);
   header.RequireField(kLongitudeField);
   header.RequireField(kLatitudeField);
@@ -51,7 +51,8 @@ GeoJsonWriter::GeoJsonWriter(std::istream& sites_input, const std::string& colum
     if (!header.IsRow(tokenizer.fields()) || header.ConsumeFooter(tokenizer, sites_.size()))
       continue;
     try {
-      header.CheckFieldCount(tokenizer, /*allows_fewer=*/false);
+      if (sites_.empty()) header.DetectFieldCount(tokenizer, /*is_first_row=*/true);
+      header.CheckFieldCount(tokenizer);
       if (sites_.empty()) header.CheckRowsHaveNoNames(tokenizer);
       header.CheckQuotesHideNoRow(tokenizer, "remove the line break");
       AddSite(header, tokenizer);

@@ -12,10 +12,11 @@ namespace spantree {
 
 class GeoJsonWriter {
  public:
-  // Reads the sites file; `column_mapping` is as in CsvLayout. With `drops_leading_zeros`, 007 is
-  // the id 7 and not a name. Throws InputError.
-  GeoJsonWriter(std::istream& sites_input, const std::string& column_mapping,
-                std::string_view encoding = {}, bool drops_leading_zeros = false);
+  // Reads the sites file. With `drops_leading_zeros`, 007 is the id 7 and not a name. `encoding`
+  // and `is_pipe` are as in CsvTokenizer. Throws InputError.
+  explicit GeoJsonWriter(std::istream& sites_input, const CsvLayout& layout = {},
+                         std::string_view encoding = {}, bool drops_leading_zeros = false,
+                         bool is_pipe = false);
 
   // Appends one line per link, with the commas of a JSON array between them, also across calls.
   // Returns the links whose geometry is null, because a site has no unique position. Throws

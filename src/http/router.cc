@@ -12,7 +12,7 @@ struct Route {
   std::string_view path;  // One segment may be a {placeholder}.
   Access access;
   HandlerResult (*handle)(Connection&, Request&);
-  std::array<std::string_view, 16> parameter_names;
+  std::array<std::string_view, 17> parameter_names;
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
@@ -30,7 +30,7 @@ constexpr auto kRoutes = std::to_array<Route>({
      HandleUpdates,
      {"session", "sequence", "decimal_separator", "bulk", "names", "name_bytes", "literal_names",
       "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns",
-      "job_checksum", "check_appended_names"}},
+      "row_names", "job_checksum", "check_appended_names"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
     {"POST", "/v1/sessions/renew", Access::kWrite, HandleRenewSession, {"session"}},
     {"DELETE", "/v1/sessions/{session}", Access::kWrite, HandleCloseSession},

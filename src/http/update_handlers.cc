@@ -21,6 +21,7 @@ CsvOptions ParseCsvOptions(const RequestTarget& target, SiteNameCollector& names
   if (const auto text = target.FindParameter("delimiter"))
     options.layout.delimiter = ParseDelimiter(*text);
   options.layout.has_header = !target.FindParameter("header") || target.GetFlag("header");
+  if (target.FindParameter("row_names")) options.layout.has_row_names = target.GetFlag("row_names");
   options.encoding = target.FindParameter("encoding").value_or("");
   if (const auto cost = target.FindParameter("cost")) {
     options.constant_cost = ParseConstantCost(*cost, options.decimal_separator);
@@ -37,6 +38,7 @@ void CheckCsvParametersAreUnused(const RequestTarget& target, std::string_view b
        {"columns", ""},
        {"delimiter", ""},
        {"header", "true"},
+       {"row_names", "false"},
        {"encoding", "utf-8"},
        {"cost", ""},
        {"round_costs", "false"},

@@ -5,8 +5,9 @@
 
 namespace spantree::verify {
 
-Version ReadConsecutiveUpdates(std::istream& input, Version base_version, History& history) {
-  CsvReader reader(input, {DecimalSeparator::kPoint});
+Version ReadConsecutiveUpdates(std::istream& input, Version base_version, History& history,
+                               bool is_pipe) {
+  CsvReader reader(input, {.decimal_separator = DecimalSeparator::kPoint, .is_pipe = is_pipe});
   while (true) {
     const std::vector<Update> updates = reader.ReadUpdates(kMaxUpdatesPerRequest);
     if (updates.empty()) return base_version;
@@ -15,12 +16,15 @@ Version ReadConsecutiveUpdates(std::istream& input, Version base_version, Histor
   }
 }
 
-void ReadVersionedUpdates(std::istream& input, History& history) {
-  ReadCsvTable(input, "version,op,link_id,site_a,site_b,cost", [&](CsvFields fields) {
-    const Version version(ParseUnsigned("version", fields[0]));
-    if (version == Version(0)) throw InputError("version is 0, but versions start at 1");
-    history.AddUpdates(version, {{ParseUpdate(fields.subspan(1))}});
-  });
+void ReadVersionedUpdates(std::istream& input, History& history, bool is_pipe) {
+  ReadCsvTable(
+      input, "version,op,link_id,site_a,site_b,cost",
+      [&](CsvFields fields) {
+        const Version version(ParseUnsigned("version", fields[0]));
+        if (version == Version(0)) throw InputError("version is 0, but versions start at 1");
+        history.AddUpdates(version, {{ParseUpdate(fields.subspan(1))}});
+      },
+      is_pipe);
 }
 
 }  // namespace spantree::verify

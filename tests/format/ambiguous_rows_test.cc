@@ -6,11 +6,26 @@ namespace {
 
 CsvOptions MakeConstantCostOptions() { return {.constant_cost = Cost::Parse("1")}; }
 
+CsvOptions MakeSpaceOptions() { return {.layout = {.delimiter = ' '}}; }
+
+void ExpectReadOnlyWithSpaceDelimiter(std::string_view text, std::string_view expected) {
+  EXPECT_THAT(ConvertCsv(text), IsErrorWith("--delimiter space")) << text;
+  EXPECT_EQ(ConvertCsv(text, MakeSpaceOptions()), expected) << text;
+}
+
+void ExpectReadOnlyWithoutRowNames(std::string_view text, std::string_view expected,
+                                   CsvOptions options = {}) {
+  EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("--no-row-names")) << text;
+  options.layout.has_row_names = false;
+  EXPECT_EQ(ConvertCsv(text, options), expected) << text;
+}
+
 TEST(AmbiguousRowsTest, RefusesRowsThatMayStartWithARowName) {
   for (const char* text :
        {"\"from\"\t\"to\"\t\"weight\"\t\"note\"\n\"1\"\t10\t20\t4\t\n\"2\"\t20\t30\t7\t\n",
         "from;to;weight;note\n8;10;20;4,5;\n3;20;30;7;\n", "id|from|to|cost|x\n1|1|10|20|4|\n",
-        "from,to,weight,note\n1,10,20.0,4,\n", "from to weight note\n\"1\" 10 20 4 \n"}) {
+        "from,to,weight,note\n1,10,20.0,4,\n",
+        "\"from\" \"to\" \"weight\" \"note\"\n\"1\" 10 20 4 \n"}) {
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 2", "row name")) << text;
   }
   EXPECT_THAT(ConvertCsv("from;to;note\n1;10;20;\n2;20;30;\n", MakeConstantCostOptions()),
@@ -28,7 +43,7 @@ TEST(AmbiguousRowsTest, ReadsRowsWithATrailingDelimiterIfAShiftWouldDamageTheirI
             "1,11,12,3\n2,12,13,4.5\n");
   for (const char* text : {"id;from;to;cost;built\n1;Aue;Hof;3;2020;\n2;Hof;Ulm;4;2021;\n",
                            "from;to;cost;built\nAue;Hof;3;2020;\nHof;Ulm;4;2021;\n"}) {
-    EXPECT_EQ(ConvertCsv(text), "1,Aue,Hof,3\n2,Hof,Ulm,4\n") << text;
+    ExpectReadOnlyWithoutRowNames(text, "1,Aue,Hof,3\n2,Hof,Ulm,4\n");
   }
   // R's tables with mixed sites are irregular in both readings.
   const SiteNameCollector names(false, [](std::string_view) { return true; });
@@ -36,6 +51,23 @@ TEST(AmbiguousRowsTest, ReadsRowsWithATrailingDelimiterIfAShiftWouldDamageTheirI
                            "from;to;cost;note\n1;1;1.1;4;\n2;1.1;1.2;7;\n"}) {
     EXPECT_THAT(ConvertCsv(text, {}, names), IsErrorWith("row name")) << text;
   }
+}
+
+TEST(AmbiguousRowsTest, OptionDecidesWhetherRowsHaveNames) {
+  const CsvOptions options{.layout = {.has_row_names = true}};
+  for (const char delimiter : {';', '\t', '|', ','}) {
+    std::string text = "id;from;to;ducts;cost;note\n1;7;11;12;48;5;\n2;8;12;13;96;7;\n";
+    std::ranges::replace(text, ';', delimiter);
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("--row-names")) << text;
+    EXPECT_EQ(ConvertCsv(text, options), "7,11,12,5\n8,12,13,7\n") << text;
+    ExpectReadOnlyWithoutRowNames(text, "1,7,11,48\n2,8,12,96\n", {.ignores_extra_columns = true});
+  }
+  for (const char* text : {"\"from\" \"to\" \"cost\"\n\"1\" 5 6 7\n", "from,to,cost\na,5,6,7\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("--row-names")) << text;
+    EXPECT_EQ(ConvertCsv(text, options), "1,5,6,7\n") << text;
+  }
+  EXPECT_EQ(ConvertCsv(",from,to,cost\na,5,6,7\n", options), "1,5,6,7\n");
+  EXPECT_THAT(ConvertCsv("from,to,cost,year\n5,6,7,2020\n", options), IsErrorWith("has 4 fields"));
 }
 
 TEST(AmbiguousRowsTest, RefusesRowNamesBeforeIrregularIds) {
@@ -62,15 +94,16 @@ TEST(AmbiguousRowsTest, RefusesRowNamesAlthoughSomeRowsHaveGaps) {
   }
   for (const char* text :
        {"from;to;cost;note\n5;6;1;;\n6;7;2;;\n", "from;to;cost\n5;6;1;\n6;7;2;\n",
-        "from;to;cost;note\n5;6;1;;\n6;7;2;old;\n",
-        "id;from;to;type;cost;built\n1;5;6;a;1;2020;\n2;6;7;b;2;;\n"}) {
+        "from;to;cost;note\n5;6;1;;\n6;7;2;old;\n"}) {
     EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,6,7,2\n") << text;
   }
 }
 
 TEST(AmbiguousRowsTest, ReadsASparseNumericColumnBeforeATrailingDelimiter) {
-  EXPECT_EQ(ConvertCsv("from;to;cost;built\n5;6;1;;\n6;7;2;2020;\n7;8;3;;\n"),
-            "1,5,6,1\n2,6,7,2\n3,7,8,3\n");
+  ExpectReadOnlyWithoutRowNames("id;from;to;type;cost;built\n1;5;6;a;1;2020;\n2;6;7;b;2;;\n",
+                                "1,5,6,1\n2,6,7,2\n");
+  ExpectReadOnlyWithoutRowNames("from;to;cost;built\n5;6;1;;\n6;7;2;2020;\n7;8;3;;\n",
+                                "1,5,6,1\n2,6,7,2\n3,7,8,3\n");
 }
 
 TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
@@ -80,8 +113,7 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
                            "link id  from  to  cost\r\n10        7    11  21     5\r\n",
                            "from  to  cost  l\u00e4nge km\n0    11  21     5         3\n",
                            "from to cost km\n1   11 21       5\n"}) {
-    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 2", "row name")) << text;
-    EXPECT_THAT(ConvertCsv(text, {.layout = {"", ' '}}), IsErrorWith("row name")) << text;
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 1", "row name")) << text;
   }
   for (const char* text :
        {"from  to  cost  type\n   5   6     1 fiber\n   6   7     2 fiber\n",
@@ -89,14 +121,12 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
         "from  to  cost  type\n5  6  1  fiber\n6  7  2  x\n",
         "  from    to    cost  type\n     5     6    1.00  a\n     6     7     2    b\n",
         "name  from  to  cost\nab       5   6     1\ncd       6   7     2\n"}) {
-    EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,6,7,2\n") << text;
-    EXPECT_EQ(ConvertCsv(text, {.layout = {"", ' '}}), "1,5,6,1\n2,6,7,2\n") << text;
+    ExpectReadOnlyWithSpaceDelimiter(text, "1,5,6,1\n2,6,7,2\n");
   }
   for (const char* text : {"from to cost type\n5    6  1 submarine\n6 7 2 x\n",
                            "from to cost type\n5    6  1 submarine\n6 7 2 fiber\n",
                            "from to cost  type\n5    6  1 submarine\n6    7  2 submarine\n"}) {
-    EXPECT_THAT(ConvertCsv(text), IsErrorWith("not under their titles", "--delimiter")) << text;
-    EXPECT_EQ(ConvertCsv(text, {.layout = {"", ' '}}), "1,5,6,1\n2,6,7,2\n") << text;
+    ExpectReadOnlyWithSpaceDelimiter(text, "1,5,6,1\n2,6,7,2\n");
   }
 }
 
@@ -110,15 +140,15 @@ TEST(AmbiguousRowsTest, RefusesFieldsBetweenSpacesThatAreNotUnderTheirTitles) {
         "from  to          note    cost\n"
         "Aue   Bonn        aerial  73  \n"
         "Bonn  Bad Honnef          15  \n"}) {
-    EXPECT_THAT(ConvertCsv(text), IsErrorWith("not under their titles")) << text;
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("--delimiter space")) << text;
   }
-  for (const char* text :
-       {"from  to    note    cost\nAue   K\u00f6ln  aerial     1\n",
-        "from   to   note  cost\n   Aue K\u00f6ln aerial     1\n",
-        "# from to note cost\nAue K\u00f6ln \"a \"\"b\"\"  c\" 1\r\n",
-        "\"from\" \"to\" \"cable type\" \"cost\"\n\"Aue\" \"K\u00f6ln\" \"\" 1\n"}) {
-    EXPECT_EQ(ConvertCsv(text), "1,Aue,K\u00f6ln,1\n") << text;
+  for (const char* text : {"from  to    note    cost\nAue   K\u00f6ln  aerial     1\n",
+                           "from   to   note  cost\n   Aue K\u00f6ln aerial     1\n",
+                           "# from to note cost\nAue K\u00f6ln \"a \"\"b\"\"  c\" 1\r\n"}) {
+    ExpectReadOnlyWithSpaceDelimiter(text, "1,Aue,K\u00f6ln,1\n");
   }
+  EXPECT_EQ(ConvertCsv("\"from\" \"to\" \"cable type\" \"cost\"\n5 6 \"\" 1\n6 7 \"a  b\" 2\n"),
+            "1,5,6,1\n2,6,7,2\n");
   EXPECT_EQ(ConvertCsv("from to note cost\n5   6    a 1\n", {.layout = {"", ' '}}), "1,5,6,1\n");
 }
 
@@ -136,15 +166,15 @@ TEST(AmbiguousRowsTest, RefusesARowNameThatATitleOfTwoWordsHides) {
        {"   source  target  weight cable type\n0      11      21     5.5      fiber\n",
         "    link id  from  to  cost\n10        7    11  21     5\n",
         "  from to cost km\n1   11 21       5\n"}) {
-    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 2", "row name")) << text;
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 1", "row name")) << text;
     EXPECT_THAT(ConvertCsv(text, {.layout = {"", ' '}}), IsErrorWith("row name")) << text;
   }
-  for (const char* text :
-       {"  from  to  cost  type\n123456  21     5 fiber\n",
-        "  from  to  cost  type\n  123456 21 5 fiber\n", "        from to cost\n123456 21 5\n",
-        "row from to cost \"cable type\"\n0 123456 21 5 fiber\n"}) {
-    EXPECT_EQ(ConvertCsv(text), "1,123456,21,5\n") << text;
+  for (const char* text : {"  from  to  cost  type\n123456  21     5 fiber\n",
+                           "  from  to  cost  type\n  123456 21 5 fiber\n",
+                           "row from to cost \"cable type\"\n0 123456 21 5 fiber\n"}) {
+    ExpectReadOnlyWithSpaceDelimiter(text, "1,123456,21,5\n");
   }
+  EXPECT_EQ(ConvertCsv("        from to cost\n123456 21 5\n"), "1,123456,21,5\n");
 }
 
 TEST(AmbiguousRowsTest, RefusesAnyValidRowAboveTheHeader) {
@@ -229,11 +259,12 @@ TEST(AmbiguousRowsTest, StoresALinkOnlyIfItsFlagIsKnownToMeanPresent) {
 
 TEST(AmbiguousRowsTest, ChecksUnitsAndReverseCostsUnderAnyTitleOfTheCost) {
   const auto convert_table = [](std::string_view titles) {
-    return ConvertCsv(fmt::format("from;to;{}\n5;6;3;9;1\n6;7;4;2;1\n", titles));
+    return ConvertCsv(fmt::format("from;to;{}\n5;6;3;9;1\n6;7;4;2;1\n", titles),
+                      {.layout = {fmt::format("cost={}", titles.substr(0, titles.find(';')))}});
   };
-  for (const char* titles : {"weight;cost_currency;x", "weight;Price currency;x",
-                             "weight;cost_unit;x", "cost;billing_ccy;x", "cost;Unit of measure;x",
-                             "cost;currency_name;x", "cost;cost_unit_id;x", "cost;unit;x"}) {
+  for (const char* titles :
+       {"weight;cost_currency;x", "weight;Price currency;x", "weight;cost_unit;x", "cost;ccy;x",
+        "cost;Unit of measure;x", "cost;currency_code;x", "cost;unit;x"}) {
     EXPECT_THAT(convert_table(titles), IsErrorWith("one unit")) << titles;
   }
   EXPECT_THAT(convert_table("weight;reverse_cost;x"), IsErrorWith("less than the cost"));
@@ -248,12 +279,12 @@ TEST(AmbiguousRowsTest, TitleWithASymbolDisplacesNoOtherColumn) {
   const auto convert_table = [](std::string_view titles) {
     return ConvertCsv(fmt::format("from,to,{}\n5,6,100,3\n", titles));
   };
-  for (const char* titles : {"Cost \u20ac,x", "cost,cost \u20ac", "cost,cost %", "[Cost],weight",
-                             "weight,\u2206 cost", "weight,\u00b1 cost"}) {
+  for (const char* titles : {"Cost \u20ac,x", "cost,cost \u20ac", "cost,cost %", "[Cost],weight"}) {
     EXPECT_EQ(convert_table(titles), "1,5,6,100\n") << titles;
   }
-  for (const char* titles : {"Cost \u20ac,Weight", "Cost $,Weight", "Cost \u00a3,Cost (%)",
-                             "Cost \u20ac,Cost $", "weight,+/- cost", "weight,cost %"}) {
+  for (const char* titles :
+       {"Cost \u20ac,Weight", "Cost $,Weight", "Cost \u00a3,Cost (%)", "Cost \u20ac,Cost $",
+        "weight,+/- cost", "weight,cost %", "weight,\u2206 cost", "weight,\u00b1 cost"}) {
     EXPECT_THAT(convert_table(titles), IsErrorWith("both name cost")) << titles;
   }
 }
@@ -313,23 +344,26 @@ TEST(AmbiguousRowsTest, ReadsConcatenatedAndSpaceDelimitedFiles) {
     EXPECT_EQ(ConvertCsv(text), "1,5,6,1.5\n2,6,7,3\n") << text;
   }
   EXPECT_THAT(ConvertCsv("# Links from A to B\n5 6 1\n"), IsErrorWith("--no-header"));
-  EXPECT_THAT(ConvertCsv("from to weight (km)\n5 6 1 250\n"), IsErrorWith("expected a header"));
+  EXPECT_THAT(ConvertCsv("from to weight (km)\n5 6 1 250\n"), IsErrorWith("--delimiter space"));
 }
 
 TEST(AmbiguousRowsTest, DetectsNoSpaceDelimiterInsideTitles) {
   for (const char* delimiter : {"\t", ", ", "; ", " | ", "  ", " "}) {
     const std::string text =
         fmt::format("From site{0}To site{0}Cost\nPOP Bonn{0}KVz 12{0}5\n", delimiter);
+    if (std::string_view(delimiter).find_first_not_of(' ') == text.npos) {
+      EXPECT_THAT(ConvertCsv(text), IsErrorWith("part of another title")) << text;
+      continue;
+    }
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("expected a header", "--columns")) << text;
-    if (std::string_view(delimiter).find_first_not_of(' ') == text.npos) continue;
     EXPECT_EQ(ConvertCsv(text, {.layout = {"site_a=From site,site_b=To site"}}),
               "1,POP Bonn,KVz 12,5\n");
   }
   for (const char* text : {"From POP\tTo cabinet\tCost\nPOP Bonn\tKVz 12\t5\n",
                            "From To Cost EUR\n5 6 12 500\n", "From To Cost \u20ac\n5 6 12 500\n"}) {
-    EXPECT_THAT(ConvertCsv(text), IsErrorWith("expected a header")) << text;
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("--delimiter")) << text;
   }
-  EXPECT_EQ(ConvertCsv("from to cost km\t\n5 6 12 500\n"), "1,5,6,12\n");
+  ExpectReadOnlyWithSpaceDelimiter("from to cost km\t\n5 6 12 500\n", "1,5,6,12\n");
 }
 
 TEST(AmbiguousRowsTest, RefusesASecondWordInTheColumnOfAnEmptyCell) {
@@ -339,31 +373,28 @@ TEST(AmbiguousRowsTest, RefusesASecondWordInTheColumnOfAnEmptyCell) {
                            "from  to  note  cost\nBonn  St Peter    12\n",
                            "from  to  note  cost\nBonn  KVz 12    125\n",
                            "from  to  cost  fibres\nBonn  KVz 12  125\n"}) {
-    EXPECT_THAT(ConvertCsv(text), IsErrorWith("not under their titles")) << text;
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("--delimiter space")) << text;
   }
   for (const char* text : {"from     to       duct   cost\n12345678 567      new    4\n",
                            "    from  to  cost  year\n12345678 567     4  2020\n"}) {
-    EXPECT_EQ(ConvertCsv(text), "1,12345678,567,4\n") << text;
+    ExpectReadOnlyWithSpaceDelimiter(text, "1,12345678,567,4\n");
   }
 }
 
 TEST(AmbiguousRowsTest, TrailingPaddingIsNoEmptyField) {
-  for (const CsvOptions& options : {CsvOptions(), CsvOptions{.layout = {"", ' '}}}) {
-    for (const char* text :
-         {"from  to  cost  fibres\n----  --  ----  ------\n5     6   1     48    \n"
-          "6     7   2     96    \n",
-          "from  to  cost  built\n5     6   1     2020 \n6     7   2     2021 \n",
-          "from to cost fibres\n5    6  1    48    \n6    7  2    96    \n"}) {
-      EXPECT_EQ(ConvertCsv(text, options), "1,5,6,1\n2,6,7,2\n") << text;
-    }
-    for (const char* text :
-         {"from to cost note\n1 10001 2001 4500 \n", "from to cost fibres \n5 6 1 48 \n6 7 2 96 \n",
-          "source  target  weight note\n0      11      21     5.5     \n"}) {
-      EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("row name", "remove the spaces")) << text;
-    }
-    EXPECT_EQ(ConvertCsv("from to cost fibres\n5 6 1 48\n6 7 2 96\n", options),
-              "1,5,6,1\n2,6,7,2\n");
+  for (const char* text :
+       {"from  to  cost  fibres\n----  --  ----  ------\n5     6   1     48    \n"
+        "6     7   2     96    \n",
+        "from  to  cost  built\n5     6   1     2020 \n6     7   2     2021 \n",
+        "from to cost fibres\n5    6  1    48    \n6    7  2    96    \n",
+        "from to cost fibres \n5 6 1 48 \n6 7 2 96 \n"}) {
+    ExpectReadOnlyWithoutRowNames(text, "1,5,6,1\n2,6,7,2\n", MakeSpaceOptions());
   }
+  for (const char* text : {"from to cost note\n1 10001 2001 4500 \n",
+                           "source  target  weight note\n0      11      21     5.5     \n"}) {
+    EXPECT_THAT(ConvertCsv(text, MakeSpaceOptions()), IsErrorWith("row name")) << text;
+  }
+  EXPECT_EQ(ConvertCsv("from to cost\n5    6  1   \n6    7  2   \n"), "1,5,6,1\n2,6,7,2\n");
 }
 
 TEST(AmbiguousRowsTest, RefusesRowNamesUnderAPaddedHeader) {
@@ -375,8 +406,8 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAPaddedHeader) {
                              "from  to    cost  note       \n0     11    21    5.5        \n"}) {
       EXPECT_THAT(ConvertCsv(text, options), IsErrorWith("row name")) << text;
     }
-    EXPECT_EQ(ConvertCsv("from to cost fibres \n5 6 1 48\n", options), "1,5,6,1\n");
   }
+  ExpectReadOnlyWithSpaceDelimiter("from to cost fibres \n5 6 1 48\n", "1,5,6,1\n");
 }
 
 TEST(AmbiguousRowsTest, GroupedIdsThatEqualANameMarkerGetTheRemedyForIds) {

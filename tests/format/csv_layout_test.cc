@@ -21,6 +21,100 @@ TEST(CsvLayoutTest, SkipsLinesThatAreNoRows) {
               IsErrorWith("counts 2 rows, but the table has 1"));
 }
 
+TEST(CsvLayoutTest, SkipsAnyCommentAboveTheHeader) {
+  std::string long_comment;
+  for (int index = 0; index < 300; ++index) long_comment += "# license\n";
+  for (const std::string comment :
+       {"# Fields: from, to, cost\n", "#Fields: from; to; cost\n", "// from to cost\n\n// 2 3\n",
+        "-- cost, to, from\n", "# extent: 1,2,3,4\n", "#extent:1,2,3,4\n", "% 3 3 2\n", "%3 3\n",
+        "# links from one site to another\n# id, from, to, cost\n", "# ducts, \"4 inch\n",
+        "# delimiter: \",\"\r\n", long_comment.c_str()}) {
+    for (const char* marker : {"", "# "}) {
+      for (const char delimiter : {',', ';', '\t', '|', ' '}) {
+        const std::string text = fmt::format("{1}{2}from{0}to{0}cost\n5{0}6{0}1.5\n6{0}7{0}3\n",
+                                             delimiter, comment, marker);
+        EXPECT_EQ(ConvertCsv(text), kExpectedRows) << text;
+      }
+    }
+  }
+  EXPECT_EQ(ConvertCsv("# from,to,cost\nsource,target,1\n"), "1,source,target,1\n");
+  EXPECT_THAT(ConvertCsv("#12,5,6\nfrom,to,cost\n"), IsErrorWith("the header follows the row"));
+  EXPECT_THAT(ConvertCsv("# from,to,cost\nA,B,1\nto,from,cost\n"), IsErrorWith("line 3"));
+}
+
+TEST(CsvLayoutTest, RefusesEachRowWithMoreFieldsThanAnother) {
+  for (const char delimiter : {',', ';', '\t', '|'}) {
+    for (const std::string_view header :
+         {"", "from;to;speed;cost;name\n", "from;to;speed;cost;name;\n"}) {
+      CsvOptions options;
+      if (header.empty()) options.layout = {"site_a=1,site_b=2,cost=4", {}, /*has_header=*/false};
+      for (const char* suffix : {"", ";", ";;"}) {
+        for (unsigned shifted_rows = 0; shifted_rows < 0b111; ++shifted_rows) {
+          std::string text(header);
+          for (int index = 0; index < 3; ++index) {
+            const bool is_shifted = (shifted_rows >> index & 1) != 0;
+            text += fmt::format("{};9;{};0.5;{}\n", index, is_shifted ? "50;30" : "50", suffix);
+          }
+          std::ranges::replace(text, ';', delimiter);
+          if (shifted_rows == 0) {
+            EXPECT_EQ(ConvertCsv(text, options), "1,0,9,0.5\n2,1,9,0.5\n3,2,9,0.5\n") << text;
+            continue;
+          }
+          const std::string row = fmt::format("(row {})", std::countr_zero(shifted_rows) + 1);
+          EXPECT_THAT(ConvertCsv(text, options), IsErrorWith(row, "quote any value")) << text;
+        }
+      }
+    }
+  }
+}
+
+TEST(CsvLayoutTest, PlainRowsCountTowardTheFieldCount) {
+  for (const auto& [suffix, last_suffix] : {std::pair("", ","), {",", ""}}) {
+    std::string text(kGraphCsvHeader);
+    for (int id = 1; id < 2000; ++id) text += fmt::format("{},5,6,7{}\n", id, suffix);
+    EXPECT_THAT(ConvertCsv(text), testing::EndsWith("\n1999,5,6,7\n"));
+    EXPECT_THAT(ConvertCsv(text + fmt::format("2000,5,6,7{}\n", last_suffix)),
+                IsErrorWith("(row 2000)", "fields"));
+  }
+}
+
+TEST(CsvLayoutTest, OnlyADeleteMayHaveFewerFields) {
+  for (const std::string header : {"op,id,cost\n", "op,id,cost,\n"}) {
+    for (const char* rows : {"delete,1\nreprice,2,5\n", "delete,1,\nreprice,2,5,\n",
+                             "delete,1,,\nreprice,2,5,\n", "delete,1\nreprice,2,5,\n"})
+      EXPECT_EQ(ConvertCsv(header + rows), "delete,1,,,\nreprice,2,,,5\n") << header << rows;
+  }
+  for (const char* rows : {"delete,a,1,2,\ndelete,b,3,\n", "delete,b,3,\ndelete,a,1,2,\n",
+                           "delete,a,1,,\nreprice,b,3,4\n"})
+    EXPECT_THAT(ConvertCsv(std::string("op,owner,id,cost\n") + rows), IsErrorWith("has 5 fields"))
+        << rows;
+}
+
+TEST(CsvLayoutTest, TruncatedRowOfAPipeIsNeitherReadNorEvidence) {
+  const auto read_first_row = [](const std::string& text) {
+    std::istringstream input(text);
+    return CsvReader(input, {.is_pipe = true}).ReadUpdates(1);
+  };
+  for (const char* line_end : {"\n", "\r\n", "\r", "\n  "})
+    EXPECT_EQ(read_first_row(std::string("id;from;to;cost\n1;5;6;7") + line_end).size(), 1);
+  // 1.2 would show a decimal point, but may be the start of 1.200.
+  for (const auto& [rows, expected] :
+       {std::pair("1;5;6;7", "without a line end"), {"1;5;6;1.250\n2;6;7;1.2", "ambiguous"}}) {
+    const std::string text = std::string("id;from;to;cost\n") + rows;
+    EXPECT_THAT([&] { read_first_row(text); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr(expected)));
+  }
+}
+
+TEST(CsvLayoutTest, ColumnThatIsTakenForTheOpIsNamedWithItsRemedy) {
+  for (const char* text :
+       {"from,to,cost,Action\n5,6,1,dig\n", "id,from,to,cost,Action\n1,5,6,1,dig\n",
+        "id,from,to,cost,Action\n1,5,6,1,\n"}) {
+    EXPECT_THAT(ConvertCsv(text), IsErrorWith("\"Action\"", "--columns op=")) << text;
+    EXPECT_EQ(ConvertCsv(text, {.layout = {"op="}}), "1,5,6,1\n") << text;
+  }
+}
+
 TEST(CsvLayoutTest, NeverSkipsARowOrAnIdColumn) {
   EXPECT_THAT(ConvertCsv("Aue,Bonn,1.5\nfrom,to,cost\nGera,Hof,3\n"),
               IsErrorWith("line 2: the header follows the row"));

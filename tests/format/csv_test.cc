@@ -126,7 +126,7 @@ TEST(CsvTest, DialectsGiveTheSameRows) {
            "\xef\xbb\xbflink_id,site_a,site_b,cost\r\n1,2,3,4.5\r\n6,7,8,-9\r\n",
            "link_id,site_a,site_b,cost\r1,2,3,4.5\r6,7,8,-9\r",
            "\"link_id\",\"site_a\",\"site_b\",\"cost\"\n\"1\",\"2\", \"3\" ,\"4,5\"\n6,7,8,-9\n",
-           " Link ID , SITE_A,site-b,Cost\n 1 ,\t2,3,45e-1\n\n,,,\n6,7,8,-9,,\n",
+           " Link ID , SITE_A,site-b,Cost\n 1 ,\t2,3,45e-1,,\n\n,,,\n6,7,8,-9,,\n",
            "sep=;\nlink_id;site_a;site_b;cost\n1;2;3;4,5\n6;7;8;-9\n",
            "\"Links, 2027\"\t\t\n\ncost\ttarget\tsource\tid\n4.5\t3\t2\t1\n-9\t8\t7\t6\n",
            ",link_id,id,site_a,site_b,cost\n\"a,\n\"\"b\",1,x,2.0,3,4.5\n5\" pipe,6,,7,8,-9\n",

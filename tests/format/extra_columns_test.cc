@@ -32,14 +32,14 @@ TEST(ExtraColumnsTest, RefusesACostThatAnotherColumnChanges) {
       IsErrorWith("negative cost -1"));
 }
 
-TEST(ExtraColumnsTest, ValuesTellUnitsFromOrganizations) {
-  for (const char* title : {"unit_name", "Unit code", "unit_id"}) {
+TEST(ExtraColumnsTest, ValuesTellUnitsFromCounts) {
+  for (const char* title : {"unit_name", "Unit code", "units"}) {
     ExpectRefusedUnlessIgnored(FormatTable(title, "6,km", "700,m"), "one unit");
     ExpectRefusedUnlessIgnored(FormatTable(title, "6,Miles", "700,feet"), "one unit");
     ExpectRefusedUnlessIgnored(FormatTable(title, "6,EUR", "7,USD"), "one unit");
-    for (const char* values : {"7,km", "7,North", "7,"})
+    for (const char* values : {"7,km", "7,KM", "7,NA", "7,"})
       EXPECT_EQ(ConvertCsv(FormatTable(title, "6,km", values)), "1,1,2,6\n2,2,3,7\n");
-    EXPECT_EQ(ConvertCsv(FormatTable(title, "6,North", "7,South")), "1,1,2,6\n2,2,3,7\n");
+    EXPECT_EQ(ConvertCsv(FormatTable(title, "6,12", "7,40")), "1,1,2,6\n2,2,3,7\n");
   }
 }
 
@@ -47,12 +47,7 @@ TEST(ExtraColumnsTest, RefusesAnyTwoCurrencies) {
   for (const char* title : {"unit_code", "W\u00e4hrung", "Devise", "curr"}) {
     for (const std::string currency : {"HUF", "ron", "KRW", "XOF", "TEUR", "\u20b9", "R$"})
       ExpectRefusedUnlessIgnored(FormatTable(title, "6,EUR", "700," + currency), "one unit");
-    for (const auto& [first, second] : {std::pair("6,HUF", "7,HUF"),
-                                        {"6,Bob", "7,Ron"},
-                                        {"6,OPS", "7,NOC"},
-                                        {"6,A D", "7,D A"}}) {
-      EXPECT_EQ(ConvertCsv(FormatTable(title, first, second)), "1,1,2,6\n2,2,3,7\n") << first;
-    }
+    EXPECT_EQ(ConvertCsv(FormatTable(title, "6,HUF", "7,HUF")), "1,1,2,6\n2,2,3,7\n");
   }
 }
 

@@ -50,7 +50,7 @@ TEST(ColumnMappingTest, UnquotedCommaInACostIsRefusedBeforeAnEmptyColumn) {
   const std::string header = "from,to,cost,note\n";
   EXPECT_THAT(ConvertRows(header + "1,2,3,5,\n"), HasSubstr("may continue in the next field"));
   EXPECT_THAT(ConvertRows(header + "1,2,3,500.25,\n"), HasSubstr("may continue in the next field"));
-  EXPECT_EQ(ConvertRows(header + "1,2,3,5\n1,2,3,x,\n1,2,3.5,5,\n"),
+  EXPECT_EQ(ConvertRows(header + "1,2,3,5,\n1,2,3,x,\n1,2,3.5,5,\n"),
             "1,1,2,3\n2,1,2,3\n3,1,2,3.5\n");
 }
 
@@ -138,8 +138,7 @@ std::string FormatGeometry(const std::string& sites, SiteId site_a = SiteId(1)) 
   std::istringstream input("Sites\nID;Name;Lat;Lon\n" + sites);
   std::string feature;
   try {
-    GeoJsonWriter(input, "").AppendFeatures(std::array{MakeLink(9, site_a.value, 2, "1")}, {},
-                                            feature);
+    GeoJsonWriter(input).AppendFeatures(std::array{MakeLink(9, site_a.value, 2, "1")}, {}, feature);
   } catch (const InputError& error) {
     return error.what();
   }
@@ -194,14 +193,16 @@ TEST(PlannerFilesTest, DelimitersOfAnotherDialectAreNoPartOfAName) {
 }
 
 TEST(PlannerFilesTest, CostWithACurrencyMakesItsAliasAmbiguous) {
-  for (const std::string title : {"Cost (EUR)", "cost USD", "COST [kEUR]", "Cost in EUR"}) {
+  for (const std::string title :
+       {"Cost (EUR)", "cost USD", "COST [kEUR]", "Cost in EUR", "Cost centre", "cost_eur",
+        "cost:Double", "unitPrice", "EURCost", "costs2027", "price"}) {
     const std::string text = "from,to," + title + ",Weight\n5,6,1,40\n";
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("both name cost", title));
     EXPECT_EQ(ConvertRows(text, "cost=" + title), "1,5,6,1\n");
     EXPECT_EQ(ConvertRows(text, "cost=weight"), "1,5,6,40\n");
     EXPECT_EQ(ConvertCsv("from,to," + title + ",cost\n5,6,1,40\n"), "1,5,6,40\n");
   }
-  for (const std::string title : {"Cost centre", "cost_eur", "Cost ID"})
+  for (const std::string title : {"Costa", "priced", "accost"})
     EXPECT_EQ(ConvertCsv("from,to," + title + ",Weight\n5,6,1,40\n"), "1,5,6,40\n") << title;
 }
 

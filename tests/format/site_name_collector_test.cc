@@ -53,6 +53,18 @@ TEST(SiteNameCollectorTest, RefusesMissingValueMarkers) {
     ExpectAcceptedOnlyIfStoredOrLiteral({name}, "missing-value marker");
 }
 
+TEST(SiteNameCollectorTest, AcceptsNamesThatNoProgramWritesForAMissingValue) {
+  const Names names = {"Nan", "Nat", "NAT", "Na", "Nil"};
+  EXPECT_EQ(ConvertSites(names, {}, /*has_literal_names=*/false), FormatRows(names));
+}
+
+TEST(SiteNameCollectorTest, SiteCodeWithoutLettersGetsTheRemedyForNames) {
+  for (const std::string site : {"198.51.100.7", "40-017", "3.1.4", "3.1", "12-E1", "+49 30"}) {
+    EXPECT_THAT(ConvertCsv("from,to,cost\n" + site + ",1,1\n"), IsErrorWith("--site-names"));
+    EXPECT_EQ(ConvertSites({site}, {}, /*has_literal_names=*/false), FormatRows({site}));
+  }
+}
+
 TEST(SiteNameCollectorTest, AcceptsAStoredNameThatIsTooLongInNfc) {
   std::string name;
   while (name.size() < 240) name += "\u0958";  // NFC doubles its 3 bytes.

@@ -253,7 +253,7 @@ std::string LocateSite(const std::string& rows, SiteId site, bool drops_leading_
   std::istringstream input("id|name|lon|lat\n99|Last|0|0\n" + rows);
   std::string feature;
   try {
-    GeoJsonWriter(input, "", {}, drops_leading_zeros)
+    GeoJsonWriter(input, {}, {}, drops_leading_zeros)
         .AppendFeatures(std::array{MakeLink(9, site.value, 99, "1")}, {}, feature);
   } catch (const InputError& error) {
     return error.what();
@@ -283,7 +283,8 @@ TEST(SiteRuleTest, SitesFileTakesANumericNameForAnIdOnlyOnRequest) {
        {std::pair("site_id=", "[[6,50],[0,0]]"), {"name=", ":null"}}) {
     std::istringstream input("id|name|lon|lat\n99|99|0|0\n3|7|6|50\n");
     std::string feature;
-    GeoJsonWriter(input, columns).AppendFeatures(std::array{MakeLink(9, 7, 99, "1")}, {}, feature);
+    GeoJsonWriter(input, {columns})
+        .AppendFeatures(std::array{MakeLink(9, 7, 99, "1")}, {}, feature);
     EXPECT_THAT(feature, HasSubstr(expected));
   }
 }

@@ -128,7 +128,7 @@ std::string GenerateSitesCsv(Random& random) {
 
 bool CheckSitesCsv(std::string_view input) {
   std::istringstream stream((std::string(input)));
-  auto writer = TryParse<InputError>([&] { return GeoJsonWriter(stream, ""); });
+  auto writer = TryParse<InputError>([&] { return GeoJsonWriter(stream); });
   if (!writer) return false;
   std::string feature;
   bool has_geometry = false;

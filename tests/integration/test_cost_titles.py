@@ -1,4 +1,4 @@
-"""Files and Python apply one rule to a cost title with a currency beside an alias."""
+"""Files and Python apply one rule to a title with the word cost or price beside an alias."""
 
 import spantree
 from cluster_processes import run_command
@@ -6,9 +6,10 @@ from cluster_processes import run_command
 AMBIGUOUS_TITLES = [
     *("Cost (EUR)", "cost (eur)", "Cost (Euro)", "COST IN EUR", "Costs [kUSD]", "Cost/SEK"),
     *("Cost - EUR", "Cost (k\u20ac)", "Cost (US$)", "Cost in \u20ac", "Cost (KEUR)", "Cost (kr)"),
-    " Cost (EUR)",
+    *(" Cost (EUR)", "COST CTR", "cost_eur", "cost-eur", "cost:Double", "Price", "unitPrice"),
+    *("EURCost", "costEUR", "cost2027", "total_prices"),
 ]
-UNRELATED_TITLES = ["cost all", "cost top", "COST CTR", "Cost (OLD)", "cost_eur", "cost-eur"]
+UNRELATED_TITLES = ["Costa", "priced", "accost", "COSTAL", "capacity"]
 
 
 def find_refusals(cluster, path, title: str, alias: str = "Weight") -> list[bool]:

@@ -25,6 +25,14 @@ CASES = [
         "10",
     ),
     ("id:from:to:cost\n1:5:6:3\n", "--delimiter", ["--delimiter=:"], "delimiter=:", "3"),
+    ("id;from;to;cost;x\n9;1;5;6;11;\n", "--row-names", ["--row-names"], "row_names=true", "11"),
+    (
+        "id;from;to;cost;x\n1;5;6;12;9;\n",
+        "--no-row-names",
+        ["--no-row-names"],
+        "row_names=false",
+        "12",
+    ),
     ("id,from,to\n1,5,6\n", "--cost", ["--cost=4"], "cost=4", "4"),
     (
         (HEADER + "1,5,6,5\n").encode("utf-16"),
@@ -83,6 +91,8 @@ def test_refused_input_stores_nothing_and_is_read_with_its_option(
     path = tmp_path / "input"
     path.write_text(HEADER + "3,5,6,1\n3,6,7,1\n")
     assert "link_id 3 appears twice" in store_content(cluster, interface, path)
+    path.write_text("id;from;to;speed;cost;name\n1;5;6;70;50;1;\n2;6;7;50;1;\n")
+    assert "has 7 fields, but the header has 6" in store_content(cluster, interface, path)
     path.write_bytes(gzip.compress(f"{HEADER}3,5,6,1\n".encode()) + b"4,6,7,1\n")
     assert "gzip data" in store_content(cluster, interface, path)
     for version, (content, error, flags, parameters, total_cost) in enumerate(CASES, start=1):

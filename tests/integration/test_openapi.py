@@ -158,6 +158,8 @@ def test_examples_succeed_with_responses_that_match_the_schemas(cluster):
                 arguments[name] = 0  # Otherwise a watch waits for the next update.
             elif parameter.get("description") == "Only for a CSV body":
                 csv_body = operation["requestBody"]["content"]["text/csv"]["example"]
+                if name == "row_names":
+                    csv_body = re.sub(r"\n(?=.)", "\nname,", csv_body)
                 for value in list_values(parameter):
                     assert call_route(cluster, route, {name: value}, csv_body)[0] == 200, name
             elif not parameter.get("required"):

@@ -5,6 +5,7 @@ import functools
 import io
 import itertools
 import random
+import sys
 import unicodedata
 from decimal import Decimal
 
@@ -199,6 +200,38 @@ def test_surplus_fields_of_a_dict_reader_are_refused(client):
     assert_refused(client, client.put_links, rows, "have no title")
     client.put_links(csv.DictReader(io.StringIO("id,from,to,cost\n1,10,11,2,\n")))
     assert get_links(client) == [Link(1, 10, 11, 2)]
+
+
+def test_result_does_not_depend_on_the_imported_modules(client, monkeypatch):
+    for name in "networkx", "numpy", "pandas":
+        monkeypatch.delitem(sys.modules, name)
+    assert_refused(client, client.put_links, [(1, 2, 0), (2, 3, 0)], "edge keys")
+    assert_refused(client, client.put_links, [(1, 2, 0.10000000149011612)], "rounded float32")
+    client.put_links([(1, 2, 0.1), (2, 3, 0)])
+    assert [link.cost for link in get_links(client)] == [Decimal("0.1"), 0]
+
+
+@pytest.mark.parametrize("header_suffix, row_suffix", itertools.product(["", ","], repeat=2))
+def test_shifted_row_of_a_dict_reader_is_refused(client, header_suffix, row_suffix):
+    def read_rows(speeds):
+        rows = [f"{index},1,2,{speed},0.5,{row_suffix}" for index, speed in enumerate(speeds)]
+        return csv.DictReader([f"id,from,to,speed,cost,name{header_suffix}", *rows])
+
+    for speeds in ["50,30", "50"], ["50", "50,30"], ["50,30", "50,30", "50"]:
+        assert_refused(client, client.put_links, read_rows(speeds), "have no title")
+    client.put_links(read_rows(["50", "30"]))
+    assert [link.cost for link in get_links(client)] == [Decimal("0.5")] * 2
+
+
+def test_row_names_of_a_dict_reader_are_refused_and_short_deletes_are_not(client):
+    lines = ["from,to,cost,note", "1,11,12,4,", "2,12,13,5,"]
+    assert_refused(client, client.put_links, csv.DictReader(lines), "row name")
+    client.put_links(csv.DictReader(lines[1:], fieldnames=["row", *lines[0].split(",")]))
+    deletes = csv.DictReader(["op,duct,id,note", "delete,a,9,", "delete,a,2,9,"])
+    assert_refused(client, client.apply_updates, deletes, "have no title")
+    client.apply_updates(csv.DictReader(["op,id,cost", "delete,1", "reprice,2,6,", "delete,9"]))
+    client.put_links(csv.DictReader(["id,from,to,cost,year", "3,1,2,0.5,2020,"]))
+    assert get_links(client) == [Link(2, 12, 13, 6), Link(3, 1, 2, Decimal("0.5"))]
 
 
 def test_column_that_changes_the_meaning_of_a_row_is_refused(client):
@@ -428,7 +461,7 @@ def test_cost_with_a_currency_makes_its_alias_ambiguous(client):
     for source in [{**row, "Cost (EUR)": 3}], pandas.DataFrame([{**row, "cost in USD": 3}]):
         assert_refused(client, client.put_links, source, "all name cost")
     client.put_links([{**row, "Cost (EUR)": 3}], columns={"cost": "Cost (EUR)"})
-    client.put_links([{**row, "id": 2, "Cost centre": 3}])
+    client.put_links([{**row, "id": 2, "Costa": 3}])
     client.put_links([{**row, "id": 3, "Cost (EUR)": 3, "cost": 4}])
     assert [link.cost for link in get_links(client)] == [3, 40, 4]
 

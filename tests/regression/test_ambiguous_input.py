@@ -1,4 +1,4 @@
-"""Known issues of the README: inputs that equal a valid input with another meaning."""
+"""Inputs that equal a valid input with another meaning. docs/files.md lists those that remain."""
 
 import contextlib
 
@@ -30,7 +30,6 @@ def test_widened_float32_is_read_as_intended_or_refused(make_cluster, rows, expe
     check_promise(total in ("0", expected_total), f"the total is {total}")
 
 
-@mark_known_issue("the bytes equal those of a table with an extra column")
 def test_title_of_two_words_between_spaces_is_read_as_intended_or_refused(make_cluster, tmp_path):
     cluster = make_cluster(1, uses_proxy=False)
     cluster.start_and_wait([0])

@@ -43,16 +43,21 @@ def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluste
     check_promise(version >= seen_version, f"version {version} follows version {seen_version}")
 
 
-@mark_known_issue("the bytes equal those of a valid file with another meaning")
+def mark_as_limit(*values):
+    """For a case under "Undetectable damage" in docs/files.md."""
+    reason = "the bytes equal those of a valid file with another meaning"
+    return pytest.param(*values, marks=mark_known_issue(reason))
+
+
 @pytest.mark.parametrize(
     "text, expected_total",
     [
         # A spreadsheet has rounded the sites 1234567890123451 and 1234567890123452.
-        ("id,from,to,cost\n1,1234567890123450,7,2\n2,1234567890123450,7,3\n", "5"),
+        mark_as_limit("id,from,to,cost\n1,1234567890123450,7,2\n2,1234567890123450,7,3\n", "5"),
         # The cost is 2,5, and the capacity is missing.
-        ("id,from,to,cost,capacity\n1,1,2,2,5\n", "2.5"),
+        mark_as_limit("id,from,to,cost,capacity\n1,1,2,2,5\n", "2.5"),
         # The point groups thousands in every cost.
-        ("id,from,to,cost\n1,1,2,1.251\n2,2,3,2.304\n", "3555"),
+        mark_as_limit("id,from,to,cost\n1,1,2,1.251\n2,2,3,2.304\n", "3555"),
         # The rows have names, and each joins an id and a word.
         ("id;from;to;capacity;cost;note\n1;7;101;Aue;48;5;\n2;8;102;Hof;96;7;\n", "12"),
         # The rows have names, and their link ids and sites are words.
@@ -130,8 +135,7 @@ def test_write_directly_after_the_loss_of_the_forest_is_refused(make_cluster):
     check_promise(status == 503, f"the write got status {status}: {reply}")
 
 
-@mark_known_issue("such a title may name an unrelated column beside the documented alias")
-@pytest.mark.parametrize("title", ["cost_eur", "EUR cost", "Cost (EUR/m)"])
+@pytest.mark.parametrize("title", ["cost_eur", "EUR cost", "Cost (EUR/m)", "cost:Double"])
 def test_weight_beside_an_unrecognized_cost_title_is_refused(single_node, tmp_path, title):
     (tmp_path / "graph.csv").write_text(f"from,to,{title},Weight\n5,6,3,40\n", encoding="utf-8")
     result = single_node.run_command("import", tmp_path / "graph.csv")

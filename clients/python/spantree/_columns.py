@@ -5,6 +5,7 @@ A float32 that is converted to a Python float gains digits as a cost, and appear
 
 import math
 import sys
+from array import array
 from typing import Any
 
 # The attributes by which categorical, sparse, masked and Arrow dtypes name the type of their
@@ -30,6 +31,16 @@ def _get_value_type_name(dtype: Any) -> str:
     return str(getattr(dtype, "name", dtype))
 
 
+def _round_to_float32(value: float) -> float:
+    return array("f", [value])[0]
+
+
+def _shorten_float32(value: float) -> float:
+    """Returns the shortest decimal that rounds to the float32 `value`."""
+    decimals = (float(f"{value:.{digit_count}g}") for digit_count in range(1, 10))
+    return next(decimal for decimal in decimals if _round_to_float32(decimal) == value)
+
+
 def select_widened_costs(values: list[float]) -> list[float]:
     """Returns the values that are float32 and have more than 15 significant digits, if they are
     too many for chance. A shorter one, such as 1234.25 * 45.75, is an ordinary cost.
@@ -37,31 +48,29 @@ def select_widened_costs(values: list[float]) -> list[float]:
     A random double is such a value with probability 2^-29. Fixed-point values often are, but
     most of those with up to 32 bits have more than the 24 of a float32.
     """
-    numpy = sys.modules["numpy"]
-    wide_values = numpy.array(values, dtype="float64")
-    wide_values = wide_values[numpy.isfinite(wide_values)]
+    bit_patterns = array("Q", array("d", values).tobytes())
     # They have 13 to 32 significant bits. Fewer are those of a constant such as 2^-52.
-    bits = wide_values.view("uint64")
-    coarse_values = numpy.unique(wide_values[(bits % (1 << 21) == 0) & (bits % (1 << 41) != 0)])
-    long_values = [each for each in coarse_values.tolist() if float(f"{each:.15g}") != each]
-    with numpy.errstate(over="ignore"):
-        widened_values = [each for each in long_values if float(numpy.float32(each)) == each]
-    is_frequent = (
-        len(widened_values) * _MAX_VALUES_PER_WIDENED_VALUE >= numpy.unique(wide_values).size
-    )
+    coarse_values = {
+        value
+        for value, bits in zip(values, bit_patterns)
+        if bits % (1 << 21) == 0 and bits % (1 << 41) != 0
+    }
+    long_values = [each for each in coarse_values if float(f"{each:.15g}") != each]
+    widened_values = sorted(each for each in long_values if _round_to_float32(each) == each)
+    if not widened_values:
+        return []
+    distinct_count = len(set(filter(math.isfinite, values)))
+    is_frequent = len(widened_values) * _MAX_VALUES_PER_WIDENED_VALUE >= distinct_count
     return widened_values if is_frequent and len(widened_values) > 0.8 * len(long_values) else []
 
 
 def find_widened_value(values: list[float], is_cost: bool) -> float | None:
     """If all `values` may have been float32, returns one whose meaning that changes."""
-    numpy = sys.modules["numpy"]
-    wide_values = numpy.array(values)
-    wide_values = wide_values[numpy.isfinite(wide_values)]
-    with numpy.errstate(over="ignore"):
-        if (wide_values.astype("float32") != wide_values).any():
-            return None
-    for value in filter(math.isfinite, dict.fromkeys(values)):
-        if float(str(numpy.float32(value))) != value if is_cost else value >= 1 << 24:
+    finite_values = list(filter(math.isfinite, values))
+    if array("f", finite_values).tolist() != finite_values:
+        return None
+    for value in dict.fromkeys(finite_values):
+        if _shorten_float32(value) != value if is_cost else value >= 1 << 24:
             return value
     return None
 

@@ -1,25 +1,95 @@
-"""Detects rows whose meaning was lost when pandas or NetworkX converted them to Python values.
+"""Detects rows whose meaning was lost when pandas, NetworkX or csv converted them to Python values.
 
-No single row shows that, so each check has its result only after the last row.
+No single row shows that, so each check compares the rows of one call.
 """
 
-import sys
+import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from ._columns import find_widened_value, select_widened_costs
+
+_NUMBER = re.compile(r"\s*[-+]?[.,]?[0-9][-+.,eE0-9]*\s*")
+_LONG_ROW_DEFECT = (
+    "has extra fields that have no title; quote any value that contains the delimiter, such as a "
+    "cost with a comma"
+)
+_FRACTION = re.compile(r"[0-9]+[.,]0*[1-9][0-9]*")
 
 
 class TableError(ValueError):
     """An error of all rows together."""
 
 
+class FieldCountCheck:
+    """csv.DictReader lists the fields beyond the header under the key None. If the header ends with
+    a delimiter, the last key is "", whose value is None in a row without that delimiter."""
+
+    def __init__(self) -> None:
+        self._untitled_count: int | None = None  # Of every put and reprice.
+        self._max_untitled_count = 0  # Including the deletes.
+        self._delete_counts = set[int]()  # Of the deletes that have a field for each title.
+        self._first_values = set[str]()  # Of the rows that may have a name.
+        self._has_shifted_cost = False
+        self._has_fractional_id = False
+        self._has_shifted_fractional_id = False
+
+    def add_row(self, row: Mapping[Any, Any], operation: Any, field_titles: list[Any]) -> None:
+        surplus_fields = row.get(None) or ()
+        count = len(surplus_fields)
+        if row.get("") is not None and [title for title in row if title is not None][-1] == "":
+            count += 1
+        if count == 0 == self._untitled_count:
+            return
+        is_delete = str(operation).lower() == "delete"
+        if is_delete and all(value is not None for title, value in row.items() if title):
+            self._delete_counts.add(count)
+        if self._untitled_count is None and not is_delete:
+            self._untitled_count = count
+        self._max_untitled_count = max(self._max_untitled_count, count)
+        if (
+            any(each and str(each).strip() for each in surplus_fields)
+            or self._untitled_count not in (None, self._max_untitled_count)
+            or (count != self._untitled_count and not is_delete)
+        ):
+            raise ValueError(
+                f"this row, {list(row.values())!r}, or an earlier one {_LONG_ROW_DEFECT}"
+            )
+        if len(surplus_fields) == 1 and field_titles[0] is None:
+            self._add_shifted_row(row, field_titles)
+
+    def _add_shifted_row(self, row: Mapping[Any, Any], field_titles: list[Any]) -> None:
+        """With an empty last column, R's rows with names look like rows with a final delimiter."""
+        titles = [title for title in row if title is not None]
+        if titles[-1] in field_titles:
+            return
+        shifted_row = {title: str(row[next_title]) for title, next_title in zip(titles, titles[1:])}
+        *ids, cost = (shifted_row.get(title, "") for title in field_titles[1:])
+        self._first_values.add(str(row[titles[0]]))
+        self._has_shifted_cost |= bool(_NUMBER.fullmatch(cost))
+        self._has_shifted_fractional_id |= any(map(_FRACTION.fullmatch, ids))
+        self._has_fractional_id |= any(
+            _FRACTION.fullmatch(str(row.get(title))) for title in field_titles[1:4]
+        )
+
+    def check_rows(self, row_count: int) -> None:
+        if self._untitled_count is None and len(self._delete_counts) > 1:
+            raise TableError(f"a delete {_LONG_ROW_DEFECT}")
+        has_valid_ids = self._has_fractional_id or not self._has_shifted_fractional_id
+        if len(self._first_values) == row_count and self._has_shifted_cost and has_valid_ids:
+            raise TableError(
+                "each row has one field more than the header, so the columns are ambiguous; pass "
+                "fieldnames to csv.DictReader, with an additional first title if the rows start "
+                "with a row name, as R writes it, and otherwise with an additional last one"
+            )
+
+
 class EdgeKeyCheck:
     """A multigraph's edges are (u, v, key), with the keys 0, 1, ... for each u and v."""
 
     def __init__(self) -> None:
-        self._may_have_keys = "networkx" in sys.modules
+        self._may_have_keys = True
         self._edge_counts = Counter[tuple[Any, ...]]()
 
     def add_tuple(self, row: Sequence[Any]) -> None:
@@ -41,15 +111,18 @@ class WidenedFloatCheck:
     """itertuples(), to_dict() and tolist() convert a float32 to a Python float with more digits."""
 
     def __init__(self) -> None:
-        self.is_enabled = "numpy" in sys.modules
         self._floats: dict[str, list[float]] = {
             name: [] for name in ("link_id", "site_a", "site_b", "cost")
         }
 
     def add_row(self, fields: Sequence[Any]) -> None:
-        for values, value in zip(self._floats.values(), fields[1:]):
-            if isinstance(value, float):
-                values.append(value)
+        _, link_id, site_a, site_b, cost = fields
+        if isinstance(cost, float):
+            self._floats["cost"].append(cost)
+        if isinstance(link_id, float) or isinstance(site_a, float) or isinstance(site_b, float):
+            for values, value in zip(self._floats.values(), (link_id, site_a, site_b)):
+                if isinstance(value, float):
+                    values.append(value)
 
     def check_rows(self, is_from_pandas: bool) -> None:
         for name, values in self._floats.items():

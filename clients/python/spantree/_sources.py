@@ -1,6 +1,5 @@
 """Reads updates from rows, a pandas DataFrame or a NetworkX graph, without importing either."""
 
-import functools
 import os
 import re
 import sys
@@ -10,10 +9,9 @@ from types import NoneType
 from typing import Any
 
 from ._columns import read_column
-from ._currencies import is_cost_with_currency
-from ._extra_columns import ExtraColumnChecks, check_extra_value
+from ._extra_columns import ExtraColumn, map_titles_to_kinds
 from ._model import Delete, Link, Put, Reprice
-from ._row_checks import EdgeKeyCheck, TableError, WidenedFloatCheck
+from ._row_checks import EdgeKeyCheck, FieldCountCheck, TableError, WidenedFloatCheck
 from ._values import decode_site
 
 # A row is a sequence of these five fields. The aliases are those of CSV files.
@@ -36,6 +34,12 @@ def _normalize_title(title: object) -> str:
 
 def _has_symbol(title: object) -> bool:
     return any(each == "%" or unicodedata.category(each)[0] == "S" for each in str(title))
+
+
+def _has_cost_word(title: object) -> bool:
+    """A word is a run of ASCII letters, which camel case also ends, as in the CSV reader."""
+    words = re.findall("[A-Z]+(?![a-z])|[A-Z]?[a-z]+", str(title))
+    return any(word.lower() in ("cost", "costs", "price", "prices") for word in words)
 
 
 def _are_values_equal(left: Any, right: Any) -> bool:
@@ -69,10 +73,10 @@ def _find_titles(
                 if free_titles[title] == names[0] and not _has_symbol(title)
             ]
             matches = exact_matches or matches
-            # The name with a currency selects no column, but it makes an alias ambiguous.
+            # A title such as cost_eur selects no column, but it makes an alias ambiguous.
             if name == "cost" and matches and not exact_matches:
                 other_titles = [title for title in free_titles if title not in matches]
-                matches.extend(filter(is_cost_with_currency, other_titles))
+                matches.extend(filter(_has_cost_word, other_titles))
         if len(matches) > 1:
             raise ValueError(f"{matches} all name {name}; select one by the parameter columns")
         found_titles.append(matches[0] if matches else None)
@@ -102,23 +106,20 @@ def _check_titles(
             )
 
 
-def _check_routing_cost(cost: Any) -> Any:
-    if str(cost).startswith("-"):
-        raise ValueError(
-            f"cost {cost!r} is negative, which in a pgRouting table with reverse_cost marks an "
-            "absent direction; correct it, or pass columns={'cost': TITLE} to store it"
-        )
-    return cost
-
-
 class _Layout:
     """Maps the titles of a table, or the keys of a row, to the five fields."""
 
     def __init__(
-        self, titles: Sequence[Any], columns: Columns, is_graph: bool, checks: ExtraColumnChecks
+        self,
+        titles: Sequence[Any],
+        columns: Columns,
+        is_graph: bool,
+        known_columns: dict[Any, ExtraColumn],
     ) -> None:
+        """The layouts of one call share `known_columns`."""
         found_titles = _find_titles(titles, columns)
         _check_titles(titles, found_titles, columns, is_graph)
+        self.field_titles = found_titles
         # The title of each field or None, and its value in the second case.
         self.fields = list(zip(found_titles, _ABSENT_FIELD_VALUES))
         # The index of a field, and a title of that field which another title takes precedence over.
@@ -129,27 +130,25 @@ class _Layout:
             if found_titles[index] not in (None, title)
             and _normalize_title(title) in (_normalize_title(name), *aliases)
         ]
-        has_reverse_cost = "reversecost" in map(_normalize_title, titles)
-        self.is_routing_table = has_reverse_cost and "cost" not in columns
         ignored_titles = {_normalize_title(title) for title in titles if title not in found_titles}
         # Other columns may refer to the cost by a generic word, unless that is a title too.
         cost_titles = {"cost", "weight", "price"} - ignored_titles
         cost_titles.add(_normalize_title(found_titles[4]))
         has_op = found_titles[0] is not None
-        # Each takes the value of that ignored column and the cost, and returns the cost.
-        self.extra_checks = [
-            (title, functools.partial(check_extra_value, check, title))
-            for title in dict.fromkeys(titles)
-            if title not in found_titles
-            and (check := checks.select_check(_normalize_title(title), has_op, cost_titles))
-        ]
+        kinds_by_title = map_titles_to_kinds(cost_titles)
+        self.extra_columns: list[ExtraColumn] = []
+        for title in dict.fromkeys(titles):
+            if title not in found_titles:
+                stem = _normalize_title(title).removeprefix("is").removesuffix("flag")
+                key = title, kinds_by_title.get(stem), has_op
+                self.extra_columns.append(known_columns.setdefault(key, ExtraColumn(*key, columns)))
 
 
 def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
     if len(frame) == 0:
         return iter(())
     index_titles = [title for title in frame.index.names if title and title not in frame]
-    layout = _Layout([*index_titles, *frame.columns], columns, is_graph, ExtraColumnChecks(columns))
+    layout = _Layout([*index_titles, *frame.columns], columns, is_graph, {})
 
     def get_columns(title: Any) -> list[Any]:
         """Ignored columns may share a title."""
@@ -164,11 +163,14 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
             series.append([default] * len(frame))
         else:
             series.append(read_column(get_columns(title)[0], is_cost=name == "cost"))
-    if layout.is_routing_table:
-        series[4] = map(_check_routing_cost, series[4])
-    for title, check_value in layout.extra_checks:
-        for column in get_columns(title):
-            series[4] = map(check_value, read_column(column, is_cost=False), series[4])
+    for extra_column in layout.extra_columns:
+        for column in get_columns(extra_column.title):
+            # A number or a date names no operation.
+            if extra_column.kind or column.dtype.kind not in "biufmM":
+                values = (
+                    read_column(column, is_cost=False) if extra_column.kind else column.tolist()
+                )
+                series[4] = map(extra_column.check_value, values, series[0], series[4])
     return zip(*series)
 
 
@@ -178,24 +180,24 @@ class _MappingReader:
     def __init__(self, columns: Columns, is_graph: bool) -> None:
         self._columns = columns
         self._is_graph = is_graph
-        self._checks = ExtraColumnChecks(columns)
+        self._extra_columns: dict[Any, ExtraColumn] = {}
         self.layouts: dict[tuple[Any, ...], _Layout] = {}
+        self.last_field_titles: list[Any] = []
         # By field: the titles that rows use for it, and the shadowed ones with another value.
         self._titles = [(set[Any](), set[Any]()) for _ in _FIELD_ALIASES]
 
     def read_fields(self, values: Mapping[Any, Any]) -> list[Any]:
         if (layout := self.layouts.get(titles := tuple(values))) is None:
             layout = self.layouts[titles] = self._create_layout(titles)
+        self.last_field_titles = layout.field_titles
         fields = [default if title is None else values[title] for title, default in layout.fields]
         for index, title in layout.shadowed_titles:
             unused = self._titles[index][1]
             if title not in unused and not _are_values_equal(values[title], fields[index]):
                 unused.add(title)
                 self._check_title_conflicts()
-        if layout.is_routing_table:
-            _check_routing_cost(fields[4])
-        for title, check_value in layout.extra_checks:
-            check_value(values[title], fields[4])
+        for column in layout.extra_columns:
+            column.check_value(values[column.title], fields[0], fields[4])
         return fields
 
     def _select_columns(self, titles: Sequence[Any]) -> dict[str, Any]:
@@ -208,7 +210,7 @@ class _MappingReader:
         return columns
 
     def _create_layout(self, titles: Sequence[Any]) -> _Layout:
-        layout = _Layout(titles, self._select_columns(titles), self._is_graph, self._checks)
+        layout = _Layout(titles, self._select_columns(titles), self._is_graph, self._extra_columns)
         for (title, _), (used, _) in zip(layout.fields, self._titles):
             if title is not None:
                 used.add(title)
@@ -298,6 +300,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
         index for index, name in enumerate(_FIELD_ALIASES) if columns.get(name, "") is None
     ]
     key_check, float_check = EdgeKeyCheck(), WidenedFloatCheck()
+    field_count_check = FieldCountCheck()
     row_count, has_put_object, is_from_pandas = 0, False, False
     for row in rows:
         fields: Sequence[Any]
@@ -321,14 +324,8 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             if type(row) is tuple and len(row) == 3:
                 key_check.add_tuple(row)
         elif isinstance(row, (dict, Mapping)):
-            # csv.DictReader has them under this key. A blank one is a trailing delimiter.
-            surplus_fields = row.get(None)
-            if surplus_fields and any(each and str(each).strip() for each in surplus_fields):
-                raise ValueError(
-                    f"the fields {surplus_fields!r} have no title; quote any value that contains "
-                    "the delimiter, such as a cost with a comma"
-                )
             fields = mappings.read_fields(row)
+            field_count_check.add_row(row, fields[0], mappings.last_field_titles)
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
             is_from_pandas |= type(row).__name__ == "Pandas"
@@ -337,12 +334,12 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
                 _check_no_untitled_ids(row, row_count, titles)
         else:
             raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
-        if float_check.is_enabled:
-            float_check.add_row(fields)
+        float_check.add_row(fields)
         row_count += 1
         yield fields
     if titles and has_put_object and not mappings.layouts and not edges.layouts:
         raise TableError(f"columns has the titles {titles}, but the rows are Put or Link objects")
+    field_count_check.check_rows(row_count)
     key_check.check_rows(row_count)
     float_check.check_rows(is_from_pandas)
 

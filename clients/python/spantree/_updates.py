@@ -71,7 +71,10 @@ class EncodedUpdates:
         if operation == "reprice":
             _check_unused(operation, site_a=site_a, site_b=site_b)
             return _encode_reprice(link_id, cost)
-        raise ValueError(f"op {operation!r} is not put, delete or reprice")
+        raise ValueError(
+            f"op {operation!r} is not put, delete or reprice; correct it, or pass "
+            "columns={'op': None} if all rows are puts"
+        )
 
     def _convert_link_id(self, value: Any) -> int:
         if self._first_link_id is None:
