@@ -66,6 +66,7 @@ paths:
         - {name: sequence, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: bulk, in: query, schema: {enum: ["false", "true", last, stage, stage_last]}}
         - {name: job_checksum, in: query, description: Stored in the session's job, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: offset, in: query, description: Stored in the session's source, schema: {$ref: "#/components/schemas/Offset"}}
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
         - {name: check_appended_names, in: query, description: Refuses suspect names among those of name_bytes, schema: {type: boolean}}
         - {name: columns, in: query, description: Only for a CSV body, schema: {type: string}}
@@ -91,7 +92,7 @@ paths:
                 sequence: {type: integer, format: int64, minimum: 1}
                 updates:
                   type: array
-                  minItems: 1
+                  description: Empty only with an offset
                   maxItems: 100000
                   items: {$ref: "#/components/schemas/Update"}
             example:
@@ -107,12 +108,11 @@ paths:
             schema: {type: string, format: binary, description: The binary encoding in api.md}
       responses:
         "200":
-          description: The updates are durable on a majority, and their epoch is committed
+          description: The updates are durable on a majority, and their epoch is committed. Only a request without updates has no versions.
           content:
             application/json:
               schema:
                 type: object
-                required: [first_version, version]
                 properties:
                   first_version: {$ref: "#/components/schemas/Count"}
                   version: {$ref: "#/components/schemas/Count"}
@@ -436,6 +436,62 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sources:
+    get:
+      operationId: listSources
+      summary: All sources and their offsets
+      responses:
+        "200":
+          description: In the order of their names
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sources]
+                properties:
+                  sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}:
+    post:
+      operationId: openSource
+      summary: Make a session the only writer of a source, which is created if absent
+      security: [{token: [write]}, {}]
+      parameters:
+        - $ref: "#/components/parameters/SourceName"
+        - {name: session, in: query, required: true, description: A new session, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: No request of an earlier writer can apply any more
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Source"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getSource
+      summary: The offset of a source, without fencing its writer
+      parameters:
+        - $ref: "#/components/parameters/SourceName"
+      responses:
+        "200":
+          description: The source
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Source"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSource
+      summary: Fence the writer of a source, and remove its offset
+      security: [{token: [write]}, {}]
+      parameters:
+        - $ref: "#/components/parameters/SourceName"
+        - {name: session, in: query, required: true, description: A new session, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: The source is deleted, and the session has ended
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/link-ids/guard:
     post:
       operationId: guardLinkIds
@@ -694,6 +750,12 @@ components:
       in: query
       description: Sites in the body of an update, and in a response, may be names. An explicit false drops a site's leading zeros in a CSV body
       schema: {type: boolean}
+    SourceName:
+      name: name
+      in: path
+      required: true
+      example: prices
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
     LinkId:
       name: link_id
       in: path
@@ -802,6 +864,15 @@ components:
         site_a: {$ref: "#/components/schemas/Site"}
         site_b: {$ref: "#/components/schemas/Site"}
         cost: {$ref: "#/components/schemas/Decimal"}
+    Offset: {type: string, minLength: 1, maxLength: 1024, description: "Up to 1,024 bytes of UTF-8"}
+    Source:
+      type: object
+      required: [name, offset, updates_after_offset, session]
+      properties:
+        name: {type: string}
+        offset: {oneOf: [{$ref: "#/components/schemas/Offset"}, {type: "null"}]}
+        updates_after_offset: {$ref: "#/components/schemas/Count"}
+        session: {oneOf: [{$ref: "#/components/schemas/Id"}, {type: "null"}]}
     OptionalLink:
       oneOf:
         - $ref: "#/components/schemas/Link"

@@ -62,6 +62,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [large-clusters](large-clusters.md): Few peers per node, up to 1,000 nodes
 - [recovery-and-placement](recovery-and-placement.md): Recovery, truncation and replacement of replicas
 - [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
+- [source-offsets](source-offsets.md): The position of a feed, stored with its updates
 - [backup](backup.md): Backup and restore without reusing a version
 - [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster

@@ -10,9 +10,9 @@
 
 **Test.** `AmbiguousRowsTest.OnlyCostsCountAsGroupedForTheKeyOfAJob` and `test_job_resumes_only_with_the_same_reading_of_grouped_ids`.
 
-**Cost.** A rerun with the other separator needs `--restart`. Such a job of an unreleased build with the other key starts at row 1, so the changelog says to finish it before the upgrade.
+**Cost.** A rerun with the other separator needs `--restart`. Such a job of an unreleased build with the other key starts at row 1.
 
-**Open.** 0ef3cf4 is such a build. With its program, an import of 20,000 rows was interrupted, and repeated after the upgrade:
+**Unreleased builds.** 0ef3cf4 is such a build. With its program, an import of 20,000 rows was interrupted, and repeated after the upgrade:
 
 | File | Result |
 |---|---|
@@ -21,4 +21,4 @@
 
 Looking up the other key was not built. Only starting a job reveals its count, and a session has one job, so each such import would need a second
 session and the handling of a second evicted key, for a build that was never released.
-`test_job_with_key_of_0ef3cf4_ends_with_the_graph_of_its_file` passes, and `test_job_with_key_of_0ef3cf4_resumes` is an expected failure.
+Its jobs are not supported, so its two tests, its known issue and its upgrade step were removed.

@@ -19,7 +19,15 @@ The leader puts the value into a command just before the updates, because the st
 
 **Test.** `test_named_job_skips_only_the_rows_that_it_has_stored`, `CatalogTest.JobHasTheChecksumOfItsLastStoredRequest`.
 
-**Cost.** One small log entry per request of an import, and one hash per row. A job of an older release has no checksum, and resumes by its count.
+**Cost.** One hash per row. Up to log 3 also one small entry per request; since log 4 the checksum is [part of the write's entry](bug-names-stored-without-updates.md).
 
-**What remains.** That is a known issue: `test_named_job_without_a_checksum_skips_no_row_of_another_file`. Nothing records the rows of such a job, and later updates or a truncation hide them.
-Refusing it would break the documented rerun of an import that was interrupted before the upgrade.
+**Jobs without a checksum.** Those of 0.1.0 and d7e3101 at first resumed by their count, to keep the documented rerun working. That was the wrong
+trade: another file under the same name still lost its first rows, with status 0. Such a named job is now refused until the user passes `--resume` or `--restart`.
+A job without a name needs neither, because its key is the hash of the file.
+
+| Rejected | Why |
+|---|---|
+| Compare the input with the stored links or the log | Later updates or a truncation hide the rows. |
+| Always restart | It overwrites later changes to those links without asking. |
+
+Test: `test_named_job_without_a_checksum_skips_no_row_of_another_file`. The Python package starts no jobs, so it is not affected.

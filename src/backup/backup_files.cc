@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "format/json_sources.h"
 #include "graph/array_codec.h"
 #include "io/checksum.h"
 #include "io/posix_file_system.h"
@@ -11,9 +12,10 @@ namespace spantree {
 namespace {
 
 constexpr const char* kManifestName = "manifest.json";
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
+constexpr int kFormatVersionWithoutSources = 2;
 constexpr int kFormatVersionWithoutGap = 1;
-constexpr size_t kMaxManifestBytes = 4096;
+constexpr size_t kMaxManifestBytes = 16 << 20;
 // The default base version passed this in January 2026. 50,000 updates per second need 5 years.
 constexpr Version kMinRestoredVersion(uint64_t{1} << 43);
 
@@ -48,13 +50,16 @@ uint64_t CombineChecksums(std::span<const uint64_t> checksums) {
 }
 
 void WriteManifest(FileSystem& files, const BackupManifest& manifest) {
-  const int format_version = manifest.has_version_gap ? kFormatVersion : kFormatVersionWithoutGap;
+  int format_version =
+      manifest.has_version_gap ? kFormatVersionWithoutSources : kFormatVersionWithoutGap;
+  if (!manifest.sources.empty()) format_version = kFormatVersion;
   boost::json::object fields = {{"format_version", format_version},
                                 {"tree", manifest.tree},
                                 {"unix_time_ms", manifest.unix_time_ms},
                                 {"slot_count", manifest.slot_count},
                                 {"lost_versions", FormatLostVersions(manifest.lost_versions)},
                                 {"files_checksum", std::to_string(manifest.files_checksum)}};
+  if (!manifest.sources.empty()) fields.emplace("sources", FormatSources(manifest.sources));
   fields.emplace("checksum", ComputeFieldsChecksum(fields));
   ReplaceFile(files, kManifestName, serialize(fields) + '\n');
 }
@@ -74,6 +79,7 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
     throw CorruptionError(fmt::format("{} is unreadable: checksum mismatch", path));
   }
   if (fields["format_version"] != kFormatVersion &&
+      fields["format_version"] != kFormatVersionWithoutSources &&
       fields["format_version"] != kFormatVersionWithoutGap) {
     throw IoError(fmt::format("{} has format_version {}, expected {}", path,
                               serialize(fields["format_version"]), kFormatVersion));
@@ -86,6 +92,7 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
                 std::stoull(fields.at("files_checksum").as_string().c_str())};
     if (manifest.slot_count == 0) throw std::out_of_range("slot_count is 0");
     std::ignore = manifest.GetVersion();
+    if (fields.contains("sources")) manifest.sources = ParseSources(value);
     if (lost_versions != nullptr)
       manifest.lost_versions = ParseLostVersions(lost_versions->as_array());
   } catch (const std::exception& cause) {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <span>
 
+#include "graph/source.h"
 #include "io/checkpoint_file.h"
 #include "log/lost_versions.h"
 
@@ -26,6 +27,7 @@ struct BackupManifest {
   uint64_t files_checksum = 0;       // A result of CombineChecksums.
   wire::LostVersions lost_versions;  // Of the restores and forced recoveries before the backup.
   bool has_version_gap = false;  // The updates file has a gap block. ReadManifest does not set it.
+  std::vector<SourceState> sources;  // At the backup's version, without their sessions.
 };
 
 // `checksums` are those of the slot files in slot order, then of the updates and the site names.

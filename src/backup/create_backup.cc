@@ -11,6 +11,7 @@
 #include "io/slot_checkpoint.h"
 #include "io/struct_codec.h"
 #include "io/temporary_file.h"
+#include "log/job_table.h"
 
 namespace spantree {
 namespace {
@@ -77,6 +78,7 @@ class BackupAttempt {
             download.get();
           }
           manifest.tree = CopyUpdatesThroughTree(/*is_linearizable=*/true, sink);
+          manifest.sources = FetchSources(manifest.GetVersion());
         });
 
     // A name never changes, and is stored before a link uses it.
@@ -120,6 +122,17 @@ class BackupAttempt {
       log_version_ = version;
     }
     return tree;
+  }
+
+  std::vector<SourceState> FetchSources(Version version) {
+    wire::BackupRequest request;
+    wire::SourceQuery& query = *request.mutable_catalog()->mutable_find_sources();
+    // A query with at_version makes the leader replay its log.
+    if (client_.Call(request).catalog().sources().empty()) return {};
+    query.set_at_version(version.value);
+    std::vector<SourceState> sources = DecodeSources(client_.Call(request).catalog());
+    for (SourceState& source : sources) source.session.reset();
+    return sources;
   }
 
   void DownloadSlots() {

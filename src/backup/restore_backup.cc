@@ -4,6 +4,7 @@
 #include "backup/backup_client.h"
 #include "client/bulk_writer.h"
 #include "client/session_renewer.h"
+#include "log/job_table.h"
 #include "log/version_gap.h"
 
 namespace spantree {
@@ -22,6 +23,9 @@ wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Ver
   restore.set_session(session.value);
   *restore.mutable_lost_versions() = backup.manifest().lost_versions;
   AddLostVersions(*restore.mutable_lost_versions(), backup.manifest().GetVersion(), base_version);
+  for (const SourceState& source : backup.manifest().sources) {
+    *restore.add_sources() = EncodeSource(source);
+  }
   return client.Call(request).restore();
 }
 

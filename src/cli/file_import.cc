@@ -51,7 +51,7 @@ class FileImport {
 
  private:
   void StoreInput() {
-    if (options_.resumes_after_other_updates && options_.job_name == "") {
+    if (options_.confirms_resumption && options_.job_name == "") {
       throw InputError("--resume excludes --job '', which disables resuming");
     }
     InputFile input(options_.path);

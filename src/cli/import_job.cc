@@ -67,7 +67,14 @@ void ImportJob::FinishJob() {
 }
 
 uint64_t ImportJob::GetResumedRowCount() const {
-  if (stored_row_count_ == 0 || options_.job_name) return stored_row_count_;
+  if (stored_row_count_ == 0) return 0;
+  if (options_.job_name) {
+    if (stored_checksum_ || options_.confirms_resumption) return stored_row_count_;
+    throw InputError(fmt::format(
+        "an interrupted run of this job has stored {} rows without a checksum, as earlier releases "
+        "did, so it is unknown whether they are the first rows of this input; {}",
+        stored_row_count_, DescribeChoice()));
+  }
   std::string cause = fmt::format("has stored {} rows", stored_row_count_);
   if (other_update_count_ > 0) {
     cause += fmt::format(", which {} other update{} may have overwritten since",
@@ -79,11 +86,13 @@ uint64_t ImportJob::GetResumedRowCount() const {
                     "unknown whether the rest is the same; {}, or pass --restart",
                     cause, DescribeResumption()));
   }
-  if (other_update_count_ == 0 || options_.resumes_after_other_updates) return stored_row_count_;
-  throw InputError(
-      fmt::format("an interrupted run of this file {}; pass --resume to continue after row {}, "
-                  "or --restart to apply all rows",
-                  cause, options_.skipped_row_count + stored_row_count_));
+  if (other_update_count_ == 0 || options_.confirms_resumption) return stored_row_count_;
+  throw InputError(fmt::format("an interrupted run of this file {}; {}", cause, DescribeChoice()));
+}
+
+std::string ImportJob::DescribeChoice() const {
+  return fmt::format("pass --resume to continue after row {}, or --restart to apply all rows",
+                     options_.skipped_row_count + stored_row_count_);
 }
 
 std::string ImportJob::DescribeResumption() const {

@@ -1,7 +1,8 @@
 // The job (log/catalog.h) within which an import writes. Its key is the input's hash, so the
 // cluster knows how many rows an earlier run has stored. By default they are skipped only if no
 // other update, which could have overwritten them, has been stored. The job also keeps a checksum
-// of those rows, so that an input with the same name but other rows is not resumed.
+// of those rows, so that an input with the same name but other rows is not resumed. A named job
+// without a checksum resumes only with --resume.
 #pragma once
 
 #include "cli/client_command.h"
@@ -30,6 +31,8 @@ class ImportJob {
   std::string DescribeResumption() const;
 
  private:
+  std::string DescribeChoice() const;
+
   ClientCommand& command_;
   const ImportOptions& options_;
   std::string name_;

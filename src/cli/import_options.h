@@ -13,7 +13,7 @@ struct ImportOptions {
   bool has_literal_names = false;
   bool replaces_links = false;
   std::optional<std::string> job_name;
-  bool resumes_after_other_updates = false;
+  bool confirms_resumption = false;
   bool restarts_job = false;
   uint64_t skipped_row_count = 0;
   std::optional<size_t> rows_per_request;

@@ -84,6 +84,7 @@ int RunCommandLine(int argc, char** argv) {
   AddUpdateCommands(app);
   AddQueryCommands(app);
   AddStreamCommands(app);
+  AddSourcesCommand(app);
   AddBackupCommands(app);
 
   // Workloads and verification.

@@ -61,8 +61,9 @@ void AddTransferOptions(CLI::App& command, ImportOptions& options) {
   command.add_flag("--restart", options.restarts_job,
                    "Do not resume an interrupted run: apply its rows again");
   command
-      .add_flag("--resume", options.resumes_after_other_updates,
-                "Resume an interrupted run even if other updates were stored since its first row")
+      .add_flag("--resume", options.confirms_resumption,
+                "Resume an interrupted run even if other updates were stored since its first row, "
+                "or its rows cannot be verified")
       ->excludes("--restart");
   command.add_option("--skip-rows", options.skipped_row_count, "Skip this many rows");
   command

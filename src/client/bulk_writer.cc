@@ -33,6 +33,7 @@ class BulkWriter {
     std::vector<Update> updates;
     std::string site_names;
     std::optional<uint64_t> job_checksum;
+    std::optional<std::string> source_offset;
     bool is_last = false;
     std::optional<std::string> error;
   };
@@ -61,6 +62,9 @@ class BulkWriter {
       if (options_.extend_job_checksum) {
         batch.job_checksum = options_.extend_job_checksum(batch.updates);
       }
+      if (options_.get_source_offset && !batch.updates.empty()) {
+        batch.source_offset = options_.get_source_offset(batch.updates, batch.is_last);
+      }
       return batch;
     } catch (const std::runtime_error& error) {
       return {.error = error.what()};
@@ -82,7 +86,7 @@ class BulkWriter {
     sent_row_count_ += batch.updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
     const WriteOptions write_options{batch.site_names, GetBulkRole(batch), batch.job_checksum,
-                                     options_.checks_site_names};
+                                     options_.checks_site_names, batch.source_offset};
     client_.WriteInBulk(batch.updates, write_options,
                         [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
                           --pending_request_count_;

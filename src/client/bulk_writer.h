@@ -44,6 +44,9 @@ struct BulkWriteOptions {
   bool checks_site_names = false;  // As in WriteOptions.
   // Called on the parser's thread after that. Returns the job_checksum of these rows' request.
   std::function<uint64_t(std::span<const Update>)> extend_job_checksum;
+  // The same for its source_offset. An input without rows sends no request, and so no offset.
+  std::function<std::optional<std::string>(std::span<const Update>, bool is_last)>
+      get_source_offset;
   // Called after each acknowledgement.
   std::function<void(uint64_t stored_row_count)> on_progress;
   // Polled before each request. If it returns true, only the pending requests are completed.

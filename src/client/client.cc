@@ -93,8 +93,7 @@ awaitable<Result<Value>> FetchBody(Transport& transport, HttpRequest request,
 }
 
 std::string FormatWriteBody(std::span<const Update> updates, UpdateEncoding encoding) {
-  SPANTREE_CHECK(!updates.empty() && updates.size() <= kMaxUpdatesPerRequest, "update_count={}",
-                 updates.size());
+  SPANTREE_CHECK(updates.size() <= kMaxUpdatesPerRequest, "update_count={}", updates.size());
   if (encoding == UpdateEncoding::kBinary) return EncodeUpdates(updates);
   if (encoding == UpdateEncoding::kJson) {
     return FormatUpdatesRequest({.updates = {updates.begin(), updates.end()}});
@@ -122,6 +121,7 @@ void Client::Write(std::span<const Update> updates, Callback<VersionRange> callb
 
 void Client::WriteInBulk(std::span<const Update> updates, const WriteOptions& options,
                          Callback<VersionRange> callback) {
+  SPANTREE_CHECK(!updates.empty() || options.source_offset, "update_count={}", updates.size());
   write_session_->Write(FormatWriteBody(updates, transport_->options().update_encoding),
                         updates.size(), options, std::move(callback));
 }

@@ -17,18 +17,21 @@
 #include "client/client_options.h"
 #include "graph/analysis.h"
 #include "graph/query.h"
+#include "graph/source.h"
 #include "graph/update.h"
 #include "io/result.h"
 
 namespace spantree {
 
-// What a request of an import carries besides its updates.
+// What a write carries besides its updates.
 struct WriteOptions {
   std::string_view site_names;  // As in SiteNameTable::lines(). Stored only if the updates are.
   // kEnd for the last request of a bulk run (docs/import.md), and kContinuation for the others.
   BulkRole bulk_role = BulkRole::kNone;
   std::optional<uint64_t> job_checksum;
   bool checks_site_names = false;  // Refuses suspect names among `site_names`.
+  // Needs OpenSource. The write may then have no updates, for which its result is VersionRange().
+  std::optional<std::string> source_offset;
 };
 
 class Client {
@@ -46,9 +49,17 @@ class Client {
   // visible only after the run has ended.
   void WriteInBulk(std::span<const Update> updates, const WriteOptions& options,
                    Callback<VersionRange> callback);
-  // Writes in `session`, which is unused, until a write fails; its expiry is such a failure. No
-  // write may be pending.
+  // Writes in `session`, which is unused, until a write fails; its expiry is such a failure. All
+  // later writes fail with SESSION_EXPIRED. No write may be pending.
   void UseOnlySession(SessionId session);
+
+  // Fences the previous writer of the source `name` (docs/sources.md), which it creates if absent,
+  // and calls UseOnlySession with the source's new session. No write may be pending or start
+  // until `callback` runs. This and DeleteSource throw InputError for an invalid name.
+  void OpenSource(std::string name, Callback<SourceState> callback);
+  // Linearizable, and fences no writer.
+  void ListSources(Callback<std::vector<SourceState>> callback);
+  void DeleteSource(std::string name, Callback<std::monostate> callback);
 
   // Answers at the version floor or later; linearizably while there is no floor. The floor includes
   // this client's writes, so a read after a write waits until that write is visible. One query is

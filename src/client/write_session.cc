@@ -1,5 +1,8 @@
 #include "client/write_session.h"
 
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+
 #include "client/blocking_call.h"
 #include "format/json_responses.h"
 #include "graph/check.h"
@@ -28,6 +31,9 @@ std::string FormatParameters(const WriteOptions& options) {
     if (options.checks_site_names) text += "&check_appended_names=true";
   }
   if (options.job_checksum) text += fmt::format("&job_checksum={}", *options.job_checksum);
+  if (options.source_offset) {
+    text += "&offset=" + boost::urls::encode(*options.source_offset, boost::urls::unreserved_chars);
+  }
   return text;
 }
 
@@ -54,7 +60,8 @@ void WriteSession::Write(std::string body, size_t update_count, const WriteOptio
   const Duration timeout = transport_->GetAttemptTimeout(update_count * kNominalBytesPerUpdate +
                                                          options.site_names.size());
   body += options.site_names;
-  writes_.push_back({std::move(body), std::move(callback), timeout, FormatParameters(options)});
+  writes_.push_back(
+      {std::move(body), std::move(callback), timeout, FormatParameters(options), update_count > 0});
   Advance();
 }
 
@@ -103,6 +110,10 @@ void WriteSession::Advance() {
 
 // A delayed request of the previous session would otherwise apply after the writes of the new one.
 boost::asio::awaitable<Result<SessionId>> WriteSession::ReplaceSession() {
+  if (!renews_session_) {
+    co_return Error{wire::SESSION_EXPIRED,
+                    "an earlier write has failed, which ends the session of its job or source"};
+  }
   const Duration timeout = transport_->GetAttemptTimeout(0);
   if (last_session_) {
     const HttpRequest request = MakeCloseRequest(*last_session_);
@@ -147,17 +158,19 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
         if (range) {
           write.state = State::kAcknowledged;
           retry_state_ = {};
-          transport_->RaiseVersionFloor(range->last);
-          has_written_ = true;
-          if (sequence > last_acknowledgement_.sequence) {
-            last_acknowledgement_ = {sequence, range->last};
-          }
+          if (write.has_updates) RecordAcknowledgement(sequence, range->last);
           std::exchange(write.callback, nullptr)(range);
         } else {
           HandleAttemptError(write, sequence, range.error());
         }
         Advance();
       });
+}
+
+void WriteSession::RecordAcknowledgement(uint64_t sequence, Version version) {
+  transport_->RaiseVersionFloor(version);
+  has_written_ = true;
+  if (sequence > last_acknowledgement_.sequence) last_acknowledgement_ = {sequence, version};
 }
 
 boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrite& write,
@@ -188,6 +201,7 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
     const auto tree = co_await transport_->SendAttempt(read, routing, timeout);
     if (!tree && tree.error().code == wire::HISTORY_TRUNCATED) co_return tree.error();
   }
+  if (response && !write.has_updates) co_return VersionRange();
   co_return ParseResponse(response, ParseVersionRange);
 }
 

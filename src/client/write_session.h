@@ -34,6 +34,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     Callback<VersionRange> callback;
     Duration timeout;
     std::string parameters;  // Of the URL, after session and sequence.
+    bool has_updates = true;
     State state = State::kWaiting;
     bool may_be_applied = false;
   };
@@ -54,6 +55,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   void OpenSession();
   void StartAttempt(PendingWrite& write, uint64_t sequence);
   boost::asio::awaitable<Result<VersionRange>> SendWrite(PendingWrite& write, uint64_t sequence);
+  void RecordAcknowledgement(uint64_t sequence, Version version);
   void AdjustWindow(size_t body_bytes, Duration latency, bool has_succeeded);
   void HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error);
   void ResolveFailure();

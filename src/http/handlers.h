@@ -22,6 +22,12 @@ HandlerResult HandleStartJob(Connection& connection, Request& request);
 HandlerResult HandleFinishJob(Connection& connection, Request& request);
 HandlerResult HandleGuardLinkIds(Connection& connection, Request& request);
 
+// source_handlers.cc
+HandlerResult HandleListSources(Connection& connection, Request& request);
+HandlerResult HandleGetSource(Connection& connection, Request& request);
+HandlerResult HandleOpenSource(Connection& connection, Request& request);
+HandlerResult HandleDeleteSource(Connection& connection, Request& request);
+
 // query_handlers.cc
 // Returns `min_version`, or if that is below the version floor, one that a replica has reached and
 // that satisfies the floor. It is for reads that are too expensive to repeat.

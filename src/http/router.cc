@@ -1,5 +1,7 @@
 #include "http/router.h"
 
+#include <fmt/ranges.h>
+
 #include "format/fields.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
@@ -12,7 +14,7 @@ struct Route {
   std::string_view path;  // One segment may be a {placeholder}.
   Access access;
   HandlerResult (*handle)(Connection&, Request&);
-  std::array<std::string_view, 17> parameter_names;
+  std::array<std::string_view, 20> parameter_names;
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
@@ -30,12 +32,16 @@ constexpr auto kRoutes = std::to_array<Route>({
      HandleUpdates,
      {"session", "sequence", "decimal_separator", "bulk", "names", "name_bytes", "literal_names",
       "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns",
-      "row_names", "job_checksum", "check_appended_names"}},
+      "row_names", "job_checksum", "check_appended_names", "offset"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
     {"POST", "/v1/sessions/renew", Access::kWrite, HandleRenewSession, {"session"}},
     {"DELETE", "/v1/sessions/{session}", Access::kWrite, HandleCloseSession},
     {"POST", "/v1/jobs", Access::kWrite, HandleStartJob, {"key", "session", "restart"}},
     {"POST", "/v1/jobs/finish", Access::kWrite, HandleFinishJob, {"session"}},
+    {"GET", "/v1/sources", Access::kRead, HandleListSources},
+    {"GET", "/v1/sources/{name}", Access::kRead, HandleGetSource},
+    {"POST", "/v1/sources/{name}", Access::kWrite, HandleOpenSource, {"session"}},
+    {"DELETE", "/v1/sources/{name}", Access::kWrite, HandleDeleteSource, {"session"}},
     {"POST",
      "/v1/link-ids/guard",
      Access::kWrite,
@@ -129,11 +135,15 @@ Response DescribeUnknownPath(std::string_view path) {
 }
 
 Response DescribeWrongMethod(const Route& route, std::string_view method) {
+  std::vector<std::string_view> methods;
+  for (const Route& other : kRoutes) {
+    if (other.path == route.path) methods.push_back(other.method);
+  }
   Response response = MakeErrorResponse(
-      {wire::INVALID_ARGUMENT,
-       fmt::format("{} needs method {}, not {}", route.path, route.method, QuoteValue(method))});
+      {wire::INVALID_ARGUMENT, fmt::format("{} needs method {}, not {}", route.path,
+                                           fmt::join(methods, " or "), QuoteValue(method))});
   response.status = 405;
-  response.extra_headers = fmt::format("Allow: {}\r\n", route.method);
+  response.extra_headers = fmt::format("Allow: {}\r\n", fmt::join(methods, ", "));
   return response;
 }
 

@@ -3,6 +3,7 @@
 #include "format/fields.h"
 #include "format/json_requests.h"
 #include "format/json_responses.h"
+#include "format/json_sources.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
 
@@ -130,7 +131,9 @@ Result<WriteRequest> ParseWriteRequest(const Request& request, SiteNameCollector
     return Error{wire::TOO_LARGE,
                  fmt::format("the request has more than {} updates", kMaxUpdatesPerRequest)};
   }
-  if (update_count == 0) throw InputError("updates is empty; expected at least one row");
+  std::optional<std::string> offset(request.target.FindParameter("offset"));
+  if (offset) CheckSourceOffset(*offset);
+  if (update_count == 0 && !offset) throw InputError("updates is empty; expected at least one row");
 
   const auto session = MergeParameter(request.target, "session", body.session);
   const auto sequence = MergeParameter(request.target, "sequence", body.sequence);
@@ -146,7 +149,9 @@ Result<WriteRequest> ParseWriteRequest(const Request& request, SiteNameCollector
                       ParseBulkParameter(request.target),
                       names.table().lines(),
                       request.target.FindUnsigned<uint64_t>("job_checksum"),
-                      std::move(look_alike_keys)};
+                      std::move(look_alike_keys),
+                      /*is_abandoned=*/{},
+                      std::move(offset)};
 }
 
 }  // namespace
@@ -195,8 +200,10 @@ HandlerResult HandleUpdates(Connection& connection, Request& request) {
   const auto handler_token = std::make_shared<std::monostate>();
   if (!write->session) write->is_abandoned = connection.MakeAbandonmentCheck(handler_token);
   const bool is_staged = write->bulk_role != BulkRole::kNone;
+  const bool has_updates = write->update_count > 0;
   const auto range = co_await connection.CallApi<VersionRange>(&Api::Write, std::move(*write));
   if (!range) co_return MakeWriteErrorResponse(range.error());
+  if (!has_updates) co_return Response{"{}\n"};
   connection.context().counters.acknowledged_update_count += range->last - range->first + 1;
   if (!is_staged) connection.RaiseVersionFloor(range->last);
   co_return is_staged ? Response{FormatStagedVersionRange(*range), 202}

@@ -18,8 +18,7 @@ BulkAdmission::BulkAdmission(const RaftLog& log, const LogState& committed,
   for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
     const EntryHeader& header = log.GetHeader(index);
     RecordEntry(header, header.bulk_role);
-    if (header.kind == EntryKind::kUpdates && header.bulk_role == BulkRole::kNone &&
-        index > restart_index) {
+    if (header.update_count > 0 && header.bulk_role == BulkRole::kNone && index > restart_index) {
       quiet_end_time_ = header.log_time + options.bulk_quiet_time;
     }
     // Its payload may be on disk only.

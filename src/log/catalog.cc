@@ -26,12 +26,23 @@ SessionId Catalog::Apply(const wire::CatalogRequest& request) {
   if (request.has_start_job()) {
     return job_table_.StartJob(request.start_job(), request.restarts_job());
   }
+  if (request.has_delete_source()) return job_table_.DeleteSource(request.delete_source());
   if (request.has_guard_link_ids()) link_id_guards_.AddGuard(request.guard_link_ids());
   if (request.has_next_bulk_run_time_us()) {
     next_bulk_run_time_ = Duration(request.next_bulk_run_time_us());
   }
   unindexed_site_names_ += request.add_site_names();
   return {};
+}
+
+void Catalog::RecordWrite(SessionId session, Version base_version, uint64_t update_count,
+                          const wire::WriteEffects& effects) {
+  unindexed_site_names_ += effects.new_site_names();
+  for (const wire::LinkIdGuard& conflict : effects.link_id_conflicts()) {
+    link_id_guards_.RecordConflict(conflict);
+  }
+  link_id_guards_.CountUpdates(session, update_count);
+  job_table_.RecordWrite(session, base_version, update_count, effects);
 }
 
 const SiteNameTable& Catalog::GetSiteNames() const {

@@ -1,4 +1,4 @@
-// The part of the log's state that clients change besides updates: site names, unfinished jobs and
+// The part of the log's state that clients change besides updates: site names, jobs, sources and
 // link id guards. It also passes the backoff between bulk runs on to the next leader.
 #pragma once
 
@@ -17,6 +17,9 @@ class Catalog {
 
   // Returns the session that `request` ends, or session 0.
   SessionId Apply(const wire::CatalogRequest& request);
+  // `session` is 0 for a write without one. `base_version` precedes its updates.
+  void RecordWrite(SessionId session, Version base_version, uint64_t update_count,
+                   const wire::WriteEffects& effects);
 
   JobTable& job_table() { return job_table_; }
   const JobTable& job_table() const { return job_table_; }

@@ -27,7 +27,7 @@ struct LogPosition {
 
 enum class EntryKind : uint16_t {
   kCommand,  // The payload is a wire::LogCommand; an empty one is a no-op.
-  kUpdates,
+  kUpdates,  // One write: an optional wire::WriteEffects, then its updates, which may be none.
   kDelta,
   kSyncMarker,  // In segment files only.
 };
@@ -61,6 +61,12 @@ inline int64_t GetMajorityUnixTimeMs(const EntryHeader& header) {
   return header.kind == EntryKind::kDelta ? static_cast<int64_t>(header.sequence) : 0;
 }
 
+// A write has no coordinator, so that field holds the size of its WriteEffects. It is 0 up to
+// log 3.
+inline uint32_t GetWriteEffectsBytes(const EntryHeader& header) {
+  return header.kind == EntryKind::kUpdates ? header.coordinator : 0;
+}
+
 struct EntryLocation {
   uint64_t segment = 0;
   uint64_t offset = 0;
@@ -72,9 +78,15 @@ struct Entry {
   EntryHeader header;
   // Null if it is on disk only. The payload of a command is always in memory.
   std::shared_ptr<const std::string> payload;
-  EntryLocation location;  // Set once the entry is durable.
+  EntryLocation location;                               // Set once the entry is durable.
+  std::shared_ptr<const std::string> retained_effects;  // The start of a released payload.
 
   size_t GetByteCount() const { return sizeof(header) + header.payload_bytes; }
+  // Frees the part of the payload that LogState does not read.
+  void ReleasePayload();
+  // These two are for kUpdates. The second requires the payload.
+  wire::WriteEffects DecodeWriteEffects() const;
+  std::string_view GetUpdates() const;
 };
 
 // The state after the entries through `last_header`, which are discarded.
@@ -88,6 +100,10 @@ struct Snapshot {
 
 // Returns the entry that follows `previous` and changes neither version nor epoch.
 Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload);
+
+// Like MakeEntry, for kUpdates.
+Entry MakeWriteEntry(const EntryHeader& previous, const wire::WriteEffects& effects,
+                     std::string encoded_updates);
 
 bool HasAllPayloads(std::span<const Entry> entries);
 

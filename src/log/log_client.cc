@@ -29,7 +29,8 @@ Callback<wire::Message> DecodeReply(Callback<Value> callback, Decoder decode) {
 }
 
 std::optional<Error> ValidateWrite(const WriteRequest& request) {
-  if (request.update_count == 0 || request.update_count > kMaxUpdatesPerRequest) {
+  if ((request.update_count == 0 && !request.source_offset) ||
+      request.update_count > kMaxUpdatesPerRequest) {
     return Error{request.update_count == 0 ? wire::INVALID_ARGUMENT : wire::TOO_LARGE,
                  fmt::format("a request holds 1 to {} updates, not {}", kMaxUpdatesPerRequest,
                              request.update_count)};
@@ -41,8 +42,8 @@ std::optional<Error> ValidateWrite(const WriteRequest& request) {
 }
 
 CallKind GetCallKind(const wire::CatalogRequest& request) {
-  const bool is_read =
-      request.has_find_site_names() || (request.has_add_site_names() && request.is_dry_run());
+  const bool is_read = request.has_find_site_names() || request.has_find_sources() ||
+                       (request.has_add_site_names() && request.is_dry_run());
   return is_read ? CallKind::kRepeatable : CallKind::kIdempotentWrite;
 }
 
@@ -108,7 +109,8 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
   if (request.session) write.set_session(request.session->value);
   write.set_sequence(request.sequence);
   write.set_update_count(request.update_count);
-  if (request.bulk_role != BulkRole::kNone && EncodesOnlyPuts(request.encoded_updates)) {
+  if (request.bulk_role != BulkRole::kNone && request.update_count > 0 &&
+      EncodesOnlyPuts(request.encoded_updates)) {
     write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
   }
   if (!request.site_names.empty()) {
@@ -116,6 +118,7 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
     *write.mutable_look_alike_keys() = std::move(request.look_alike_keys);
   }
   if (request.job_checksum) write.set_job_checksum(*request.job_checksum);
+  if (request.source_offset) write.set_source_offset(std::move(*request.source_offset));
   write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
   leader_caller_.Call(
       std::move(message), request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite,

@@ -16,7 +16,7 @@ namespace spantree {
 struct WriteRequest {
   std::optional<SessionId> session;
   uint64_t sequence = 0;
-  uint32_t update_count = 0;  // 1 to kMaxUpdatesPerRequest.
+  uint32_t update_count = 0;  // Up to kMaxUpdatesPerRequest; 0 only with source_offset.
   std::string encoded_updates;
   // Lets a request of puts join a bulk run. Success then means stored, but not soon visible.
   BulkRole bulk_role = BulkRole::kNone;
@@ -24,6 +24,8 @@ struct WriteRequest {
   std::optional<uint64_t> job_checksum;  // Stored with the updates in the session's job.
   wire::LookAlikeKeys look_alike_keys;   // Of `site_names`.
   AbandonmentCheck is_abandoned;
+  // Stored with the updates in the session's source. Without updates, the result is VersionRange().
+  std::optional<std::string> source_offset;
 };
 
 // The updates (from_version, version] of one or more whole requests.

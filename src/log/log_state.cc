@@ -98,8 +98,8 @@ void LogState::Apply(const Entry& entry) {
     last_delta_hash_ = header.payload_hash;
     history_.set_commit_unix_time_ms(
         std::max(history_.commit_unix_time_ms(), GetMajorityUnixTimeMs(header)));
-  } else if (header.session != SessionId()) {
-    RecordWrite(header);
+  } else if (header.kind == EntryKind::kUpdates) {
+    RecordWrite(entry);
   }
   last_header_ = header;
 }
@@ -120,11 +120,15 @@ void LogState::RecordVersionGap(const EntryHeader& header) {
   }
 }
 
-void LogState::RecordWrite(const EntryHeader& header) {
+void LogState::RecordWrite(const Entry& entry) {
+  const EntryHeader& header = entry.header;
+  const wire::WriteEffects effects = entry.DecodeWriteEffects();
+  catalog_.RecordWrite(header.session, last_header_.version, header.update_count, effects);
+  if (header.session == SessionId()) return;
+  const uint64_t request_hash =
+      GetWriteEffectsBytes(header) > 0 ? effects.request_hash() : header.payload_hash;
   session_table_.RecordWrite(header.session, header.sequence, header.log_time,
-                             {{last_header_.version + 1, header.version}, header.payload_hash});
-  catalog_.job_table().CountUpdates(header.session, last_header_.version, header.update_count);
-  catalog_.link_id_guards().CountUpdates(header.session, header.update_count);
+                             {{last_header_.version + 1, header.version}, request_hash});
 }
 
 void LogState::EndSession(SessionId id) {
@@ -143,6 +147,10 @@ void LogState::ExpireSessions(Duration min_last_use) {
 void LogState::ApplyRestore(const EntryHeader& header, const wire::Restore& restore) {
   if (header.version > last_header_.version) {
     restore_ = restore;
+    restore_.clear_sources();
+    for (const wire::Job& source : restore.sources()) {
+      EndSession(catalog_.job_table().RestoreSource(source));
+    }
     restore_.set_base_epoch(header.epoch.value);
     truncated_epoch_ = header.epoch;
     // The truncation makes every replica recover, from the empty state at the base version.
@@ -175,6 +183,7 @@ void LogState::ApplyCommand(const Entry& entry) {
                                 entry.header.log_time);
   } else if (command.has_catalog()) {
     EndSession(catalog_.Apply(command.catalog()));
+    EndSession(SessionId(command.catalog().delete_source().session()));
   } else if (command.has_reset_job_of_session()) {
     catalog_.job_table().ResetCount(SessionId(command.reset_job_of_session()));
   } else if (command.has_next_job_checksum()) {

@@ -38,7 +38,7 @@ class LogState {
 
  private:
   void RecordVersionGap(const EntryHeader& header);
-  void RecordWrite(const EntryHeader& header);
+  void RecordWrite(const Entry& entry);
   void EndSession(SessionId id);
   void ExpireSessions(Duration min_last_use);
   void ApplyCommand(const Entry& entry);

@@ -8,16 +8,6 @@ namespace {
 
 // Bounds the time from an append to its acknowledgement while a member catches up.
 constexpr size_t kMaxWriteBatchBytes = 4 << 20;
-// Its site names, link id conflicts and job checksum precede the updates of a write.
-constexpr LogIndex kMaxCommandsPerWrite = 3;
-
-// Returns the index of the updates to which the entry at `index` may belong, or else `index`.
-LogIndex FindEndOfWrite(const RaftLog& log, LogIndex index) {
-  const LogIndex max_index = std::min(index + kMaxCommandsPerWrite, log.GetLastIndex());
-  LogIndex end_index = index;
-  while (end_index < max_index && log.GetHeader(end_index).kind == EntryKind::kCommand) ++end_index;
-  return log.GetHeader(end_index).kind == EntryKind::kUpdates ? end_index : index;
-}
 
 }  // namespace
 
@@ -98,11 +88,6 @@ std::vector<Entry> RaftLog::CopyEntries(LogIndex first_index, size_t max_bytes) 
   for (LogIndex index = first_index; index <= GetLastIndex() && byte_count < max_bytes; ++index) {
     byte_count += entries.emplace_back(GetEntry(index)).GetByteCount();
   }
-  if (entries.empty()) return entries;
-  const LogIndex last_index = FindEndOfWrite(*this, entries.back().header.index);
-  for (LogIndex index = first_index + entries.size(); index <= last_index; ++index) {
-    entries.push_back(GetEntry(index));
-  }
   return entries;
 }
 
@@ -166,7 +151,7 @@ void RaftLog::EvictPayloads(uint64_t max_bytes, LogIndex max_index) {
   while (cached_bytes_ > max_bytes && evicted_index_ < max_index) {
     Entry& entry = GetMutableEntry(++evicted_index_);
     cached_bytes_ -= entry.GetByteCount();
-    if (entry.header.kind != EntryKind::kCommand) entry.payload.reset();
+    entry.ReleasePayload();
   }
 }
 

@@ -104,8 +104,7 @@ class RaftLog {
   }
   // Returns the highest index at which this log can equal a log that contains `position`.
   LogIndex FindLastPossibleMatch(LogPosition position) const;
-  // Returns consecutive entries from `first_index` on: at least one, and about `max_bytes`. They
-  // end only after all entries of a write, so no member stores its site names without its updates.
+  // Returns consecutive entries from `first_index` on: at least one, and about `max_bytes`.
   std::vector<Entry> CopyEntries(LogIndex first_index, size_t max_bytes) const;
 
   // Replaces the entries from entry.header.index on.

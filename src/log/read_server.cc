@@ -25,7 +25,8 @@ void AddUpdates(const Entry& entry, wire::LogReadReply& reply) {
   record.set_from_version(GetPreviousVersion(entry.header).value);
   record.set_version(entry.header.version.value);
   record.set_bulk_role(static_cast<uint32_t>(entry.header.bulk_role));
-  if (entry.header.kind == EntryKind::kUpdates) record.set_encoded_updates(*entry.payload);
+  if (entry.header.kind == EntryKind::kUpdates)
+    *record.mutable_encoded_updates() = entry.GetUpdates();
 }
 
 // A filtered reply has one record.

@@ -7,7 +7,7 @@
 
 namespace spantree {
 
-inline constexpr uint64_t kLogFormatVersion = 3;
+inline constexpr uint64_t kLogFormatVersion = 4;
 inline constexpr size_t kFileHeaderBytes = 24;
 inline constexpr size_t kRecordHeaderBytes = sizeof(uint64_t) + sizeof(EntryHeader);
 inline constexpr const char* kTermFileName = "term";

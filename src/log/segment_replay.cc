@@ -11,7 +11,7 @@ bool ReplayEntry(Entry entry, StoredLog& log) {
   const LogIndex index = entry.header.index;
   if (index > snapshot_index + log.entries.size() + 1) return false;
   log.entries.resize(index > snapshot_index ? index - snapshot_index - 1 : 0);
-  if (entry.header.kind != EntryKind::kCommand) entry.payload.reset();
+  entry.ReleasePayload();
   if (index > snapshot_index) log.entries.push_back(std::move(entry));
   return true;
 }

@@ -21,6 +21,8 @@
 
 namespace spantree {
 
+std::optional<Error> CheckRestoreIsComplete(const LogState& state);
+
 class Sequencer {
  public:
   // The references must outlive it, and `raft` must lead in the same term during each call except
@@ -62,6 +64,12 @@ class Sequencer {
     wire::WriteProposal write;
     TimePoint deadline;
   };
+  // A query for the sources at an earlier version, for which another thread replays the log.
+  struct SourceReplay {
+    Caller caller;
+    wire::Message reply;
+    bool is_complete = false;
+  };
   using EarlyWrites = std::multimap<std::pair<SessionId, uint64_t>, EarlyWrite>;
 
   // sequencer.cc
@@ -82,17 +90,23 @@ class Sequencer {
 
   // sequencer_catalog.cc
   void HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request);
-  // Appends an entry with the new names among `lines`, if there are any and this is no dry run.
-  std::optional<Error> AddSiteNames(std::string_view lines, const wire::LookAlikeKeys& keys,
-                                    bool is_dry_run = false);
+  // Returns the new names among `lines`. Unless this is a dry run, the next entry must store them.
+  Result<std::string> AdmitSiteNames(std::string_view lines, const wire::LookAlikeKeys& keys,
+                                     bool is_dry_run = false);
   // These validate `request`, append its entries and return its reply.
   Result<wire::CatalogReply> ChangeCatalog(const wire::CatalogRequest& request);
   Result<wire::CatalogReply> StartJob(const wire::CatalogRequest& request);
+  Result<wire::CatalogReply> DeleteSource(const wire::CatalogRequest& request);
   Result<wire::CatalogReply> GuardLinkIds(const wire::CatalogRequest& request);
   void AppendCatalogCommand(const wire::CatalogRequest& request);
   std::optional<Error> CheckWriteAgainstCatalog(const wire::WriteProposal& write) const;
-  // Appends what the catalog has to know of `write`, whose entry is the next.
-  void RecordWriteInCatalog(const wire::WriteProposal& write);
+  wire::WriteEffects MakeWriteEffects(const wire::WriteProposal& write,
+                                      std::string new_site_names) const;
+
+  // sequencer_sources.cc
+  void HandleSourceQuery(const Caller& caller, const wire::SourceQuery& query);
+  void StartSourceReplay(const Caller& caller, const wire::SourceQuery& query);
+  void FinishSourceReplay();
 
   // sequencer_restore.cc
   void StartRestore(const Caller& caller, const wire::Restore& restore);
@@ -105,8 +119,9 @@ class Sequencer {
   void HandleWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count);
   bool CheckSequence(const Caller& caller, const wire::WriteProposal& write);
   std::optional<Error> CheckAdmission(const wire::WriteProposal& write, uint64_t put_count);
-  void AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count);
-  void ReplyToWrite(const Caller& caller, bool is_bulk_request, VersionRange versions);
+  void AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count,
+                   std::string new_site_names);
+  void ReplyToWrite(const Caller& caller, const wire::WriteProposal& write, VersionRange versions);
   void AcknowledgeCommittedWrite(const Caller& caller, const wire::CommittedWrite& write);
   void HoldEarlyWrite(const Caller& caller, wire::WriteProposal write);
   EarlyWrite TakeEarlyWrite(EarlyWrites::iterator position);
@@ -136,6 +151,7 @@ class Sequencer {
   bool has_report_wait_expired_ = false;
   EarlyWrites early_writes_;
   size_t early_write_bytes_ = 0;
+  std::shared_ptr<SourceReplay> source_replay_;
   uint64_t tick_count_ = 0;
 };
 

@@ -8,26 +8,44 @@
 namespace spantree {
 namespace {
 
-std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest& request) {
-  const wire::Job& job = request.start_job();
+std::string DescribeJob(const wire::Job& job) {
+  return IsSource(job) ? fmt::format("the source {:?}", job.source_name())
+                       : fmt::format("the job with key {}", job.key());
+}
+
+// Checks that the session of `job`, which is open, may replace the current one.
+std::optional<Error> CheckTakeover(const LogState& state, const wire::Job& job) {
   const SessionId session(job.session());
   const JobTable& table = state.catalog().job_table();
-  const auto& jobs = table.jobs();
-  if (jobs.contains(session) && jobs.at(session).key() != job.key()) {
-    return Error{wire::INVALID_ARGUMENT, fmt::format("session {} already has the job with key {}",
-                                                     session, jobs.at(session).key())};
+  const wire::Job* current = table.FindJob(job);
+  if (const wire::Job* own = table.FindJobOfSession(session); own != nullptr && own != current) {
+    return Error{wire::INVALID_ARGUMENT,
+                 fmt::format("session {} already has {}", session, DescribeJob(*own))};
   }
-  const wire::Job* current = table.FindJob(job.key());
   if (current != nullptr &&
       current->session_index() > state.sessions().at(session).creation_index) {
-    return Error{wire::CONFLICT,
-                 fmt::format("the job with key {} has passed to session {}, which is newer than "
-                             "session {}; create another session to take it over",
-                             job.key(), current->session(), session)};
+    return Error{wire::CONFLICT, fmt::format("{} has passed to session {}, which is newer than "
+                                             "session {}; create another session to take it over",
+                                             DescribeJob(job), current->session(), session)};
+  }
+  return std::nullopt;
+}
+
+std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest& request) {
+  const wire::Job& job = request.start_job();
+  if (auto error = CheckTakeover(state, job)) return error;
+  const SessionId session(job.session());
+  const JobTable& table = state.catalog().job_table();
+  const wire::Job* current = table.FindJob(job);
+  if (IsSource(job)) {
+    if (current != nullptr || table.ListSources().size() < kMaxSourceCount) return std::nullopt;
+    return Error{wire::TOO_LARGE, fmt::format("{} would exceed the limit of {} sources; remove an "
+                                              "unused one with `spantree sources delete`",
+                                              DescribeJob(job), kMaxSourceCount)};
   }
   // It may be a delayed copy of the request that preceded those updates.
-  if (request.restarts_job() && jobs.contains(session) && current->update_count() > 0 &&
-      state.sessions().at(session).last_sequence > 0) {
+  if (request.restarts_job() && current != nullptr && current->session() == job.session() &&
+      current->update_count() > 0 && state.sessions().at(session).last_sequence > 0) {
     return Error{wire::CONFLICT,
                  fmt::format("session {} has stored updates, so it cannot restart its own job with "
                              "key {}; create another session for restart=true",
@@ -44,11 +62,6 @@ std::optional<Error> CheckJob(const LogState& state, const wire::CatalogRequest&
   return std::nullopt;
 }
 
-std::optional<Error> CheckRestoreIsComplete(const LogState& state) {
-  if (state.last_header().version >= state.GetRestoredVersion()) return std::nullopt;
-  return MakeRestoreError(state.last_header().version, state.GetRestoredVersion());
-}
-
 wire::Message FindSiteNames(const wire::SiteIds& sites, const LogState& committed) {
   if (const auto error = CheckRestoreIsComplete(committed)) return MakeErrorMessage(*error);
   const SiteNameTable& names = committed.catalog().GetSiteNames();
@@ -61,23 +74,23 @@ wire::Message FindSiteNames(const wire::SiteIds& sites, const LogState& committe
 
 }  // namespace
 
-std::optional<Error> Sequencer::AddSiteNames(std::string_view lines,
-                                             const wire::LookAlikeKeys& keys, bool is_dry_run) {
-  if (lines.empty()) return std::nullopt;
+Result<std::string> Sequencer::AdmitSiteNames(std::string_view lines,
+                                              const wire::LookAlikeKeys& keys, bool is_dry_run) {
+  std::string new_lines;
+  if (lines.empty()) return new_lines;
   const SiteNameTable& table = UpdateTailState().catalog().GetSiteNames();
-  wire::LogCommand command;
   try {
-    command.mutable_catalog()->set_add_site_names(table.FindNewLines(lines));
+    new_lines = table.FindNewLines(lines);
   } catch (const InputError& error) {
     return Error{wire::INVALID_ARGUMENT, error.what()};
   }
-  if (is_dry_run || command.catalog().add_site_names().empty()) return std::nullopt;
-  if (auto error = look_alike_guard_.AdmitNames(table, lines, keys)) return error;
-  AppendCommand(command);
-  return std::nullopt;
+  if (is_dry_run || new_lines.empty()) return new_lines;
+  if (const auto error = look_alike_guard_.AdmitNames(table, lines, keys)) return *error;
+  return new_lines;
 }
 
 void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRequest& request) {
+  if (request.has_find_sources()) return HandleSourceQuery(caller, request.find_sources());
   if (request.has_find_site_names()) {
     // Only a leader that has not been replaced knows that a name is absent.
     const wire::SiteIds& sites = request.find_site_names();
@@ -88,7 +101,8 @@ void Sequencer::HandleCatalogRequest(const Caller& caller, const wire::CatalogRe
 
   UpdateTailState();
   std::optional<Error> error = CheckStorage();
-  if (!error && request.has_add_site_names() && !request.is_from_backup()) {
+  const bool changes_source = IsSource(request.start_job()) || request.has_delete_source();
+  if (!error && (changes_source || (request.has_add_site_names() && !request.is_from_backup()))) {
     error = CheckRestoreIsComplete(tail_);
   }
   if (error) return rpc_.ReplyWithError(caller, *error);
@@ -113,12 +127,17 @@ void Sequencer::RecordCommits() {
 
 Result<wire::CatalogReply> Sequencer::ChangeCatalog(const wire::CatalogRequest& request) {
   if (request.has_start_job()) return StartJob(request);
+  if (request.has_delete_source()) return DeleteSource(request);
   if (request.has_guard_link_ids()) return GuardLinkIds(request);
   wire::CatalogReply reply;
   if (request.has_add_site_names()) {
-    if (const auto error =
-            AddSiteNames(request.add_site_names(), request.look_alike_keys(), request.is_dry_run()))
-      return *error;
+    const Result<std::string> new_names =
+        AdmitSiteNames(request.add_site_names(), request.look_alike_keys(), request.is_dry_run());
+    if (!new_names) return new_names.error();
+    if (request.is_dry_run() || new_names->empty()) return reply;
+    wire::CatalogRequest change;
+    change.set_add_site_names(*new_names);
+    AppendCatalogCommand(change);
     return reply;
   }
   if (request.has_renew_session()) {
@@ -127,8 +146,8 @@ Result<wire::CatalogReply> Sequencer::ChangeCatalog(const wire::CatalogRequest& 
   }
   wire::CatalogRequest change = request;
   // A delayed start would otherwise give the session a job after it has finished.
-  if (request.has_finish_job_of_session() &&
-      !tail_.catalog().job_table().jobs().contains(SessionId(request.finish_job_of_session()))) {
+  if (request.has_finish_job_of_session() && tail_.catalog().job_table().FindJobOfSession(SessionId(
+                                                 request.finish_job_of_session())) == nullptr) {
     change.set_close_session(request.finish_job_of_session());
   }
   AppendCatalogCommand(change);
@@ -141,7 +160,7 @@ Result<wire::CatalogReply> Sequencer::StartJob(const wire::CatalogRequest& reque
   if (const auto error = CheckJob(tail_, request)) return *error;
   const JobTable& table = tail_.catalog().job_table();
   wire::LogCommand command;
-  if (request.restarts_job() && table.jobs().contains(session)) {
+  if (request.restarts_job() && table.FindJobOfSession(session) != nullptr) {
     command.set_reset_job_of_session(session.value);
   } else {
     *command.mutable_catalog() = request;
@@ -150,8 +169,12 @@ Result<wire::CatalogReply> Sequencer::StartJob(const wire::CatalogRequest& reque
   }
   AppendCommand(command);
 
-  const wire::Job& job = table.jobs().at(session);
+  const wire::Job& job = *table.FindJobOfSession(session);
   wire::CatalogReply reply;
+  if (IsSource(job)) {
+    *reply.add_sources() = job;
+    return reply;
+  }
   reply.set_update_count(job.update_count());
   if (job.update_count() > 0) {
     reply.set_other_update_count(tail_.last_header().version.value - job.base_version() -
@@ -159,6 +182,21 @@ Result<wire::CatalogReply> Sequencer::StartJob(const wire::CatalogRequest& reque
   }
   if (job.has_checksum()) reply.set_job_checksum(job.checksum());
   return reply;
+}
+
+// The request's session ends even if the source is absent, so no delayed copy deletes a later one.
+Result<wire::CatalogReply> Sequencer::DeleteSource(const wire::CatalogRequest& request) {
+  const wire::Job& source = request.delete_source();
+  const std::optional<Error> session_error = CheckSession(SessionId(source.session()));
+  const bool exists = tail_.catalog().job_table().FindJob(source) != nullptr;
+  if (exists) {
+    if (const auto error = session_error ? session_error : CheckTakeover(tail_, source))
+      return *error;
+  }
+  AppendCatalogCommand(request);
+  // A retry finds neither the source nor its session.
+  if (exists || session_error) return wire::CatalogReply();
+  return Error{wire::NOT_FOUND, fmt::format("{} does not exist", DescribeJob(source))};
 }
 
 Result<wire::CatalogReply> Sequencer::GuardLinkIds(const wire::CatalogRequest& request) {
@@ -195,7 +233,12 @@ void Sequencer::AppendCatalogCommand(const wire::CatalogRequest& request) {
 std::optional<Error> Sequencer::CheckWriteAgainstCatalog(const wire::WriteProposal& write) const {
   const SessionId session(write.session());
   const Catalog& catalog = tail_.catalog();
-  if (write.has_job_checksum() && !catalog.job_table().jobs().contains(session)) {
+  const wire::Job* job = catalog.job_table().FindJobOfSession(session);
+  if (write.has_source_offset() && (job == nullptr || !IsSource(*job))) {
+    return Error{wire::INVALID_ARGUMENT,
+                 "offset needs a session that has opened a source with POST /v1/sources/{name}"};
+  }
+  if (write.has_job_checksum() && job == nullptr) {
     return Error{wire::INVALID_ARGUMENT, "job_checksum needs a session that has a job"};
   }
   if (const auto id = catalog.link_id_guards().FindReachedConflict(session, write.update_count())) {
@@ -207,24 +250,21 @@ std::optional<Error> Sequencer::CheckWriteAgainstCatalog(const wire::WritePropos
   return std::nullopt;
 }
 
-// A log that has the write also has these entries. Without the write, they make a guard refuse an
-// unused id, and the next start of the job clears the checksum.
-void Sequencer::RecordWriteInCatalog(const wire::WriteProposal& write) {
+wire::WriteEffects Sequencer::MakeWriteEffects(const wire::WriteProposal& write,
+                                               std::string new_site_names) const {
   const SessionId session(write.session());
-  wire::LogCommand command;
+  wire::WriteEffects effects;
+  if (!new_site_names.empty()) effects.set_new_site_names(std::move(new_site_names));
   if (const LinkIdGuards& guards = tail_.catalog().link_id_guards();
       guards.HasGuardOfOtherSession(session)) {
     for (wire::LinkIdGuard& conflict :
          guards.FindNewConflicts(session, DecodePayload(write.encoded_updates()))) {
-      *command.mutable_link_id_conflicts()->add_guards() = std::move(conflict);
+      *effects.add_link_id_conflicts() = std::move(conflict);
     }
-    if (command.has_link_id_conflicts()) AppendCommand(command);
   }
-  if (write.has_job_checksum()) {
-    command.mutable_next_job_checksum()->set_session(session.value);
-    command.mutable_next_job_checksum()->set_next_checksum(write.job_checksum());
-    AppendCommand(command);
-  }
+  if (write.has_job_checksum()) effects.set_job_checksum(write.job_checksum());
+  if (write.has_source_offset()) effects.set_source_offset(write.source_offset());
+  return effects;
 }
 
 }  // namespace spantree

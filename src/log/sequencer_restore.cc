@@ -1,5 +1,6 @@
 // The start of a restore (docs/backup.md). Its updates are ordinary writes of one session.
 #include "log/lost_versions.h"
+#include "log/messages.h"
 #include "log/sequencer.h"
 
 namespace spantree {
@@ -67,6 +68,11 @@ std::optional<Error> CheckRestore(const LogState& state, const wire::Restore& re
 }
 
 }  // namespace
+
+std::optional<Error> CheckRestoreIsComplete(const LogState& state) {
+  if (state.last_header().version >= state.GetRestoredVersion()) return std::nullopt;
+  return MakeRestoreError(state.last_header().version, state.GetRestoredVersion());
+}
 
 void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore) {
   if (const auto refusal = CheckStorage()) return rpc_.ReplyWithError(caller, *refusal);

@@ -16,6 +16,12 @@ constexpr Duration kEarlyWriteTimeout = std::chrono::milliseconds(500);
 constexpr size_t kMaxEarlyWrites = 16'384;
 constexpr size_t kMaxEarlyWriteBytes = 128 << 20;
 
+// Without an offset, it is the payload_hash of an entry without effects.
+uint64_t ComputeRequestHash(const wire::WriteProposal& write) {
+  const uint64_t hash = ComputeChecksum(write.encoded_updates());
+  return write.has_source_offset() ? ComputeChecksum(write.source_offset(), hash) : hash;
+}
+
 }  // namespace
 
 void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
@@ -79,11 +85,9 @@ void Sequencer::HandleWrite(const Caller& caller, wire::WriteProposal write, uin
     return HoldEarlyWrite(caller, std::move(write));
   }
   if (const auto error = CheckWriteAgainstCatalog(write)) return RefuseFinally(caller, *error);
-  // Names are never removed, so no refusal may follow their entry.
-  if (const auto error = AddSiteNames(write.site_names(), write.look_alike_keys()))
-    return RefuseFinally(caller, *error);
-  RecordWriteInCatalog(write);
-  AppendWrite(caller, std::move(write), put_count);
+  Result<std::string> new_site_names = AdmitSiteNames(write.site_names(), write.look_alike_keys());
+  if (!new_site_names) return RefuseFinally(caller, new_site_names.error());
+  AppendWrite(caller, std::move(write), put_count, std::move(*new_site_names));
 }
 
 // Returns true if `write` is new and within its session's window. Otherwise it answers `caller`.
@@ -105,12 +109,13 @@ bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& w
                            fmt::format("sequence {} is outside the window of {} requests around "
                                        "the last accepted sequence {} of session {}",
                                        sequence, kSessionWindow, session.last_sequence, id)});
-  } else if (original->payload_hash != ComputeChecksum(write.encoded_updates())) {
-    RefuseFinally(caller, {wire::SEQUENCE_CONFLICT,
-                           fmt::format("sequence {} of session {} was used for other updates",
-                                       sequence, id)});
+  } else if (original->payload_hash != ComputeRequestHash(write)) {
+    RefuseFinally(
+        caller, {wire::SEQUENCE_CONFLICT,
+                 fmt::format("sequence {} of session {} was used for other updates{}", sequence, id,
+                             write.has_source_offset() ? " or another offset" : "")});
   } else {
-    ReplyToWrite(caller, write.bulk_role() != 0, original->versions);
+    ReplyToWrite(caller, write, original->versions);
   }
   return false;
 }
@@ -145,25 +150,34 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
   return put_admission_.CheckPuts(put_count, last, gap_end);
 }
 
-void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count) {
+void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count,
+                            std::string new_site_names) {
   const EntryHeader& last = raft_.log().GetLastHeader();
   const VersionRange versions = {last.version + 1, last.version + write.update_count()};
-  Entry entry = MakeEntry(last, EntryKind::kUpdates, std::move(*write.mutable_encoded_updates()));
+  wire::WriteEffects effects = MakeWriteEffects(write, std::move(new_site_names));
+  if (effects.ByteSizeLong() > 0) effects.set_request_hash(ComputeRequestHash(write));
+  Entry entry = MakeWriteEntry(last, effects, std::move(*write.mutable_encoded_updates()));
   entry.header.version = versions.last;
   entry.header.update_count = write.update_count();
   entry.header.session = SessionId(write.session());
   entry.header.sequence = write.sequence();
-  entry.header.bulk_role = bulk_admission_.AdmitEntry(
-      entry.header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
-  put_admission_.RecordRequest(entry.header, put_count);
+  if (write.update_count() > 0) {
+    entry.header.bulk_role = bulk_admission_.AdmitEntry(
+        entry.header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
+    put_admission_.RecordRequest(entry.header, put_count);
+  }
   if (put_count > 0 && queued_writes_.empty()) has_report_wait_expired_ = false;
   AppendEntry(std::move(entry));
-  ReplyToWrite(caller, write.bulk_role() != 0, versions);
+  ReplyToWrite(caller, write, versions);
 }
 
 // Outside a run, the withheld acknowledgements are a bulk client's flow control.
-void Sequencer::ReplyToWrite(const Caller& caller, bool is_bulk_request, VersionRange versions) {
-  if (is_bulk_request && bulk_admission_.HasRunAtOrAfter(versions.last)) {
+void Sequencer::ReplyToWrite(const Caller& caller, const wire::WriteProposal& write,
+                             VersionRange versions) {
+  const bool is_bulk_request = write.bulk_role() != 0;
+  if (write.update_count() == 0) {
+    replies_.ConfirmBulkWrite(caller, VersionRange());  // No epoch follows it either.
+  } else if (is_bulk_request && bulk_admission_.HasRunAtOrAfter(versions.last)) {
     replies_.ConfirmBulkWrite(caller, versions);
   } else {
     replies_.AcknowledgeWrite(caller, versions);

@@ -51,6 +51,15 @@ class ClientTest : public testing::Test {
                      std::move(callback));
     });
   }
+  void OpenSource() {
+    GetValue(RunUntilComplete<SourceState>(
+        io_context, [&](auto callback) { client->OpenSource("feed", std::move(callback)); }));
+  }
+  Result<VersionRange> StoreOffset(const std::string& offset) {
+    return RunUntilComplete<VersionRange>(io_context, [&](auto callback) {
+      client->WriteInBulk({}, {.source_offset = offset}, std::move(callback));
+    });
+  }
   BulkWriteReport WriteRows(const std::vector<Update>& updates, const std::string& suffix = "") {
     std::string text(kUpdatesCsvHeader);
     AppendUpdatesCsvRows(updates, text);
@@ -85,6 +94,36 @@ TEST_F(ClientTest, PipelinedWritesApplyExactlyOnceInOrderThroughFaults) {
   EXPECT_EQ(acknowledged_count, 200);
   EXPECT_GT(client->GetRetryCount(), 0);
   EXPECT_TRUE(api.GetState().updates == updates);
+}
+
+TEST_F(ClientTest, SourceWriterSendsOffsetsInOrder) {
+  for (const auto encoding :
+       {UpdateEncoding::kBinary, UpdateEncoding::kJson, UpdateEncoding::kCsv}) {
+    api.Modify([](FakeApi::State& state) { state.source_offsets.clear(); });
+    StartClient({.update_encoding = encoding});
+    OpenSource();
+    EXPECT_EQ(GetValue(StoreOffset("a+b &%41")), VersionRange());
+    EXPECT_EQ(client->GetVersionFloor(), std::nullopt);
+
+    std::string text(kUpdatesCsvHeader);
+    AppendUpdatesCsvRows(GenerateUpdates(20, 1), text);
+    CsvReader reader(text);
+    const BulkWriteOptions options{
+        .rows_per_request = 10,
+        .get_source_offset = [](auto, bool is_last) { return is_last ? "end" : "part"; }};
+    EXPECT_EQ(WriteAllRows(io_context, *client, reader, options).error, std::nullopt);
+    EXPECT_THAT(api.GetState().source_offsets, ElementsAre("a+b &%41", "part", "end"));
+  }
+}
+
+TEST_F(ClientTest, SourceWriterSendsNothingAfterAFailureUntilItIsReopened) {
+  OpenSource();
+  api.FailCalls("Write", wire::INVALID_ARGUMENT, /*success_count=*/0, /*failure_count=*/1);
+  EXPECT_EQ(StoreOffset("a").error().code, wire::INVALID_ARGUMENT);
+  EXPECT_EQ(Write(GenerateUpdates(1, 1)).error().code, wire::SESSION_EXPIRED);
+  OpenSource();
+  EXPECT_TRUE(StoreOffset("b"));
+  EXPECT_TRUE(api.GetState().updates.empty());
 }
 
 TEST_F(ClientTest, SessionRenewalContinuesAfterAnError) {

@@ -20,6 +20,7 @@ class FakeApi : public Api {
     std::vector<TreeChange> changes;
     std::map<SessionId, std::vector<VersionRange>> sessions;
     uint64_t session_count = 0;
+    std::vector<std::string> source_offsets;
     std::optional<Version> last_min_version;
     uint64_t skipped_version_count = 0;
     std::optional<Version> lost_version;
@@ -65,7 +66,9 @@ class FakeApi : public Api {
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) override {
     if (InjectError("CallCatalog", callback)) return;
     state_.sessions.erase(SessionId(request.close_session()));
-    callback(wire::CatalogReply());
+    wire::CatalogReply reply;
+    if (request.has_start_job()) *reply.add_sources() = request.start_job();
+    callback(reply);
   }
 
   void FoundCluster(uint32_t /*request_id*/, Callback<uint64_t> callback) override { callback(1); }
@@ -166,6 +169,7 @@ class FakeApi : public Api {
   }
 
   VersionRange Apply(const WriteRequest& request) {
+    if (request.source_offset) state_.source_offsets.push_back(*request.source_offset);
     TreeChange change{.from_version = GetVersion()};
     for (const Update& update : DecodeUpdates(request.encoded_updates)) {
       state_.updates.push_back(update);

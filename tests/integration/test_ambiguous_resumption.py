@@ -89,30 +89,6 @@ def test_job_resumes_only_with_the_same_reading_of_grouped_ids(start_cluster, tm
     assert cluster.run_json_command(*command, "point")["version"] == ROW_COUNT
 
 
-def rerun_job_with_key_of_0ef3cf4(cluster, path) -> dict:
-    """That build's key for this file and --decimal-separator point is that of this job name."""
-    path.write_text(
-        "id;from;to;cost\n" + "".join(f"{row};1,000;{2000 + row};1\n" for row in range(20_000))
-    )
-    command = ["import", path, "--decimal-separator", "point"]
-    process = start_command(cluster, *command, "--job", "c59c2bc81cb59133", "--batch-rows", 1)
-    wait_until(lambda: get_stored_version(cluster) > 0, "the import has started")
-    process.send_signal(signal.SIGINT)
-    process.communicate(timeout=TIMEOUT_S)
-    return cluster.run_json_command(*command)
-
-
-def test_job_with_key_of_0ef3cf4_ends_with_the_graph_of_its_file(start_cluster, tmp_path) -> None:
-    result = rerun_job_with_key_of_0ef3cf4(start_cluster(1), tmp_path / "graph.csv")
-    assert (result["total_cost"], result["site_count"]) == ("20000", 20_001)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the releases' key is looked up")
-def test_job_with_key_of_0ef3cf4_resumes(start_cluster, tmp_path) -> None:
-    result = rerun_job_with_key_of_0ef3cf4(start_cluster(1), tmp_path / "graph.csv")
-    assert result["version"] == 20_000
-
-
 def test_superseded_run_warns_that_a_rerun_may_apply_all_rows(start_cluster, tmp_path):
     cluster = start_cluster(1)
     path = tmp_path / "graph.csv"

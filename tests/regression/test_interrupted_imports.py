@@ -6,7 +6,6 @@ import threading
 
 import pytest
 from cluster_processes import TIMEOUT_S
-from known_issues import check_promise, mark_known_issue
 from test_backup_commands import run_proxy
 
 
@@ -42,8 +41,10 @@ def test_signal_during_the_wait_for_visibility_reports_the_stored_rows(
     assert "all 1 rows were stored, but then: interrupted" in errors
 
 
-@mark_known_issue("a job of an earlier release has no checksum of its rows")
-def test_named_job_without_a_checksum_skips_no_row_of_another_file(make_cluster, tmp_path):
+@pytest.mark.parametrize("flag, expected_link_count", [("--resume", 2), ("--restart", 3)])
+def test_named_job_without_a_checksum_skips_no_row_of_another_file(
+    make_cluster, tmp_path, flag, expected_link_count
+):
     cluster = make_cluster(1, uses_proxy=False)
     cluster.start_and_wait([0])
     path = tmp_path / "graph.csv"
@@ -54,7 +55,10 @@ def test_named_job_without_a_checksum_skips_no_row_of_another_file(make_cluster,
         lambda _: cluster.get_http_port(0), lambda reply: reply.replace(b"job_checksum", b"unknown")
     ) as endpoint:
         command = [cluster.binary, "import", path, "--job", "nightly", "--endpoints", endpoint]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-    is_refused = "--restart" in result.stderr and result.returncode == 1
-    assert is_refused or result.returncode == 0, result.stderr
-    check_promise(is_refused or cluster.fetch_json(0, "/v1/links/2")["link"], "link 2 was skipped")
+        for _ in range(2):
+            refusal = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+            assert refusal.returncode == 1
+            assert "--resume to continue after row 1, or --restart" in refusal.stderr
+        assert cluster.fetch_json(0)["version"] == 1
+        subprocess.run([*command, flag], check=True, timeout=TIMEOUT_S)
+    assert cluster.fetch_json(0)["link_count"] == expected_link_count

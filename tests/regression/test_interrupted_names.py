@@ -4,7 +4,6 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_cluster import poll_until
-from known_issues import check_promise, mark_known_issue
 
 
 def test_interrupted_write_stores_its_names_only_with_its_updates(make_cluster) -> None:
@@ -35,10 +34,9 @@ def test_interrupted_write_stores_its_names_only_with_its_updates(make_cluster) 
     version = cluster.put_link(followers[0], 1)
     link_count = cluster.fetch_json(followers[0], f"/v1/tree?min_version={version}")["link_count"]
     name_count = len(cluster.fetch_json(followers[0], "/v1/sites")["sites"])
-    check_promise((name_count > 0) == (link_count > 1), f"{name_count=}, {link_count=}")
+    assert (name_count > 0) == (link_count > 1)
 
 
-@mark_known_issue("the names and the updates of a write are separate log entries")
 def test_torn_disk_write_stores_its_names_only_with_its_updates(make_cluster) -> None:
     cluster = make_cluster(1, uses_proxy=False)
     cluster.set_library_faults(0, TORN_WRITE_TEXT="Aberystwyth")
@@ -55,4 +53,4 @@ def test_torn_disk_write_stores_its_names_only_with_its_updates(make_cluster) ->
     cluster.start_and_wait([0])
     assert cluster.put_link(0, 1) == 1
     sites = cluster.fetch_json(0, "/v1/sites")["sites"]
-    check_promise(not sites, f"{sites=}")
+    assert not sites

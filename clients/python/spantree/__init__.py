@@ -15,6 +15,7 @@ from ._model import (
     Put,
     Reprice,
     Site,
+    Source,
     Tolerance,
     Total,
     TotalQuery,
@@ -22,6 +23,7 @@ from ._model import (
     TreeChange,
     WriteResult,
 )
+from ._source_writer import SourceWriter
 
 __all__ = [
     "BatchReader",
@@ -39,6 +41,8 @@ __all__ = [
     "Put",
     "Reprice",
     "Site",
+    "Source",
+    "SourceWriter",
     "SpantreeError",
     "Tolerance",
     "Total",

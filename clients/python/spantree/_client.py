@@ -7,6 +7,7 @@ from ._batching import BatchReader, BatchWriter, WriteOrder
 from ._credentials import Credentials
 from ._endpoint import parse_url
 from ._reader import Reader, convert_sites, encode_query
+from ._source_writer import SourceWriter, decode_source, format_source_path
 from ._sources import Columns
 from ._transport import Transport
 from ._updates import EncodedUpdates
@@ -114,6 +115,18 @@ class Client:
         encoded = EncodedUpdates(updates, columns or {}, None)
         self._write_order.select_queue(None)
         return self._writer.write_rows(encoded.objects, encoded.site_texts)
+
+    def open_source(self, name: str) -> SourceWriter:
+        """Returns the writer of a feed, with its stored offset, and fences the previous writer."""
+        return SourceWriter(self._writer, self._write_order, name)
+
+    def list_sources(self) -> list[model.Source]:
+        """Linearizable, and fences no writer."""
+        return list(map(decode_source, self._reader.fetch_json("/v1/sources")["sources"]))
+
+    def delete_source(self, name: str) -> None:
+        """Fences the source's writer and removes its offset. Its links stay."""
+        self._writer.delete_source(format_source_path(name))
 
     def find_no_ops(self, result: model.WriteResult) -> list[int]:
         """Returns the indices of a recent write's deletes and reprices of absent links."""

@@ -49,6 +49,14 @@ class WriteResult:
         return self.version_ranges[-1][-1] if self.version_ranges else 0
 
 
+class Source(NamedTuple):
+    """A named feed. `offset` is the last one that was stored with its updates, if any."""
+
+    name: str
+    offset: str | None
+    updates_after_offset: int
+
+
 class TotalQuery(NamedTuple):
     pass
 

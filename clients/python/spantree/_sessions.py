@@ -11,9 +11,11 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import urlencode
 
 from ._errors import LostVersionError, RetryableError, SpantreeError
 from ._idle_pool import IdlePool
+from ._process import get_process_key
 from ._transport import Request, RetryState, Transport
 
 # Half of the default session timeout.
@@ -93,6 +95,8 @@ def _report_as_not_applied() -> Iterator[None]:
 
 def _parse_versions(headers: Any, body: bytes) -> range:
     response = json.loads(body)
+    if response == {}:  # The request had only an offset.
+        return range(0)
     if "staged_version" in response:
         return range(response["first_staged_version"], response["staged_version"] + 1)
     return range(response["first_version"], response["version"] + 1)
@@ -173,31 +177,37 @@ class SessionPool:
                 raise SpantreeError("outcome_unknown", error.message) from None
             raise
         session.next_sequence += 1
-        session.last_version = versions.stop - 1
+        session.last_version = max(session.last_version, versions.stop - 1)
         return versions
 
     @contextmanager
-    def open_guarded_session(
-        self, first_link_id: int, state: RetryState
-    ) -> Iterator[tuple[Session, int]]:
-        """Yields a session for the puts of consecutive ids, and a version.
-
-        Its request is refused if another client has put one of its ids after that version.
-        """
+    def open_dedicated_session(
+        self, path: str, state: RetryState, **parameters: int
+    ) -> Iterator[tuple[Session, Any]]:
+        """Yields a new session, and the response to a POST that has it as a parameter."""
         with _report_as_not_applied():
             self._close_abandoned_sessions(state)
             session = self._open_session(state)
+        process_key = get_process_key()
         try:
-            target = (
-                f"/v1/link-ids/guard?session={session.session_id}&first_link_id={first_link_id}"
-            )
+            target = f"{path}?{urlencode({'session': session.session_id, **parameters})}"
             with _report_as_not_applied():
                 response = self._transport.send_request(Request("POST", target, b""), state)
-            yield session, response["version"]
+            yield session, response
         finally:
-            with suppress(SpantreeError):
-                _close_session(self._transport, session.session_id)
-                self._unacknowledged.remove_session(session.session_id)
+            # The exit of a forked child must not end its parent's session.
+            if process_key == get_process_key():
+                with suppress(SpantreeError):
+                    _close_session(self._transport, session.session_id)
+                    self._unacknowledged.remove_session(session.session_id)
+
+    def delete_source(self, path: str, state: RetryState) -> None:
+        """The request ends its own session."""
+        with _report_as_not_applied():
+            session = self._open_session(state)
+        self._transport.send_request(
+            Request("DELETE", f"{path}?session={session.session_id}"), state
+        )
 
     def renew_session(self, session: Session, state: RetryState) -> None:
         target = f"/v1/sessions/renew?session={session.session_id}"

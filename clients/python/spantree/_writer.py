@@ -3,7 +3,9 @@
 import functools
 import json
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from typing import Any
+from urllib.parse import quote
 
 from . import _model as model
 from ._errors import LostVersionError, SpantreeError, WriteError
@@ -48,21 +50,33 @@ class Writer:
     def release_resources(self) -> None:
         self._sessions.get_value().release_resources()
 
+    def open_source(self, path: str) -> AbstractContextManager[tuple[Session, Any]]:
+        return self._sessions.get_value().open_dedicated_session(path, RetryState(self._timeout_s))
+
+    def delete_source(self, path: str) -> None:
+        self._sessions.get_value().delete_source(path, RetryState(self._timeout_s))
+
     def write_graph(self, updates: EncodedUpdates, unused_ids: range) -> model.WriteResult:
         """`unused_ids` is empty, or has the ids of all rows, none of which may replace a link."""
         if not unused_ids:
-            return self._write_graph(updates, None)
+            return self.write_puts(updates, None)
         pool, state = self._sessions.get_value(), RetryState(self._timeout_s)
         with ExitStack() as stack:
             with _raise_as_write_error(0):
-                guard = pool.open_guarded_session(unused_ids.start, state)
-                session, version = stack.enter_context(guard)
-                if version > 0:
-                    self._check_unused_ids(unused_ids, session, version)
-            result = self._write_graph(updates, session)
+                session, guard = stack.enter_context(
+                    pool.open_dedicated_session(
+                        "/v1/link-ids/guard", state, first_link_id=unused_ids.start
+                    )
+                )
+                # The guard covers only the puts of other clients after its version.
+                if guard["version"] > 0:
+                    self._check_unused_ids(unused_ids, session, guard["version"])
+            result = self.write_puts(updates, session)
         return result
 
-    def _write_graph(self, updates: EncodedUpdates, session: Session | None) -> model.WriteResult:
+    def write_puts(
+        self, updates: EncodedUpdates, session: Session | None, offset: str | None = None
+    ) -> model.WriteResult:
         """A graph that is large relative to the tree is sent as a bulk run."""
         row_count = len(updates.objects)
         with _raise_as_write_error(0):
@@ -70,7 +84,7 @@ class Writer:
                 row_count >= _MIN_BULK_ROW_COUNT
                 and row_count >= self._reader.read_json("/v1/tree")["site_count"]
             )
-        result = self.write_rows(updates.objects, updates.site_texts, is_bulk, session)
+        result = self.write_rows(updates.objects, updates.site_texts, is_bulk, session, offset)
         if is_bulk:
             request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
             try:
@@ -108,6 +122,7 @@ class Writer:
         site_texts: Iterable[str] = (),
         is_bulk: bool = False,
         session: Session | None = None,
+        offset: str | None = None,
     ) -> model.WriteResult:
         """After a successful bulk run, the caller raises the version floor and checks for gaps."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
@@ -124,10 +139,14 @@ class Writer:
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
                 self._validate_site_names(site_texts)
+            offset_parameter = "" if offset is None else f"&offset={quote(offset, safe='')}"
+            if offset_parameter and not all_rows:
+                send_write(f"bulk=false{offset_parameter}", self._encode_body([])[0], state)
             while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
                 is_last = stored_count + len(rows) == len(all_rows)
                 bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
                 body, parameters = self._encode_body(rows)
+                parameters += offset_parameter if is_last else ""
                 state.restart_timeout()
                 versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
                 result.version_ranges.append(versions)
