@@ -400,6 +400,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-upgrade-soon-after-force](bug-upgrade-soon-after-force.md): An upgrade directly after a forced recovery left no usable checkpoint
 - [bug-upgrade-revives-discarded-log](bug-upgrade-revives-discarded-log.md): After an upgrade, a log that a forced recovery had discarded replaced the real one
 - [bug-url-replacement-outlives-node](bug-url-replacement-outlives-node.md): A URL replacement applied to another node after a drain
+- [bug-url-becomes-local-directory](bug-url-becomes-local-directory.md): A backup to a URL wrote a local directory
 - [bug-version-decrease-without-floor](bug-version-decrease-without-floor.md): A client that passed a low `min_version` saw an older version
 - [bug-version-gap-covers-applied-writes](bug-version-gap-covers-applied-writes.md): The version gap of a forced recovery is mistaken for writes
 - [bug-watch-joins-two-clusters](bug-watch-joins-two-clusters.md): A watch continued in another cluster at the same address

@@ -48,13 +48,14 @@ void AddBackupCommands(CLI::App& app) {
   AddClientCommand(app, "backup", "Copy the whole graph at one version into a directory", 60s,
                    [directory](ClientCommand& command) { RunBackup(command, *directory); })
       ->add_option("directory", *directory, "An absent or empty directory")
+      ->type_name("DIR")
       ->required();
 
   const auto flags = std::make_shared<RestoreFlags>();
   CLI::App* restore =
       AddClientCommand(app, "restore", "Load a backup into a new cluster, or resume that", 600s,
                        [flags](ClientCommand& command) { RunRestore(command, *flags); });
-  restore->add_option("directory", flags->directory, "The backup")->required();
+  restore->add_option("directory", flags->directory, "The backup")->type_name("DIR")->required();
   restore->add_flag("--check", flags->is_check_only, "Only verify the backup; needs no cluster");
   restore->add_option(
       "--base-version", flags->base_version,

@@ -127,6 +127,7 @@ void AddBenchCommand(CLI::App& app) {
   AddWorkloadOptions(command, options->load.workload);
   command
       .add_option("-o,--output-dir", options->output_directory, "Directory for results and records")
+      ->type_name("DIR")
       ->capture_default_str();
   AddScheduleOptions(command, options->load);
   AddSenderOptions(command, options->load);

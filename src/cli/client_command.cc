@@ -53,9 +53,12 @@ CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::st
       ->envname("SPANTREE_ENDPOINTS")
       ->capture_default_str();
   command->add_option("--ca-file", flags->ca_file, "The cluster's CA certificate, for HTTPS")
+      ->type_name("FILE")
       ->envname("SPANTREE_CA_FILE");
-  command->add_option("--token-file", flags->token_file,
-                      "File with the access token; by default the token is $SPANTREE_TOKEN");
+  command
+      ->add_option("--token-file", flags->token_file,
+                   "File with the access token; by default the token is $SPANTREE_TOKEN")
+      ->type_name("FILE");
   command->add_flag("--json", flags->is_json, "Print JSON");
   command->add_option("--timeout", flags->timeout_seconds, "Seconds to retry without progress")
       ->check(CLI::Range(0.0, 1e6))

@@ -54,6 +54,7 @@ void AddUpCommand(CLI::App& cluster_command) {
       "up", "Run one process per node on this machine until SIGINT or SIGTERM");
   AddConfigFlag(command);
   command.add_option("--data-dir", options.directory, "An existing cluster in it is reopened")
+      ->type_name("DIR")
       ->required();
   command.add_option("--nodes", options.node_count, "Number of nodes; 3 for a new cluster")
       ->check(CLI::Range(size_t{1}, kMaxNodeCount));

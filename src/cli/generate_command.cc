@@ -77,9 +77,12 @@ void AddGenerateCommand(CLI::App& app) {
       *app.add_subcommand("generate", "Write a workload's graph and updates as CSV");
   AddWorkloadOptions(command, options->workload);
   command.add_option("-o,--output-dir", options->output_directory, "Directory for the files")
+      ->type_name("DIR")
       ->capture_default_str();
-  command.add_option("--output", options->graph_path,
-                     "Another file than graph.csv for the graph, or - for standard output");
+  command
+      .add_option("--output", options->graph_path,
+                  "Another file than graph.csv for the graph, or - for standard output")
+      ->type_name("FILE|-");
   command
       .add_option("--updates", options->update_count, "Also write updates.csv with this many rows")
       ->check(CLI::NonNegativeNumber);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "cli/commands.h"
+#include "cli/path_options.h"
 #include "format/fields.h"
 #include "graph/check.h"
 #include "io/logging.h"
@@ -93,6 +94,7 @@ int RunCommandLine(int argc, char** argv) {
   AddVerifyCommand(app);
 
   ValidateNumericOptions(app);
+  ValidatePathOptions(app);
   app.failure_message(DescribeUsageError);
   CLI11_PARSE(app, argc, argv);
   return 0;

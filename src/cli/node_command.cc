@@ -117,6 +117,7 @@ void AddNodeCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("node", "Run one node of a cluster");
   AddConfigFlag(command);
   command.add_option("--data-dir", options.runtime.data_directory, "Created if it does not exist")
+      ->type_name("DIR")
       ->required();
   AddJoinFlags(command, *arguments);
   command.add_option("--http-port", options.http_port, "Port of the HTTP API")

@@ -17,6 +17,7 @@ void AddSecurityCommand(CLI::App& app) {
            ->require_subcommand(1)
            ->add_subcommand("init", "Create a CA, tokens and host certificates, or add hosts");
   command.add_option("--dir", arguments->directory, "An existing CA and tokens in it are kept")
+      ->type_name("DIR")
       ->required();
   command.add_option("hosts", arguments->hosts,
                      "One argument per host: the names and IP addresses that clients use for it, "

@@ -154,8 +154,10 @@ void AddExportCommand(CLI::App& app) {
   AddMinVersionOption(command);
   command.add_option("--format", flags->format, "By default csv, or geojson with --sites")
       ->check(CLI::IsMember({"csv", "geojson"}));
-  command.add_option("--sites", flags->sites_path,
-                     "A CSV file with site_id or name, longitude and latitude");
+  command
+      .add_option("--sites", flags->sites_path,
+                  "A CSV file with site_id or name, longitude and latitude")
+      ->type_name("FILE|-");
   command
       .add_option("--columns", flags->sites_layout.column_mapping, "The titles in the sites file")
       ->type_name("FIELD=TITLE,...")

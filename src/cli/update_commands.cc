@@ -81,6 +81,7 @@ void AddUpdateCommand(CLI::App& app, const std::string& name, const std::string&
       *AddClientCommand(app, name, description, kDefaultTimeout,
                         [options](ClientCommand& command) { ImportFile(command, *options); });
   command.add_option("file", options->path, "The CSV file, plain or gzip, or - for standard input")
+      ->type_name("FILE|-")
       ->required();
   AddFormatOptions(command, *options);
   AddTransferOptions(command, *options);

@@ -147,6 +147,7 @@ void AddVerifyCommand(CLI::App& app) {
       .add_option("files", options->csv_files,
                   "graph.csv and any updates.csv, in the order applied from version 1; the default "
                   "is the generated graph of the first --run")
+      ->type_name("FILE")
       ->check(CLI::ExistingFile);
   command.add_option("--run", options->run_directories, "Output directories of `bench`")
       ->check(CLI::ExistingDirectory);
@@ -166,6 +167,7 @@ void AddVerifyCommand(CLI::App& app) {
   command
       .add_option("--save-state", options->state_output_file,
                   "Only write the tree's checksum and some answers to this file, for --state")
+      ->type_name("FILE")
       ->excludes("files", "--run", "--extra-updates", "--state");
   AddCacheOption(command, options->cache_directory);
   AddThreadCountOption(command, options->verifier.thread_count);

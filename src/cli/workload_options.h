@@ -17,6 +17,7 @@ inline void AddCacheOption(CLI::App& command, std::string& cache_directory) {
   command
       .add_option("--cache-dir", cache_directory,
                   "Keep the graph's initial tree there, instead of computing it for each run")
+      ->type_name("DIR")
       ->envname("SPANTREE_CACHE_DIR");
 }
 

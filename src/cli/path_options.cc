@@ -1,0 +1,56 @@
+#include "cli/path_options.h"
+
+#include <fnmatch.h>
+
+#include <filesystem>
+
+#include "format/fields.h"
+#include "graph/check.h"
+
+namespace spantree {
+namespace {
+
+// As for scp and rclone, a path is remote if its first component has a colon. The colon of a time,
+// as in backup-2030-01-31T23:59, does not count.
+bool IsRemotePath(const std::string& path) {
+  const size_t colon_index = path.find(':');
+  if (colon_index >= path.find('/')) return false;
+  if (colon_index < 2 || path.find('@') < colon_index) return true;
+  const std::string suffix = path.substr(colon_index - 2) + '/';
+  return fnmatch("[0-2][0-9]:[0-5][0-9][!0-9]*", suffix.c_str(), 0) != 0;
+}
+
+void CheckLocalPath(std::string_view option_name, const std::string& path, bool is_directory) {
+  if (path != "-" && !IsRemotePath(path)) return;
+  const bool is_url = path.find("://") != std::string::npos;
+  std::error_code error;
+  if (!is_directory && !is_url && std::filesystem::exists(path, error)) return;
+  const std::string_view kind = is_directory ? "directory" : "file";
+  const std::string cause =
+      path == "-" ? fmt::format("cannot be standard input or output; pass a local {}", kind)
+                  : fmt::format(
+                        "is a {}, which is not supported; pass a local or mounted {}, and "
+                        "transfer it with another program",
+                        is_url ? "URL" : "remote path", kind);
+  throw InputError(fmt::format("{} {} {}. For a local {} of this name, prefix it with ./",
+                               option_name, QuoteValue(path), cause, kind));
+}
+
+}  // namespace
+
+void ValidatePathOptions(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    const bool is_directory = type.find("DIR") != std::string::npos;
+    if (!is_directory && type.find("FILE") == std::string::npos) continue;
+    // Unlike a check, a transform precedes the option's other validators.
+    option->transform([is_directory, accepts_stream = type.starts_with("FILE|-"),
+                       name = option->get_name()](const std::string& path) {
+      if (path != "-" || !accepts_stream) CheckLocalPath(name, path, is_directory);
+      return path;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) ValidatePathOptions(*subcommand);
+}
+
+}  // namespace spantree
