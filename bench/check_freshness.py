@@ -1,6 +1,6 @@
 """Measures how stale the answers of each node are, on a healthy cluster under other load.
 
-It writes one link repeatedly, and reads the total with min_version=0 at every endpoint. The
+It writes one link repeatedly, and reads the total locally at every endpoint. The
 staleness of an answer is the time from the acknowledgement of the first write that it lacks until
 its arrival. The exit status is 1 if one exceeds 2 s.
 """
@@ -46,7 +46,7 @@ def read_until(connection: HTTPConnection, end_time: float) -> list[Response | N
     """None stands for a refusal."""
     responses = []
     while time.monotonic() < end_time:
-        reply = try_request(connection, "/v1/tree?min_version=0")
+        reply = try_request(connection, "/v1/tree?consistency=local&min_version=0")
         responses.append(Response(reply["version"], time.monotonic()) if reply else None)
         time.sleep(REQUEST_INTERVAL_S)
     return responses

@@ -83,7 +83,7 @@ class InterfaceTimer:
         return tree
 
     def time_single_queries(self, tree: list[Row]) -> None:
-        floor = f"min_version={self.version}"
+        floor = f"consistency=local&min_version={self.version}"
         templates = {
             "GET total": "/v1/tree?" + floor,
             "GET total, linearizable": "/v1/tree",
@@ -101,7 +101,9 @@ class InterfaceTimer:
         for _ in range(request_count):
             body = json.dumps({"queries": [draw_query(tree) for _ in range(row_count)]})
             duration_s, reply = send_request(
-                self.read_connection, f"/v1/queries?min_version={self.version}", body.encode()
+                self.read_connection,
+                f"/v1/queries?consistency=local&min_version={self.version}",
+                body.encode(),
             )
             durations_s.append(duration_s)
             for result in reply["results"]:

@@ -133,6 +133,7 @@ paths:
       summary: The total cost and size of the tree
       parameters:
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: The summary
@@ -147,6 +148,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/LinkId"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: False for an unknown link
@@ -163,6 +165,7 @@ paths:
         - $ref: "#/components/parameters/SiteA"
         - $ref: "#/components/parameters/SiteB"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: The link is null for disconnected, unknown or equal sites
@@ -177,6 +180,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       requestBody:
         required: true
         content:
@@ -187,6 +191,7 @@ paths:
               additionalProperties: false
               properties:
                 min_version: {$ref: "#/components/schemas/Count"}
+                consistency: {$ref: "#/components/schemas/Consistency"}
                 queries:
                   type: array
                   maxItems: 100000
@@ -224,6 +229,7 @@ paths:
         - $ref: "#/components/parameters/SiteA"
         - $ref: "#/components/parameters/SiteB"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: No links for disconnected, unknown or equal sites
@@ -239,6 +245,7 @@ paths:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/LinkId"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: The link is null if it is absent
@@ -254,6 +261,7 @@ paths:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/LinkId"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: The swap fields are null unless the kind is tree or non_tree
@@ -269,6 +277,7 @@ paths:
         - $ref: "#/components/parameters/Names"
         - {name: tolerance, in: query, schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       requestBody:
         required: true
         content:
@@ -316,6 +325,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: graph.csv; a failed export ends without the final chunk
@@ -334,9 +344,10 @@ paths:
         - $ref: "#/components/parameters/Names"
         - name: from_version
           in: query
-          description: By default the current version, read with min_version if that is given
+          description: By default the current version, read with consistency and min_version
           schema: {$ref: "#/components/schemas/Count"}
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
         - name: heartbeat
           in: query
           description: Send empty lines while idle
@@ -774,10 +785,15 @@ components:
       required: true
       example: "12"
       schema: {$ref: "#/components/schemas/Site"}
+    Consistency:
+      name: consistency
+      in: query
+      description: With local, one replica answers, also in a partition; its answer may be stale
+      schema: {$ref: "#/components/schemas/Consistency"}
     MinVersion:
       name: min_version
       in: query
-      description: Answer at this version or later from any replica; if absent, linearizably
+      description: Answer at this version or later, with either consistency
       schema: {$ref: "#/components/schemas/Count"}
   responses:
     Nodes:
@@ -844,6 +860,10 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
   schemas:
+    Consistency:
+      type: string
+      enum: [linearizable, local]
+      default: linearizable
     Count: {type: integer, format: int64, minimum: 0}
     Id: {type: string, pattern: "^[0-9]{1,20}$", description: An unsigned 64-bit integer}
     IdInput:

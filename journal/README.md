@@ -64,6 +64,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
 - [source-offsets](source-offsets.md): The position of a feed, stored with its updates
 - [backup](backup.md): Backup and restore without reusing a version
+- [read-consistency](read-consistency.md): Only `consistency=local` selects a local read
 - [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters

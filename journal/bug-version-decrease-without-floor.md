@@ -29,14 +29,14 @@ A refusal for overload is passed on instead. Exports, analysis and large batches
 **Failed attempt.** The first fix raised `min_version` to the floor before the read, to save the repetition. That hid a lost `min_version`: after one read in a
 restored cluster, it got 200 instead of 410 on that connection. `test_clients_report_a_lost_version_floor` showed it. Only the client's own version is checked against the lost ranges.
 
-**What remains, and why.** A client that passes a `min_version` below what it has seen, and reads at another node, or on another connection of a node that has restarted or reaches no replica with that version. Take a
+**What no floor can fix.** A client that passes a `min_version` below what it has seen, and reads at another node, or on another connection of a node that has restarted or reaches no replica with that version. Take a
 second client that has seen nothing and sends the same bytes on a new connection to the same isolated node. The manual promises it an answer.
 The node has equal input and equal state in both cases, so it answers both or neither. Refusing both removes the reads that `min_version` exists for.
 Any token that tells the two apart, such as a cookie or a session, must carry the version, since the isolated node cannot look it up: that is `min_version`.
 In a healthy cluster the node could ask the leader what other nodes have returned, but that is the linearizable read, which is the default. Both shipped clients pass their highest version.
+This argument assumed that `min_version` must select the local read. [read-consistency](read-consistency.md) drops that assumption.
 
-**Tests.** `VersionFloorTest` and `test_version_floor.py`. The remainder is the expected failure
-`test_known_issues.py::test_version_does_not_decrease_for_a_client_that_passes_no_floor`.
+**Tests.** `VersionFloorTest` and `test_version_floor.py`.
 
 **Cost.** Such a read runs twice, and waits for its replica to apply one epoch. At the start of a partition, a connection that is ahead of its node's replica gets one 503,
 and other connections of a node that is ahead wait 1.5 s once.

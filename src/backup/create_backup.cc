@@ -104,8 +104,8 @@ class BackupAttempt {
   // Returns the tree. Only a linearizable read names a version that no checkpoint exceeds, but it
   // waits while the cluster is overloaded.
   boost::json::object CopyUpdatesThroughTree(bool is_linearizable, const BlockSink& sink) {
-    boost::json::object tree =
-        client_.FetchObject("GET", is_linearizable ? "/v1/tree" : "/v1/tree?min_version=0");
+    boost::json::object tree = client_.FetchObject(
+        "GET", is_linearizable ? "/v1/tree" : FormatLocalTotalTarget(Version(0)));
     while (log_version_.value < tree.at("version").to_number<uint64_t>()) {
       wire::BackupRequest request;
       request.set_updates_after_version(log_version_.value);

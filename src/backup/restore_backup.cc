@@ -105,8 +105,7 @@ boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& ba
   boost::json::object expected = backup.manifest().tree;
   const uint64_t version = restore.base_version() + restore.update_count();
   expected["version"] = version;
-  boost::json::object tree =
-      client.FetchObject("GET", fmt::format("/v1/tree?min_version={}", version));
+  boost::json::object tree = client.FetchObject("GET", FormatLocalTotalTarget(Version(version)));
   // Other clients' writes are accepted from `version` on.
   if (tree.at("version") == version && tree != expected) {
     throw std::runtime_error(

@@ -36,21 +36,22 @@ void Reader::SendQueries(std::vector<Query> queries, bool is_sampled, Function o
                                              : highest_version_;
   std::vector<Query> sampled_queries = is_sampled ? queries : std::vector<Query>();
   ++pending_request_count_;
-  client().AnswerQueries(std::move(queries),
-                         log_.is_linearizable ? std::nullopt : std::optional(floor),
-                         [this, floor, on_response, sampled_queries](Result<QueryResults> results) {
-                           --pending_request_count_;
-                           on_response(results.has_value());
-                           if (!results) return;
-                           if (results->version < floor) ++log_.stale_answer_count;
-                           if (results->version > highest_version_) {
-                             highest_version_ = results->version;
-                             log_.versions.push_back({highest_version_, state().GetElapsedTime()});
-                             RaiseVersion(state().visible_version, highest_version_);
-                           }
-                           if (!sampled_queries.empty())
-                             log_.answers.push_back({sampled_queries, *std::move(results)});
-                         });
+  client().AnswerQueries(
+      std::move(queries),
+      log_.is_linearizable ? ReadOptions() : ReadOptions{floor, Consistency::kLocal},
+      [this, floor, on_response, sampled_queries](Result<QueryResults> results) {
+        --pending_request_count_;
+        on_response(results.has_value());
+        if (!results) return;
+        if (results->version < floor) ++log_.stale_answer_count;
+        if (results->version > highest_version_) {
+          highest_version_ = results->version;
+          log_.versions.push_back({highest_version_, state().GetElapsedTime()});
+          RaiseVersion(state().visible_version, highest_version_);
+        }
+        if (!sampled_queries.empty())
+          log_.answers.push_back({sampled_queries, *std::move(results)});
+      });
 }
 
 Duration Reader::SendDueOperations(Duration now) {

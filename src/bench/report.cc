@@ -164,7 +164,7 @@ std::string FormatSummary(const json::object& summary) {
     text += FormatDistribution("  of burst updates", get_object("burst_lag_ms"));
   }
   text += FormatDistribution("acknowledgement", get_object("acknowledgement_ms"));
-  text += FormatDistribution("query with min_version", get_object("query_ms"));
+  text += FormatDistribution("local query", get_object("query_ms"));
   text += FormatDistribution("linearizable query", get_object("linearizable_query_ms"));
   text += FormatDistribution("generator's own delay", get_object("generator_delay_ms"));
   text += FormatLagTrend(get_object("lag_trend_ms"));

@@ -31,7 +31,7 @@ void AddScheduleOptions(CLI::App& command, bench::LoadOptions& options) {
       ->check(CLI::Range(size_t{1}, kMaxQueriesPerRequest));
   command
       .add_option("--linearizable-share", options.linearizable_share,
-                  "Share of the queries sent without min_version")
+                  "Share of the queries that are linearizable instead of local")
       ->check(CLI::Range(0.0, 1.0));
   command
       .add_option("--burst-size", options.burst_size,

@@ -71,6 +71,10 @@ CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::st
     options.retry_timeout = Duration(static_cast<int64_t>(flags->timeout_seconds * 1e6));
     const CLI::Option* version = command->get_option_no_throw("--min-version");
     if (version != nullptr && *version) options.min_version = Version(version->as<uint64_t>());
+    const CLI::Option* consistency = command->get_option_no_throw("--consistency");
+    if (consistency != nullptr && *consistency) {
+      options.consistency = ParseConsistency(consistency->as<std::string>());
+    }
     ClientCommand client_command(std::move(options), flags->is_json);
     run_command(client_command);
   });
@@ -88,8 +92,9 @@ boost::json::value ClientCommand::AnswerAnalysis(const AnalysisQuery& query) {
 }
 
 void ClientCommand::AwaitVersion(Version version) {
-  Await<QueryResults>(
-      [&](const auto& callback) { client_.AnswerQueries({TotalQuery{}}, version, callback); });
+  Await<QueryResults>([&](const auto& callback) {
+    client_.AnswerQueries({TotalQuery{}}, {version, Consistency::kLocal}, callback);
+  });
 }
 
 // A linearizable read omits the rows of an open bulk run, and the status may be stale.
@@ -113,7 +118,7 @@ ClientCommand::TotalReply ClientCommand::TryReadTotal(Version min_version) const
   boost::asio::io_context io_context(1);
   Client client(io_context, std::move(options));
   auto results = RunUntilComplete<QueryResults>(io_context, [&](const auto& callback) {
-    client.AnswerQueries({TotalQuery{}}, min_version, callback);
+    client.AnswerQueries({TotalQuery{}}, {min_version, Consistency::kLocal}, callback);
   });
   return {std::move(results), client.GetFirstClusterId()};
 }
@@ -134,21 +139,33 @@ bool ClientCommand::IsVersionLost(Version version) const {
 void ClientCommand::ThrowError(const Error& error) const {
   // A node that waits for the version exceeds the attempt's timeout, like an unresponsive one.
   if (error.code == wire::UNAVAILABLE && options_.min_version) {
-    if (const auto version = FindReplicaVersion(); version && *version < *options_.min_version) {
+    const std::optional<Version> version = FindReplicaVersion();
+    if (version && *version < *options_.min_version) {
       throw std::runtime_error(
           fmt::format("unavailable: version {} did not become visible within --timeout; the "
                       "replica is at version {}",
                       *options_.min_version, *version));
     }
+    if (version && options_.consistency != Consistency::kLocal) {
+      throw std::runtime_error(
+          fmt::format("unavailable: {}; with --consistency local, a replica at version {} answers "
+                      "without the log's majority",
+                      error.message, *version));
+    }
   }
   throw std::runtime_error(fmt::format("{}: {}", GetErrorCodeName(error.code), error.message));
 }
 
-void AddMinVersionOption(CLI::App& command) {
+void AddConsistencyOption(CLI::App& command) {
   command
-      .add_option("--min-version",
-                  "Read this version or a later one from any replica, instead of linearizably")
-      ->type_name("UINT");
+      .add_option("--consistency",
+                  "linearizable by default; with local, one replica answers, also in a partition")
+      ->type_name("linearizable|local");
+}
+
+void AddReadOptions(CLI::App& command) {
+  AddConsistencyOption(command);
+  command.add_option("--min-version", "Read this version or a later one")->type_name("UINT");
 }
 
 void PrintObject(const ClientCommand& command, std::string_view json) {

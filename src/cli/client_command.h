@@ -67,8 +67,10 @@ class ClientCommand {
 CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::string& description,
                            std::chrono::seconds default_timeout,
                            std::function<void(ClientCommand&)> run_command);
-// Adds --min-version to such a subcommand.
-void AddMinVersionOption(CLI::App& command);
+// Adds --consistency to such a subcommand.
+void AddConsistencyOption(CLI::App& command);
+// Adds --consistency and --min-version.
+void AddReadOptions(CLI::App& command);
 
 // One "name: value" line per field of a JSON object, or the object itself for --json.
 void PrintObject(const ClientCommand& command, std::string_view json);

@@ -21,6 +21,7 @@ void ReportAbsentLink(ClientCommand& command, LinkId id, boost::json::value answ
   if (!answer.as_object().contains("link")) {
     ClientOptions options = command.options();
     options.min_version = command.client().GetVersionFloor();
+    options.consistency = Consistency::kLocal;
     options.retry_timeout = std::min(options.retry_timeout, kLinkLookupTimeout);
     answer = ClientCommand(options).AnswerAnalysis(LinksQuery{{id}}).at("results").at(0);
   }
@@ -84,7 +85,7 @@ void AddReadCommand(CLI::App& app, const std::string& name, const std::string& d
         ->required();
   }
   command->add_flag("--site-ids", kSiteIdsDescription);
-  AddMinVersionOption(*command);
+  AddReadOptions(*command);
 }
 
 void AddQueryCommand(CLI::App& app, const std::string& name, const std::string& description,

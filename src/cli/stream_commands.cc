@@ -88,7 +88,7 @@ void ExportTree(ClientCommand& command, const ExportFlags& flags) {
     std::vector<SiteId> named_sites;
     if (!flags.prints_site_ids) named_sites = FindNamedSites(links);
     // Names are stored before their links, so one fetch after the export's start has them all.
-    if (!named_sites.empty() && !command.options().min_version) {
+    if (!named_sites.empty() && command.options().consistency != Consistency::kLocal) {
       names.FetchAllNamesOnce();
     } else if (!named_sites.empty() && !has_all_names) {
       has_all_names = names.TryFetchAllNames();
@@ -127,6 +127,7 @@ void AwaitFromVersion(const ClientCommand& command, Version from_version) {
              *version);
   ClientOptions options = command.options();
   options.min_version = from_version;
+  options.consistency = Consistency::kLocal;
   ClientCommand(options).AnswerQuery(TotalQuery{});
 }
 
@@ -151,7 +152,7 @@ void AddExportCommand(CLI::App& app) {
   CLI::App& command = *AddClientCommand(
       app, "export", "Print the tree as graph.csv or GeoJSON", std::chrono::seconds(10),
       [flags](ClientCommand& client) { ExportTree(client, *flags); });
-  AddMinVersionOption(command);
+  AddReadOptions(command);
   command.add_option("--format", flags->format, "By default csv, or geojson with --sites")
       ->check(CLI::IsMember({"csv", "geojson"}));
   command
@@ -191,6 +192,7 @@ void AddWatchCommand(CLI::App& app) {
       app, "watch", "Print every change of the tree, across node failures",
       std::chrono::seconds(60), [flags](ClientCommand& client) { WatchTree(client, *flags); });
   command.add_flag("--site-ids", flags->prints_site_ids, kSiteIdsDescription);
+  AddConsistencyOption(command);
   command.add_option("--from-version", flags->from_version,
                      "Start after this version; by default the current one");
   command.add_option("--until-version", flags->until_version,

@@ -19,33 +19,27 @@ using boost::asio::awaitable;
 // A node waits up to this long for the shards.
 constexpr Duration kAnalysisAllowance = std::chrono::seconds(1);
 
-// Ends with the character that precedes a further parameter.
 std::string FormatSingleQueryTarget(const Query& query) {
   if (const auto* in_tree = std::get_if<InTreeQuery>(&query)) {
-    return fmt::format("/v1/tree/links/{}?", in_tree->link_id);
+    return fmt::format("/v1/tree/links/{}", in_tree->link_id);
   }
   if (const auto* path_max = std::get_if<PathMaxQuery>(&query)) {
-    return fmt::format("/v1/tree/path-max?site_a={}&site_b={}&", path_max->site_a,
-                       path_max->site_b);
+    return fmt::format("/v1/tree/path-max?site_a={}&site_b={}", path_max->site_a, path_max->site_b);
   }
-  return "/v1/tree?";
+  return "/v1/tree";
 }
 
 awaitable<Result<QueryResults>> SendQueries(Transport& transport, std::span<const Query> queries,
-                                            std::optional<Version> min_version) {
+                                            ReadOptions options) {
   HttpRequest request;
   std::string body;
   if (queries.size() == 1) {
     request.target = FormatSingleQueryTarget(queries[0]);
   } else {
     body = FormatQueriesRequest(queries);
-    request = {"POST", "/v1/queries?", "application/json", body};
+    request = {"POST", "/v1/queries", "application/json", body};
   }
-  if (min_version) {
-    request.target.append("min_version=").append(std::to_string(min_version->value));
-  } else {
-    request.target.pop_back();
-  }
+  request.target = AppendReadOptions(std::move(request.target), options);
   const auto response = co_await transport.SendWithRetries(
       request, transport.GetAttemptTimeout(body.size()), nullptr);
   Result<QueryResults> results = ParseResponse(response, ParseQueryResults);
@@ -62,7 +56,7 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
   if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
   HttpRequest request;
   std::string body;
-  std::optional<Version> min_version = transport.version_floor();
+  ReadOptions options = transport.GetReadOptions();
   if (const auto* path = std::get_if<PathQuery>(&query)) {
     request.target = fmt::format("/v1/tree/path?site_a={}&site_b={}", path->site_a, path->site_b);
   } else if (const auto* links = std::get_if<LinksQuery>(&query)) {
@@ -72,9 +66,9 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
   } else {
     const auto [first, last] = std::get<NoOpsQuery>(query).versions;
     request.target = fmt::format("/v1/no-ops?first_version={}&version={}", first, last);
-    min_version.reset();
+    options = {};
   }
-  if (min_version) request.target += fmt::format("&min_version={}", *min_version);
+  request.target = AppendReadOptions(std::move(request.target), options);
   const auto response = co_await transport.SendWithRetries(
       request, transport.GetAttemptTimeout(body.size()) + kAnalysisAllowance, nullptr);
   co_return ParseResponse(response, [&](std::string_view text) {
@@ -129,24 +123,22 @@ void Client::WriteInBulk(std::span<const Update> updates, const WriteOptions& op
 void Client::UseOnlySession(SessionId session) { write_session_->UseOnlySession(session); }
 
 void Client::AnswerQueries(std::vector<Query> queries, Callback<QueryResults> callback) {
-  AnswerQueries(std::move(queries), GetVersionFloor(), std::move(callback));
+  AnswerQueries(std::move(queries), transport_->GetReadOptions(), std::move(callback));
 }
 
-void Client::AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+void Client::AnswerQueries(std::vector<Query> queries, const ReadOptions& options,
                            Callback<QueryResults> callback) {
-  if (last_read_group_ && last_read_group_->CanAdd(queries, min_version)) {
+  if (last_read_group_ && last_read_group_->CanAdd(queries, options)) {
     last_read_group_->Add(std::move(queries), std::move(callback));
     return;
   }
-  const auto group = std::make_shared<ReadGroup>(min_version);
+  const auto group = std::make_shared<ReadGroup>(options);
   group->Add(std::move(queries), std::move(callback));
   if (transport_->options().coalesces_reads) last_read_group_ = group;
   transport_->AdmitRead([&transport = *transport_, group] {
     group->Close();
     transport.Spawn<QueryResults>(
-        [&transport, group] {
-          return SendQueries(transport, group->queries(), group->min_version());
-        },
+        [&transport, group] { return SendQueries(transport, group->queries(), group->options()); },
         [&transport, group](Result<QueryResults> results) {
           group->Complete(std::move(results), transport);
         });

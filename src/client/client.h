@@ -61,12 +61,12 @@ class Client {
   void ListSources(Callback<std::vector<SourceState>> callback);
   void DeleteSource(std::string name, Callback<std::monostate> callback);
 
-  // Answers at the version floor or later; linearizably while there is no floor. The floor includes
-  // this client's writes, so a read after a write waits until that write is visible. One query is
-  // sent as a GET, several as POST /v1/queries.
+  // Answers at the version floor or later, with ClientOptions::consistency. The floor includes this
+  // client's writes, so a read after a write waits until that write is visible. One query is sent
+  // as a GET, several as POST /v1/queries.
   void AnswerQueries(std::vector<Query> queries, Callback<QueryResults> callback);
-  // Answers at `min_version` or later, or linearizably for nullopt, whatever the floor is.
-  void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+  // Answers as `options` specify, whatever the floor is.
+  void AnswerQueries(std::vector<Query> queries, const ReadOptions& options,
                      Callback<QueryResults> callback);
 
   // Answers at the version floor or later, with the body of GET /v1/tree/path,

@@ -7,6 +7,7 @@
 
 #include "client/endpoint.h"
 #include "format/content_types.h"
+#include "format/read_options.h"
 #include "graph/ids.h"
 #include "io/result.h"
 #include "io/runtime.h"
@@ -27,7 +28,7 @@ struct ClientOptions {
   size_t max_pipelined_writes = kMaxPipelinedWrites;
   // Each needs a connection.
   size_t max_concurrent_reads = 256;
-  // Consecutive reads with one min_version that wait for a connection share a request, which saves
+  // Consecutive reads with equal options that wait for a connection share a request, which saves
   // the node two packets per read (journal/client-requests.md). It is off because a read then waits
   // for unrelated ones. Turn it on, with max_concurrent_reads near 2, if packets saturate the
   // nodes.
@@ -35,6 +36,8 @@ struct ClientOptions {
   UpdateEncoding update_encoding = UpdateEncoding::kBinary;
   // The initial version floor.
   std::optional<Version> min_version;
+  // By default, reads are linearizable until a response has named a version, and then local.
+  std::optional<Consistency> consistency;
 
   // A small request moves to another endpoint after this long without a response. The timeout grows
   // with the request's size and each time that it expires.

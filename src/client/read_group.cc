@@ -8,8 +8,8 @@ constexpr size_t kMaxCoalescedQueries = 1000;
 
 }  // namespace
 
-bool ReadGroup::CanAdd(std::span<const Query> queries, std::optional<Version> min_version) const {
-  return !is_closed_ && min_version == min_version_ &&
+bool ReadGroup::CanAdd(std::span<const Query> queries, const ReadOptions& options) const {
+  return !is_closed_ && options == options_ &&
          queries_.size() + queries.size() <= kMaxCoalescedQueries;
 }
 

@@ -1,4 +1,4 @@
-// The reads that share one request. All were called before it is sent and have one min_version, so
+// The reads that share one request. All were called before it is sent and have equal options, so
 // each gets the guarantee that it would get alone.
 #pragma once
 
@@ -13,9 +13,9 @@ namespace spantree {
 
 class ReadGroup {
  public:
-  explicit ReadGroup(std::optional<Version> min_version) : min_version_(min_version) {}
+  explicit ReadGroup(const ReadOptions& options) : options_(options) {}
 
-  bool CanAdd(std::span<const Query> queries, std::optional<Version> min_version) const;
+  bool CanAdd(std::span<const Query> queries, const ReadOptions& options) const;
   void Add(std::vector<Query> queries, Callback<QueryResults> callback);
   // Must precede the request.
   void Close() { is_closed_ = true; }
@@ -23,7 +23,7 @@ class ReadGroup {
   void Complete(Result<QueryResults> results, const Transport& transport);
 
   std::span<const Query> queries() const { return queries_; }
-  std::optional<Version> min_version() const { return min_version_; }
+  const ReadOptions& options() const { return options_; }
 
  private:
   struct Read {
@@ -31,7 +31,7 @@ class ReadGroup {
     Callback<QueryResults> callback;
   };
 
-  std::optional<Version> min_version_;
+  ReadOptions options_;
   std::vector<Query> queries_;
   std::vector<Read> reads_;
   bool is_closed_ = false;

@@ -24,11 +24,6 @@ std::string TakeCompleteLines(std::string& text, size_t& searched_bytes) {
   return lines;
 }
 
-std::string FormatFloorParameter(const Transport& transport, std::string_view separator) {
-  const auto floor = transport.version_floor();
-  return floor ? fmt::format("{}min_version={}", separator, *floor) : "";
-}
-
 Version GetStreamVersion(const HttpResponse& response) {
   if (!response.version) throw InputError("the response has no Spantree-Version header");
   return *response.version;
@@ -70,9 +65,9 @@ class ChangeFeed {
 
  private:
   void PrepareRequest() {
-    request_.target =
-        "/v1/watch?heartbeat=true" + (version_ ? fmt::format("&from_version={}", *version_)
-                                               : FormatFloorParameter(transport_, "&"));
+    const std::string target = "/v1/watch?heartbeat=true";
+    request_.target = version_ ? fmt::format("{}&from_version={}", target, *version_)
+                               : AppendReadOptions(target, transport_.GetReadOptions());
     searched_bytes_ = 0;
     has_received_line_ = false;
     // A proxy may turn a reset into an orderly end.
@@ -141,7 +136,7 @@ boost::asio::awaitable<Result<Version>> StreamExport(
   size_t searched_bytes = 0;
   bool has_header = false;
   uint64_t link_count = 0;
-  HttpRequest request{.target = "/v1/tree/links" + FormatFloorParameter(transport, "?"),
+  HttpRequest request{.target = AppendReadOptions("/v1/tree/links", transport.GetReadOptions()),
                       .body_timeout = kExportPageTimeout};
   request.consume_body = [&](HttpResponse& response) {
     transport.RaiseVersionFloor(GetStreamVersion(response));

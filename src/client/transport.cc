@@ -278,7 +278,12 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
   }
 }
 
+ReadOptions Transport::GetReadOptions() const {
+  return {floor_, options_.consistency.value_or(default_consistency_)};
+}
+
 void Transport::RaiseVersionFloor(Version version) {
+  default_consistency_ = Consistency::kLocal;
   // A restore or a forced recovery skips 4 million versions per second, and takes seconds.
   constexpr uint64_t kMinVersionGap = 1'000'000;
   if (floor_ && version >= *floor_ + kMinVersionGap) unverified_floors_.insert(*floor_);
@@ -288,7 +293,7 @@ void Transport::RaiseVersionFloor(Version version) {
 asio::awaitable<std::optional<Error>> Transport::CheckVersionGaps() {
   while (!unverified_floors_.empty()) {
     const Version floor = *unverified_floors_.begin();
-    const HttpRequest request{.target = fmt::format("/v1/tree?min_version={}", floor)};
+    const HttpRequest request{.target = FormatLocalTotalTarget(floor)};
     const auto response = co_await SendWithRetries(request, GetAttemptTimeout(0), nullptr);
     if (!response) co_return response.error();
     unverified_floors_.erase(floor);

@@ -59,6 +59,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
   void FinishRead();
 
   void RaiseVersionFloor(Version version);
+  // Those of a read at the version floor.
+  ReadOptions GetReadOptions() const;
   // Returns HISTORY_TRUNCATED if the floor has jumped out of a range of lost versions, which a
   // request with the new floor cannot notice. It reads once for each large jump.
   boost::asio::awaitable<std::optional<Error>> CheckVersionGaps();
@@ -114,6 +116,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   std::deque<Task> waiting_reads_;
   size_t running_read_count_ = 0;
   std::optional<Version> floor_;
+  Consistency default_consistency_ = Consistency::kLinearizable;
   std::set<Version> unverified_floors_;  // The floor before each large jump.
   std::optional<uint64_t> first_cluster_id_;
   uint64_t retry_count_ = 0;

@@ -126,8 +126,7 @@ boost::asio::awaitable<Result<SessionId>> WriteSession::ReplaceSession() {
   // A restore ends every session. If it has lost this client's writes, a later write would raise
   // the version floor beyond them, and no read could notice.
   if (response && has_written_) {
-    const HttpRequest read{
-        .target = fmt::format("/v1/tree?min_version={}", *transport_->version_floor())};
+    const HttpRequest read{.target = FormatLocalTotalTarget(*transport_->version_floor())};
     const auto tree = co_await transport_->SendWithRetries(read, timeout, nullptr);
     if (!tree) co_return tree.error();
   }
@@ -195,8 +194,7 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
   // An acknowledged sequence is never resent, so no retry succeeds if a forced recovery lost it.
   if (!response && were_predecessors_acknowledged &&
       response.error().message.find("awaits an earlier sequence") != std::string::npos) {
-    const HttpRequest read{
-        .target = fmt::format("/v1/tree?min_version={}", last_acknowledgement_.version)};
+    const HttpRequest read{.target = FormatLocalTotalTarget(last_acknowledgement_.version)};
     Duration timeout = transport_->GetAttemptTimeout(0);
     const auto tree = co_await transport_->SendAttempt(read, routing, timeout);
     if (!tree && tree.error().code == wire::HISTORY_TRUNCATED) co_return tree.error();

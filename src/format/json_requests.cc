@@ -12,7 +12,7 @@ namespace {
 using Columns = std::span<const std::string_view>;
 
 constexpr std::array<std::string_view, 2> kUpdatesScalarNames = {"session", "sequence"};
-constexpr std::array<std::string_view, 1> kQueriesScalarNames = {"min_version"};
+constexpr std::array<std::string_view, 2> kQueriesScalarNames = {"min_version", "consistency"};
 // After the first, these have the indices of UpdateField.
 constexpr std::array<std::string_view, 4> kQueryFieldNames = {"type", "link_id", "site_a",
                                                               "site_b"};
@@ -87,6 +87,7 @@ QueriesRequest ParseQueriesRequest(std::string_view json, SiteResolver* resolver
       json, {kQueriesScalarNames, "queries", kQueryFieldNames, kMaxQueriesPerRequest},
       [&](Columns columns) { request.queries.push_back(ParseQuery(columns, resolver)); });
   if (!scalars[0].empty()) request.min_version = Version(ParseUnsigned("min_version", scalars[0]));
+  if (!scalars[1].empty()) request.consistency = ParseConsistency(scalars[1]);
   return request;
 }
 

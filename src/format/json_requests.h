@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "format/read_options.h"
 #include "graph/query.h"
 #include "graph/update.h"
 
@@ -25,6 +26,7 @@ struct UpdatesRequest {
 struct QueriesRequest {
   std::optional<Version> min_version;
   std::vector<Query> queries;
+  std::optional<Consistency> consistency;
 };
 
 // Both stop after the first row above the per-request limit, which the caller enforces.

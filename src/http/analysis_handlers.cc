@@ -17,11 +17,11 @@ constexpr auto kShortPathGracePeriod = std::chrono::milliseconds(300);
 // Raises max_link_count in steps. Each costs 16 to 60 times as much as the previous one, so it is
 // computed only for a client that is still connected when it gets its permit.
 Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery query,
-                                           std::optional<Version> min_version) {
+                                           std::optional<Version> local_version) {
   const auto call_api = [&](uint64_t max_link_count) {
     query.max_link_count = max_link_count;
     return connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, AnalysisQuery(query),
-                                              min_version);
+                                              local_version);
   };
   Result<AnalysisResult> result = co_await call_api(kMaxForegroundPathLinkCount);
   while (!result && result.error().code == wire::TOO_LARGE &&
@@ -48,26 +48,23 @@ Awaitable<Result<AnalysisResult>> FindPath(Connection& connection, PathQuery que
 }
 
 Awaitable<Result<AnalysisResult>> RunAnalysis(Connection& connection, AnalysisQuery query,
-                                              std::optional<Version> min_version) {
-  const bool has_version = !std::holds_alternative<NoOpsQuery>(query);
-  if (has_version) {
-    const auto raised_version = co_await RaiseMinVersion(connection, min_version);
-    if (!raised_version) co_return raised_version.error();
-    min_version = *raised_version;
-  }
+                                              ReadOptions options) {
+  const auto local_version = co_await ResolveLocalVersion(connection, options);
+  if (!local_version) co_return local_version.error();
   const auto* path = std::get_if<PathQuery>(&query);
   auto read = path != nullptr
-                  ? FindPath(connection, *path, min_version)
-                  : connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, query, min_version);
+                  ? FindPath(connection, *path, *local_version)
+                  : connection.CallApi<AnalysisResult>(&Api::AnswerAnalysis, query, *local_version);
   Result<AnalysisResult> result = co_await std::move(read);
+  const bool has_version = !std::holds_alternative<NoOpsQuery>(query);
   if (result && has_version) connection.RaiseVersionFloor(result->version);
   co_return result;
 }
 
 HandlerResult AnswerAnalysis(Connection& connection, const Request& request, AnalysisQuery query,
                              std::function<std::string(const AnalysisResult&)> format_body) {
-  const auto min_version = request.target.FindUnsigned<Version>("min_version");
-  const auto result = co_await RunAnalysis(connection, std::move(query), min_version);
+  const ReadOptions options = ParseReadOptions(request.target);
+  const auto result = co_await RunAnalysis(connection, std::move(query), options);
   if (!result) co_return MakeErrorResponse(result.error());
   const size_t element_count =
       result->path.links.size() + result->links.size() + result->no_op_versions.size();

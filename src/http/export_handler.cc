@@ -115,10 +115,10 @@ void CancelExport(ServerContext& context, ExportCursor cursor) {
 HandlerResult HandleExport(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
   const bool has_names = request.target.GetFlag("names");
-  const auto min_version =
-      co_await RaiseMinVersion(connection, request.target.FindUnsigned<Version>("min_version"));
-  if (!min_version) co_return MakeErrorResponse(min_version.error());
-  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, *min_version);
+  const auto local_version =
+      co_await ResolveLocalVersion(connection, ParseReadOptions(request.target));
+  if (!local_version) co_return MakeErrorResponse(local_version.error());
+  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, *local_version);
   if (!page) co_return MakeErrorResponse(page.error());
   connection.RaiseVersionFloor(page->version);
   const std::optional<ExportCursor> cursor = page->next;

@@ -1,6 +1,7 @@
 // One handler per route of docs/api.md.
 #pragma once
 
+#include "format/read_options.h"
 #include "http/connection.h"
 #include "http/router.h"
 
@@ -29,12 +30,14 @@ HandlerResult HandleOpenSource(Connection& connection, Request& request);
 HandlerResult HandleDeleteSource(Connection& connection, Request& request);
 
 // query_handlers.cc
-// Returns `min_version`, or if that is below the version floor, one that a replica has reached and
-// that satisfies the floor. It is for reads that are too expensive to repeat.
-Awaitable<Result<std::optional<Version>>> RaiseMinVersion(Connection& connection,
-                                                          std::optional<Version> min_version);
+// Throws InputError.
+ReadOptions ParseReadOptions(const RequestTarget& target);
+// Returns the `local_version` with which a read of the Api satisfies `options` and the version
+// floor. It is for reads that are too expensive to repeat.
+Awaitable<Result<std::optional<Version>>> ResolveLocalVersion(Connection& connection,
+                                                              ReadOptions options);
 // Returns the version of the answer to an empty batch of queries.
-Awaitable<Result<Version>> ReadVersion(Connection& connection, std::optional<Version> min_version);
+Awaitable<Result<Version>> ReadVersion(Connection& connection, ReadOptions options);
 HandlerResult HandleTotal(Connection& connection, Request& request);
 HandlerResult HandleInTree(Connection& connection, Request& request);
 HandlerResult HandlePathMax(Connection& connection, Request& request);

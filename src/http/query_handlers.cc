@@ -12,10 +12,12 @@ constexpr size_t kMinBulkQueryCount = 1024;
 constexpr size_t kBytesPerQuery = sizeof(Query) + sizeof(QueryResult) + 128;
 
 std::optional<QueryResults> TryAnswerLocally(Connection& connection, std::span<const Query> queries,
-                                             std::optional<Version> min_version) {
+                                             const ReadOptions& options) {
   ServerContext& context = connection.context();
-  if (!min_version || !context.try_answer_locally) return std::nullopt;
-  std::optional<QueryResults> results = context.try_answer_locally(queries, *min_version);
+  if (options.consistency != Consistency::kLocal || !context.try_answer_locally)
+    return std::nullopt;
+  std::optional<QueryResults> results =
+      context.try_answer_locally(queries, options.min_version.value_or(Version(0)));
   if (!results || results->version < connection.version_floor().GetFloor(results->version))
     return std::nullopt;
   connection.RaiseVersionFloor(results->version);
@@ -25,16 +27,17 @@ std::optional<QueryResults> TryAnswerLocally(Connection& connection, std::span<c
 
 // Repeats the read at the version floor if its answer is below that. Only the first read can show
 // that a restore has lost the client's min_version.
-Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, QueriesRequest batch) {
-  connection.context().counters.forwarded_query_count += batch.queries.size();
-  const auto read = [&](std::optional<Version> min_version) {
-    return connection.CallApi<QueryResults>(&Api::AnswerQueries, batch.queries, min_version);
+Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, std::vector<Query> queries,
+                                               std::optional<Version> local_version) {
+  connection.context().counters.forwarded_query_count += queries.size();
+  const auto read = [&](std::optional<Version> version) {
+    return connection.CallApi<QueryResults>(&Api::AnswerQueries, queries, version);
   };
   VersionFloor& floor = connection.version_floor();
-  Result<QueryResults> results = co_await read(batch.min_version);
-  while (results && batch.min_version) {
+  Result<QueryResults> results = co_await read(local_version);
+  while (results && local_version) {
     const Version floor_version = floor.GetFloor(results->version);
-    if (std::max(*batch.min_version, results->version) >= floor_version) break;
+    if (std::max(*local_version, results->version) >= floor_version) break;
     const bool is_binding = floor_version == floor.connection_floor();
     Result<QueryResults> repeated = co_await read(floor_version);
     const bool is_floor_unreadable = !repeated && repeated.error().code != wire::OVERLOADED;
@@ -48,13 +51,48 @@ Awaitable<Result<QueryResults>> ForwardQueries(Connection& connection, QueriesRe
   co_return results;
 }
 
+// Whether one read of the Api satisfies `options`: it is linearizable or has a lower bound.
+bool IsSingleRead(const ReadOptions& options) {
+  return options.consistency == Consistency::kLocal || !options.min_version;
+}
+
+// The argument of that read.
+std::optional<Version> GetLocalVersion(const ReadOptions& options) {
+  if (options.consistency != Consistency::kLocal) return std::nullopt;
+  return options.min_version.value_or(Version(0));
+}
+
+// Whether any answer to a local read with `options` satisfies the version floor.
+bool CoversVersionFloor(Connection& connection, const ReadOptions& options) {
+  return GetLocalVersion(options) >= connection.version_floor().GetHighestFloor();
+}
+
+// Requires IsSingleRead(options).
+Awaitable<Result<Version>> ReadVersionOnce(Connection& connection, ReadOptions options) {
+  if (const auto results = TryAnswerLocally(connection, {}, options)) co_return results->version;
+  const auto results = co_await ForwardQueries(connection, {}, GetLocalVersion(options));
+  if (!results) co_return results.error();
+  co_return results->version;
+}
+
+Awaitable<Result<QueryResults>> AnswerThroughApi(Connection& connection, std::vector<Query> queries,
+                                                 ReadOptions options) {
+  std::optional<Version> local_version = GetLocalVersion(options);
+  if (!IsSingleRead(options)) {
+    const Result<Version> version = co_await ReadVersion(connection, options);
+    if (!version) co_return version.error();
+    local_version = *version;
+  }
+  co_return co_await ForwardQueries(connection, std::move(queries), local_version);
+}
+
 HandlerResult AnswerSingleQuery(Connection& connection, const Request& request, Query query) {
-  const auto min_version = request.target.FindUnsigned<Version>("min_version");
-  if (const auto results = TryAnswerLocally(connection, {&query, 1}, min_version)) {
+  const ReadOptions options = ParseReadOptions(request.target);
+  if (const auto results = TryAnswerLocally(connection, {&query, 1}, options)) {
     co_return Response{FormatSingleResult(*results)};
   }
-  QueriesRequest batch{min_version, {query}};
-  const auto results = co_await ForwardQueries(connection, std::move(batch));
+  std::vector<Query> queries = {query};
+  const auto results = co_await AnswerThroughApi(connection, std::move(queries), options);
   if (!results) co_return MakeErrorResponse(results.error());
   co_return Response{FormatSingleResult(*results)};
 }
@@ -66,25 +104,51 @@ Result<QueriesRequest> ParseBatch(const Request& request, SiteResolver& resolver
                  fmt::format("the request has more than {} queries", kMaxQueriesPerRequest)};
   }
   batch.min_version = MergeParameter(request.target, "min_version", batch.min_version);
+  if (const auto text = request.target.FindParameter("consistency")) {
+    const Consistency consistency = ParseConsistency(*text);
+    if (batch.consistency.value_or(consistency) != consistency) {
+      throw InputError(fmt::format("consistency is {} in the URL but not in the body", *text));
+    }
+    batch.consistency = consistency;
+  }
   return batch;
 }
 
 }  // namespace
 
-Awaitable<Result<Version>> ReadVersion(Connection& connection, std::optional<Version> min_version) {
-  if (const auto results = TryAnswerLocally(connection, {}, min_version))
-    co_return results->version;
-  QueriesRequest empty_batch{min_version};
-  const auto results = co_await ForwardQueries(connection, std::move(empty_batch));
-  if (!results) co_return results.error();
-  co_return results->version;
+ReadOptions ParseReadOptions(const RequestTarget& target) {
+  ReadOptions options{target.FindUnsigned<Version>("min_version")};
+  if (const auto text = target.FindParameter("consistency")) {
+    options.consistency = ParseConsistency(*text);
+  }
+  return options;
 }
 
-Awaitable<Result<std::optional<Version>>> RaiseMinVersion(Connection& connection,
-                                                          std::optional<Version> min_version) {
-  if (!min_version || *min_version >= connection.version_floor().GetHighestFloor())
-    co_return min_version;
-  const Result<Version> version = co_await ReadVersion(connection, min_version);
+Awaitable<Result<Version>> ReadVersion(Connection& connection, ReadOptions options) {
+  if (IsSingleRead(options)) co_return co_await ReadVersionOnce(connection, options);
+  const Result<Version> current_version = co_await ReadVersionOnce(connection, ReadOptions());
+  if (!current_version) {
+    Error error = ConvertToPublicError(current_version.error());
+    if (error.code == wire::UNAVAILABLE) {
+      error.message +=
+          "; a read with min_version is linearizable and needs the log's majority, unless it has "
+          "consistency=local";
+    }
+    co_return error;
+  }
+  // Waits for a future min_version, and refuses a lost one even if current_version exceeds it.
+  options.consistency = Consistency::kLocal;
+  const Result<Version> version = co_await ReadVersionOnce(connection, options);
+  if (!version) co_return version.error();
+  co_return std::max(*version, *current_version);
+}
+
+Awaitable<Result<std::optional<Version>>> ResolveLocalVersion(Connection& connection,
+                                                              ReadOptions options) {
+  if (options == ReadOptions() || CoversVersionFloor(connection, options)) {
+    co_return GetLocalVersion(options);
+  }
+  const Result<Version> version = co_await ReadVersion(connection, options);
   if (!version) co_return version.error();
   co_return std::optional(*version);
 }
@@ -114,21 +178,21 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
     co_return MakeErrorResponse(*error);
   }
   const bool is_bulk = batch->queries.size() >= kMinBulkQueryCount;
-  if (is_bulk &&
-      (!batch->min_version || *batch->min_version < connection.version_floor().GetHighestFloor())) {
+  ReadOptions options{batch->min_version, batch->consistency.value_or(Consistency::kLinearizable)};
+  if (is_bulk && !CoversVersionFloor(connection, options)) {
     // The gateway would answer on its own thread, for which this node's writes and probes wait. It
     // only supplies the version.
-    const Result<Version> version = co_await ReadVersion(connection, batch->min_version);
+    const Result<Version> version = co_await ReadVersion(connection, options);
     if (!version) co_return MakeErrorResponse(version.error());
-    batch->min_version = *version;
+    options = {*version, Consistency::kLocal};
   }
 
   auto results = co_await connection.RunWork<QueryResults>(is_bulk, [&]() -> Result<QueryResults> {
-    auto local = TryAnswerLocally(connection, batch->queries, batch->min_version);
+    auto local = TryAnswerLocally(connection, batch->queries, options);
     if (!local) return Error{wire::UNAVAILABLE};
     return std::move(*local);
   });
-  if (!results) results = co_await ForwardQueries(connection, std::move(*batch));
+  if (!results) results = co_await AnswerThroughApi(connection, std::move(batch->queries), options);
   if (!results) co_return MakeErrorResponse(results.error());
 
   auto body = co_await connection.RunWork<std::string>(

@@ -45,8 +45,9 @@ Awaitable<Result<Value>> CallWithRetries(Connection& connection, Call call) {
 }
 
 Awaitable<Result<Version>> FindStartVersion(Connection& connection, const RequestTarget& target) {
+  const ReadOptions options = ParseReadOptions(target);
   if (const auto version = target.FindUnsigned<Version>("from_version")) co_return *version;
-  co_return co_await ReadVersion(connection, target.FindUnsigned<Version>("min_version"));
+  co_return co_await ReadVersion(connection, options);
 }
 
 // The names in `text`, and in the rest of its last line if that is a part of `unfinished_change`.

@@ -1,4 +1,4 @@
-// The versions below which a read with a low min_version is not answered.
+// The versions below which a local read with a low min_version is not answered.
 //
 // A connection's floor is the highest visible version that its responses have named, and binds
 // every read on it. The node's floor is the highest of those on all connections. It may be that of

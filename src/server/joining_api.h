@@ -28,15 +28,16 @@ class JoiningApi : public Joiner, public Api {
   void Write(WriteRequest /*request*/, Callback<VersionRange> callback) override {
     callback(MakeError());
   }
-  void AnswerQueries(std::vector<Query> /*queries*/, std::optional<Version> /*min_version*/,
+  void AnswerQueries(std::vector<Query> /*queries*/, std::optional<Version> /*local_version*/,
                      Callback<QueryResults> callback) override {
     callback(MakeError());
   }
-  void AnswerAnalysis(const AnalysisQuery& /*query*/, std::optional<Version> /*min_version*/,
+  void AnswerAnalysis(const AnalysisQuery& /*query*/, std::optional<Version> /*local_version*/,
                       Callback<AnalysisResult> callback) override {
     callback(MakeError());
   }
-  void StartExport(std::optional<Version> /*min_version*/, Callback<ExportPage> callback) override {
+  void StartExport(std::optional<Version> /*local_version*/,
+                   Callback<ExportPage> callback) override {
     callback(MakeError());
   }
   void ContinueExport(ExportCursor /*cursor*/, Callback<ExportPage> callback) override {

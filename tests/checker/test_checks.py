@@ -51,7 +51,9 @@ def make_response(version):
 
 
 def make_read(start, version, min_version=None, client="client"):
+    """A read with `min_version` is local."""
     request = {"queries": QUERIES, "min_version": min_version, "timeout_s": 12}
+    request["is_local"] = min_version is not None
     return make_operation("read", start, request, make_response(version), client=client)
 
 
@@ -82,6 +84,9 @@ def make_operations():
         "second_read": make_read(2.4, 3),
         "second_epoch": make_epoch(2.5, 2, 3, [LINK_2], [LINK_3], "10"),
         "third_read": make_read(2.6, 3),
+        "constrained_read": make_operation(
+            "read", 2.7, {"queries": QUERIES, "min_version": 0, "timeout_s": 12}, make_response(3)
+        ),
         "export": make_operation("export", 2.8, {}, export),
         "sessionless": make_write(
             3, None, ["delete,9,,,"], (504, "outcome_unknown"), "sessionless"
@@ -157,7 +162,8 @@ DOCTORED_CASES = [
     ("watch_arithmetic", "second_epoch", update_response(removed=make_summary([LINK_1]))),
     ("monotonic", "third_read", set_fields(response=make_response(2))),
     ("read_your_writes", "second_read", set_fields(response=make_response(2))),
-    ("linearizable_reads", "stale_read", update_request(min_version=None)),
+    ("linearizable_reads", "stale_read", update_request(min_version=None, is_local=False)),
+    ("linearizable_with_min_version", "stale_read", update_request(is_local=False)),
     ("linearizable_writes", "read", set_fields(start=0.1, end=0.2)),
     ("min_version_respected", "stale_read", update_request(min_version=3)),
     ("fresh", "late_read", set_fields(response=make_response(2))),

@@ -216,13 +216,14 @@ TEST_F(ClientTest, CoalescedReadsGetTheirOwnResults) {
   int answered_count = 0;
   for (uint64_t id = 0; id < 60; ++id) {
     const size_t query_count = 1 + id % 2;
-    client->AnswerQueries(
-        std::vector<Query>(query_count, InTreeQuery{LinkId(id)}), Version(id / 30),
-        [&answered_count, id, query_count](const Result<QueryResults>& results) {
-          EXPECT_EQ(GetValue(results).results,
-                    std::vector<QueryResult>(query_count, InTreeResult{id % 3 == 0}));
-          ++answered_count;
-        });
+    client->AnswerQueries(std::vector<Query>(query_count, InTreeQuery{LinkId(id)}),
+                          {Version(id / 30), Consistency::kLocal},
+                          [&answered_count, id, query_count](const Result<QueryResults>& results) {
+                            EXPECT_EQ(
+                                GetValue(results).results,
+                                std::vector<QueryResult>(query_count, InTreeResult{id % 3 == 0}));
+                            ++answered_count;
+                          });
   }
   // The first read starts alone, and the others form one request per min_version.
   api.FailCalls("AnswerQueries", wire::INVALID_ARGUMENT, /*success_count=*/3, /*failure_count=*/1);
@@ -318,7 +319,7 @@ TEST_F(ClientTest, ReadsReportAFloorThatAForcedRecoveryHasLost) {
       ASSERT_TRUE(Write(GenerateUpdates(1, 2)));
     } else {
       EXPECT_FALSE(RunUntilComplete<QueryResults>(io_context, [&](auto callback) {
-        client->AnswerQueries({TotalQuery{}}, std::nullopt, std::move(callback));
+        client->AnswerQueries({TotalQuery{}}, ReadOptions(), std::move(callback));
       }));
     }
     const Result<QueryResults> refusal = Read({TotalQuery{}});

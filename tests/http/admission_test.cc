@@ -289,7 +289,7 @@ TEST_F(AdmissionTest, LargeWriteDoesNotWaitForTheThreadsOfQueries) {
     csv += "delete,1\n";
   }
   RawConnection reader(*server);
-  reader.SendRequest("POST /v1/queries?min_version=0", json + "]}");
+  reader.SendRequest("POST /v1/queries?consistency=local&min_version=0", json + "]}");
   query_started.wait();
   EXPECT_THAT(RawConnection(*server).Call("POST /v1/updates", csv), StartsWith("200"));
   write_finished.count_down();

@@ -119,15 +119,18 @@ TEST_F(HttpServerTest, MapsErrorCodesToStatuses) {
   EXPECT_THAT(Call("GET /v1/tree"), StartsWith(R"(503 {"error":{"code":"unavailable")"));
 }
 
-TEST_F(HttpServerTest, AnswersLocallyOnlyWithMinVersion) {
+TEST_F(HttpServerTest, AnswersLocallyOnlyWithLocalConsistency) {
   const auto local_server = api.StartServer({}, [](std::span<const Query>, Version min_version) {
     const QueryResults results{Version(7), {InTreeResult{true}}};
     return min_version <= results.version ? std::optional(results) : std::nullopt;
   });
   RawConnection local(*local_server);
-  EXPECT_THAT(local.Call("GET /v1/tree/links/1?min_version=0"), HasSubstr(R"("version":7)"));
+  EXPECT_THAT(local.Call("GET /v1/tree/links/1?consistency=local"), HasSubstr(R"("version":7)"));
   EXPECT_THAT(local.Call("GET /v1/tree/links/1"), HasSubstr(R"("version":0)"));
-  local.Call("POST /v1/queries?min_version=8", R"({"queries":[{"type":"total"}]})");
+  EXPECT_THAT(local.Call("GET /v1/tree/links/1?consistency=linearizable"),
+              HasSubstr(R"("version":0)"));
+  local.Call("POST /v1/queries?consistency=local&min_version=8",
+             R"({"queries":[{"type":"total"}]})");
   EXPECT_EQ(api.GetState().last_min_version, Version(8));
 }
 

@@ -80,7 +80,7 @@ constexpr auto kReads =
 
 // Returns the version of the response, or else its status and body.
 std::string ReadVersion(RawConnection& connection, const Read& read = kReads[0],
-                        std::string_view parameter = "min_version=0") {
+                        std::string_view parameter = "consistency=local&min_version=0") {
   constexpr std::string_view kPrefix = R"(200 {"version":)";
   const std::string response =
       connection.Call(fmt::format("{}{}", read.request_line, parameter), read.body);
@@ -152,7 +152,7 @@ TEST(VersionFloorTest, FloorOfAnotherConnectionAppliesAgainOnceTheReplicaAdvance
   ASSERT_EQ(ReadVersion(reader), "0");
   api.error_code = std::nullopt;
   ASSERT_THAT(RawConnection(*server).Call("POST /v1/updates", kWriteBody), StartsWith("200"));
-  EXPECT_EQ(ReadVersion(reader, kReads[0], "min_version=1"), "2");
+  EXPECT_EQ(ReadVersion(reader, kReads[0], "consistency=local&min_version=1"), "2");
 }
 
 TEST(VersionFloorTest, OverloadKeepsTheFloorOfAnotherConnection) {
@@ -180,7 +180,7 @@ TEST(VersionFloorTest, EveryResponseWithAVisibleVersionRaisesIt) {
     EXPECT_EQ(ReadVersion(other_connection), "1");
     WaiveNodeFloor(api, *server);
     EXPECT_EQ(ReadVersion(connection), "1");
-    EXPECT_EQ(ReadVersion(connection, kReads[0], "min_version=2"), "2");
+    EXPECT_EQ(ReadVersion(connection, kReads[0], "consistency=local&min_version=2"), "2");
     EXPECT_EQ(ReadVersion(connection), "2");
   }
 }
@@ -213,10 +213,61 @@ TEST(VersionFloorTest, LostMinVersionBelowItIsRefused) {
   api.error_code = wire::HISTORY_TRUNCATED;
   const auto server = api.StartServer();
   RawConnection connection(*server);
-  ASSERT_EQ(ReadVersion(connection, kReads[0], "min_version=2"), "2");
+  ASSERT_EQ(ReadVersion(connection, kReads[0], "consistency=local&min_version=2"), "2");
   for (const Read& read : kReads)
-    EXPECT_THAT(ReadVersion(connection, read, "min_version=1"), StartsWith("410"))
+    EXPECT_THAT(ReadVersion(connection, read, "consistency=local&min_version=1"), StartsWith("410"))
         << read.request_line;
+}
+
+TEST(ConsistencyTest, OnlyALocalReadMayMissACommittedVersion) {
+  for (const Read& read : kReads) {
+    for (const auto& [parameters, expected_version] :
+         {std::pair{"min_version=0", "1"},
+          {"min_version=2", "2"},
+          {"consistency=linearizable&min_version=0", "1"},
+          {"consistency=local", "0"}}) {
+      LaggingApi api;
+      const auto server = api.StartServer();
+      RawConnection connection(*server);
+      EXPECT_EQ(ReadVersion(connection, read, parameters), expected_version)
+          << read.request_line << parameters;
+    }
+  }
+}
+
+TEST(ConsistencyTest, UnknownValueIsRefused) {
+  LaggingApi api;
+  const auto server = api.StartServer();
+  std::vector<Read> reads(kReads.begin(), kReads.end());
+  reads.push_back({"GET /v1/watch?from_version=0&"});
+  for (const Read& read : reads) {
+    for (const char* parameter : {"consistency=stale", "consistency=", "consistency=LOCAL"}) {
+      RawConnection connection(*server);
+      EXPECT_THAT(ReadVersion(connection, read, parameter),
+                  testing::AllOf(StartsWith("400"), HasSubstr("is not linearizable or local")))
+          << read.request_line << parameter;
+    }
+  }
+}
+
+TEST(ConsistencyTest, BatchOfAnySizeTakesItsOptionsFromTheBody) {
+  for (const size_t query_count : {1, 1024}) {
+    const std::vector<std::string> queries(query_count, R"({"type":"total"})");
+    const auto read_version = [&](std::string_view field, std::string_view parameter) {
+      LaggingApi api;
+      const auto server = api.StartServer();
+      RawConnection connection(*server);
+      const std::string body =
+          fmt::format(R"({{{},"queries":[{}]}})", field, fmt::join(queries, ","));
+      return ReadVersion(connection, {"POST /v1/queries", body}, parameter);
+    };
+    EXPECT_EQ(read_version(R"("min_version":0)", ""), "1");
+    EXPECT_EQ(read_version(R"("min_version":0)", "?consistency=local"), "0");
+    EXPECT_EQ(read_version(R"("consistency":"local")", ""), "0");
+    EXPECT_THAT(read_version(R"("consistency":"stale")", ""), StartsWith("400"));
+    EXPECT_THAT(read_version(R"("consistency":"local")", "?consistency=linearizable"),
+                StartsWith("400"));
+  }
 }
 
 // It would hold one of the replica's four exports.
@@ -248,7 +299,7 @@ TEST(VersionFloorTest, UnreadableFloorEndsTheConnectionWithARetryableError) {
     ASSERT_THAT(connection.Call("POST /v1/updates", kWriteBody), StartsWith("200"));
     api.error_code = code;
     // The error of the client's own min_version is unchanged.
-    EXPECT_THAT(ReadVersion(connection, kReads[0], "min_version=1"),
+    EXPECT_THAT(ReadVersion(connection, kReads[0], "consistency=local&min_version=1"),
                 StartsWith(code == wire::UNAVAILABLE ? "503" : "410"));
     ASSERT_EQ(connection.GetHeader("Connection"), "keep-alive");
 

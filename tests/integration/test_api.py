@@ -38,7 +38,12 @@ def test_http_answers_are_exact_at_every_node(start_cluster, node_count):
     expected_tree = ExpectedTree(cluster.model)
     for query in cluster.generator.generate_queries(3):
         expected = {"version": version, **expected_tree.answer_query(query)}
-        for path in [get_query_path(query)[:-1], f"{get_query_path(query)}min_version={version}"]:
+        versioned_path = f"{get_query_path(query)}min_version={version}"
+        for path in [
+            get_query_path(query)[:-1],
+            versioned_path,
+            f"{versioned_path}&consistency=local",
+        ]:
             for _ in cluster.endpoints:
                 assert_contains(cluster.client.fetch_json(path), expected)
 

@@ -1,5 +1,6 @@
 """`spantree backup` and `spantree restore` between real clusters."""
 
+import itertools
 import json
 import os
 import random
@@ -77,9 +78,9 @@ def assert_min_version_status(cluster, min_version, expected_status):
     ]
     if expected_status != 200:
         requests.append(("/v1/watch?", None))
-    for endpoint in cluster.endpoints:
+    for endpoint, consistency in itertools.product(cluster.endpoints, ["linearizable", "local"]):
         for prefix, body in requests:
-            path = f"{prefix}min_version={min_version}"
+            path = f"{prefix}consistency={consistency}&min_version={min_version}"
             response = ApiClient([endpoint]).send_with_retries(path, body)
             assert response.status == expected_status, (endpoint, path, response.text)
             assert ("restored from a backup" in response.text) == (expected_status == 410)
@@ -195,7 +196,7 @@ def test_interrupted_bulk_restore_serves_nothing_and_resumes(start_cluster, tmp_
     target.stop()
     target.start()
     write = json.dumps({"updates": [{"op": "delete", "link_id": 1}]})
-    for request in (["/v1/tree?min_version=0"], ["/v1/updates", write]):
+    for request in (["/v1/tree?consistency=local&min_version=0"], ["/v1/updates", write]):
         response = send_request(target.endpoints[0], *request)
         assert response.status == 503 and "a restore is incomplete" in response.text
 

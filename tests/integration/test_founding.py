@@ -62,7 +62,13 @@ def test_emptied_seed_waits_for_its_cluster_and_refuses_init(nodes):
     nodes.start_node(0, [0], *NO_DELAY)
     wait_for_health_message(nodes, 0, "it is waiting too")
     url = nodes.get_url(0)
-    paths = ("/healthz", "/v1/status", "/v1/tree?min_version=0", "/v1/tree/links", "/v1/watch")
+    paths = (
+        "/healthz",
+        "/v1/status",
+        "/v1/tree?consistency=local&min_version=0",
+        "/v1/tree/links",
+        "/v1/watch",
+    )
     responses = [send_request(url, path) for path in paths]
     responses.append(send_request(url, "/v1/updates", json.dumps({"updates": [PUT]})))
     for response in responses:

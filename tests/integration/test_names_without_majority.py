@@ -18,8 +18,8 @@ def test_commands_print_many_site_names_without_a_log_majority(start_cluster):
         assert len(client.export_tree(min_version=version).links) == LINK_COUNT
     with cluster.pause_node(1), cluster.pause_node(2):
         for arguments in [
-            ("export", "--min-version", version),
-            ("path", "POP 0", f"POP {LINK_COUNT}", "--min-version", version),
+            ("export", "--consistency=local", "--min-version", version),
+            ("path", "POP 0", f"POP {LINK_COUNT}", "--consistency=local", "--min-version", version),
             ("watch", "--from-version", 0, "--until-version", version),
         ]:
             result = run_command(*arguments, "--endpoints", cluster.endpoints[0], "--timeout", 10)
@@ -34,8 +34,8 @@ def test_request_count_does_not_grow_with_the_names_while_a_majority_exists(star
     with spantree.Client([endpoint]) as client:
         version = client.put_links(links).version
     for arguments in [
-        ("export", "--min-version", version),
-        ("path", "POP 0", f"POP {link_count}", "--min-version", version),
+        ("export", "--consistency=local", "--min-version", version),
+        ("path", "POP 0", f"POP {link_count}", "--consistency=local", "--min-version", version),
     ]:
         result = run_command(*arguments, "--endpoints", endpoint)
         assert len(set(re.findall(r"POP \d+", result.stdout))) == link_count + 1

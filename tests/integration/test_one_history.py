@@ -34,7 +34,7 @@ def wait_for_refusal(url, path, text):
 
 
 def assert_refuses_all_requests(url, text):
-    for path in ("/v1/tree?min_version=0", "/v1/tree", "/healthz", "/v1/status"):
+    for path in ("/v1/tree?consistency=local&min_version=0", "/v1/tree", "/healthz", "/v1/status"):
         wait_for_refusal(url, path, text)
     body = json.dumps({"updates": [{"op": "delete", "link_id": 1}]})
     assert send_request(url, "/v1/updates", body).status == 503
@@ -99,8 +99,10 @@ def test_node_that_missed_a_forced_recovery_follows_the_new_history(start_cluste
     cluster.restart_node(returning_node)
     client = ApiClient([cluster.endpoints[returning_node]])
     client.fetch_json("/healthz")
-    assert client.fetch_json(f"/v1/tree?min_version={version}")["total_cost"] == "7"
-    assert client.send_with_retries("/v1/tree?min_version=1").status == 410
+    assert (
+        client.fetch_json(f"/v1/tree?consistency=local&min_version={version}")["total_cost"] == "7"
+    )
+    assert client.send_with_retries("/v1/tree?consistency=local&min_version=1").status == 410
     assert client.fetch_json("/v1/links/1")["link"]["cost"] == "7"
     assert len(list(directory.glob("*/*.diverged"))) == (3 if returning_node == 4 else 0)
     diverged_segments = list(cluster.directory.glob("node-*/log/segment-*.diverged"))

@@ -103,10 +103,10 @@ def test_proxy_is_not_bypassed_and_discovery_can_be_disabled(start_cluster):
             spantree.Client(f"127.0.0.1:{port}", timeout_s=2),
             spantree.Client(cluster.endpoints[0], timeout_s=2, discover_nodes=False),
         ]
-        assert [client.get_total(min_version=0).version for client in clients] == [0, 0]
+        assert [client.get_total(consistency="local").version for client in clients] == [0, 0]
         cluster.kill_node(0)
         with ThreadPoolExecutor() as executor:
-            reads = [executor.submit(client.get_total, min_version=0) for client in clients]
+            reads = [executor.submit(client.get_total, consistency="local") for client in clients]
         assert [read.exception().code for read in reads] == ["unavailable"] * 2
 
 
@@ -166,11 +166,11 @@ def test_floor_read_goes_to_the_node_that_refuses_and_not_to_silent_ones(start_m
     live_node, *silent_nodes = nodes = [start_mock_node("1") for _ in range(5)]
     for node in silent_nodes:
         node.responses["/v1/tree"] = None
-    live_node.should_refuse = lambda target: "min_version" not in target
+    live_node.should_refuse = lambda target: "consistency=local" not in target
     client = spantree.Client([node.url for node in nodes], discover_nodes=False, timeout_s=5)
     selector = client._reader._transport._selector.get_value()
     selector.record_failure(selector.select_node(may_be_stale=False))
-    assert client.get_total(min_version=1).version == 1
+    assert client.get_total(min_version=1, consistency="local").version == 1
 
 
 def test_only_reachable_node_is_used_again_after_its_failure(start_mock_node):
@@ -251,7 +251,9 @@ def test_floor_reads_and_watches_leave_a_partitioned_node(
         wait_until(lambda: reader.get_total().version == 2, "the reader has left node 0")
         assert executor.submit(next, changes).result(TIMEOUT_S).version == 2
         assert (
-            send_request(cluster.endpoints[0], "/v1/tree?min_version=0").parse_json()["version"]
+            send_request(
+                cluster.endpoints[0], "/v1/tree?consistency=local&min_version=0"
+            ).parse_json()["version"]
             == 1
         )
 

@@ -139,7 +139,7 @@ def test_paused_leader_serves_no_stale_read(start_cluster):
 def test_minority_refuses_linearizable_reads_and_serves_versioned_ones(start_cluster):
     cluster = start_cluster(3)
     cluster.write_random_updates()
-    versioned_path = f"/v1/tree?min_version={cluster.model.version}"
+    versioned_path = f"/v1/tree?consistency=local&min_version={cluster.model.version}"
     cluster.client.wait_until_healthy()
     expected = cluster.client.fetch_json(versioned_path)
     cluster.kill_node(1)

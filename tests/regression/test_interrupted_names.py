@@ -32,7 +32,9 @@ def test_interrupted_write_stores_its_names_only_with_its_updates(make_cluster) 
         cluster.set_modes({(leader, node): [1, str(node)] for node in followers})
         cluster.kill_nodes([leader])
     version = cluster.put_link(followers[0], 1)
-    link_count = cluster.fetch_json(followers[0], f"/v1/tree?min_version={version}")["link_count"]
+    link_count = cluster.fetch_json(
+        followers[0], f"/v1/tree?consistency=local&min_version={version}"
+    )["link_count"]
     name_count = len(cluster.fetch_json(followers[0], "/v1/sites")["sites"])
     assert (name_count > 0) == (link_count > 1)
 

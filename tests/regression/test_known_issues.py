@@ -31,18 +31,6 @@ def test_writes_continue_if_a_member_restarts_while_another_is_down(make_cluster
     check_promise(is_acknowledged, "no write was acknowledged by two of three members")
 
 
-@mark_known_issue("a node cannot know which versions a client has seen on other connections")
-def test_version_does_not_decrease_for_a_client_that_passes_no_floor(make_cluster):
-    cluster = make_cluster(3)
-    cluster.start_and_wait(cluster.members)
-    cluster.wait_until_settled()
-    cluster.add_partition([2], [0, 1])
-    seen_version = cluster.put_link(0, 1)
-    version = cluster.fetch_json(2, "/v1/tree?min_version=0")["version"]
-    assert cluster.send_request(2, f"/v1/tree?min_version={seen_version}")[0] == 503
-    check_promise(version >= seen_version, f"version {version} follows version {seen_version}")
-
-
 def mark_as_limit(*values):
     """For a case under "Undetectable damage" in docs/files.md."""
     reason = "the bytes equal those of a valid file with another meaning"
@@ -149,12 +137,14 @@ def test_oversized_python_query_with_names_needs_no_majority(make_cluster, monke
     sites = "a" * 200, "b" * 200
     with spantree.Client(cluster.get_endpoints([0])) as client:
         version = client.put_links([(1, *sites, 5)]).version
-        client.export_tree(min_version=version)
+        client.export_tree(min_version=version, consistency="local")
     cluster.kill_nodes([1, 2])
     monkeypatch.setattr("spantree._reader.MAX_BODY_BYTES", 300)
     with spantree.Client(cluster.get_endpoints([0]), timeout_s=1) as client:
         try:
-            client.run_queries([spantree.PathMaxQuery(*sites)], min_version=version)
+            client.run_queries(
+                [spantree.PathMaxQuery(*sites)], min_version=version, consistency="local"
+            )
         except spantree.SpantreeError as error:
             assert error.code == "unavailable"
             check_promise(False, f"the query failed: {error}")

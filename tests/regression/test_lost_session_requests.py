@@ -22,7 +22,7 @@ def test_import_reports_its_lost_requests(make_cluster):
             process.stdin.write(format_rows(link_ids))
             process.stdin.flush()
             # A pipe is read in blocks of 4 MiB, so the last rows are not sent yet.
-            target = f"/v1/tree?min_version={link_ids.start + 50_000}"
+            target = f"/v1/tree?consistency=local&min_version={link_ids.start + 50_000}"
             wait_for_result(lambda: cluster.send_request(0, target)[0] == 200, f"{target} succeeds")
 
         try:

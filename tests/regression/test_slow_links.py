@@ -54,13 +54,18 @@ def test_entry_commits_although_its_transfer_exceeds_the_election_timeout(make_c
     version = put_path(cluster, leader, 30_000, cost_seed=2)
 
     for node in nodes:
-        assert cluster.fetch_json(node, f"/v1/tree?min_version={version}")["link_count"] == 30_000
+        assert (
+            cluster.fetch_json(node, f"/v1/tree?consistency=local&min_version={version}")[
+                "link_count"
+            ]
+            == 30_000
+        )
 
 
 def test_watch_passes_an_epoch_whose_transfer_exceeds_the_read_timeout(make_cluster):
     cluster = start_cluster_with_remote_forest(make_cluster)
     version = put_path(cluster, 0, 100_000, cost_seed=2)
-    cluster.fetch_json(0, f"/v1/tree?min_version={version}")
+    cluster.fetch_json(0, f"/v1/tree?consistency=local&min_version={version}")
     cluster.set_modes({(1, 0): [1e6, "downlink"]})
 
     def read_first_change():
@@ -80,7 +85,7 @@ def test_watch_passes_an_epoch_whose_transfer_exceeds_the_read_timeout(make_clus
 def test_export_starts_although_its_first_page_exceeds_the_read_timeout(make_cluster):
     cluster = start_cluster_with_remote_forest(make_cluster)
     version = put_path(cluster, 0, 20_000, cost_seed=2)
-    cluster.fetch_json(0, f"/v1/tree?min_version={version}")
+    cluster.fetch_json(0, f"/v1/tree?consistency=local&min_version={version}")
     cluster.set_modes({(1, 0): [4e5, "downlink"]})
 
     export = cluster.fetch_json(0, "/v1/tree/links")
@@ -97,7 +102,7 @@ def test_shard_does_not_request_copies_of_an_epoch_in_transfer(make_cluster):
     link_count = 60_000
 
     version = put_path(cluster, 0, link_count, cost_seed=2)
-    cluster.fetch_json(0, f"/v1/tree?min_version={version}")
+    cluster.fetch_json(0, f"/v1/tree?consistency=local&min_version={version}")
     cluster.set_modes({})
     cluster.put_link(0, 1)  # Its epoch is queued behind all copies.
 

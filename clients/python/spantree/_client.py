@@ -6,7 +6,8 @@ from . import _model as model
 from ._batching import BatchReader, BatchWriter, WriteOrder
 from ._credentials import Credentials
 from ._endpoint import parse_url
-from ._reader import Reader, convert_sites, encode_query
+from ._model import Consistency
+from ._reader import Reader, ReadOptions, convert_sites, encode_query
 from ._source_writer import SourceWriter, decode_source, format_source_path
 from ._sources import Columns
 from ._transport import Transport
@@ -21,16 +22,18 @@ class Client:
     Threads may share it. A forked or unpickled copy has its own connections and sessions.
 
     A method raises ValueError for an invalid argument, before it has applied any update, and
-    SpantreeError if the cluster refuses the request or fails for `timeout_s`. A read with
-    `min_version` is not linearizable: one replica answers it, at that version or a later one.
+    SpantreeError if the cluster refuses the request or fails for `timeout_s`.
+
+    A read's answer is at its `min_version` or later, and at the version floor or later. With
+    consistency="local" one replica answers, also in a partition, and may omit others' writes.
 
     Args:
         endpoints: URLs of nodes, as a sequence or comma-separated. Default: $SPANTREE_ENDPOINTS,
             else http://127.0.0.1:8000.
         token: The bearer token. Default: the content of `token_file`, else $SPANTREE_TOKEN.
         ca_file: The certificate authority of https endpoints. Default: $SPANTREE_CA_FILE.
-        linearizable: Every read includes all acknowledged writes of other clients. Otherwise only
-            the first does, and later ones are at the version floor or above.
+        linearizable: Every read includes all acknowledged writes of other clients. Otherwise reads
+            are local by default, once there is a version floor or a `min_version`.
         min_version: The initial version floor, such as another process's `version_floor`.
         discover_nodes: Also use the cluster's other nodes, unless the endpoints are proxies.
         site_names: Answers have the names of named sites instead of their ids.
@@ -149,67 +152,123 @@ class Client:
         """Returns a reader that combines single queries into requests."""
         return BatchReader(self._reader.run_queries)
 
-    def get_total(self, *, min_version: int | None = None) -> model.Total:
-        return make_decoder(model.Total)(self._reader.read_json("/v1/tree", min_version))
+    def get_total(
+        self, *, min_version: int | None = None, consistency: Consistency | None = None
+    ) -> model.Total:
+        return make_decoder(model.Total)(
+            self._reader.read_json("/v1/tree", ReadOptions(min_version, consistency))
+        )
 
-    def is_in_tree(self, link_id: int, *, min_version: int | None = None) -> model.InTree:
+    def is_in_tree(
+        self,
+        link_id: int,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> model.InTree:
         path = f"/v1/tree/links/{convert_id('link_id', link_id)}"
-        return make_decoder(model.InTree)(self._reader.read_json(path, min_version))
+        return make_decoder(model.InTree)(
+            self._reader.read_json(path, ReadOptions(min_version, consistency))
+        )
 
     def get_path_max(
-        self, site_a: model.Site, site_b: model.Site, *, min_version: int | None = None
+        self,
+        site_a: model.Site,
+        site_b: model.Site,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
     ) -> model.PathMax:
         """Returns the most expensive link on the tree path."""
         sites = convert_sites(site_a, site_b)
-        return self._read_links(model.PathMax, "/v1/tree/path-max", min_version, **sites)
+        return self._read_links(
+            model.PathMax, "/v1/tree/path-max", ReadOptions(min_version, consistency), **sites
+        )
 
     def get_path(
-        self, site_a: model.Site, site_b: model.Site, *, min_version: int | None = None
+        self,
+        site_a: model.Site,
+        site_b: model.Site,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
     ) -> model.Path:
         sites = convert_sites(site_a, site_b)
-        return self._read_links(model.Path, "/v1/tree/path", min_version, **sites)
+        return self._read_links(
+            model.Path, "/v1/tree/path", ReadOptions(min_version, consistency), **sites
+        )
 
-    def get_link(self, link_id: int, *, min_version: int | None = None) -> model.LinkDetails:
+    def get_link(
+        self,
+        link_id: int,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> model.LinkDetails:
         path = f"/v1/links/{convert_id('link_id', link_id)}"
-        return self._read_links(model.LinkDetails, path, min_version)
+        return self._read_links(model.LinkDetails, path, ReadOptions(min_version, consistency))
 
-    def get_tolerance(self, link_id: int, *, min_version: int | None = None) -> model.Tolerance:
+    def get_tolerance(
+        self,
+        link_id: int,
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> model.Tolerance:
         path = f"/v1/links/{convert_id('link_id', link_id)}/tolerance"
-        return self._read_links(model.Tolerance, path, min_version)
+        return self._read_links(model.Tolerance, path, ReadOptions(min_version, consistency))
 
     def get_tolerances(
-        self, link_ids: Iterable[int], *, min_version: int | None = None
+        self,
+        link_ids: Iterable[int],
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
     ) -> list[model.Tolerance]:
         """Answers for up to 1,000 links at one version."""
         links = [{"link_id": convert_id("link_id", link_id)} for link_id in link_ids]
         body = encode_json({"links": links}).encode()
         response = self._reader.read_json(
-            "/v1/link-queries", min_version, body, tolerance="true", names=self._reader.names_flag
+            "/v1/link-queries",
+            ReadOptions(min_version, consistency),
+            body,
+            tolerance="true",
+            names=self._reader.names_flag,
         )
         return list(map(make_decoder(model.Tolerance), response["results"]))
 
     def run_queries(
-        self, queries: Iterable[model.Query], *, min_version: int | None = None
+        self,
+        queries: Iterable[model.Query],
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
     ) -> list[model.QueryAnswer]:
         """Answers up to 100,000 queries at one version."""
-        return self._reader.run_queries(list(map(encode_query, queries)), min_version)
+        return self._reader.run_queries(
+            list(map(encode_query, queries)), ReadOptions(min_version, consistency)
+        )
 
-    def export_tree(self, *, min_version: int | None = None) -> model.Tree:
-        return self._reader.export_tree(min_version)
+    def export_tree(
+        self, *, min_version: int | None = None, consistency: Consistency | None = None
+    ) -> model.Tree:
+        return self._reader.export_tree(ReadOptions(min_version, consistency))
 
-    def watch_tree(self, from_version: int | None = None) -> Iterator[model.TreeChange]:
+    def watch_tree(
+        self, from_version: int | None = None, *, consistency: Consistency | None = None
+    ) -> Iterator[model.TreeChange]:
         """Yields every change after `from_version`, or after this call, across node failures.
 
         Raises SpantreeError with the code history_truncated if the reader falls too far behind.
         """
-        return self._reader.watch_tree(from_version)
+        return self._reader.watch_tree(from_version, ReadOptions(None, consistency))
 
     def get_status(self) -> dict[str, Any]:
         return dict(self._reader.fetch_json("/v1/status"))
 
     def _read_links(
-        self, answer_type: type[Answer], path: str, min_version: int | None, **parameters: Any
+        self, answer_type: type[Answer], path: str, options: ReadOptions, **parameters: Any
     ) -> Answer:
         """Reads an answer that contains links, whose sites may have names."""
         parameters["names"] = self._reader.names_flag
-        return make_decoder(answer_type)(self._reader.read_json(path, min_version, **parameters))
+        return make_decoder(answer_type)(self._reader.read_json(path, options, **parameters))

@@ -3,12 +3,13 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 # An id or a name. A string of decimal digits without a leading zero is an id.
 Site = int | str
 # A float stands for its shortest decimal form: 0.1 is exactly 0.1.
 CostLike = Decimal | int | float | str
+Consistency = Literal["linearizable", "local"]
 
 
 class Link(NamedTuple):

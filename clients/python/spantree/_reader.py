@@ -7,6 +7,7 @@ import itertools
 import json
 import threading
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -36,6 +37,22 @@ _ANSWER_DECODERS: dict[str, Callable[[Any], model.QueryAnswer]] = {
     "in_tree": make_decoder(model.InTree),
     "path_max": make_decoder(model.PathMax),
 }
+
+
+@dataclass(frozen=True)
+class ReadOptions:
+    min_version: int | None = None
+    consistency: model.Consistency | None = None  # None selects the client's default.
+
+    def __post_init__(self) -> None:
+        if self.consistency not in (None, "linearizable", "local"):
+            raise ValueError(f"consistency {self.consistency!r} is not 'linearizable' or 'local'")
+
+
+def make_local_total_request(min_version: int) -> Request:
+    """The request fails with history_truncated if `min_version` is lost."""
+    target = f"/v1/tree?consistency=local&min_version={min_version}"
+    return Request("GET", target, may_be_stale=True)
 
 
 def convert_sites(site_a: model.Site, site_b: model.Site) -> dict[str, Any]:
@@ -113,7 +130,7 @@ class Reader:
 
     def check_lost_version(self, version: int, timeout_s: float) -> None:
         """Raises LostVersionError if `version` is found to be lost, and no other error."""
-        request = Request("GET", f"/v1/tree?min_version={version}", may_be_stale=True)
+        request = make_local_total_request(version)
         try:
             self._transport.send_request(request, RetryState(timeout_s))
         except SpantreeError as error:
@@ -124,7 +141,7 @@ class Reader:
     def check_version_gap(self) -> None:
         """Raises history_truncated if the floor has jumped out of a range of lost versions."""
         for floor in self._unverified_floors.copy():
-            self.fetch_json(f"/v1/tree?min_version={floor}", may_be_stale=True)
+            self._await_version(floor)
             self._unverified_floors.discard(floor)
 
     def check_cluster(self, headers: Any) -> None:
@@ -135,7 +152,7 @@ class Reader:
         """
         cluster_id = headers["Spantree-Cluster-Id"]
         if cluster_id != self._floor_cluster_id and (floor := self.version_floor):
-            self.fetch_json(f"/v1/tree?min_version={floor}", may_be_stale=True)
+            self._await_version(floor)
         self._floor_cluster_id = cluster_id
 
     def fetch_json(self, target: str, content: object = None, may_be_stale: bool = False) -> Any:
@@ -147,28 +164,28 @@ class Reader:
     def read_json(
         self,
         path: str,
-        min_version: int | None = None,
+        options: ReadOptions = ReadOptions(),
         body: bytes | None = None,
         **parameters: object,
     ) -> Any:
-        return self._send_read(path, parameters, body, min_version, _parse_json_response)[1]
+        return self._send_read(path, parameters, body, options, _parse_json_response)[1]
 
     def run_queries(
-        self, queries: list[EncodedQuery], min_version: int | None = None
+        self, queries: list[EncodedQuery], options: ReadOptions = ReadOptions()
     ) -> list[model.QueryAnswer]:
         body = encode_json({"queries": queries}).encode()
         if len(body) > MAX_BODY_BYTES:
             queries = replace_site_names(queries, self.fetch_json("/v1/sites")["sites"])
             body = encode_json({"queries": queries}).encode()
-        response = self.read_json("/v1/queries", min_version, body, names=self.names_flag)
+        response = self.read_json("/v1/queries", options, body, names=self.names_flag)
         return [
             _ANSWER_DECODERS[query["type"]](result)
             for query, result in zip(queries, response["results"], strict=True)
         ]
 
-    def export_tree(self, min_version: int | None) -> model.Tree:
+    def export_tree(self, options: ReadOptions) -> model.Tree:
         version, body = self._send_read(
-            "/v1/tree/links", {"names": self.names_flag}, None, min_version, _parse_export_response
+            "/v1/tree/links", {"names": self.names_flag}, None, options, _parse_export_response
         )
         rows = csv.reader(io.TextIOWrapper(io.BytesIO(body), "utf-8", newline=""))
         next(rows)
@@ -180,10 +197,12 @@ class Reader:
         ]
         return model.Tree(version, links)
 
-    def watch_tree(self, from_version: int | None) -> Iterator[model.TreeChange]:
+    def watch_tree(
+        self, from_version: int | None, options: ReadOptions
+    ) -> Iterator[model.TreeChange]:
         if from_version is None:
             return self._iterate_changes(
-                self.read_json("/v1/tree")["version"], self._floor_cluster_id
+                self.read_json("/v1/tree", options)["version"], self._floor_cluster_id
             )
         # A version up to the floor, such as an export's, belongs to the cluster that was last used.
         version = convert_id("from_version", from_version)
@@ -222,26 +241,32 @@ class Reader:
             except RetryableError as failure:
                 self._transport.wait_before_retry(state, failure)
 
+    def _await_version(self, version: int) -> None:
+        self._transport.send_request(make_local_total_request(version), RetryState(self._timeout_s))
+
     def _send_read(
         self,
         path: str,
         parameters: dict[str, object],
         body: bytes | None,
-        min_version: int | None,
+        options: ReadOptions,
         parse_response: ParseResponse,
     ) -> tuple[int, Any]:
         floor = self.version_floor
-        if min_version is not None:
+        if options.min_version is not None:
             # The node must see the caller's value, which may be lost although the floor is not.
-            parameters["min_version"] = min_version = convert_id("min_version", min_version)
+            parameters["min_version"] = min_version = convert_id("min_version", options.min_version)
             floor = max(min_version, floor or 0)
-        elif floor is not None and not self._is_linearizable:
-            parameters["min_version"] = floor
+        is_local = options.consistency == "local" or (
+            options.consistency is None and floor is not None and not self._is_linearizable
+        )
         state = RetryState(self._timeout_s)
         while True:
-            may_be_stale = "min_version" in parameters
+            if is_local:
+                parameters["consistency"] = "local"
+                parameters.setdefault("min_version", floor or 0)
             target = f"{path}?{urlencode(parameters, quote_via=quote)}"
-            request = Request("POST" if body else "GET", target, body, may_be_stale)
+            request = Request("POST" if body else "GET", target, body, is_local)
             headers, version, content = self._transport.fetch_response(
                 request, state, parse_response
             )
@@ -254,4 +279,5 @@ class Reader:
                 message = f"the answer has version {version}, below min_version {floor}"
                 raise SpantreeError("internal", message)
             # min_version was lower, or a linearizable read omits the rows of an open bulk run.
-            parameters["min_version"] = floor
+            # The floor exceeds this answer's version, so a local read at it loses no guarantee.
+            parameters["min_version"], is_local = floor, True

@@ -5,7 +5,7 @@ log's majority. One without a recent confirmation gets a *probe*, which is a lin
 slow response alone proves nothing, because an overloaded log withholds acknowledgements. So an
 attempt is cancelled only if its endpoint's probe is overdue and another endpoint has passed a later
 one. If no endpoint is confirmed, a read that needs no majority goes to one that answers a *replica
-probe*, which is a read with min_version. Probes run in short-lived threads, and only requests start
+probe*, which is a local read. Probes run in short-lived threads, and only requests start
 them: an idle client sends nothing.
 """
 
@@ -236,7 +236,7 @@ class NodeSelector:
         _start_probe_thread(functools.partial(self._send_probe, node, now))
 
     def _send_replica_probe(self, node: Node) -> None:
-        target = "/v1/tree?min_version=0"
+        target = "/v1/tree?consistency=local"
         with suppress(OSError, http.client.HTTPException, SpantreeError):
             with node.open_response("GET", target, None, _check_probe_timeout) as response:
                 response.read()

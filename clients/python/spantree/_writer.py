@@ -10,9 +10,9 @@ from urllib.parse import quote
 from . import _model as model
 from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
-from ._reader import Reader
+from ._reader import Reader, make_local_total_request
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
-from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
+from ._transport import MAX_BODY_BYTES, RetryState, Transport
 from ._updates import EncodedUpdates
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
 
@@ -86,7 +86,7 @@ class Writer:
             )
         result = self.write_rows(updates.objects, updates.site_texts, is_bulk, session, offset)
         if is_bulk:
-            request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
+            request = make_local_total_request(result.version)
             try:
                 with _raise_as_write_error(row_count):
                     self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
@@ -108,7 +108,9 @@ class Writer:
                 self._sessions.get_value().renew_session(session, RetryState(self._timeout_s))
             queries = [{"link_id": link_id} for link_id in link_ids[start:][:_MAX_LINKS_PER_QUERY]]
             response = self._reader.fetch_json(
-                f"/v1/link-queries?min_version={version}", {"links": queries}, may_be_stale=True
+                f"/v1/link-queries?consistency=local&min_version={version}",
+                {"links": queries},
+                may_be_stale=True,
             )
             if links := [result["link"] for result in response["results"] if result["link"]]:
                 raise ValueError(

@@ -61,7 +61,7 @@ enum class StatusDetail : uint8_t {
 };
 
 // Every call completes within a few seconds, possibly before it returns. A read without
-// `min_version` is linearizable.
+// `local_version` is linearizable. With it, any forest replica answers at that version or later.
 class Api {
  public:
   virtual ~Api() = default;
@@ -76,12 +76,12 @@ class Api {
   virtual void CreateSession(Callback<SessionId> callback) = 0;
   virtual void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) = 0;
   virtual void Write(WriteRequest request, Callback<VersionRange> callback) = 0;
-  virtual void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+  virtual void AnswerQueries(std::vector<Query> queries, std::optional<Version> local_version,
                              Callback<QueryResults> callback) = 0;
-  virtual void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
+  virtual void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
                               Callback<AnalysisResult> callback) = 0;
 
-  virtual void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) = 0;
+  virtual void StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) = 0;
   virtual void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) = 0;
 
   // Returns consecutive epochs, starting with the one that contains version from_version + 1, or an

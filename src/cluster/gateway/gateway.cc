@@ -195,38 +195,39 @@ void Gateway::Write(WriteRequest request, Callback<VersionRange> callback) {
   log().Write(std::move(request), std::move(callback));
 }
 
-void Gateway::ResolveMinVersion(std::optional<Version> min_version, Callback<Version> callback) {
+void Gateway::ResolveMinVersion(std::optional<Version> local_version, Callback<Version> callback) {
   if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
-  if (min_version) return callback(*min_version);
+  if (local_version) return callback(*local_version);
   RecordClientCall();
   log().ReadBounds(MapResult<LogBounds>(
       std::move(callback), [](const LogBounds& bounds) { return bounds.observable_version; }));
 }
 
-void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> local_version,
                             Callback<QueryResults> callback) {
-  ResolveMinVersion(min_version, [this, queries = std::move(queries),
-                                  arrival_time = runtime().GetTime(),
-                                  callback = std::move(callback)](const Result<Version>& version) {
-    if (!version) return callback(version.error());
-    if (auto results = TryAnswerLocally(published_view_, queries, *version, runtime().GetTime())) {
-      return callback(std::move(*results));
-    }
-    wire::ForestRequest request;
-    request.set_min_version(version->value);
-    request.set_queries(EncodeQueries(queries));
-    router_.Read(std::move(request), arrival_time,
-                 MapResult<ForestReply>(callback, [](const ForestReply& reply) {
-                   return DecodeQueryResults(reply.message.query_reply());
-                 }));
-  });
+  ResolveMinVersion(
+      local_version, [this, queries = std::move(queries), arrival_time = runtime().GetTime(),
+                      callback = std::move(callback)](const Result<Version>& version) {
+        if (!version) return callback(version.error());
+        if (auto results =
+                TryAnswerLocally(published_view_, queries, *version, runtime().GetTime())) {
+          return callback(std::move(*results));
+        }
+        wire::ForestRequest request;
+        request.set_min_version(version->value);
+        request.set_queries(EncodeQueries(queries));
+        router_.Read(std::move(request), arrival_time,
+                     MapResult<ForestReply>(callback, [](const ForestReply& reply) {
+                       return DecodeQueryResults(reply.message.query_reply());
+                     }));
+      });
 }
 
-void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
+void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
                              Callback<AnalysisResult> callback) {
-  if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) min_version = no_ops->versions.last;
-  ResolveMinVersion(min_version, [this, query, arrival_time = runtime().GetTime(),
-                                  callback](const Result<Version>& version) {
+  if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) local_version = no_ops->versions.last;
+  ResolveMinVersion(local_version, [this, query, arrival_time = runtime().GetTime(),
+                                    callback](const Result<Version>& version) {
     if (!version) return callback(version.error());
     wire::ForestRequest request;
     request.set_min_version(version->value);
@@ -238,16 +239,17 @@ void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> 
   });
 }
 
-void Gateway::StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) {
-  ResolveMinVersion(min_version, [this, arrival_time = runtime().GetTime(),
-                                  callback = std::move(callback)](const Result<Version>& version) {
-    if (!version) return callback(version.error());
-    wire::ForestRequest request;
-    request.set_min_version(version->value);
-    request.mutable_export_cursor();
-    router_.Read(std::move(request), arrival_time,
-                 MapResult<ForestReply>(callback, DecodeExportPage));
-  });
+void Gateway::StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) {
+  ResolveMinVersion(local_version,
+                    [this, arrival_time = runtime().GetTime(),
+                     callback = std::move(callback)](const Result<Version>& version) {
+                      if (!version) return callback(version.error());
+                      wire::ForestRequest request;
+                      request.set_min_version(version->value);
+                      request.mutable_export_cursor();
+                      router_.Read(std::move(request), arrival_time,
+                                   MapResult<ForestReply>(callback, DecodeExportPage));
+                    });
 }
 
 void Gateway::ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) {

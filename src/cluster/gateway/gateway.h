@@ -32,11 +32,11 @@ class Gateway : public Member, public Api {
   void CreateSession(Callback<SessionId> callback) override;
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) override;
   void Write(WriteRequest request, Callback<VersionRange> callback) override;
-  void AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+  void AnswerQueries(std::vector<Query> queries, std::optional<Version> local_version,
                      Callback<QueryResults> callback) override;
-  void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
+  void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
                       Callback<AnalysisResult> callback) override;
-  void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override;
+  void StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) override;
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override;
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override;
   void CallBackup(const wire::BackupRequest& request,
@@ -60,7 +60,7 @@ class Gateway : public Member, public Api {
   void HandleSilentHub();
 
   // A read is linearizable if its min_version covers all that clients could have observed.
-  void ResolveMinVersion(std::optional<Version> min_version, Callback<Version> callback);
+  void ResolveMinVersion(std::optional<Version> local_version, Callback<Version> callback);
 
   void HandleHealthProbe(const Caller& caller, const wire::HealthProbe& probe);
   // Returns an error until this process has stored its map and loaded its forest and slot replicas.

@@ -46,7 +46,8 @@ async function reloadIfVersionsWereSkipped(version) {
   const fromVersion = previousTreeVersion;
   if (fromVersion === 0 || version - fromVersion < MIN_VERSION_GAP) return;
   try {
-    await fetchJson("v1/tree", { min_version: Math.floor((fromVersion + version) / 2) });
+    const skippedVersion = Math.floor((fromVersion + version) / 2);
+    await fetchJson("v1/tree", { consistency: "local", min_version: skippedVersion });
   } catch (error) {
     if (error.code !== "history_truncated") throw error;
     await new Promise(() => location.reload());

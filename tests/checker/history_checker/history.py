@@ -85,6 +85,10 @@ class Operation:
             row.startswith("put,") for row in self.request["updates"]
         )
 
+    def is_local_read(self) -> bool:
+        """Every other read is linearizable, also with a min_version."""
+        return bool(self.request.get("is_local"))
+
     def is_slot_query(self) -> bool:
         """Returns whether the answer may need the shards, besides a forest replica."""
         if self.kind == "read":

@@ -93,8 +93,8 @@ def check_local_reads(history: History, periods: Periods, report: Report) -> Non
     versions = dict.fromkeys(range(len(history.manifest.endpoints)), -1)
     events = {node: history.select_events(FOREST_EVENT, node) for node in versions}
     for read in history.select_operations("read"):
-        min_version = read.request["min_version"]
-        if min_version is None or read.status <= NO_RESPONSE or read.is_slot_query():
+        min_version = read.request["min_version"] or 0
+        if not read.is_local_read() or read.status <= NO_RESPONSE or read.is_slot_query():
             continue
         has_forest = read.node in history.manifest.forest_nodes or is_within(
             read, events[read.node]
@@ -113,9 +113,7 @@ def check_during_faults(
     check_rollbacks(history, requests, report)
     # Writes and linearizable reads.
     log_operations = [
-        each
-        for each in history.select_operations("write", "read")
-        if each.request.get("min_version") is None
+        each for each in history.select_operations("write", "read") if not each.is_local_read()
     ]
     for fault in history.faults:
         start = fault.start + FAULT_START_MARGIN_S

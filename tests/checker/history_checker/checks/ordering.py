@@ -44,16 +44,16 @@ class VersionTimeline:
 
 
 def check_client_order(operations: list[Operation], report: Report) -> None:
-    """Checks one client's reads, except those with a `min_version` below what it had seen."""
+    """Checks one client's reads, except local ones with a `min_version` below what it had seen."""
     timelines = {
         "monotonic": VersionTimeline(each for each in operations if each.kind == "read"),
         "read_your_writes": VersionTimeline(each for each in operations if each.kind == "write"),
     }
     for read in (operation for operation in operations if operation.kind == "read"):
-        min_version = read.request["min_version"]
+        min_version = read.request["min_version"] or 0
         for promise, timeline in timelines.items():
             earlier = timeline.find_highest_before(read.start)
-            if earlier and (min_version is None or min_version >= earlier.get_version()):
+            if earlier and (not read.is_local_read() or min_version >= earlier.get_version()):
                 timeline.expect_not_older(promise, read.get_version(), read.start, read, report)
 
 
@@ -74,11 +74,12 @@ def check_ordering(history: History, requests: list[Request], report: Report) ->
         if operation.kind in ("write", "epoch"):
             continue
         version, min_version = operation.get_version(), operation.request.get("min_version")
-        if min_version is None:
-            timeline.expect_not_older(
-                "linearizable_reads", version, operation.start, operation, report
+        if not operation.is_local_read():
+            promise = (
+                "linearizable_reads" if min_version is None else "linearizable_with_min_version"
             )
-        else:
+            timeline.expect_not_older(promise, version, operation.start, operation, report)
+        if min_version is not None:
             message = "the version is below min_version"
             report.expect("min_version_respected", version >= min_version, message, operation)
     for operations in operations_by_client.values():

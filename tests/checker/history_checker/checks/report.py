@@ -52,6 +52,7 @@ MINIMUM_COUNTS = {
     "monotonic": 200,
     "read_your_writes": 10,
     "linearizable_reads": 100,
+    "linearizable_with_min_version": 50,
     "linearizable_writes": 200,
     "min_version_respected": 100,
     "fresh": 50,

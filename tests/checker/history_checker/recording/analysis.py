@@ -19,9 +19,9 @@ def run_analysis_reader(context: Context, query_type: str) -> None:
         else:
             link_ids = generator.choices(workload.get_link_ids(), k=generator.choice((1, 4, 12)))
             queries = [[query_type, link_id] for link_id in link_ids]
-        min_version = generator.choice((None, context.highest_version))
+        min_version, is_local = client.choose_read_options(context.highest_version)
         timeout_s = generator.choice((LONG_TIMEOUT_S, SHORT_TIMEOUT_S))
-        client.send_read(client.choose_node(), queries, min_version, timeout_s)
+        client.send_read(client.choose_node(), queries, min_version, timeout_s, is_local)
 
 
 def run_local_path_reader(context: Context, node: int) -> None:
@@ -29,7 +29,7 @@ def run_local_path_reader(context: Context, node: int) -> None:
     client = Client(context, f"local-path-reader-{node}")
     while client.wait_for_next_iteration(4 * context.options.feature_interval_s):
         sites = client.generator.choices(client.workload.get_site_ids(), k=2)
-        client.send_read(node, [["path", *sites]], min_version=0)
+        client.send_read(node, [["path", *sites]], is_local=True)
 
 
 def run_no_op_reader(context: Context) -> None:

@@ -117,16 +117,21 @@ class Client:
             self.context.acknowledged_ranges.append(operation.get_version_range())
         return self._track_version(operation)
 
+    def choose_read_options(self, version: int) -> tuple[int | None, bool]:
+        """Returns min_version and is_local of a read that must include `version`."""
+        return self.generator.choice([(None, False), (0, False), (version, True), (version, True)])
+
     def send_read(
         self,
         node: int,
         queries: list[Query],
         min_version: int | None = None,
         timeout_s: float = LONG_TIMEOUT_S,
+        is_local: bool = False,
     ) -> Operation:
         """Sends one query to its own resource, or several as a batch."""
-        description = {"queries": queries, "min_version": min_version}
-        request = encode_read(queries, min_version)
+        description = {"queries": queries, "min_version": min_version, "is_local": is_local}
+        request = encode_read(queries, min_version, is_local)
         return self._track_version(
             self.transport.send_request("read", node, request, description, timeout_s)
         )

@@ -49,7 +49,7 @@ def encode_query(query: Query) -> dict[str, str]:
     return dict(zip(QUERY_FIELDS[query[0] == "path_max"], map(str, query)))
 
 
-def encode_read(queries: list[Query], min_version: int | None) -> HttpRequest:
+def encode_read(queries: list[Query], min_version: int | None, is_local: bool) -> HttpRequest:
     query_type, body = str(queries[0][0]), None
     if len(queries) == 1:
         target = QUERY_TARGETS[query_type].format(*(quote(str(value)) for value in queries[0]))
@@ -60,4 +60,6 @@ def encode_read(queries: list[Query], min_version: int | None) -> HttpRequest:
         target, body = "/v1/queries", json.dumps({"queries": list(map(encode_query, queries))})
     if min_version is not None:
         target += f"{'&' if '?' in target else '?'}min_version={min_version}"
+    if is_local:
+        target += f"{'&' if '?' in target else '?'}consistency=local"
     return HttpRequest(target, body)

@@ -22,6 +22,7 @@ def run_reader(context: Context, node: int, linearizable: bool) -> None:
     generator = client.generator
     interval_s = 2 * len(context.manifest.endpoints) / context.options.read_rate
     own_version = 0
+    min_version: int | None
     while client.wait_for_next_iteration(interval_s):
         if generator.random() < 0.01:
             queries = client.workload.make_audit_queries()
@@ -30,10 +31,12 @@ def run_reader(context: Context, node: int, linearizable: bool) -> None:
             queries = [client.workload.generate_query(generator) for _ in range(query_count)]
         # An old lower bound tests freshness; the newest makes a lagging replica wait or refuse.
         min_version = generator.choice((own_version, own_version, context.highest_version))
+        if linearizable:
+            min_version = generator.choice((None, None, 0, min_version))
         # Short timeouts leave a recent request queued at a paused node when it resumes.
         timeout_s = generator.choice((LONG_TIMEOUT_S, SHORT_TIMEOUT_S, SHORT_TIMEOUT_S))
         operation = client.send_read(
-            node, queries, None if linearizable else min_version, timeout_s
+            node, queries, min_version, timeout_s, is_local=not linearizable
         )
         if operation.status == 200:
             own_version = max(own_version, operation.get_version())
@@ -61,6 +64,7 @@ def make_invalid_requests(link_id: int) -> list[tuple[HttpRequest, list[str]]]:
         (HttpRequest("/v1/tree/links/abc"), ["link_id", "abc"]),
         (HttpRequest("/v1/tree/path-max?site_a=1"), ["site_b"]),
         (HttpRequest("/v1/tree?min_version=abc"), ["min_version", "abc"]),
+        (HttpRequest("/v1/tree?consistency=abc"), ["consistency", "abc"]),
         (HttpRequest("/v1/queries", '{"queries": [{"type": "abc"}]}'), ["type", "abc"]),
         (HttpRequest("/v1/abc"), []),
     ]
@@ -86,7 +90,8 @@ def run_invalid_requests(context: Context) -> None:
 def run_future_reads(context: Context) -> None:
     client = Client(context, "future-reader")
     while client.wait_for_next_iteration(0.5):
-        client.send_read(client.choose_node(), [["total"]], UNREACHABLE_VERSION)
+        is_local = client.generator.random() < 0.5
+        client.send_read(client.choose_node(), [["total"]], UNREACHABLE_VERSION, is_local=is_local)
 
 
 def read_tree_link_ids(client: Client, node: int | None = None) -> list[int] | None:

@@ -129,8 +129,8 @@ class Writer(Client):
 
     def _read_own_write(self, sender: Client, version: int) -> None:
         queries = [self.workload.generate_query(sender.generator) for _ in range(3)]
-        min_version = sender.generator.choice((None, version))
-        sender.send_read(sender.choose_node(), queries, min_version, FAILOVER_TIMEOUT_S)
+        min_version, is_local = sender.choose_read_options(version)
+        sender.send_read(sender.choose_node(), queries, min_version, FAILOVER_TIMEOUT_S, is_local)
 
     def _send_probe(self) -> None:
         """Sends one request that must not change the graph."""
