@@ -1,13 +1,8 @@
 #include "backup/backup_client.h"
 
 #include "client/blocking_call.h"
-#include "format/json_responses.h"
 
 namespace spantree {
-
-CallError::CallError(const Error& error)
-    : std::runtime_error(fmt::format("{}: {}", GetErrorCodeName(error.code), error.message)),
-      code_(error.code) {}
 
 wire::BackupReply BackupClient::Call(const wire::BackupRequest& request) {
   const Result<std::string> body =

@@ -3,6 +3,7 @@
 #include "backup/backup.h"
 #include "backup/backup_client.h"
 #include "client/bulk_writer.h"
+#include "client/retention.h"
 #include "client/session_renewer.h"
 #include "log/job_table.h"
 #include "log/version_gap.h"
@@ -29,6 +30,34 @@ wire::Restore StartRestore(BackupClient& client, const BackupReader& backup, Ver
   return client.Call(request).restore();
 }
 
+// `retention` is that of the updates that were acknowledged before `cause`.
+std::runtime_error MakeIncompleteRestoreError(std::string_view cause, Retention retention) {
+  constexpr std::string_view kResumeText = "repeat the command to resume the restore";
+  if (retention == Retention::kRetained)
+    return std::runtime_error(fmt::format("{}; {}", cause, kResumeText));
+  if (retention == Retention::kLost) {
+    return std::runtime_error(
+        fmt::format("{}; the restored updates may have been lost by a recovery or a new cluster, "
+                    "so restore into an empty cluster",
+                    cause));
+  }
+  return std::runtime_error(
+      fmt::format("{}; it is unknown whether the cluster still has the acknowledged updates; {}",
+                  cause, kResumeText));
+}
+
+Retention CheckRetention(BackupClient& client, Version version) {
+  return CheckRetention(client.options(), version, client.client().GetFirstClusterId());
+}
+
+boost::json::object FetchRestoredTree(BackupClient& client, Version version) try {
+  return client.FetchObject("GET", FormatLocalTotalTarget(version));
+} catch (const CallError& error) {
+  const bool is_lost = error.code() == wire::HISTORY_TRUNCATED;
+  throw MakeIncompleteRestoreError(error.what(),
+                                   is_lost ? Retention::kLost : CheckRetention(client, version));
+}
+
 // Writes the updates with the indexes [begin, end) that are at least `stored_count`.
 void WriteUpdates(BackupClient& client, BackupReader& backup, uint64_t begin, uint64_t end,
                   uint64_t stored_count, const ProgressCallback& on_progress) {
@@ -52,8 +81,9 @@ void WriteUpdates(BackupClient& client, BackupReader& backup, uint64_t begin, ui
   const BulkWriteReport report =
       WriteAllRows(client.io_context(), client.client(), source, options);
   if (report.error) {
-    throw std::runtime_error(
-        fmt::format("{}; repeat the command to resume the restore", *report.error));
+    throw MakeIncompleteRestoreError(
+        *report.error,
+        report.versions ? CheckRetention(client, report.versions->last) : Retention::kRetained);
   }
 }
 
@@ -105,7 +135,7 @@ boost::json::object RestoreBackup(const ClientOptions& options, BackupReader& ba
   boost::json::object expected = backup.manifest().tree;
   const uint64_t version = restore.base_version() + restore.update_count();
   expected["version"] = version;
-  boost::json::object tree = client.FetchObject("GET", FormatLocalTotalTarget(Version(version)));
+  boost::json::object tree = FetchRestoredTree(client, Version(version));
   // Other clients' writes are accepted from `version` on.
   if (tree.at("version") == version && tree != expected) {
     throw std::runtime_error(

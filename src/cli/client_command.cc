@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <boost/json.hpp>
 
+#include "client/call_error.h"
 #include "format/file_streams.h"
-#include "format/json_responses.h"
 #include "security/tokens.h"
 
 namespace spantree {
@@ -112,28 +112,15 @@ boost::json::value ClientCommand::SendRequest(const std::string& method, const s
       [&](const auto& callback) { client_.SendRequest(method, target, body, callback); });
 }
 
-ClientCommand::TotalReply ClientCommand::TryReadTotal(Version min_version) const {
+std::optional<Version> ClientCommand::FindReplicaVersion() const {
   ClientOptions options = options_;
   options.retry_timeout = std::min(options.retry_timeout, kReplicaVersionTimeout);
   boost::asio::io_context io_context(1);
   Client client(io_context, std::move(options));
-  auto results = RunUntilComplete<QueryResults>(io_context, [&](const auto& callback) {
-    client.AnswerQueries({TotalQuery{}}, {min_version, Consistency::kLocal}, callback);
+  const auto results = RunUntilComplete<QueryResults>(io_context, [&](const auto& callback) {
+    client.AnswerQueries({TotalQuery{}}, {.consistency = Consistency::kLocal}, callback);
   });
-  return {std::move(results), client.GetFirstClusterId()};
-}
-
-std::optional<Version> ClientCommand::FindReplicaVersion() const {
-  const Result<QueryResults> results = TryReadTotal(Version(0)).results;
   return results ? std::optional(results->version) : std::nullopt;
-}
-
-bool ClientCommand::IsVersionLost(Version version) const {
-  const TotalReply reply = TryReadTotal(version);
-  if (!reply.results && reply.results.error().code == wire::HISTORY_TRUNCATED) return true;
-  // A cluster that lacks `version` waits for it, instead of responding.
-  const auto cluster_id = reply.cluster_id ? reply.cluster_id : TryReadTotal(Version(0)).cluster_id;
-  return cluster_id && client_.GetFirstClusterId().value_or(*cluster_id) != *cluster_id;
 }
 
 void ClientCommand::ThrowError(const Error& error) const {
@@ -153,7 +140,7 @@ void ClientCommand::ThrowError(const Error& error) const {
                       error.message, *version));
     }
   }
-  throw std::runtime_error(fmt::format("{}: {}", GetErrorCodeName(error.code), error.message));
+  throw CallError(error);
 }
 
 void AddConsistencyOption(CLI::App& command) {

@@ -37,9 +37,6 @@ class ClientCommand {
   Version AwaitStoredVersion();
   // The version of any forest replica, or nullopt if none answers promptly.
   std::optional<Version> FindReplicaVersion() const;
-  // True if a node promptly reports that a restore or a forced recovery may have lost `version`,
-  // or belongs to another cluster than before.
-  bool IsVersionLost(Version version) const;
   boost::json::value SendRequest(const std::string& method, const std::string& target,
                                  const std::string& body = "");
 
@@ -49,12 +46,6 @@ class ClientCommand {
   bool is_json() const { return is_json_; }
 
  private:
-  struct TotalReply {
-    Result<QueryResults> results;
-    std::optional<uint64_t> cluster_id;
-  };
-
-  TotalReply TryReadTotal(Version min_version) const;
   [[noreturn]] void ThrowError(const Error& error) const;
 
   boost::asio::io_context io_context_{1};

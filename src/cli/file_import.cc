@@ -8,6 +8,8 @@
 #include "cli/numbered_rows.h"
 #include "cli/site_name_client.h"
 #include "client/bulk_writer.h"
+#include "client/call_error.h"
+#include "client/retention.h"
 #include "format/csv_validation.h"
 #include "format/distinct_link_ids.h"
 
@@ -15,6 +17,9 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kRowsPerSkip = 4096;
+constexpr std::string_view kUnknownRetentionText =
+    "it is unknown whether the cluster still has the acknowledged rows: it does, unless it was "
+    "restored, recovered or replaced meanwhile; in that case do not pass --skip-rows";
 
 class FileImport {
  public:
@@ -35,17 +40,20 @@ class FileImport {
                                            options_.path == "-" ? "stdin" : options_.path,
                                            *report_.error, DescribeStoredRows()));
     }
-    const std::string stored_rows =
-        fmt::format("all {} rows were stored, but then", GetLastStoredRow());
+    std::optional<Retention> retention;
     try {
-      const ImportSignals signals(fmt::format("error: {}: interrupted\n", stored_rows));
-      PrintVisibleResult();
+      const ImportSignals signals(
+          fmt::format("error: {}\n", DescribeFinalError("interrupted", Retention::kUnknown)));
+      try {
+        PrintVisibleResult();
+      } catch (const CallError& error) {
+        if (error.code() == wire::HISTORY_TRUNCATED) retention = Retention::kLost;
+        throw;
+      }
       if (job_) job_->FinishJob();
     } catch (const std::runtime_error& error) {
-      if (const std::optional<std::string> loss = DescribeLostRows()) {
-        throw std::runtime_error(fmt::format("{}\n{}", error.what(), *loss));
-      }
-      throw std::runtime_error(fmt::format("{}: {}", stored_rows, error.what()));
+      throw std::runtime_error(
+          DescribeFinalError(error.what(), retention ? *retention : CheckRowRetention()));
     }
   }
 
@@ -215,23 +223,44 @@ class FileImport {
 
   uint64_t GetLastStoredRow() const { return skipped_row_count_ + report_.stored_row_count; }
 
+  Retention CheckRowRetention() const {
+    if (!report_.versions) return Retention::kUnknown;
+    return CheckRetention(command_.options(), report_.versions->last,
+                          command_.client().GetFirstClusterId());
+  }
+
   // The count of a job is in the log, and is lost together with the rows.
-  std::optional<std::string> DescribeLostRows() const {
-    if (!report_.versions || !command_.IsVersionLost(report_.versions->last)) return std::nullopt;
+  std::string DescribeLostRows() const {
     return fmt::format(
-        "rows 1 to {} may have been lost by a restore, a forced log recovery or a new cluster; {}",
+        "rows 1 to {} may have been lost by a restore, a recovery or a new cluster; {}",
         GetLastStoredRow(),
         job_ ? job_->DescribeResumption() : "send them again, without --skip-rows");
   }
 
+  // For a failure after the last acknowledgement.
+  std::string DescribeFinalError(std::string_view cause, Retention retention) const {
+    if (retention == Retention::kLost) return fmt::format("{}\n{}", cause, DescribeLostRows());
+    if (retention == Retention::kRetained) {
+      return fmt::format("all {} rows were stored, but then: {}", GetLastStoredRow(), cause);
+    }
+    return fmt::format("all {} rows were acknowledged, but then: {}\n{}", GetLastStoredRow(), cause,
+                       kUnknownRetentionText);
+  }
+
   std::string DescribeStoredRows() const {
-    if (const auto loss = DescribeLostRows()) return *loss;
+    const Retention retention = CheckRowRetention();
+    if (retention == Retention::kLost) return DescribeLostRows();
+    if (retention == Retention::kRetained || !report_.versions) return DescribeProgress("stored");
+    return fmt::format("{}\n{}", DescribeProgress("acknowledged"), kUnknownRetentionText);
+  }
+
+  std::string DescribeProgress(std::string_view row_state) const {
     if (report_.stored_row_count + report_.unknown_row_count == 0) return "no row was stored";
     const uint64_t last_row = GetLastStoredRow();
     std::string text =
         report_.stored_row_count == 0
             ? "no row was confirmed as stored"
-            : fmt::format("rows {} to {} were stored", skipped_row_count_ + 1, last_row);
+            : fmt::format("rows {} to {} were {}", skipped_row_count_ + 1, last_row, row_state);
     if (report_.unknown_row_count > 0) {
       text += fmt::format(", the outcome of rows {} to {} is unknown", last_row + 1,
                           last_row + report_.unknown_row_count);

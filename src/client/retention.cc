@@ -23,18 +23,19 @@ Retention CheckRetention(ClientOptions options, Version version,
     return Version(body->at("version").to_number<uint64_t>());
   };
 
-  // Linearizable, because a node that a recovery has excluded may still have a lost version.
-  const Result<Version> visible_version = fetch_version("/v1/tree");
+  const Result<Version> stored_version = fetch_version("/v1/status");
   if (cluster_id && client.GetFirstClusterId().value_or(*cluster_id) != *cluster_id) {
     return Retention::kLost;
   }
+  if (!stored_version || *stored_version < version) return Retention::kUnknown;
+  // Linearizable, because a node that a recovery has excluded may still have a lost version.
+  const Result<Version> visible_version = fetch_version("/v1/tree");
   if (!visible_version) return Retention::kUnknown;
-  // A lost version is below the visible one. Only the status has those of an open bulk run.
-  const Result<Version> stored_version =
-      fetch_version(*visible_version < version ? "/v1/status" : FormatLocalTotalTarget(version));
-  if (stored_version && *stored_version >= version) return Retention::kRetained;
-  const bool is_lost = !stored_version && stored_version.error().code == wire::HISTORY_TRUNCATED;
-  return is_lost ? Retention::kLost : Retention::kUnknown;
+  // A lost version is below the visible one, so this one is in an open bulk run.
+  if (*visible_version < version) return Retention::kRetained;
+  const Result<Version> answer = fetch_version(FormatLocalTotalTarget(version));
+  if (answer) return Retention::kRetained;
+  return answer.error().code == wire::HISTORY_TRUNCATED ? Retention::kLost : Retention::kUnknown;
 }
 
 }  // namespace spantree

@@ -38,7 +38,7 @@ def test_signal_during_the_wait_for_visibility_reports_the_stored_rows(
     cluster.start_and_wait([0])
     exit_status, errors = import_until_signal(cluster, tmp_path / "graph.csv", signal_number)
     assert exit_status == 1
-    assert "all 1 rows were stored, but then: interrupted" in errors
+    assert "all 1 rows were acknowledged, but then: interrupted" in errors
 
 
 @pytest.mark.parametrize("flag, expected_link_count", [("--resume", 2), ("--restart", 3)])

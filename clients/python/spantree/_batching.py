@@ -215,18 +215,23 @@ class _UpdateQueue(_BatchQueue):
         self.error: WriteError | None = None
         self._writer = writer
         self._stored_count = 0
+        self._last_version = 0
 
     def _write_batch(self, rows: list[str]) -> range:
         if self.error is None:
             try:
                 versions = self._writer.write_rows(rows).version_ranges[0]
                 self._stored_count += len(rows)
+                self._last_version = versions[-1]
                 return versions
             except WriteError as error:
-                counts = self._stored_count, error.unknown_count
-                self.error = WriteError(error.code, error.message, *counts)
+                self.error = self._writer.make_error(
+                    error, self._stored_count, self._last_version, error.unknown_count
+                )
             except Exception as error:
-                self.error = WriteError("internal", repr(error), self._stored_count, len(rows))
+                self.error = WriteError(
+                    "internal", repr(error), self._stored_count, len(rows), "unknown"
+                )
         raise self.error
 
 

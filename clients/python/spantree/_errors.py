@@ -1,3 +1,8 @@
+from typing import Literal
+
+Retention = Literal["retained", "lost", "unknown"]
+
+
 class SpantreeError(Exception):
     """A refusal, or a failure that outlasted the timeout. `code` is as in the HTTP API."""
 
@@ -19,18 +24,28 @@ class LostVersionError(SpantreeError):
 
 
 class WriteError(SpantreeError):
-    """The first `stored_count` updates are stored, the next `unknown_count` may be, no others."""
+    """The first `stored_count` updates were stored, the next `unknown_count` may be, no others.
+
+    `retention` tells whether the cluster still had the stored updates after the failure.
+    """
 
     def __init__(
-        self, code: str, message: str, stored_count: int = 0, unknown_count: int = 0
+        self,
+        code: str,
+        message: str,
+        stored_count: int = 0,
+        unknown_count: int = 0,
+        retention: Retention = "retained",
     ) -> None:
         super().__init__(code, message)
         if code == "history_truncated":
             # Any of the acknowledged updates may be lost.
             stored_count, unknown_count = 0, stored_count + unknown_count
+            retention = "lost"
+        self.retention = retention
         self.stored_count = stored_count
         self.unknown_count = unknown_count
 
     def __str__(self) -> str:
         counts = f"stored_count={self.stored_count}, unknown_count={self.unknown_count}"
-        return f"{super().__str__()} ({counts})"
+        return f"{super().__str__()} ({counts}, retention={self.retention})"

@@ -13,7 +13,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import _model as model
-from ._errors import LostVersionError, RetryableError, SpantreeError
+from ._errors import LostVersionError, Retention, RetryableError, SpantreeError
 from ._process import ProcessLocal, get_process_key
 from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
 from ._values import (
@@ -31,6 +31,7 @@ ParseResponse = Callable[[Any, bytes], tuple[Any, int, Any]]
 
 # A forced recovery skips 4 million versions per second since the previous one.
 _MIN_VERSION_GAP = 1_000_000
+_RETENTION_TIMEOUT_S = 2.0
 
 _ANSWER_DECODERS: dict[str, Callable[[Any], model.QueryAnswer]] = {
     "total": make_decoder(model.Total),
@@ -137,6 +138,30 @@ class Reader:
             if error.code == "history_truncated":
                 self._unverified_floors.add(version)
                 raise LostVersionError(error.code, error.message) from None
+
+    def check_retention(self, version: int) -> Retention:
+        """Returns whether the cluster still has `version`, which is acknowledged or staged."""
+
+        def fetch_version(request: Request) -> int:
+            state = RetryState(min(self._timeout_s, _RETENTION_TIMEOUT_S))
+            headers, current_version, _ = self._transport.fetch_response(
+                request, state, _parse_json_response
+            )
+            cluster_id = headers["Spantree-Cluster-Id"]
+            if cluster_id and self._floor_cluster_id not in (None, cluster_id):
+                raise SpantreeError("history_truncated", f"the cluster id is now {cluster_id}")
+            return current_version
+
+        try:
+            if fetch_version(Request("GET", "/v1/status")) < version:
+                return "unknown"
+            # Linearizable, because a node that a recovery has excluded may still have a lost
+            # version. A stored version above the visible one is in an open bulk run.
+            if fetch_version(Request("GET", "/v1/tree")) >= version:
+                fetch_version(make_local_total_request(version))
+        except SpantreeError as error:
+            return "lost" if error.code == "history_truncated" else "unknown"
+        return "retained"
 
     def check_version_gap(self) -> None:
         """Raises history_truncated if the floor has jumped out of a range of lost versions."""

@@ -23,15 +23,6 @@ _MIN_BULK_ROW_COUNT = 1_000_000
 _BULK_TIMEOUT_S = 600.0
 
 
-@contextmanager
-def _raise_as_write_error(stored_count: int) -> Iterator[None]:
-    """For the reads before and after the requests of a write."""
-    try:
-        yield
-    except SpantreeError as error:
-        raise WriteError(error.code, error.message, stored_count) from None
-
-
 class Writer:
     def __init__(self, transport: Transport, timeout_s: float, reader: Reader) -> None:
         self._transport = transport
@@ -56,13 +47,35 @@ class Writer:
     def delete_source(self, path: str) -> None:
         self._sessions.get_value().delete_source(path, RetryState(self._timeout_s))
 
+    def make_error(
+        self, cause: SpantreeError, stored_count: int, version: int, unknown_count: int = 0
+    ) -> WriteError:
+        """`version` is that of the last of the `stored_count` acknowledged updates."""
+        if stored_count == 0 or cause.code == "history_truncated":
+            return WriteError(cause.code, cause.message, stored_count, unknown_count)
+        retention = self._reader.check_retention(version)
+        if retention == "lost":
+            message = (
+                f"version {version} may have been lost by a restore, a recovery or a new cluster"
+            )
+            cause = SpantreeError("history_truncated", f"{message}; the write failed with {cause}")
+        return WriteError(cause.code, cause.message, stored_count, unknown_count, retention)
+
+    @contextmanager
+    def _raise_as_write_error(self, stored_count: int = 0, version: int = 0) -> Iterator[None]:
+        """For the reads before and after the requests of a write."""
+        try:
+            yield
+        except SpantreeError as error:
+            raise self.make_error(error, stored_count, version) from None
+
     def write_graph(self, updates: EncodedUpdates, unused_ids: range) -> model.WriteResult:
         """`unused_ids` is empty, or has the ids of all rows, none of which may replace a link."""
         if not unused_ids:
             return self.write_puts(updates, None)
         pool, state = self._sessions.get_value(), RetryState(self._timeout_s)
         with ExitStack() as stack:
-            with _raise_as_write_error(0):
+            with self._raise_as_write_error():
                 session, guard = stack.enter_context(
                     pool.open_dedicated_session(
                         "/v1/link-ids/guard", state, first_link_id=unused_ids.start
@@ -79,7 +92,7 @@ class Writer:
     ) -> model.WriteResult:
         """A graph that is large relative to the tree is sent as a bulk run."""
         row_count = len(updates.objects)
-        with _raise_as_write_error(0):
+        with self._raise_as_write_error():
             is_bulk = (
                 row_count >= _MIN_BULK_ROW_COUNT
                 and row_count >= self._reader.read_json("/v1/tree")["site_count"]
@@ -88,7 +101,7 @@ class Writer:
         if is_bulk:
             request = make_local_total_request(result.version)
             try:
-                with _raise_as_write_error(row_count):
+                with self._raise_as_write_error(row_count, result.version):
                     self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
             finally:
                 self._reader.record_version_gaps(result.version_ranges)
@@ -99,7 +112,7 @@ class Writer:
     def _check_version_gaps(self, result: model.WriteResult, row_count: int) -> None:
         """Raises history_truncated if a restore or forced recovery may have lost some rows."""
         if self._reader.record_version_gaps(result.version_ranges):
-            with _raise_as_write_error(row_count):
+            with self._raise_as_write_error(row_count, result.version):
                 self._reader.check_version_gap()
 
     def _check_unused_ids(self, link_ids: range, session: Session, version: int) -> None:
@@ -164,7 +177,8 @@ class Writer:
                 isinstance(error, LostVersionError) and state.may_be_applied
             )
             unknown_count = len(rows) if is_unknown else 0
-            raise WriteError(error.code, error.message, stored_count, unknown_count) from None
+            version = result.version if stored_count else 0
+            raise self.make_error(error, stored_count, version, unknown_count) from None
         if not is_bulk:
             self._check_version_gaps(result, stored_count)
         return result
