@@ -5,8 +5,8 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { jobs = int($$2 / 2097152); 
 	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # A test may run several threads or processes.
 TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 1)
-# A Python test runs up to nine nodes. At most four workers have port ranges.
-PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) >= 32 ? 4 : ($(JOBS) + 7) / 8 )))
+# A Python test runs several nodes, which mostly wait for timeouts.
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) * 3 + 7) / 8 )))
 SEEDS ?= 10000
 FIRST_SEED ?= 1
 FUZZ_SECONDS ?= 60
@@ -71,8 +71,9 @@ test-tsan: build-tsan
 	printf 'build/tsan/bin/%s\n' $(THREADED_TESTS) | \
 		xargs -P $(TEST_JOBS) -I TEST timeout 900 TEST --gtest_brief=1 '--gtest_filter=-*PropertyTest*'
 
+# loadgroup assigns single tests. The other modes give a file's long tests to one worker.
 test-python: test-packages build-release
-	$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
+	$(PYTHON) -m pytest --numprocesses $(PYTEST_JOBS) --dist loadgroup
 
 # Debian has no pyarrow, so this runs the tests of the package's input with that of conda-forge.
 test-arrow: build

@@ -18,7 +18,8 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("SPANTREE_BINARY", REPOSITORY / "build/release/bin/spantree"))
 # Only a test that fails waits this long.
 TIMEOUT_S = 120.0
-WORKER_PORT_COUNT = 1_400
+# Above the ports of the history checker, and below those of outgoing connections.
+TEST_PORTS = range(21_000, 32_768)
 
 
 def wait_until(condition: Callable[[], object], description: str) -> None:
@@ -37,12 +38,12 @@ def is_port_free(port: int) -> bool:
 
 
 def iterate_ports() -> Iterator[int]:
-    """Cycles through this process's ports, which lie below those of outgoing connections."""
-    # Each pytest-xdist worker has its own range, above that of the history checker.
+    """Cycles through this pytest-xdist worker's share of TEST_PORTS."""
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    min_port = 21_000 + WORKER_PORT_COUNT * worker_index
-    first_index = random.SystemRandom().randrange(WORKER_PORT_COUNT)
-    return (min_port + index % WORKER_PORT_COUNT for index in itertools.count(first_index))
+    port_count = len(TEST_PORTS) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    min_port = TEST_PORTS[port_count * worker_index]
+    first_index = random.SystemRandom().randrange(port_count)
+    return (min_port + index % port_count for index in itertools.count(first_index))
 
 
 _ports = iterate_ports()

@@ -1,9 +1,7 @@
 """Runs the examples of README.md and docs/, and checks the commands and links in their text."""
 
 import functools
-import os
 import re
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_processes import REPOSITORY, run_command
@@ -18,20 +16,9 @@ def run_page(markdown, directory):
     return run_script(build_script(markdown), directory)
 
 
-@pytest.fixture(scope="module")
-def page_runs(request, tmp_path_factory):
-    """Starts the selected pages, several at a time on a large machine."""
-    items = [item for item in request.session.items if item.originalname == "test_examples_run"]
-    with ThreadPoolExecutor(max(len(os.sched_getaffinity(0)) // 8, 1)) as executor:
-        yield {
-            name: executor.submit(run_page, PAGES[name], tmp_path_factory.mktemp("page"))
-            for name in (item.callspec.params["name"] for item in items)
-        }
-
-
 @pytest.mark.parametrize("name", [name for name, text in PAGES.items() if "```" in text])
-def test_examples_run(page_runs, name):
-    exit_status, output = page_runs[name].result()
+def test_examples_run(name, tmp_path_factory):
+    exit_status, output = run_page(PAGES[name], tmp_path_factory.mktemp("page"))
     assert exit_status == 0, output[-3000:]
 
 
@@ -65,7 +52,7 @@ def test_malformed_example_is_detected(markdown):
 
 
 def test_pages_do_not_share_their_package_directory(tmp_path_factory):
-    """Each pytest worker runs every page, and two cpack runs in one directory fail."""
+    """Pages run concurrently, and two cpack runs in one directory fail."""
     for _ in range(2):
         markdown = "```sh\nmkdir build/package\n```"
         exit_status, output = run_page(markdown, tmp_path_factory.mktemp("page"))

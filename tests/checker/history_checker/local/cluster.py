@@ -15,7 +15,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -28,6 +28,7 @@ from .proxy import ProxyNetwork
 
 STARTUP_TIMEOUT_S = 60.0
 PORTS_PER_NODE = 4
+PORTS_PER_BLOCK = 100
 BULK_IDLE_TIMEOUT_S = 0.3
 
 
@@ -40,17 +41,26 @@ def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:
     return True
 
 
+_port_reservations = ExitStack()
+
+
 def find_base_port(node_count: int) -> int:
-    """Returns the first of enough free ports, below the range of ephemeral ports."""
+    """Returns the first of enough free ports, below the range of ephemeral ports.
+
+    A stopped node binds no port. So that concurrent checkers get other ports, this process holds
+    an abstract socket for each block of ports that it uses, until it exits.
+    """
     while True:
-        base_port = random.randrange(10000, 20000)
-        try:
-            with ExitStack() as sockets:
-                for port in range(base_port, base_port + PORTS_PER_NODE * node_count):
-                    sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+        base_port = random.randrange(10000, 20000, PORTS_PER_BLOCK)
+        ports = range(base_port, base_port + PORTS_PER_NODE * node_count)
+        with suppress(OSError), ExitStack() as reservations:
+            for port in ports[::PORTS_PER_BLOCK]:
+                reservation = reservations.enter_context(socket.socket(socket.AF_UNIX))
+                reservation.bind(f"\0spantree-checker-{port}")
+            for port in ports:
+                socket.create_server(("127.0.0.1", port)).close()
+            _port_reservations.push(reservations.pop_all())
             return base_port
-        except OSError:
-            continue
 
 
 @dataclass
