@@ -6,7 +6,7 @@ packages=(
   ccache cmake dpkg-dev file g++ mold ninja-build openssl protobuf-compiler python3
   libbenchmark-dev libcli11-dev
   libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev libspdlog-dev libssl-dev libxxhash-dev
-  libtomlplusplus-dev libutf8proc-dev zlib1g-dev
+  libpq-dev libtomlplusplus-dev libutf8proc-dev zlib1g-dev
 )
 if grep --quiet --line-regexp VERSION_CODENAME=bookworm /etc/os-release; then
   packages+=(libboost{,-json,-url}1.81-dev) # The default of Debian 12 is 1.74.
@@ -19,7 +19,7 @@ case "${1:-}" in
   test)
     packages+=(
       chromium chromium-driver eslint node-js-yaml python3-jsonschema python3-selenium python3-yaml
-      curl iproute2 procps qemu-user spin systemd
+      curl iproute2 postgresql procps qemu-user spin systemd
       black clang-format-22 clang-tidy-22 flake8 git mypy python3-networkx python3-pytest
       python3-build python3-pandas python3-pytest-xdist python3-setuptools python3-pip python3-wheel
     )
@@ -36,13 +36,21 @@ for package in "${packages[@]}"; do
     missing_packages+=("$package")
   fi
 done
-apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --yes --quiet -o DPkg::Lock::Timeout=300)
-((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
-if ((${#missing_packages[@]} > 0)); then
+as_root=()
+((EUID == 0)) || as_root=(sudo)
+apt_get=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get --yes --quiet
+  -o DPkg::Lock::Timeout=300)
+if ((${#missing_packages[@]} > 0)); then (
   echo "Installing ${missing_packages[*]}"
   "${apt_get[@]}" update
+  if [[ " ${missing_packages[*]} " == *" postgresql "* ]]; then
+    # The tests start their own servers, so the package must not create and start one.
+    settings_file=/etc/postgresql-common/createcluster.d/spantree-tests.conf
+    echo 'create_main_cluster = false' | "${as_root[@]}" install -D -m 644 /dev/stdin $settings_file
+    trap '"${as_root[@]}" rm $settings_file' EXIT
+  fi
   "${apt_get[@]}" install --no-install-recommends "${missing_packages[@]}"
-fi
+) fi
 
 # Installing the package prometheus would start a server, so only promtool is extracted from it.
 promtool=$(dirname "$0")/../build/tools/promtool

@@ -5,6 +5,7 @@ target_link_libraries(spantree PRIVATE
   spantree_backup
   spantree_bench
   spantree_client
+  spantree_postgres
   spantree_server
 )
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")

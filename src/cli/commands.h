@@ -19,6 +19,7 @@ void AddQueryCommands(CLI::App& app);
 void AddStreamCommands(CLI::App& app);
 void AddSourcesCommand(CLI::App& app);
 void AddBackupCommands(CLI::App& app);
+void AddSyncCommand(CLI::App& app);
 
 // Workloads and verification.
 void AddGenerateCommand(CLI::App& app);

@@ -87,6 +87,7 @@ int RunCommandLine(int argc, char** argv) {
   AddStreamCommands(app);
   AddSourcesCommand(app);
   AddBackupCommands(app);
+  AddSyncCommand(app);
 
   // Workloads and verification.
   AddGenerateCommand(app);

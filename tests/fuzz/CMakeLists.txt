@@ -1,5 +1,5 @@
 spantree_add_library(fuzz_targets DEPENDS
-  spantree_backup spantree_cluster spantree_net spantree_sim_runtime GTest::gtest)
+  spantree_backup spantree_cluster spantree_net spantree_postgres spantree_sim_runtime GTest::gtest)
 spantree_add_test(fuzz DEPENDS spantree_fuzz_targets)
 
 # Every build compiles the driver, so that clang-tidy has its command. Only Clang can link it.

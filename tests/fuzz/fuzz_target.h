@@ -26,11 +26,12 @@ std::vector<Target> GetCsvTargets();
 std::vector<Target> GetJsonTargets();
 std::vector<Target> GetMessageTargets();
 std::vector<Target> GetFileTargets();
+std::vector<Target> GetPostgresTargets();
 
 inline std::vector<Target> GetAllTargets() {
   std::vector<Target> targets;
   for (const auto& group : {GetCostTargets(), GetCsvTargets(), GetJsonTargets(),
-                            GetMessageTargets(), GetFileTargets()}) {
+                            GetMessageTargets(), GetFileTargets(), GetPostgresTargets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;

@@ -1,12 +1,15 @@
 import re
+import shutil
 
 import pytest
 
 pytest.register_assert_rewrite(
-    "api_client", "cluster_processes", "node_processes", "verified_cluster"
+    "api_client", "cluster_processes", "node_processes", "synced_table", "verified_cluster"
 )
 
 from node_processes import Nodes  # noqa: E402
+from postgres_processes import PostgresServer  # noqa: E402
+from synced_table import SyncedTable  # noqa: E402
 from verified_cluster import VerifiedCluster  # noqa: E402
 
 
@@ -36,3 +39,16 @@ def nodes(tmp_path):
         process.kill()
         process.wait()
         print((tmp_path / f"{index}.log").read_text())
+
+
+@pytest.fixture
+def sync(request, tmp_path, start_cluster):
+    """The indirect parameter holds the arguments of start_cluster."""
+    cluster = start_cluster(*getattr(request, "param", [1]))
+    table = SyncedTable(tmp_path, PostgresServer(tmp_path / "postgres"), cluster)
+    yield table
+    for connector in table.connectors:
+        connector.kill()
+        print(connector.read_log())
+    table.server.stop()
+    shutil.rmtree(table.server.directory)

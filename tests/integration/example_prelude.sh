@@ -47,3 +47,21 @@ start_example_cluster() {
 expect_output() {
   grep --quiet --fixed-strings -- "$1" example.log || { echo "the output lacks: $1"; return 1; }
 }
+
+# PostgreSQL refuses to run as root, so it gets a user namespace in which it has another id.
+start_example_database() {
+  local directories=(/usr/lib/postgresql/*/bin) as_user=(unshare --map-user=1 --map-group=1)
+  export PATH=$PATH:${directories[-1]} PGHOST=127.0.0.1 PGPORT=5432 PGUSER=planner
+  "${as_user[@]}" initdb database --no-sync --username=planner --auth=trust > /dev/null
+  start_server 'ready to accept' "${as_user[@]}" postgres -D database --wal_level=logical \
+    --unix_socket_directories= --listen_addresses=$PGHOST --lc_messages=C
+  createdb planning
+}
+
+# Waits until the query $1 returns a row, while the last background job runs.
+wait_for_sql() {
+  until [[ $(psql planning -Atc "SELECT EXISTS ($1)" 2>&1 || true) == t ]]; do
+    kill -0 $!
+    sleep 0.05
+  done
+}

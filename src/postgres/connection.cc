@@ -1,0 +1,218 @@
+#include "postgres/connection.h"
+
+#include <poll.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim_all.hpp>
+#include <charconv>
+#include <utility>
+#include <vector>
+
+#include "graph/check.h"
+
+namespace spantree::postgres {
+namespace {
+
+constexpr int kMinServerVersion = 15'00'00;  // For MERGE.
+
+// Overrides defaults of the role or the database that would round costs, hide rows or interrupt a
+// copy. Commits do not wait for a synchronous standby, which could be the connector itself.
+// All joins look up a batch in a primary key, and the statistics lag behind a growing table.
+constexpr const char* kSessionSettings = R"(
+    SET extra_float_digits = 3; SET row_security = off; SET client_min_messages = error;
+    SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
+    SET idle_in_transaction_session_timeout = 0;
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';
+    SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
+    SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off)";
+
+std::string FormatMessage(const char* text) {
+  return "PostgreSQL: " + boost::algorithm::trim_fill_copy(std::string(text), " ");
+}
+
+// libpq's messages quote a malformed string. It also reads the rest of a password that has an
+// unescaped @ or / as the host, the port or the database, which later messages quote.
+void ValidateConnectionString(const std::string& text) {
+  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> options(
+      SPANTREE_LIBPQ(PQconninfoParse)(text.c_str(), nullptr), SPANTREE_LIBPQ(PQconninfoFree));
+  bool is_valid = options != nullptr;
+  const bool is_uri = text.starts_with("postgres");
+  for (auto* option = options.get(); is_valid && is_uri && option->keyword != nullptr; ++option) {
+    const std::string_view name = option->keyword;
+    if (option->val == nullptr || (name != "host" && name != "port" && name != "dbname")) continue;
+    const std::string_view value = option->val;
+    const size_t index = value.find('@');
+    is_valid = index == value.npos || text.find(value.substr(index)) == text.npos;
+  }
+  if (is_valid) return;
+  throw InputError(
+      "--database is not a connection string such as \"host=HOST dbname=NAME\" or "
+      "\"postgresql://USER@HOST/NAME\", with special characters percent-encoded; its value is "
+      "omitted because it may contain a password");
+}
+
+// Connection, rollback, resources, object in use, operator intervention and system errors.
+bool IsTransientState(std::string_view sql_state) {
+  return std::ranges::any_of(std::array{"08", "40", "53", "55", "57", "58"},
+                             [&](const char* prefix) { return sql_state.starts_with(prefix); });
+}
+
+uint64_t ParseInteger(std::string_view text) {
+  int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  SPANTREE_CHECK(error == std::errc() && end == text.end(), "text={}", text);
+  return value;
+}
+
+}  // namespace
+
+std::string QuoteIdentifier(std::string_view name) {
+  return '"' + boost::algorithm::replace_all_copy(std::string(name), "\"", "\"\"") + '"';
+}
+
+void SqlArray::AddId(std::optional<uint64_t> id) {
+  text_ += ',';
+  text_ += id ? fmt::format_int(static_cast<int64_t>(*id)).c_str() : "NULL";
+}
+
+void SqlArray::AddText(std::string_view text) {
+  text_ += ",\"";
+  for (const char character : text) {
+    if (character == '"' || character == '\\') text_ += '\\';
+    text_ += character;
+  }
+  text_ += '"';
+}
+
+std::string SqlArray::Finish() {
+  text_.replace(0, 1, "{");
+  return std::exchange(text_, {}) + '}';
+}
+
+SqlRows::SqlRows(PGresult* result) : result_(result, SPANTREE_LIBPQ(PQclear)) {}
+
+int SqlRows::GetRowCount() const { return SPANTREE_LIBPQ(PQntuples)(result_.get()); }
+
+uint64_t SqlRows::GetAffectedRowCount() const {
+  return ParseInteger(SPANTREE_LIBPQ(PQcmdTuples)(result_.get()));
+}
+
+bool SqlRows::IsNull(int row, int column) const {
+  return SPANTREE_LIBPQ(PQgetisnull)(result_.get(), row, column) != 0;
+}
+
+std::string_view SqlRows::GetText(int row, int column) const {
+  return {SPANTREE_LIBPQ(PQgetvalue)(result_.get(), row, column),
+          static_cast<size_t>(SPANTREE_LIBPQ(PQgetlength)(result_.get(), row, column))};
+}
+
+uint64_t SqlRows::GetInteger(int row, int column) const {
+  return ParseInteger(GetText(row, column));
+}
+
+Connection::Connection(const std::string& connection_string, Mode mode)
+    : connection_(nullptr, SPANTREE_LIBPQ(PQfinish)) {
+  ValidateConnectionString(connection_string);
+  std::vector<const char*> names;
+  std::vector<const char*> values;
+  // The connection string overrides the parameters before it.
+  for (const auto& [name, value] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"fallback_application_name", "spantree"},
+           {"connect_timeout", "10"},
+           {"keepalives_idle", "10"},
+           {"keepalives_interval", "5"},
+           {"tcp_user_timeout", "30000"},
+           {"dbname", connection_string.c_str()},
+           {"client_encoding", "UTF8"},
+           {"replication", mode == Mode::kReplication ? "database" : "false"},
+           {nullptr, nullptr}}) {
+    names.push_back(name);
+    values.push_back(value);
+  }
+  // The server may have become ready between the first attempt and its ping.
+  for (int attempt_count = 1;; ++attempt_count) {
+    connection_.reset(SPANTREE_LIBPQ(PQconnectdbParams)(names.data(), values.data(), 1));
+    if (SPANTREE_LIBPQ(PQstatus)(connection_.get()) == CONNECTION_OK) break;
+    if (SPANTREE_LIBPQ(PQpingParams)(names.data(), values.data(), 1) != PQPING_OK) {
+      ThrowConnectionError();
+    }
+    if (attempt_count == 2) {
+      throw LoginError(FormatMessage(SPANTREE_LIBPQ(PQerrorMessage)(connection_.get())));
+    }
+  }
+  const int version = SPANTREE_LIBPQ(PQserverVersion)(connection_.get());
+  if (version < kMinServerVersion) {
+    throw InputError(fmt::format("the server is PostgreSQL {}, but the connector needs {} or later",
+                                 version / 10'000, kMinServerVersion / 10'000));
+  }
+  Execute(kSessionSettings);
+}
+
+SqlRows Connection::Execute(const std::string& sql, std::initializer_list<std::string> parameters) {
+  std::vector<const char*> values;
+  for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
+  if (values.empty()) return CheckResult(SPANTREE_LIBPQ(PQexec)(connection_.get(), sql.c_str()));
+  return CheckResult(SPANTREE_LIBPQ(PQexecParams)(connection_.get(), sql.c_str(), values.size(),
+                                                  nullptr, values.data(), nullptr, nullptr, 0));
+}
+
+void Connection::ExecuteWithBytes(const std::string& sql, std::string_view bytes) {
+  const char* const value = bytes.data();
+  const int length = bytes.size();
+  constexpr int kBinaryFormat = 1;
+  CheckResult(SPANTREE_LIBPQ(PQexecParams)(connection_.get(), sql.c_str(), 1, nullptr, &value,
+                                           &length, &kBinaryFormat, 0));
+}
+
+SqlRows Connection::QueryBytes(const std::string& sql) {
+  return CheckResult(SPANTREE_LIBPQ(PQexecParams)(connection_.get(), sql.c_str(), 0, nullptr,
+                                                  nullptr, nullptr, nullptr, 1));
+}
+
+void Connection::ReceiveCopyData(std::chrono::milliseconds timeout,
+                                 const std::function<void(std::string_view)>& consume) {
+  char* bytes = nullptr;
+  const int length = SPANTREE_LIBPQ(PQgetCopyData)(connection_.get(), &bytes, 1);
+  if (length > 0) {
+    const std::unique_ptr<char, void (*)(void*)> owner(bytes, SPANTREE_LIBPQ(PQfreemem));
+    return consume({bytes, static_cast<size_t>(length)});
+  }
+  if (length == -1) {
+    CheckResult(SPANTREE_LIBPQ(PQgetResult)(connection_.get()));
+    throw TransientError("PostgreSQL has ended the replication stream");
+  }
+  if (length < 0) ThrowConnectionError();
+  pollfd request{.fd = SPANTREE_LIBPQ(PQsocket)(connection_.get()), .events = POLLIN};
+  poll(&request, 1, timeout.count());
+  if (SPANTREE_LIBPQ(PQconsumeInput)(connection_.get()) == 0) ThrowConnectionError();
+}
+
+void Connection::SendCopyData(std::string_view bytes) {
+  if (SPANTREE_LIBPQ(PQputCopyData)(connection_.get(), bytes.data(), bytes.size()) != 1 ||
+      SPANTREE_LIBPQ(PQflush)(connection_.get()) != 0) {
+    ThrowConnectionError();
+  }
+}
+
+SqlRows Connection::CheckResult(PGresult* result) {
+  SqlRows rows(result);
+  const ExecStatusType status = SPANTREE_LIBPQ(PQresultStatus)(result);
+  if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK || status == PGRES_COPY_BOTH) {
+    return rows;
+  }
+  const auto get_field = SPANTREE_LIBPQ(PQresultErrorField);
+  const char* const sql_state = get_field(result, PG_DIAG_SQLSTATE);
+  if (sql_state == nullptr) ThrowConnectionError();
+  std::string message = FormatMessage(get_field(result, PG_DIAG_MESSAGE_PRIMARY));
+  for (const char field : {PG_DIAG_MESSAGE_DETAIL, PG_DIAG_MESSAGE_HINT}) {
+    if (const char* const text = get_field(result, field)) message += fmt::format(" ({})", text);
+  }
+  if (IsTransientState(sql_state)) throw TransientError(message);
+  throw std::runtime_error(message);
+}
+
+void Connection::ThrowConnectionError() {
+  throw TransientError(FormatMessage(SPANTREE_LIBPQ(PQerrorMessage)(connection_.get())));
+}
+
+}  // namespace spantree::postgres

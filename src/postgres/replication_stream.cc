@@ -1,0 +1,116 @@
+#include "postgres/replication_stream.h"
+
+#include "format/fields.h"
+#include "graph/check.h"
+
+namespace spantree::postgres {
+namespace {
+
+// Bounds the delay of a confirmation and of the thread's end.
+constexpr auto kPollTimeout = std::chrono::milliseconds(20);
+// The server closes a connection that sends nothing for wal_sender_timeout.
+constexpr auto kStatusInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+ReplicationStream::ReplicationStream(const SyncOptions& options, RowFormat format,
+                                     const std::atomic<Lsn>& durable_lsn)
+    : connection_(options.database, Connection::Mode::kReplication),
+      format_(std::move(format)),
+      durable_lsn_(durable_lsn),
+      queue_(durable_lsn, options.max_request_update_count) {
+  connection_.Execute(fmt::format(
+      "START_REPLICATION SLOT {0} LOGICAL {1} (proto_version '1', publication_names '{0}')",
+      options.GetObjectName(), FormatLsn(durable_lsn)));
+  thread_ = std::jthread(std::bind_front(&ReplicationStream::ReceiveMessages, this));
+}
+
+void ReplicationStream::ReceiveMessages(const std::stop_token& stop_token) try {
+  stop_token_ = stop_token;
+  while (!stop_token.stop_requested()) {
+    SendStatusIfDue();
+    connection_.ReceiveCopyData(kPollTimeout, [this](std::string_view bytes) {
+      std::visit([this](const auto& message) { HandleMessage(message); },
+                 DecodeReplicationMessage(bytes));
+    });
+  }
+} catch (const std::exception&) {
+  queue_.Fail(std::current_exception());
+}
+
+void ReplicationStream::HandleMessage(const KeepaliveMessage& message) {
+  if (is_in_transaction_) return;
+  batch_.end_lsn = message.sent_lsn;
+  PushBatch();
+}
+
+void ReplicationStream::HandleMessage(const BeginMessage& /*message*/) {
+  is_in_transaction_ = true;
+}
+
+void ReplicationStream::HandleMessage(const CommitMessage& message) {
+  is_in_transaction_ = false;
+  batch_.end_lsn = message.end_lsn;
+  PushBatch();
+}
+
+void ReplicationStream::HandleMessage(const RelationMessage& message) {
+  RelationLayout& layout = layouts_[message.relation];
+  for (size_t field = 0; field < kLinkFieldCount; ++field) {
+    const std::string_view name = format_.columns[field];
+    const auto column = std::ranges::find(message.columns, name, &RelationMessage::Column::name);
+    if (column == message.columns.end()) {
+      throw InputError(
+          fmt::format("a replicated row has no column {}; run this command once with --recopy",
+                      QuoteValue(name)));
+    }
+    layout.column_indices[field] = column - message.columns.begin();
+    if (field == kLinkKey) layout.is_key_in_replica_identity = column->is_in_replica_identity;
+  }
+}
+
+void ReplicationStream::HandleMessage(const RowMessage& message) {
+  const RelationLayout& layout = layouts_.at(message.relation);
+  const auto select_columns = [&](const std::optional<Tuple>& tuple) -> std::optional<RowValues> {
+    if (!tuple) return std::nullopt;
+    RowValues values;
+    std::ranges::transform(layout.column_indices, values.begin(),
+                           [&](size_t index) { return tuple->at(index); });
+    return values;
+  };
+  const std::optional<RowValues> new_row = select_columns(message.new_tuple);
+  const std::optional<RowValues> old_row =
+      message.is_update && !message.old_tuple ? new_row : select_columns(message.old_tuple);
+  if (old_row && !layout.is_key_in_replica_identity) {
+    throw InputError(
+        fmt::format("a row was changed while the replica identity did not include column {}; "
+                    "restore the replica identity, then run this command once with --recopy",
+                    QuoteValue(format_.columns[kLinkKey])));
+  }
+  batch_.AddChange(ParseRowChange(format_, message.relation, old_row, new_row));
+  if (batch_.IsFull()) PushBatch();
+}
+
+void ReplicationStream::HandleMessage(const TruncateMessage& message) {
+  for (const RelationId relation : message.relations) {
+    batch_.AddChange({.relation = relation, .is_truncate = true});
+  }
+  if (batch_.IsFull()) PushBatch();
+}
+
+void ReplicationStream::PushBatch() {
+  while (!queue_.TryPush(batch_, kPollTimeout) && !stop_token_.stop_requested()) SendStatusIfDue();
+  batch_ = {};
+}
+
+void ReplicationStream::SendStatusIfDue() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_status_time_ && confirmed_lsn_ == durable_lsn_.load()) return;
+  next_status_time_ = now + kStatusInterval;
+  confirmed_lsn_ = durable_lsn_;
+  const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
+  connection_.SendCopyData(
+      EncodeStatusUpdate(confirmed_lsn_, unix_time / std::chrono::microseconds(1)));
+}
+
+}  // namespace spantree::postgres

@@ -1,0 +1,54 @@
+// Receives and decodes the changes of a replication slot on a thread of its own.
+#pragma once
+
+#include <atomic>
+#include <thread>
+#include <unordered_map>
+
+#include "postgres/change_queue.h"
+#include "postgres/connection.h"
+
+namespace spantree::postgres {
+
+class ReplicationStream {
+ public:
+  // Starts at `durable_lsn`, and confirms its later values to the server.
+  ReplicationStream(const SyncOptions& options, RowFormat format,
+                    const std::atomic<Lsn>& durable_lsn);
+
+  // See ChangeQueue::Pop.
+  ChangeBatch ReadBatch(Duration timeout) { return queue_.Pop(timeout); }
+
+ private:
+  struct RelationLayout {
+    std::array<size_t, kLinkFieldCount> column_indices{};
+    bool is_key_in_replica_identity = false;
+  };
+
+  void ReceiveMessages(const std::stop_token& stop_token);
+  void HandleMessage(const KeepaliveMessage& message);
+  void HandleMessage(const BeginMessage& message);
+  void HandleMessage(const CommitMessage& message);
+  void HandleMessage(const RelationMessage& message);
+  void HandleMessage(const RowMessage& message);
+  void HandleMessage(const TruncateMessage& message);
+  void HandleMessage(const IgnoredMessage& /*message*/) {}
+  void PushBatch();
+  void SendStatusIfDue();
+
+  Connection connection_;
+  RowFormat format_;
+  const std::atomic<Lsn>& durable_lsn_;
+  ChangeQueue queue_;
+
+  // Of the thread.
+  std::stop_token stop_token_;
+  std::unordered_map<RelationId, RelationLayout> layouts_;
+  bool is_in_transaction_ = false;
+  ChangeBatch batch_;
+  Lsn confirmed_lsn_;
+  std::chrono::steady_clock::time_point next_status_time_;
+  std::jthread thread_;
+};
+
+}  // namespace spantree::postgres

@@ -1,0 +1,174 @@
+#include "postgres/source_table.h"
+
+#include <map>
+
+#include "format/fields.h"
+#include "graph/check.h"
+
+namespace spantree::postgres {
+namespace {
+
+// Defines `relations` for `query`: the table $1, and its partitions or children at any depth.
+std::string AddRelationsClause(std::string_view query) {
+  return fmt::format(R"(
+      WITH RECURSIVE relations(id, attachment) AS (
+        SELECT to_regclass($1)::oid, ''
+        UNION SELECT inhrelid, pg_inherits.xmin::text FROM pg_inherits, relations
+              WHERE inhparent = id) {})",
+                     query);
+}
+
+// Returns the name of the column's type, or that of its domain's base type.
+std::string ReadColumnType(Connection& connection, const SourceTable& table, LinkField field) {
+  const std::string& column = table.format.columns[field];
+  const SqlRows rows = connection.Execute(R"(
+      WITH RECURSIVE types(id, is_generated) AS (
+        SELECT atttypid, attgenerated <> '' FROM pg_attribute
+        WHERE attrelid = $1::regclass AND attname = $2 AND attnum > 0
+        UNION SELECT typbasetype, is_generated FROM pg_type, types WHERE oid = id)
+      SELECT format_type(id, NULL), is_generated FROM types, pg_type
+      WHERE oid = id AND typtype <> 'd')",
+                                          {table.name, column});
+  if (rows.GetRowCount() == 0) {
+    throw InputError(fmt::format("table {} has no column {}; name it with --columns {}=COLUMN",
+                                 table.name, QuoteValue(column), SyncOptions().columns[field]));
+  }
+  if (rows.GetBool(0, 1)) {
+    throw InputError(
+        fmt::format("column {} is generated, so PostgreSQL does not replicate it; use an ordinary "
+                    "column that a trigger sets",
+                    QuoteValue(column)));
+  }
+  return std::string(rows.GetText(0, 0));
+}
+
+void ReadColumnTypes(Connection& connection, SourceTable& table) {
+  static const std::map<std::string, KeyType> key_types = {{"smallint", KeyType::kInteger},
+                                                           {"integer", KeyType::kInteger},
+                                                           {"bigint", KeyType::kInteger},
+                                                           {"numeric", KeyType::kNumeric},
+                                                           {"uuid", KeyType::kUuid},
+                                                           {"text", KeyType::kText},
+                                                           {"character varying", KeyType::kText},
+                                                           {"character", KeyType::kPaddedText}};
+  RowFormat& format = table.format;
+  for (const LinkField field : {kLinkKey, kSiteAKey, kSiteBKey}) {
+    const std::string type = ReadColumnType(connection, table, field);
+    if (!key_types.contains(type)) {
+      throw InputError(
+          fmt::format("column {} has type {}, but a key must be an integer, numeric, uuid, text, "
+                      "varchar or char",
+                      QuoteValue(format.columns[field]), type));
+    }
+    format.key_types[field] = key_types.at(type);
+  }
+  if (IsMapped(format.key_types[kSiteAKey]) != IsMapped(format.key_types[kSiteBKey])) {
+    throw InputError(fmt::format("only one of the site columns {} and {} has a numeric type",
+                                 QuoteValue(format.columns[kSiteAKey]),
+                                 QuoteValue(format.columns[kSiteBKey])));
+  }
+  const std::string type = ReadColumnType(connection, table, kCost);
+  if (!IsAnyWord(type, {"smallint", "integer", "bigint", "numeric", "real", "double precision"})) {
+    throw InputError(fmt::format(
+        "column {} has type {}, but a cost must be numeric, an integer, real or double precision",
+        QuoteValue(format.columns[kCost]), type));
+  }
+}
+
+// Publishing a table without a replica identity would make its UPDATE and DELETE statements fail.
+void ValidateRelations(Connection& connection, const SourceTable& table) {
+  const std::string& key_column = table.format.columns[kLinkKey];
+  const SqlRows rows = connection.Execute(AddRelationsClause(R"(
+      SELECT id::regclass, relkind = 'r' AND relpersistence = 'p', relreplident = 'f' OR EXISTS (
+        SELECT FROM pg_index, pg_attribute
+        WHERE indexrelid = pg_get_replica_identity_index(id) AND attrelid = id AND attname = $2
+          AND attnum = ANY (indkey[0:indnkeyatts - 1]))
+      FROM relations, pg_class WHERE oid = id AND relkind <> 'p')"),
+                                          {table.name, key_column});
+  for (int row = 0; row < rows.GetRowCount(); ++row) {
+    if (!rows.GetBool(row, 1)) {
+      throw InputError(fmt::format(
+          "{} is a view, or a foreign or unlogged table, which PostgreSQL does not replicate",
+          rows.GetText(row, 0)));
+    }
+    if (!rows.GetBool(row, 2)) {
+      throw InputError(
+          fmt::format("the replica identity of {0} does not include column {1}; make that column "
+                      "the primary key, or run ALTER TABLE {0} REPLICA IDENTITY FULL",
+                      rows.GetText(row, 0), QuoteValue(key_column)));
+    }
+  }
+}
+
+}  // namespace
+
+SourceTable DescribeTable(Connection& connection, const SyncOptions& options) {
+  const SqlRows rows = connection.Execute(R"(
+      SELECT format('%s.%I', relnamespace::regnamespace, relname),
+        (relkind = 'p' OR NOT relhassubclass) AND EXISTS (
+          SELECT FROM pg_index, pg_attribute
+          WHERE indrelid = pg_class.oid AND indisunique AND indimmediate AND indisvalid
+            AND indpred IS NULL AND indnkeyatts = 1
+            AND attrelid = indrelid AND attnum = indkey[0] AND attname = $2)
+      FROM pg_class WHERE oid = to_regclass($1))",
+                                          {options.table, options.columns[kLinkKey]});
+  if (rows.GetRowCount() == 0) {
+    throw InputError(fmt::format(
+        "--table {} does not exist; as in SQL, a name with capital letters needs double quotes",
+        options.table));
+  }
+  SourceTable table{std::string(rows.GetText(0, 0)), {options.columns}, rows.GetBool(0, 1)};
+  ReadColumnTypes(connection, table);
+  ValidateRelations(connection, table);
+  return table;
+}
+
+// A catalog row's xmin also reveals a change that has been reverted, or that keeps the type.
+std::string ReadSchemaFingerprint(Connection& connection, const SyncOptions& options) {
+  const ColumnNames& columns = options.columns;
+  const SqlRows rows = connection.Execute(
+      AddRelationsClause(R"(
+      SELECT sha256(convert_to(string_agg(item, ';' ORDER BY item COLLATE "C"), 'UTF8')) FROM (
+        SELECT concat_ws(' ', id, attachment, relpersistence, attnum, pg_attribute.xmin)
+        FROM relations, pg_class, pg_attribute
+        WHERE pg_class.oid = id AND attrelid = id AND attname IN ($3, $4, $5, $6)
+        UNION ALL
+        SELECT concat_ws(' ', publication.xmin, member.xmin)
+        FROM pg_publication publication
+        LEFT JOIN pg_publication_rel member ON prpubid = publication.oid
+        WHERE pubname = $2) AS items(item))"),
+      {options.table, options.GetObjectName(), columns[0], columns[1], columns[2], columns[3]});
+  return std::string(rows.GetText(0, 0));
+}
+
+std::string ReadStorageFingerprint(Connection& connection, const SourceTable& table) {
+  const SqlRows rows = connection.Execute(
+      AddRelationsClause("SELECT array_agg(pg_relation_filenode(id) ORDER BY id) FROM relations"),
+      {table.name});
+  return std::string(rows.GetText(0, 0));
+}
+
+void ReadAllRows(Connection& connection, const SourceTable& table,
+                 const std::function<void(ChangeBatch)>& consume) {
+  std::string columns;
+  for (const std::string& column : table.format.columns) columns += QuoteIdentifier(column) + ", ";
+  connection.Execute(fmt::format("DECLARE all_rows NO SCROLL CURSOR FOR SELECT {}tableoid FROM {}",
+                                 columns, table.name));
+  ChangeBatch batch;
+  for (;;) {
+    const SqlRows rows = connection.Execute("FETCH 5000 FROM all_rows");
+    if (rows.GetRowCount() == 0) return consume(std::move(batch));
+    for (int row = 0; row < rows.GetRowCount(); ++row) {
+      RowValues values;
+      for (int field = 0; field < kLinkFieldCount; ++field) {
+        if (rows.IsNull(row, field)) continue;
+        values[field] = {ColumnValue::Kind::kText, rows.GetText(row, field)};
+      }
+      const RelationId relation = rows.GetInteger(row, kLinkFieldCount);
+      batch.AddChange(ParseRowChange(table.format, relation, std::nullopt, values));
+      if (batch.IsFull()) consume(std::exchange(batch, {}));
+    }
+  }
+}
+
+}  // namespace spantree::postgres

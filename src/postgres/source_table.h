@@ -1,0 +1,30 @@
+// The user's table of links, as the system catalogs describe it.
+#pragma once
+
+#include "postgres/connection.h"
+#include "postgres/row_change.h"
+
+namespace spantree::postgres {
+
+struct SourceTable {
+  std::string name;  // Quoted, with its schema.
+  RowFormat format;
+  bool has_unique_key = false;  // No two rows have one link key, even within a transaction.
+};
+
+// Throws InputError if the table cannot be replicated.
+SourceTable DescribeTable(Connection& connection, const SyncOptions& options);
+
+// Changes with every statement that can alter the links without a replication message, or suppress
+// such messages: a change of one of the four columns, of the set of partitions or of the
+// publication, and a replacement of the table.
+std::string ReadSchemaFingerprint(Connection& connection, const SyncOptions& options);
+
+// Changes with every statement that rewrites the table. An earlier snapshot may then see no rows.
+std::string ReadStorageFingerprint(Connection& connection, const SourceTable& table);
+
+// Passes all rows of the connection's open transaction to `consume`, as inserts.
+void ReadAllRows(Connection& connection, const SourceTable& table,
+                 const std::function<void(ChangeBatch)>& consume);
+
+}  // namespace spantree::postgres

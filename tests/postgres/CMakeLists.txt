@@ -1,0 +1,1 @@
+spantree_add_test(postgres DEPENDS spantree_postgres)
