@@ -16,8 +16,6 @@ constexpr int kFormatVersion = 3;
 constexpr int kFormatVersionWithoutSources = 2;
 constexpr int kFormatVersionWithoutGap = 1;
 constexpr size_t kMaxManifestBytes = 16 << 20;
-// The default base version passed this in January 2026. 50,000 updates per second need 5 years.
-constexpr Version kMinRestoredVersion(uint64_t{1} << 43);
 
 std::string ComputeFieldsChecksum(const boost::json::object& fields) {
   return std::to_string(ComputeChecksum(serialize(fields)));
@@ -39,6 +37,13 @@ wire::LostVersions ParseLostVersions(const boost::json::array& ranges) {
     range.set_last(fields.at("last").to_number<uint64_t>());
   }
   return lost_versions;
+}
+
+// The program of release d7e3101 stored an empty lost_versions for nodes of release 0.1.0. It wrote
+// no origin into the updates file, and those nodes wrote no history into the slot files.
+bool IsSecondReleaseBackupOfFirstRelease(const std::filesystem::path& directory) {
+  return !OpenBackupFile(directory / kBackupUpdatesName).has_origin() &&
+         OpenBackupFile(directory / GetBackupSlotName(0)).history().timelines().empty();
 }
 
 }  // namespace
@@ -98,9 +103,10 @@ BackupManifest ReadManifest(const std::filesystem::path& directory) {
   } catch (const std::exception& cause) {
     throw CorruptionError(fmt::format("{} has a missing or invalid field: {}", path, cause.what()));
   }
-  // Nodes of release 0.1.0 did not report earlier restores, so the field is absent or empty. Their
-  // base versions precede the copied log.
-  if (manifest.lost_versions.ranges().empty() && manifest.GetVersion() >= kMinRestoredVersion) {
+  // Nodes of release 0.1.0 did not report earlier restores. The base version of any such restore
+  // precedes the copied log.
+  if (lost_versions == nullptr ||
+      (manifest.lost_versions.ranges().empty() && IsSecondReleaseBackupOfFirstRelease(directory))) {
     AddLostVersions(manifest.lost_versions, Version(0),
                     OpenBackupFile(directory / kBackupUpdatesName).header().version);
   }

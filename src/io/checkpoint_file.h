@@ -44,6 +44,8 @@ class CheckpointReader {
   const wire::History& history() const { return history_; }
   // True if this is not the file that was written, but a copy. False if it records no origin.
   bool is_copy() const { return is_copy_; }
+  // False for the files of the releases 0.1.0 and d7e3101.
+  bool has_origin() const { return has_origin_; }
   // True if nothing shows what it is the checkpoint of: it records no origin and has no block.
   // Call it before ReadBlock.
   bool IsUnnamedAndEmpty() const;

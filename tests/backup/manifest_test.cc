@@ -34,16 +34,18 @@ TEST(ManifestTest, FirstReleaseBackupOfARestoredClusterCoversOnlyItsCopiedLog) {
   EXPECT_TRUE(lost_versions.CheckVersion(Version(1)));
   EXPECT_TRUE(lost_versions.CheckVersion(Version(kClockVersion.value - 1)));
   EXPECT_FALSE(lost_versions.CheckVersion(kClockVersion));
-  EXPECT_FALSE(ReadFirstReleaseManifest(Version(1'000'000'000)).CheckVersion(Version(1)));
+  EXPECT_TRUE(ReadFirstReleaseManifest(Version(100)).CheckVersion(Version(99)));
+  EXPECT_FALSE(ReadFirstReleaseManifest(Version(0)).CheckVersion(Version(1)));
 }
 
-TEST(ManifestTest, RestoredClusterWithEmptyLostVersionsCoversOnlyItsCopiedLog) {
-  constexpr Version kClockVersion(130'000'000'000'000);
+TEST(ManifestTest, EmptyLostVersionsOfThisProgramStayEmpty) {
   const TemporaryDirectory directory;
   const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(directory.path());
-  WriteCheckpoint(*files, kBackupUpdatesName, {.version = kClockVersion}, [](const BlockSink&) {});
-  WriteManifest(*files, {.tree = {{"version", kClockVersion.value}}, .slot_count = 1});
-  EXPECT_TRUE(LostVersions(ReadManifest(directory.path()).lost_versions).CheckVersion(Version(1)));
+  for (const char* name : {"slot-0", kBackupUpdatesName}) {
+    WriteCheckpoint(*files, name, {.version = Version(100)}, [](const BlockSink&) {});
+  }
+  WriteManifest(*files, {.tree = {{"version", 100}}, .slot_count = 1});
+  EXPECT_TRUE(ReadManifest(directory.path()).lost_versions.ranges().empty());
 }
 
 TEST(ManifestTest, BackupWhoseUpdatesEndBeforeItsVersionIsRefused) {

@@ -4,12 +4,15 @@ import contextlib
 import http.client
 import json
 import subprocess
+import tarfile
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pytest
 from fault_cluster import make_put, wait_for_result
-from known_issues import check_promise, mark_known_issue
+from first_release_cluster import ARCHIVE_DIRECTORY
+from low_base_backups import LOST_VERSION
 
 # BackupReply.Layout.lost_versions with the range 2 to 99, and the same under an unknown number.
 LOST_VERSIONS_FIELD = bytes.fromhex("52 06 0a04 0802 1063")
@@ -66,29 +69,23 @@ def test_backup_of_nodes_that_report_no_lost_versions(make_cluster, tmp_path):
     assert manifest["lost_versions"] == [{"first": 1, "last": 99}]
 
 
-@mark_known_issue("a backup of release 0.1.0 does not record that its cluster was restored")
-def test_backup_without_lost_versions_covers_a_restore_at_a_low_base(make_cluster, tmp_path):
-    source = start_with_link(make_cluster, 1)
-    assert source.run_command("backup", tmp_path / "first").returncode == 0
-    lost_version = source.put_link(0, 2)
-    restored, target = [make_cluster(1, uses_proxy=False) for _ in range(2)]
-    restored.start_and_wait([0])
-    restore = restored.run_command("restore", tmp_path / "first", "--base-version", 100)
-    assert restore.returncode == 0, restore.stderr
-    empty_field = LOST_VERSIONS_FIELD.replace(b"\x0a", b"\x7a")
-    with run_proxy(
-        lambda _: restored.get_http_port(0),
-        lambda reply: reply.replace(LOST_VERSIONS_FIELD, empty_field),
-    ) as endpoint:
-        command = [restored.binary, "backup", tmp_path / "second", "--endpoints", endpoint]
-        subprocess.run(command, check=True)
-
+@pytest.mark.parametrize(
+    "backup_name, expected_status",
+    [("first-program", 410), ("first-nodes", 410), ("never-restored", 200)],
+)
+def test_backup_without_lost_versions_covers_a_restore_at_a_low_base(
+    make_cluster, tmp_path, backup_name, expected_status
+):
+    with tarfile.open(ARCHIVE_DIRECTORY / "low-base-backups.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    target = make_cluster(1, uses_proxy=False)
     target.start_and_wait([0])
-    assert target.run_command("restore", tmp_path / "second").returncode == 0
-    assert target.fetch_json(0)["link_count"] == 1
-    status, body = target.send_request(0, f"/v1/tree?min_version={lost_version}")
-    assert status in (200, 410), body
-    check_promise(status == 410, body)
+    assert target.run_command("restore", tmp_path / backup_name).returncode == 0
+    tree = json.loads((tmp_path / backup_name / "manifest.json").read_text())["tree"]
+    restored_tree = target.fetch_json(0, f"/v1/tree?min_version={tree['version']}")
+    assert restored_tree["link_count"] == tree["link_count"]
+    status, body = target.send_request(0, f"/v1/tree?min_version={LOST_VERSION}")
+    assert status == expected_status, body
 
 
 def start_with_link(make_cluster, cost):
