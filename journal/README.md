@@ -271,6 +271,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-node-above-limit-proves-capacity](bug-node-above-limit-proves-capacity.md): A node above its memory limit counted as proven capacity
 - [bug-node-list-ignores-stalled-shard](bug-node-list-ignores-stalled-shard.md): The node list shows a node with a stalled shard service as healthy
 - [bug-old-backup-command-skips-gap](bug-old-backup-command-skips-gap.md): The `backup` of d7e3101 lost updates after a version gap
+- [bug-btrfs-snapshot-is-no-copy](bug-btrfs-snapshot-is-no-copy.md): A node served an old version from a btrfs snapshot
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery

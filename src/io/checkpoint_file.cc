@@ -48,6 +48,7 @@ std::string EncodeOrigin(const std::string& name, const FileIdentity& identity) 
   origin.set_birth_time_ns(identity.file.birth_time_ns);
   origin.set_directory_inode_number(identity.directory.inode_number);
   origin.set_directory_birth_time_ns(identity.directory.birth_time_ns);
+  origin.set_subvolume_id(identity.subvolume_id);
   return origin.SerializeAsString();
 }
 
@@ -133,9 +134,9 @@ size_t CheckpointReader::CheckOrigin(const std::string& first_block) {
     ThrowCorruptionError(fmt::format("it was written as {}", origin.stem()));
   }
   const FileIdentity identity{{origin.inode_number(), origin.birth_time_ns()},
-                              {origin.directory_inode_number(), origin.directory_birth_time_ns()}};
-  const auto [file, directory] = file_->GetIdentity();
-  is_copy_ = !file.Matches(identity.file) || !directory.Matches(identity.directory);
+                              {origin.directory_inode_number(), origin.directory_birth_time_ns()},
+                              origin.subvolume_id()};
+  is_copy_ = !file_->GetIdentity().Matches(identity);
   has_origin_ = true;
   return EncodeOrigin(name_, identity).size();
 }

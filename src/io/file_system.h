@@ -36,11 +36,17 @@ struct InodeIdentity {
   }
 };
 
-// A file keeps it through renames and restarts. A copy has another inode, and a hard link in a copy
-// of the directory has another directory.
+// A file keeps it through renames and restarts. A copy has another inode, a hard link in a copy of
+// the directory has another directory, and a file in a btrfs snapshot has another subvolume.
 struct FileIdentity {
   InodeIdentity file;
   InodeIdentity directory;
+  uint64_t subvolume_id = 0;  // 0 outside btrfs, and in the files of earlier releases.
+
+  bool Matches(const FileIdentity& other) const {
+    return file.Matches(other.file) && directory.Matches(other.directory) &&
+           (subvolume_id == 0 || other.subvolume_id == 0 || subvolume_id == other.subvolume_id);
+  }
 };
 
 // An open file stays readable after it is removed or replaced.

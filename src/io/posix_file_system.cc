@@ -2,7 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/btrfs.h>
+#include <linux/btrfs_tree.h>
+#include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -67,6 +72,19 @@ InodeIdentity GetInodeIdentity(int descriptor, const path& file_path) {
   return {status.stx_ino, birth_time.tv_sec * uint64_t{1'000'000'000} + birth_time.tv_nsec};
 }
 
+// Returns 0 outside btrfs. Unlike st_dev and f_fsid, the id is stored on disk, so no mount changes
+// it.
+uint64_t GetSubvolumeId(int descriptor, const path& file_path) {
+  struct statfs status = {};
+  CheckResult(fstatfs(descriptor, &status), "get the file system of", file_path);
+  if (status.f_type != BTRFS_SUPER_MAGIC) return 0;
+  // With these arguments the call needs no privilege.
+  btrfs_ioctl_ino_lookup_args arguments = {.treeid = 0, .objectid = BTRFS_FIRST_FREE_OBJECTID};
+  CheckResult(ioctl(descriptor, BTRFS_IOC_INO_LOOKUP, &arguments), "get the subvolume of",
+              file_path);
+  return arguments.treeid;
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, path file_path, std::shared_ptr<DiskCallTimer> timer,
@@ -114,7 +132,8 @@ class PosixFile final : public File {
   }
 
   FileIdentity GetIdentity() override {
-    return {GetInodeIdentity(descriptor_.get(), path_), directory_identity_};
+    return {GetInodeIdentity(descriptor_.get(), path_), directory_identity_,
+            GetSubvolumeId(descriptor_.get(), path_)};
   }
 
   // fdatasync also flushes the file size.
