@@ -1008,6 +1008,7 @@ components:
         leader: {$ref: "#/components/schemas/Count"}
         coordinator: {type: [integer, "null"], format: int64}
         available: {type: boolean, description: "A majority of the log can store entries, and a forest replica and every slot are serving"}
+        outage_cause: {type: string, description: "Why the cluster is not available. Absent if it is."}
         healthy: {type: boolean, description: "Every role has all its replicas, and they serve now"}
         version: {$ref: "#/components/schemas/Count"}
         visible_version: {$ref: "#/components/schemas/Count"}

@@ -68,6 +68,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
+- [comparing-old-files](comparing-old-files.md): Comparing the files of earlier releases instead of voting
 - [competing-histories](competing-histories.md): Competing histories
 - [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 - [stall-detection](stall-detection.md): Telling a stalled replica from a slow one

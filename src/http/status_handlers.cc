@@ -18,7 +18,7 @@ std::string FormatStatus(const ClusterStatus& status, NodeId node) {
                                     {"state", service.state},
                                     {"metrics", json::value_from(service.metrics)}});
   }
-  const json::object document = {
+  json::object document = {
       {"node", node},
       {"leader", status.leader},
       {"coordinator", status.coordinator ? json::value(*status.coordinator) : json::value()},
@@ -29,6 +29,7 @@ std::string FormatStatus(const ClusterStatus& status, NodeId node) {
       {"epoch", status.bounds.last_epoch.value},
       {"truncated_version", status.bounds.truncated_version.value},
       {"services", std::move(services)}};
+  if (!status.is_available) document["outage_cause"] = status.outage_cause;
   return json::serialize(document) + '\n';
 }
 

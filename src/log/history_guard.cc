@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "log/log_comparison.h"
 #include "log/members.h"
 
 namespace spantree {
@@ -11,20 +12,6 @@ constexpr std::string_view kSilentMembersRemedy =
     "start them, with an empty data directory if the disk is lost. If they run, check the network "
     "and their /healthz. Only if a minority is gone for good, see --force-log-recovery; "
     "a node that has already used that flag must first start without it";
-
-uint64_t CountFirstReleaseRecoveries(const RaftLog& log) {
-  wire::LogSnapshot state;
-  uint64_t count =
-      state.ParseFromString(log.snapshot().encoded) ? state.forced_recovery_count() : 0;
-  count -= std::min(count, GetLastTimeline(log.snapshot().history).forced_count());
-  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
-    const Entry& entry = log.GetEntry(index);
-    if (entry.header.kind != EntryKind::kCommand) continue;
-    wire::LogCommand command;
-    count += command.ParseFromString(*entry.payload) && command.has_forced_recovery();
-  }
-  return count;
-}
 
 std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::History& evidence) {
   if (ContainsHistory(log.GetHistory(log.GetLastIndex()), evidence)) return std::nullopt;
@@ -63,8 +50,8 @@ LogIndex GetDecidedIndex(const Raft& raft) {
   return log.FindFirstIndex([&](const EntryHeader& header) { return is_forced(header.index); });
 }
 
-// An epoch covers only committed updates, so a delta proves their commit even if it is uncommitted
-// itself. That includes every acknowledged write, whose other evidence a crash can lose.
+}  // namespace
+
 LogIndex FindLastIndexInEpoch(const RaftLog& log) {
   const LogIndex delta_index = log.FindFirstIndex(
       [&](const EntryHeader& header) { return header.epoch == log.GetLastHeader().epoch; });
@@ -74,8 +61,6 @@ LogIndex FindLastIndexInEpoch(const RaftLog& log) {
   if (version <= base.version) return base.index;
   return log.FindFirstIndex([&](const EntryHeader& header) { return header.version >= version; });
 }
-
-}  // namespace
 
 LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement) {
   if (placement.revision() > 0 && placement.cluster_id() != witness_.cluster_id()) {
@@ -88,18 +73,9 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   LogIndex decided_index = GetDecidedIndex(raft);
   if (!first_release_recovery_count_) {
     first_release_recovery_count_ = CountFirstReleaseRecoveries(log);
-    wire::LogAncestry ancestry;
-    ancestry.set_first_release_recovery_count(*first_release_recovery_count_);
     if (log.GetTimeline(log.GetLastIndex()).number() == 0) {
       witness_.RecordOwnRecoveryCount(*first_release_recovery_count_);
-    } else {
-      first_timeline_id_ = log.GetHistory(log.GetLastIndex()).timelines(0).id();
-      ancestry.set_first_timeline_id(*first_timeline_id_);
-      ancestry.set_last_timeline_id(log.GetTimeline(log.GetLastIndex()).id());
-      ancestry.set_last_term(log.GetLastHeader().term);
-      ancestry.set_last_index(log.GetLastIndex());
     }
-    witness_.RecordLogAncestry(ancestry);
     decided_index =
         std::max({decided_index, FindLastIndexInEpoch(log), log.recorded_commit_index()});
   }
@@ -131,7 +107,6 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
   const wire::Timeline& timeline = GetLastTimeline(witnessed);
   // A voter hears of the forced timeline before it gets the first entry, and must keep its boot.
   if (timeline.id() == raft.voted_timeline_id()) return LogValidity::kValid;
-  if (HasReplacementLog(log, witnessed)) return LogValidity::kDiverged;
   // A leader's snapshot and first entries can be older than the recovery too.
   has_had_leader_ |= raft.leader().has_value();
   if (!has_had_leader_ && MayBeDiscarded(log)) return LogValidity::kDiverged;
@@ -153,39 +128,6 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
 bool HistoryGuard::MayBeDiscarded(const RaftLog& log) const {
   return log.GetLastIndex() > 0 && log.GetTimeline(log.GetLastIndex()).number() == 0 &&
          witness_.GetHistory().first_release_recovery_count() > first_release_recovery_count_;
-}
-
-// A log that lacks a forced recovery of release 0.1.0, which another log with the same first
-// timeline has, contains discarded entries of an equal term. Its later entries can be acknowledged
-// writes, so only the log of a voter that also has the committed ones can replace it.
-bool HistoryGuard::HasReplacementLog(const RaftLog& log, const wire::History& witnessed) const {
-  if (witnessed.first_release_recovery_count() <= first_release_recovery_count_) return false;
-  const LogIndex index = FindCommittedIndex(log, witnessed);
-  return std::ranges::any_of(log.GetMembers(log.GetLastIndex()).voters(), [&](NodeId voter) {
-    const wire::LogAncestry other = witness_.GetPeerAncestry(voter);
-    const auto last_timeline =
-        std::ranges::find(witnessed.timelines(), other.last_timeline_id(), &wire::Timeline::id);
-    return other.first_timeline_id() == first_timeline_id_ &&
-           other.first_release_recovery_count() > first_release_recovery_count_ &&
-           last_timeline != witnessed.timelines().end() &&
-           last_timeline->number() >= log.GetTimeline(index).number() &&
-           other.last_term() >= log.GetHeader(index).term && other.last_index() >= index;
-  });
-}
-
-// The flag has no effect on a member that has renamed its log because of HasReplacementLog.
-std::string HistoryGuard::DescribeMembersToForce(const Raft& raft) const {
-  std::vector<NodeId> nodes;
-  for (const NodeId voter : raft.GetMembers().voters()) {
-    const uint64_t recovery_count =
-        voter == runtime_.GetAddress().node
-            ? first_release_recovery_count_.value_or(0)
-            : witness_.GetPeerAncestry(voter).first_release_recovery_count();
-    if (recovery_count > 0) nodes.push_back(voter);
-  }
-  if (nodes.empty()) return "";
-  return fmt::format(" on a member whose log has the forced recovery of release 0.1.0: {}",
-                     authority_.DescribeNodes(nodes));
 }
 
 std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers& members) const {
@@ -248,9 +190,8 @@ std::string HistoryGuard::DescribeObstacle(const Raft& raft) const {
           "the data directory of {} is a copy: {}",
           authority_.DescribeNodes(std::array{runtime_.GetAddress().node}), kRestoredCopyRemedy));
     }
-    return describe_obstacle(
-        fmt::format("too many of its disks are empty or damaged, or are copies: {}{}",
-                    kLostEntriesRemedy, DescribeMembersToForce(raft)));
+    return describe_obstacle(fmt::format(
+        "too many of its disks are empty or damaged, or are copies: {}", kLostEntriesRemedy));
   }
   if (pre_vote.silent_voters.empty()) return "";
   // Former members do not answer.

@@ -13,6 +13,10 @@ enum class LogValidity : uint8_t {
   kDiverged,    // Entries that may be committed belong to a history that the node has left.
 };
 
+// An epoch covers only committed updates, so a delta proves their commit even if it is uncommitted
+// itself. That includes every acknowledged write, whose other evidence a crash can lose.
+LogIndex FindLastIndexInEpoch(const RaftLog& log);
+
 class HistoryGuard {
  public:
   HistoryGuard(const Runtime& runtime, Witness& witness, RecoveryAuthority& authority)
@@ -33,8 +37,6 @@ class HistoryGuard {
 
  private:
   bool MayBeDiscarded(const RaftLog& log) const;
-  bool HasReplacementLog(const RaftLog& log, const wire::History& witnessed) const;
-  std::string DescribeMembersToForce(const Raft& raft) const;
   std::string DescribeObstacle(const Raft& raft) const;
   std::optional<std::string> FindNewerMembers(const wire::LogMembers& members) const;
 
@@ -46,7 +48,6 @@ class HistoryGuard {
   bool must_abstain_ = false;
   bool has_had_leader_ = false;
   std::optional<uint64_t> first_release_recovery_count_;  // Of the log at its start.
-  std::optional<uint64_t> first_timeline_id_;             // Of the log at its start.
 };
 
 }  // namespace spantree

@@ -90,7 +90,10 @@ void LeaderCaller::UpdateMembers(const wire::LogMembers& members) {
 void LeaderCaller::HandleHint(NodeId sender, const wire::LeaderHint& hint) {
   UpdateMembers(hint.members());
   hint_time_ = GetTime();
-  if (!hint.wait_reason().empty()) {
+  // A member that is in no conflict only knows that those in one do not vote.
+  if (hint.has_log_conflict()) log_conflict_expiry_time_ = GetTime() + kNoLeaderTimeout;
+  if (!hint.wait_reason().empty() &&
+      (hint.has_log_conflict() || GetTime() >= log_conflict_expiry_time_)) {
     wait_reason_ = hint.wait_reason();
     wait_reason_time_ = GetTime();
   }

@@ -88,6 +88,7 @@ class LeaderCaller {
   std::string wait_reason_;  // The last one that a member has given.
   TimePoint hint_time_ = TimePoint::min();
   TimePoint wait_reason_time_ = TimePoint::min();
+  TimePoint log_conflict_expiry_time_ = TimePoint::min();
   std::map<uint64_t, OpenCall> calls_;  // In call order, which resending preserves.
   uint64_t last_call_id_ = 0;
   uint64_t checked_call_id_ = 0;  // A majority was reached after the start of this call.

@@ -18,6 +18,7 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       runtime_(rpc_.runtime()),
       disk_(disk),
       corruption_(std::move(stored.corruption)),
+      has_records_without_origin_(stored.has_records_without_origin),
       history_guard_(runtime_, context.witness, context.authority),
       raft_(MakeRaftConfig(), std::move(stored)),
       committed_(raft_.log().snapshot()),
@@ -65,9 +66,12 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
     HandleProposal(caller, std::move(*message.mutable_proposal()));
   } else if (message.has_read_request()) {
     HandleRead(caller, message.read_request());
+  } else if (message.has_comparison_request()) {
+    log_comparison_.HandleRequest(caller, message.comparison_request());
   } else if (message.has_leader_query()) {
     wire::LeaderHint hint = MakeLeaderHint(raft_);
     if (!raft_.leader()) hint.set_wait_reason(DescribeWait());
+    hint.set_has_log_conflict(!log_comparison_.GetConflict().empty());
     rpc_.Reply(caller, MakeHintMessage(hint));
   } else if (message.has_bounds_request() && sequencer_) {
     sequencer_->HandleBoundsRequest(caller, message.bounds_request());
@@ -78,7 +82,8 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
 }
 
 std::string Replica::DescribeWait() const {
-  std::string reason = history_guard_.DescribeWait(raft_);
+  std::string reason = log_comparison_.GetConflict();
+  if (reason.empty()) reason = history_guard_.DescribeWait(raft_);
   if (!is_disk_full_) return reason;
   return fmt::format("the disk of {} is full, so its log cannot store a vote: free space on it{}{}",
                      context_.authority.DescribeNodes(std::array{runtime_.GetAddress().node}),
@@ -188,7 +193,7 @@ void Replica::ReportForceFlag() const {
 }
 
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
-  if (history_guard_.must_abstain()) return;
+  if (history_guard_.must_abstain() || !log_comparison_.AdmitMessage(sender, message)) return;
   raft_.HandleMessage(sender, std::move(message));
   if (!CheckHistory()) return;
   TrackLeadership();

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "log/history_guard.h"
+#include "log/log_comparison.h"
 #include "log/log_disk.h"
 #include "log/log_service.h"
 #include "log/peer_transport.h"
@@ -72,9 +73,12 @@ class Replica {
   Runtime& runtime_;
   LogDisk& disk_;
   std::string corruption_;  // StoredLog::corruption, until the files are repaired.
+  const bool has_records_without_origin_;
   HistoryGuard history_guard_;
   LogValidity validity_ = LogValidity::kValid;
   Raft raft_;
+  LogComparison log_comparison_{rpc_, raft_, context_.witness, context_.authority,
+                                has_records_without_origin_};
   LogState committed_;
   PeerTransport transport_;
   ReadServer read_server_;

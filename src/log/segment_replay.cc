@@ -29,6 +29,8 @@ uint64_t ReplaySegment(std::string_view bytes, EntryLocation start, ReplayedLog&
     if (record->header.kind != EntryKind::kSyncMarker) {
       if (!ReplayEntry(*record, replayed.log)) break;
       segment.max_index = std::max(segment.max_index, record->header.index);
+    } else if (!DecodeSegmentOrigin(record->header)) {
+      replayed.log.has_records_without_origin = true;
     }
     segment.byte_count += kRecordHeaderBytes + record->header.payload_bytes;
   }

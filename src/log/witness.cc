@@ -19,30 +19,6 @@ void Witness::FillStamp(wire::HistoryStamp& stamp) const {
   stamp.set_is_superseded(history_.has_superseded_by());
   stamp.set_superseding_index(history_.superseded_by().last_position().index());
   stamp.set_first_release_recovery_count(history_.first_release_recovery_count());
-  if (log_ancestry_.first_release_recovery_count() > 0) {
-    *stamp.mutable_log_ancestry() = log_ancestry_;
-  }
-}
-
-void Witness::RecordLogAncestry(const wire::LogAncestry& ancestry) {
-  const std::scoped_lock lock(mutex_);
-  log_ancestry_ = ancestry;
-}
-
-void Witness::RecordPeerAncestry(NodeId sender, const wire::HistoryStamp& stamp) {
-  if (stamp.first_release_recovery_count() == 0) return;
-  const std::scoped_lock lock(mutex_);
-  if (stamp.has_log_ancestry()) {
-    peer_ancestries_[sender] = stamp.log_ancestry();
-  } else {
-    peer_ancestries_.erase(sender);
-  }
-}
-
-wire::LogAncestry Witness::GetPeerAncestry(NodeId node) const {
-  const std::scoped_lock lock(mutex_);
-  const auto found = peer_ancestries_.find(node);
-  return found == peer_ancestries_.end() ? wire::LogAncestry() : found->second;
 }
 
 bool Witness::ContainsState(const wire::History& origin, Epoch epoch, Version version) const {

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <mutex>
 #include <optional>
 
@@ -50,12 +49,6 @@ class Witness {
   void RecordOwnRecoveryCount(uint64_t count) {
     if (!had_timeline_) own_recovery_count_ = std::max(own_recovery_count(), count);
   }
-
-  // Call it at each start of the node's log.
-  void RecordLogAncestry(const wire::LogAncestry& ancestry);
-  void RecordPeerAncestry(NodeId sender, const wire::HistoryStamp& stamp);
-  // Empty unless `node` has reported a log with a forced recovery of release 0.1.0.
-  wire::LogAncestry GetPeerAncestry(NodeId node) const;
 
   wire::History GetHistory() const;
   void FillStamp(wire::HistoryStamp& stamp) const;
@@ -104,8 +97,6 @@ class Witness {
   LogIndex contact_index_ = 0;  // At the last RecordLeaderContact.
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
-  wire::LogAncestry log_ancestry_;
-  std::map<NodeId, wire::LogAncestry> peer_ancestries_;
   std::atomic<bool> is_confirmed_;
   std::atomic<uint64_t> own_recovery_count_ = 0;
   std::atomic<bool> is_log_recorded_ = false;

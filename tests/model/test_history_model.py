@@ -58,10 +58,10 @@ def test_assertion_is_violated_without_rule(configuration, rule, assertions):
         ),
         ("force_flag", "RECORDS_FLAG_RESET", {"start_without_flag_enables_it"}),
         ("mixed_logs", None, {None}),
-        ("mixed_logs", "RENAMES_MIXED_LOG", {"replaceable_log_is_renamed"}),
-        ("mixed_logs", "REPLACEMENT_IS_VOTER", {"voter_has_committed_entries"}),
-        ("mixed_logs", "REPLACEMENT_HAS_COMMITS", {"voter_has_committed_entries"}),
-        ("mixed_logs", "COMPARES_CURRENT_COMMIT", {"voter_has_committed_entries"}),
+        ("mixed_logs", "AWAITS_COMPARISON", {"elected_logs_agree"}),
+        ("mixed_logs", "COMPARES_ENTRIES", {"elected_logs_agree"}),
+        ("mixed_logs", "COMPARES_RECOVERY_COUNTS", {"elected_logs_agree"}),
+        ("mixed_logs", "COMPARES_EACH_BOOT", {"conflict_is_real"}),
     ],
 )
 def test_assertion_is_violated_only_without_a_rule(

@@ -265,7 +265,24 @@ def write_directories_with_lagging_member(cluster: FirstReleaseCluster) -> None:
     (cluster.directory / "archive/lagging/session.json").write_text(json.dumps(session))
 
 
+def write_directories_of_two_forks(cluster: FirstReleaseCluster) -> None:
+    """`kept-fork` and `other-fork` continue the same directories, and differ in their last link."""
+    cluster.start_nodes(range(3))
+    for link_id in KEPT_LINK_IDS[:-1]:
+        cluster.put_link(0, link_id)
+    copy_directories(cluster, "base")
+    base_directory = (cluster.directory / "archive/base").rename(cluster.directory / "base")
+    for name, link_id in [("kept-fork", KEPT_LINK_IDS[-1]), ("other-fork", DISCARDED_LINK_IDS[0])]:
+        for node in range(3):
+            cluster.replace_disk(node, base_directory / f"node-{node}")
+        cluster.start_nodes(range(3))
+        cluster.put_link(0, link_id)
+        cluster.fetch_json(0)
+        copy_directories(cluster, name)
+
+
 WRITERS = {
+    "release-1-forks.tar.xz": write_directories_of_two_forks,
     "release-1-equal-terms.tar.xz": write_directories_with_equal_terms,
     "release-1-outdated.tar.xz": write_directories_with_outdated_maps,
     "release-1-roles.tar.xz": write_directories_with_separate_roles,

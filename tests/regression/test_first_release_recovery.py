@@ -19,6 +19,8 @@ from first_release_cluster import (
 )
 from known_issues import check_promise, mark_known_issue
 
+SYNC_MARKER_BYTES = 96
+
 
 @pytest.fixture
 def cluster(request, tmp_path):
@@ -47,6 +49,61 @@ def wait_for_log_line(cluster: FirstReleaseCluster, node: int, pattern: str) -> 
     )[0]
 
 
+def read_files(cluster, pattern):
+    return {path: path.read_bytes() for path in cluster.directory.glob(f"node-?/{pattern}")}
+
+
+def describe_nodes(*nodes):
+    """Returns the pattern of `nodes` in an error message."""
+    return re.escape(", ".join(f"node {node} (node-{node}.invalid:7000)" for node in nodes))
+
+
+def wait_for_error(cluster, node, pattern, target="/healthz", body=None):
+    """No response may succeed before one has an error that matches `pattern`."""
+
+    def has_error():
+        status, reply = cluster.send_request(node, target, body)
+        assert status != 200 and not cluster.list_exited_nodes(), reply
+        return status == 503 and re.search(pattern, reply["error"]["message"])
+
+    wait_for_result(has_error, f"{target} of node {node} reports {pattern!r}")
+
+
+def check_requests_report_conflict(cluster, node, pattern):
+    for target in ("/healthz", "/v1/tree"):
+        wait_for_error(cluster, node, pattern, target)
+    wait_for_error(cluster, node, pattern, "/v1/updates", {"updates": [make_put(500, 1, 2, 0)]})
+    _, status = cluster.send_request(node, "/v1/status")
+    assert re.search(pattern, status.get("outage_cause") or status["error"]["message"]), status
+
+
+def describe_slot_conflict(wrong_nodes, correct_nodes):
+    groups = f"({describe_nodes(*wrong_nodes)}|{describe_nodes(*correct_nodes)})"
+    return rf"links on {groups} differ from those on {groups}\..*rename its directory shard"
+
+
+def describe_log_conflict(wrong_node):
+    name = describe_nodes(wrong_node)
+    return rf"({name} has other entries|other entries than {name}\.).*rename its data directory"
+
+
+def restart_without_directory(cluster, node, subdirectory=""):
+    """Carries out the remedy of a conflict."""
+    cluster.kill_nodes([node])
+    directory = cluster.get_data_directory(node) / subdirectory
+    directory.rename(directory.with_suffix(".saved"))
+    cluster.start_nodes([node])
+
+
+def resolve_slot_conflict(cluster, wrong_node=3, correct_nodes=(4, 5)):
+    wait_for_error(cluster, 0, describe_slot_conflict([wrong_node], correct_nodes))
+    restart_without_directory(cluster, wrong_node, "shard")
+
+
+def renew_session(cluster, session):
+    assert cluster.fetch_json(0, f"/v1/sessions/renew?session={session}", {})["timeout_s"] > 0
+
+
 def check_recovered_graph(cluster):
     cluster.start_and_wait(range(3))
     cluster.put_link(2, KEPT_LINK_IDS[0])
@@ -58,6 +115,7 @@ def check_recovered_graph(cluster):
 
 def test_discarded_log_is_renamed(cluster):
     check_recovered_graph(cluster)
+    assert list(cluster.get_data_directory(2).glob("shard/*.diverged"))
     assert list(cluster.get_data_directory(2).glob("log/*.diverged"))
 
 
@@ -88,8 +146,7 @@ def test_empty_checkpoint_of_another_slot_is_not_used_at_the_replacement_timeout
     cluster.start_nodes([0, 2])
     check_slot_keeps_waiting(cluster, node=0, slot=2)
     cluster.start_nodes([1])
-    # One file against one is no majority.
-    wait_for_log_line(cluster, 0, r"\[\d\] have others")
+    wait_for_log_line(cluster, 0, describe_slot_conflict([0], [1]))
     cluster.kill_nodes([0])
     shard_directory.rename(shard_directory.with_suffix(".saved"))
     cluster.node_flags[0] = []
@@ -99,8 +156,9 @@ def test_empty_checkpoint_of_another_slot_is_not_used_at_the_replacement_timeout
 def test_discarded_log_is_renamed_if_it_returns_after_the_upgrade(cluster):
     cluster.start_nodes([0], ["--force-log-recovery"])
     cluster.start_nodes([1])
-    cluster.put_link(0, KEPT_LINK_IDS[0])
+    session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
     check_recovered_graph(cluster)
+    renew_session(cluster, session)
     assert list(cluster.get_data_directory(2).glob("log/*.diverged"))
 
 
@@ -113,8 +171,9 @@ def test_longer_discarded_history_does_not_block_the_upgrade(cluster):
 @pytest.mark.parametrize("cluster", ["replaced"], indirect=True)
 def test_longer_discarded_history_does_not_supersede_the_upgraded_one(cluster):
     cluster.start_nodes([0, 1, 3])
-    cluster.put_link(0, KEPT_LINK_IDS[0])
+    session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
     check_recovered_graph(cluster)
+    renew_session(cluster, session)
     wait_for_result(
         (cluster.get_data_directory(2) / "log/snapshot.diverged").exists,
         "node 2 has renamed its log",
@@ -142,10 +201,12 @@ def test_discarded_checkpoints_are_not_used_if_the_other_replicas_are_empty(clus
 
 @pytest.mark.parametrize("cluster", ["returned"], indirect=True)
 def test_node_that_returned_before_the_upgrade_has_no_discarded_link(cluster):
+    cluster.start_nodes(range(3))
+    resolve_slot_conflict(cluster, wrong_node=2, correct_nodes=[0, 1])
     check_recovered_graph(cluster)
 
 
-@pytest.mark.parametrize("cluster", ["equal-terms", "mixed", "lagging"], indirect=True)
+@pytest.mark.parametrize("cluster", ["equal-terms"], indirect=True)
 def test_log_with_discarded_entries_of_an_equal_term_is_renamed(cluster):
     for _ in range(2):
         check_recovered_graph(cluster)
@@ -156,46 +217,69 @@ def test_log_with_discarded_entries_of_an_equal_term_is_renamed(cluster):
         cluster.kill_nodes(range(3))
 
 
-def recover_without_log_of_node_1(cluster: FirstReleaseCluster) -> None:
-    shutil.rmtree(cluster.get_data_directory(1) / "log")
-    cluster.node_flags[0] = ["--force-log-recovery"]
-    cluster.start_nodes([0, 2])
-    cluster.fetch_json(0, "/v1/sessions", {})  # Nodes 0 and 2 have elected a leader.
+def check_segments_are_kept(segments):
+    """A start may append one sync marker."""
+    for path, original_bytes in segments.items():
+        current_bytes = path.read_bytes()
+        assert current_bytes.startswith(original_bytes), path
+        assert len(current_bytes) - len(original_bytes) in (0, SYNC_MARKER_BYTES), path
+
+
+def start_with_log_conflict(cluster, wrong_node):
+    segments = read_files(cluster, "log/segment-*")
+    cluster.start_nodes(range(3))
+    check_requests_report_conflict(cluster, 1, describe_log_conflict(wrong_node))
+    check_segments_are_kept(segments)
+
+
+def check_graph_of_equal_terms(cluster):
+    check_recovered_graph(cluster)
+    for node in range(3):
+        assert cluster.fetch_json(node)["component_count"] == 2
+
+
+@pytest.mark.parametrize("cluster", ["mixed", "lagging"], indirect=True)
+def test_log_with_discarded_entries_before_a_timeline_waits_for_the_operator(cluster):
+    start_with_log_conflict(cluster, wrong_node=2)
+    restart_without_directory(cluster, 2)
+    for _ in range(2):
+        check_graph_of_equal_terms(cluster)
+        cluster.kill_nodes(range(3))
 
 
 @pytest.mark.parametrize("cluster", ["lagging"], indirect=True)
 def test_lagging_log_does_not_replace_a_log_with_discarded_entries(cluster):
-    recover_without_log_of_node_1(cluster)
-    session = json.loads((cluster.directory / "session.json").read_text())["session"]
-    assert not list(cluster.get_data_directory(2).glob("log/*.diverged"))
-    assert cluster.fetch_json(0, f"/v1/sessions/renew?session={session}", {})["timeout_s"] > 0
+    """Only node 2 has the session, so the choice of node 0 must accept a loss explicitly."""
+    shutil.rmtree(cluster.get_data_directory(1) / "log")
+    start_with_log_conflict(cluster, wrong_node=2)
+    restart_without_directory(cluster, 2)
+    wait_for_error(cluster, 0, "accept the loss of acknowledged writes")
 
 
-@mark_known_issue(
-    "the only log with all committed entries also has the discarded ones", is_strict=False
-)
 @pytest.mark.parametrize("cluster", ["lagging"], indirect=True)
 def test_discarded_entries_of_the_longest_log_are_removed(cluster):
-    recover_without_log_of_node_1(cluster)
-    cluster.start_nodes([1])
-    poll_until(lambda: cluster.list_exited_nodes() or cluster.are_nodes_ready(range(3)), 15)
-    for node in range(3):
-        status, reply = cluster.send_request(node, "/v1/tree")
-        check_promise(status == 200 and reply["component_count"] == 2, (node, reply))
+    """Node 1, which has the only complete and correct log, at first starts without it."""
+    log_directory = cluster.get_data_directory(1) / "log"
+    saved_directory = log_directory.rename(cluster.directory / "saved-log")
+    start_with_log_conflict(cluster, wrong_node=2)
+    cluster.kill_nodes([1])
+    shutil.rmtree(log_directory)
+    saved_directory.rename(log_directory)
+    restart_without_directory(cluster, 2)
+    check_graph_of_equal_terms(cluster)
+    renew_session(cluster, json.loads((cluster.directory / "session.json").read_text())["session"])
 
 
 @pytest.mark.parametrize("cluster", ["mixed"], indirect=True)
-def test_error_names_the_member_to_force_after_a_log_is_renamed(cluster):
+def test_two_logs_with_discarded_entries_do_not_replace_the_third(cluster):
     shutil.rmtree(cluster.get_data_directory(1) / "log")
+    shutil.copytree(*[cluster.get_data_directory(node) / "log" for node in (2, 1)])
+    segments = read_files(cluster, "log/segment-*")
     cluster.start_nodes(range(3))
-    for node in range(3):
-        wait_for_result(
-            lambda: "release 0.1.0: node 0 (" in str(cluster.send_request(node, "/v1/tree")),
-            f"the error of node {node} names node 0",
-        )
-    cluster.kill_nodes(range(3))
-    cluster.node_flags[0] = ["--force-log-recovery"]
-    check_recovered_graph(cluster)
+    wait_for_error(cluster, 1, describe_log_conflict(0))
+    for node, count in enumerate([1, 0, 0]):
+        wait_for_log_line(cluster, node, f"{describe_nodes(node)} has {count} of the 1 forced")
+    check_segments_are_kept(segments)
 
 
 @pytest.mark.parametrize("cluster", ["outdated"], indirect=True)
@@ -211,8 +295,10 @@ def check_merged_graph(cluster):
 
 
 @pytest.mark.parametrize("cluster", ["merged"], indirect=True)
-def test_majority_of_the_replicas_corrects_a_slot_and_the_committed_tree(cluster):
+def test_chosen_replicas_correct_a_slot_and_the_committed_tree(cluster):
     cluster.separate_roles()
+    cluster.start_nodes(range(6))
+    resolve_slot_conflict(cluster)
     cluster.start_and_wait(range(6))
     check_merged_graph(cluster)
     cluster.kill_nodes([4, 5])
@@ -223,9 +309,9 @@ def test_majority_of_the_replicas_corrects_a_slot_and_the_committed_tree(cluster
 def test_two_differing_replicas_wait_for_the_third(cluster):
     cluster.separate_roles()
     cluster.start_nodes(range(5))
-    wait_for_result(lambda: "no majority confirms it" in cluster.read_log(3), "node 3 has compared")
-    assert cluster.send_request(0, "/v1/tree")[0] == 503
+    wait_for_error(cluster, 0, describe_slot_conflict([3], [4]), "/v1/tree")
     cluster.start_nodes([5])
+    resolve_slot_conflict(cluster)
     check_merged_graph(cluster)
 
 
@@ -235,19 +321,29 @@ def test_replica_waits_for_two_others_beyond_the_replacement_timeout(cluster):
     cluster.separate_roles()
     cluster.start_nodes(range(4))
     check_slot_keeps_waiting(cluster, node=3, slot=0)
-    cluster.start_and_wait(range(6))
+    cluster.start_nodes(range(6))
+    resolve_slot_conflict(cluster)
     check_merged_graph(cluster)
 
 
-@mark_known_issue("no file tells the discarded history from the kept one")
+@pytest.mark.parametrize("is_third_late", [False, True], ids=["together", "late"])
 @pytest.mark.parametrize("cluster", ["merged"], indirect=True)
-def test_discarded_links_of_two_replicas_are_removed(cluster):
+def test_discarded_links_of_two_replicas_are_removed(cluster, is_third_late):
     shutil.rmtree(cluster.get_data_directory(4) / "shard")
     shutil.copytree(*[cluster.get_data_directory(node) / "shard" for node in (3, 4)])
+    checkpoints = read_files(cluster, "shard/slot-0.checkpoint")
     cluster.separate_roles()
+    if is_third_late:
+        cluster.flags += ["--replacement-timeout", 3]
+        cluster.start_nodes(range(5))
+        wait_for_error(cluster, 0, f"have not answered: {describe_nodes(5)}")
+    cluster.start_nodes(range(6))
+    check_requests_report_conflict(cluster, 0, describe_slot_conflict([3, 4], [5]))
+    assert read_files(cluster, "shard/slot-0.checkpoint") == checkpoints
+    for node in (3, 4):
+        restart_without_directory(cluster, node, "shard")
     cluster.start_and_wait(range(6))
-    link_ids = list_stored_link_ids(cluster)
-    check_promise(link_ids == KEPT_LINK_IDS, link_ids)
+    check_merged_graph(cluster)
 
 
 @mark_known_issue("the only checkpoint of a slot has no other to be compared with")
@@ -264,6 +360,9 @@ def test_discarded_links_of_the_only_replica_are_removed(cluster):
 @pytest.mark.parametrize("cluster", ["untruncated", "rewritten"], indirect=True)
 def test_discarded_link_is_removed_from_the_committed_tree(cluster):
     cluster.separate_roles()
+    cluster.start_nodes(range(6))
+    if cluster.directory.name == "rewritten":  # An untruncated log replaces all checkpoints.
+        resolve_slot_conflict(cluster)
     cluster.start_and_wait(range(6))
     check_merged_graph(cluster)
     cluster.kill_nodes(range(6))
@@ -271,11 +370,9 @@ def test_discarded_link_is_removed_from_the_committed_tree(cluster):
     check_merged_graph(cluster)
 
 
-@mark_known_issue("only the stored map shows that a node without a log ran after the recovery")
-@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
-def test_shard_nodes_with_maps_from_before_the_recovery_load_their_slots(cluster):
+def start_with_maps_from_before_the_recovery(cluster, shard_nodes=SHARD_NODES):
     # `sparse` is the same cluster before the recovery.
-    for node in SHARD_NODES:
+    for node in shard_nodes:
         shutil.copytree(
             cluster.directory.parent / f"sparse/node-{node}/gateway",
             cluster.get_data_directory(node) / "gateway",
@@ -283,9 +380,35 @@ def test_shard_nodes_with_maps_from_before_the_recovery_load_their_slots(cluster
         )
     cluster.separate_roles()
     cluster.start_nodes(range(6))
-    is_ready = poll_until(lambda: cluster.are_nodes_ready(range(6)), 15)
-    assert not cluster.list_exited_nodes()
-    check_promise(is_ready, "the nodes are not ready after 15 s")
+
+
+def copy_slot_checkpoints(cluster, source_node, target_node):
+    for path in cluster.get_data_directory(source_node).glob("shard/*.checkpoint"):
+        shutil.copy(path, cluster.get_data_directory(target_node) / "shard")
+
+
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_equal_replicas_with_maps_from_before_the_recovery_need_no_operator(cluster):
+    copy_slot_checkpoints(cluster, source_node=4, target_node=3)
+    start_with_maps_from_before_the_recovery(cluster)
+    cluster.start_and_wait(range(6))
+    check_merged_graph(cluster)
+
+
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_later_map_does_not_outrank_maps_from_before_the_recovery(cluster):
+    start_with_maps_from_before_the_recovery(cluster, shard_nodes=[4, 5])
+    wait_for_error(cluster, 0, describe_slot_conflict([3], [4, 5]))
+
+
+@pytest.mark.parametrize("cluster", ["merged"], indirect=True)
+def test_shard_nodes_with_maps_from_before_the_recovery_load_their_slots(cluster):
+    start_with_maps_from_before_the_recovery(cluster)
+    resolve_slot_conflict(cluster)
+    wait_for_error(cluster, 0, f"the only files, on {describe_nodes(4, 5)}, .* copy shard/slot-")
+    cluster.kill_nodes([3])
+    copy_slot_checkpoints(cluster, source_node=4, target_node=3)
+    cluster.start_and_wait(range(6))
     check_merged_graph(cluster)
 
 
@@ -388,6 +511,7 @@ def test_only_checkpoint_is_refused_if_the_forest_is_lost_too(cluster):
 @mark_known_issue("files of an earlier release record no identity, so a copy equals its original")
 @pytest.mark.parametrize("cluster", ["returned"], indirect=True)
 def test_copies_from_before_the_upgrade_wait_for_the_cluster(cluster):
+    shutil.rmtree(cluster.get_data_directory(2) / "shard")
     copies = [cluster.copy_disk(node, f"copy-{node}") for node in range(3)]
     cluster.start_and_wait(range(3))
     cluster.members = set(range(5))
@@ -401,11 +525,21 @@ def test_copies_from_before_the_upgrade_wait_for_the_cluster(cluster):
     check_promise(not is_serving, "the copies answer a linearizable read without link 500")
 
 
-@mark_known_issue("a log segment of an earlier release does not name its member")
 @pytest.mark.parametrize("cluster", ["untruncated"], indirect=True)
-def test_log_segment_of_another_member_is_refused(cluster):
-    name = "segment-000000000001"
-    shutil.copy(*[cluster.get_data_directory(node) / "log" / name for node in (1, 0)])
+def test_log_segment_of_another_member_with_equal_entries_is_used(cluster):
+    name = "log/segment-000000000001"
+    shutil.copy(*[cluster.get_data_directory(node) / name for node in (1, 0)])
     cluster.separate_roles()
     cluster.start_and_wait(range(6))
-    check_promise(name in cluster.read_log(0), "node 0 has replayed the segment of node 1")
+    check_merged_graph(cluster)
+
+
+@pytest.mark.parametrize("cluster", ["kept-fork"], indirect=True)
+def test_log_segment_of_another_member_is_refused(cluster):
+    shutil.copy(
+        cluster.directory.parent / "other-fork/node-1/log/segment-000000000001",
+        cluster.get_data_directory(0) / "log",
+    )
+    start_with_log_conflict(cluster, wrong_node=0)
+    restart_without_directory(cluster, 0)
+    check_recovered_graph(cluster)

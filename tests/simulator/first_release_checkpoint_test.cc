@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kRevisionAfterRecovery = uint64_t{1} << kRevisionBitsPerRecovery;
 
 // The node is upgraded with a map of `stored_revision`, stores the current map, and restarts.
-// Returns whether it offers its checkpoint for a comparison.
+// Returns whether it has a record of every forced recovery of release 0.1.0.
 bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_count) {
   Disk disk(1);
   const auto files = disk.OpenDirectory();
@@ -37,7 +37,8 @@ bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_coun
   const auto checkpoint = CheckpointReader::Open(*files, "slot-0.checkpoint");
   EXPECT_EQ(CanOfferCheckpoint(context, *checkpoint, /*is_for_comparison=*/false),
             timeline_forced_count == 1);
-  return CanOfferCheckpoint(context, *checkpoint, /*is_for_comparison=*/true);
+  EXPECT_TRUE(CanOfferCheckpoint(context, *checkpoint, /*is_for_comparison=*/true));
+  return context.CountMissedRecoveries(membership.history.first_release_recovery_count()) == 0;
 }
 
 TEST(FirstReleaseCheckpointTest, OnlyANodeThatMissedAForcedRecoveryDistrustsIt) {

@@ -102,6 +102,7 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   const LogBounds bounds = log_.GetBounds();
   reply.set_truncated_version(bounds.truncated_version.value);
   reply.set_last_epoch_version(bounds.last_epoch_version.value);
+  if (health_ && !health_->wait_reason.empty()) reply.set_wait_reason(health_->wait_reason);
   reply.set_is_log_full(status.is_full);
   if (status.is_between_bulk_runs) reply.set_required_checkpoint_version(bounds.last_version.value);
   reply.set_site_name_bytes(status.site_name_bytes);

@@ -26,6 +26,7 @@ class Controller {
     std::vector<ReplicaSetId> unserved_sets;
     bool awaits_first_report = false;  // Of a replica whose set has no serving one so far.
     bool is_healthy = true;            // Apart from the log.
+    std::string wait_reason;           // Of the first unserved set for which a replica reports one.
     std::optional<NodeId> coordinator;
     // Of each service that is assigned replicas: whether all of them serve.
     std::map<Address, bool> is_serving;

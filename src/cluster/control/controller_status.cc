@@ -22,6 +22,18 @@ auto& AddService(wire::StatusReply& status, Address address, std::string_view st
   return *service.mutable_metrics();
 }
 
+std::string FindWaitReason(const ReportTable& reports, const wire::ReplicaSet& replicas,
+                           ServiceKind service, Slot slot) {
+  for (const NodeId node : replicas.nodes()) {
+    const wire::ReplicaReport* report = reports.FindReport({node, service}, slot);
+    if (report != nullptr && !report->wait_reason().empty() &&
+        reports.IsNodeReachable({node, service})) {
+      return report->wait_reason();
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 // A leader that has been replaced does not know it yet, and would report an older version and map.
@@ -129,8 +141,10 @@ void Controller::RefreshHealth() {
   health_ = ComputeHealth();
   health_->inputs = inputs;
   // So a client that has seen an available status gets no refusal for an earlier outage.
-  log_.SetOutageRefusal(outage_monitor_.CheckOutage(reports_, health_->unserved_sets,
-                                                    log_.GetBounds().last_epoch, now));
+  std::optional<Error> refusal = outage_monitor_.CheckOutage(reports_, health_->unserved_sets,
+                                                             log_.GetBounds().last_epoch, now);
+  if (!health_->wait_reason.empty()) refusal = Error{wire::UNAVAILABLE, health_->wait_reason};
+  log_.SetOutageRefusal(std::move(refusal));
 }
 
 Controller::Health Controller::ComputeHealth() const {
@@ -151,6 +165,9 @@ Controller::Health Controller::ComputeHealth() const {
     }
     if (serving_count == 0) {
       health.unserved_sets.push_back({service, slot});
+      if (health.wait_reason.empty()) {
+        health.wait_reason = FindWaitReason(reports_, replicas, service, slot);
+      }
       health.awaits_first_report |= std::ranges::any_of(replicas.nodes(), [&](NodeId node) {
         return reports_.AwaitsFirstReport({node, service});
       });
@@ -209,6 +226,8 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   const LogStatus log_status = log_.GetStatus();
   if (log_status.is_quorum_stalled) {
     status.set_outage_cause(MakeStalledQuorumError(log_status.stalled_members).message);
+  } else if (!health_->wait_reason.empty()) {
+    status.set_outage_cause(health_->wait_reason);
   } else if (!health_->unserved_sets.empty()) {
     status.set_outage_cause("the forest or a slot has no serving replica");
   }

@@ -135,6 +135,9 @@ void ForestRouter::FailRead(PendingRead& read) {
             "the forest replica on node {} did not answer, and may retain what another lacks: {}",
             *source, read.error->message)};
   }
+  if (read.error->code == wire::UNAVAILABLE && !member_.wait_reason().empty()) {
+    read.error->message += "; " + member_.wait_reason();
+  }
   std::exchange(read.callback, nullptr)(*read.error);
 }
 

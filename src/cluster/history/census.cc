@@ -2,13 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 namespace spantree {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
-constexpr size_t kMaxDescribedNodeCount = 16;
 
 size_t GetMaxOldDiskCount(size_t voter_count) { return std::max<size_t>(1, (voter_count - 1) / 2); }
 
@@ -101,17 +98,7 @@ std::optional<std::string> Census::FindMissingNodes(const wire::Placement& place
 }
 
 std::string Census::DescribeNodes(std::span<const NodeId> nodes) const {
-  const auto placement = context_.map.GetPlacement();
-  std::vector<std::string> names;
-  for (const NodeId id : nodes | std::views::take(kMaxDescribedNodeCount)) {
-    const wire::NodeInfo* node = FindNode(*placement, id);
-    names.push_back(
-        fmt::format("node {} ({})", id, node ? FormatAddress(node->address()) : "not in the map"));
-  }
-  if (nodes.size() > names.size()) {
-    names.push_back(fmt::format("and {} more", nodes.size() - names.size()));
-  }
-  return fmt::to_string(fmt::join(names, ", "));
+  return spantree::DescribeNodes(*context_.map.GetPlacement(), nodes);
 }
 
 }  // namespace spantree

@@ -62,7 +62,6 @@ void FencedService::HandleMessage(Address sender, wire::Message message) {
 bool FencedService::CheckStamp(Address sender, const wire::HistoryStamp& stamp) {
   // Only the join protocol reaches another cluster, and it reports the difference.
   if (stamp.has_cluster_id() && stamp.cluster_id() != witness_.cluster_id()) return true;
-  witness_.RecordPeerAncestry(sender.node, stamp);
   const StampMatch match = witness_.RecordStamp(stamp);
   if (match != StampMatch::kCurrent) SendHistory(sender, match == StampMatch::kUnknown);
   return match != StampMatch::kUnknown;

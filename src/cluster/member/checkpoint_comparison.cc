@@ -20,12 +20,13 @@ Reader OpenCheckpoint(FileSystem& files, const std::string& file_name, const std
 }  // namespace
 
 CheckpointComparison::CheckpointComparison(Member& member, Slot slot, std::string name,
-                                           std::vector<Address> peers, const LogBounds& bounds,
-                                           uint64_t min_free_bytes,
+                                           ComparisonCause cause, std::vector<Address> peers,
+                                           const LogBounds& bounds, uint64_t min_free_bytes,
                                            Callback<CheckpointHeader> callback)
     : member_(member),
       slot_(slot),
       name_(std::move(name)),
+      cause_(cause),
       remaining_peers_(std::move(peers)),
       bounds_(bounds),
       min_free_bytes_(min_free_bytes),
@@ -62,7 +63,6 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
                       name_),
       lifetime_.Guard([this, file_name, callback, sum_links](const Result<Reader>& reader) {
         if (!reader) return callback(reader.error());
-        if (file_name == name_) is_unnamed_and_empty_ = (*reader)->IsUnnamedAndEmpty();
         const Version version = (*reader)->header().version;
         if (version > bounds_.last_epoch_version) {
           return callback(Error{wire::STALE_EPOCH, "the checkpoint is beyond the last epoch"});
@@ -72,29 +72,46 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
       }));
 }
 
+std::optional<std::string> CheckpointComparison::FindObstacle() const {
+  const auto describe_nodes = [this](std::vector<NodeId> nodes) {
+    std::ranges::sort(nodes);
+    return DescribeNodes(member_.placement(), nodes);
+  };
+  if (!differing_nodes_.empty()) {
+    return fmt::format(
+        "the links on {} differ from those on {}. Choose the links to keep. Stop each node that "
+        "has others, rename its directory shard, and start it again",
+        describe_nodes(equal_nodes_), describe_nodes(differing_nodes_));
+  }
+  // A misplaced file is an accident of one node, but many can miss the same forced recovery.
+  if (!silent_nodes_.empty() &&
+      (cause_ != ComparisonCause::kEmptyFile || equal_nodes_.size() == 1)) {
+    return fmt::format(
+        "some replicas have not answered: {}. Start those nodes; only if the disk of one is lost, "
+        "start it with an empty data directory",
+        describe_nodes(silent_nodes_));
+  }
+  // Each epoch after the recovery has used a replica of this slot, whose file may be a missing one.
+  if (cause_ == ComparisonCause::kForcedRecoveryAfterMap &&
+      std::cmp_less(equal_nodes_.size(), member_.placement().slots(slot_).home_nodes_size())) {
+    return fmt::format(
+        "the only files, on {}, may be of a history that a forced recovery of release 0.1.0 has "
+        "discarded. Restore the file of another replica. Or, to keep these links, stop the other "
+        "replicas, copy shard/{} to them, and start them again",
+        describe_nodes(equal_nodes_), name_);
+  }
+  return std::nullopt;
+}
+
 void CheckpointComparison::CompareNextPeer() {
-  const size_t opposing_count =
-      differing_nodes_.size() + remaining_peers_.size() + silent_nodes_.size();
-  if (equal_nodes_.size() > opposing_count) return RewriteFile();
-  if (remaining_peers_.empty() && is_unnamed_and_empty_ && differing_nodes_.empty()) {
+  if (remaining_peers_.empty()) {
+    const std::optional<std::string> obstacle = FindObstacle();
+    if (!obstacle) return RewriteFile();
     return Finish(Error{
         wire::NOT_FOUND,
-        fmt::format("it is an empty file of an earlier release, which may be another slot's, and "
-                    "the nodes [{}] have not answered. Start those nodes; if the disk of one is "
-                    "lost, start it with an empty data directory",
-                    fmt::join(silent_nodes_, " "))});
-  }
-  if (remaining_peers_.empty()) {
-    return Finish(
-        Error{wire::NOT_FOUND,
-              fmt::format(
-                  "it follows a forced recovery of release 0.1.0, and no majority confirms it: "
-                  "the nodes [{}] have its links, [{}] have others, and [{}] have not answered. "
-                  "Start the latter; only if the disk of one is lost, start it with an empty data "
-                  "directory. If no majority results, stop each node that was down during the "
-                  "recovery, rename its directory shard, and start it again",
-                  fmt::join(equal_nodes_, " "), fmt::join(differing_nodes_, " "),
-                  fmt::join(silent_nodes_, " "))});
+        fmt::format(
+            "slot {} has checkpoints of an earlier release, and {}; see docs/upgrade-conflicts.md",
+            slot_, *obstacle)});
   }
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(), std::vector{remaining_peers_.back()}, name_,

@@ -2,22 +2,29 @@
 // may continue the discarded history, and if it is empty it may be another slot's. Nothing on its
 // node need show that.
 //
-// It replays the files of the slot's replicas to one version, and compares their links. If a
-// majority has those of the local file, that file is rewritten with the current history.
+// It replays the files of the slot's replicas to one version, and compares their links. If all are
+// equal, the local file is rewritten with the current history. Otherwise any of them can be the
+// only correct one, so the operator chooses.
 #pragma once
 
 #include "cluster/member/slot_replay.h"
 
 namespace spantree {
 
+// Why the local file needs a comparison.
+enum class ComparisonCause : uint8_t {
+  kEmptyFile,
+  kForcedRecovery,
+  kForcedRecoveryAfterMap,  // The cluster map that release 0.1.0 left on this node predates it.
+};
+
 // Destroying it cancels it, also from within its callback.
 class CheckpointComparison {
  public:
-  // A replica that has no file abstains. One that does not deliver its file counts as differing,
-  // without a timeout, since it may have the only correct links. The callback gets the header of
-  // the rewritten file `name`.
-  CheckpointComparison(Member& member, Slot slot, std::string name, std::vector<Address> peers,
-                       const LogBounds& bounds, uint64_t min_free_bytes,
+  // Ignores a replica that has no file, but not one that does not deliver it. The callback gets the
+  // header of the rewritten file `name`, or NOT_FOUND with what the operator must do.
+  CheckpointComparison(Member& member, Slot slot, std::string name, ComparisonCause cause,
+                       std::vector<Address> peers, const LogBounds& bounds, uint64_t min_free_bytes,
                        Callback<CheckpointHeader> callback);
 
  private:
@@ -25,17 +32,19 @@ class CheckpointComparison {
   void ComputeDigest(const std::string& file_name, const Callback<uint64_t>& callback);
   void CompareNextPeer();
   void RecordPeerResult(const Result<uint64_t>& digest);
+  // Returns why the peers' results do not verify the local file, or nullopt.
+  std::optional<std::string> FindObstacle() const;
   void RewriteFile();
   void Finish(Result<CheckpointHeader> result);
 
   Member& member_;
   const Slot slot_;
   const std::string name_;
+  const ComparisonCause cause_;
   std::vector<Address> remaining_peers_;
   const LogBounds bounds_;
   const uint64_t min_free_bytes_;
   Callback<CheckpointHeader> callback_;
-  bool is_unnamed_and_empty_ = false;  // The local file.
   uint64_t own_digest_ = 0;
   std::vector<NodeId> equal_nodes_;  // With this one.
   std::vector<NodeId> differing_nodes_;

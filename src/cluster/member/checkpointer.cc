@@ -60,27 +60,39 @@ bool IsUnverified(const NodeContext& context, const CheckpointReader& checkpoint
           checkpoint.history().first_release_recovery_count() == 0);
 }
 
-uint64_t CountMissedRecoveries(const NodeContext& context, const CheckpointReader& checkpoint) {
-  if (!checkpoint.history().timelines().empty()) return 0;
-  return context.CountMissedRecoveries(CountUnrecordedRecoveries(context));
-}
-
+// True if the checkpoint is beyond a forced recovery of release 0.1.0 that its node has no record
+// of.
 bool MayBeDiscarded(const NodeContext& context, const CheckpointReader& checkpoint,
                     const LogBounds& bounds) {
-  const uint64_t missed_count = CountMissedRecoveries(context, checkpoint);
+  if (!checkpoint.history().timelines().empty()) return false;
+  const uint64_t missed_count = context.CountMissedRecoveries(CountUnrecordedRecoveries(context));
   const bool is_before_recovery =
       checkpoint.header().epoch <= bounds.first_release_recovery_epoch &&
       checkpoint.header().version <= bounds.first_release_recovery_version;
   return missed_count > (is_before_recovery ? 1 : 0);
 }
 
+// A voter that ran after the recovery has it in its log. Any other node has only its cluster map,
+// which release 0.1.0 stored up to a second late.
+bool IsDiscarded(const NodeContext& context, NodeId node, const CheckpointReader& checkpoint,
+                 const LogBounds& bounds) {
+  return MayBeDiscarded(context, checkpoint, bounds) &&
+         IsVoter(context.map.GetPlacement()->log_members(), node);
+}
+
+ComparisonCause GetComparisonCause(const NodeContext& context, const CheckpointReader& checkpoint,
+                                   const LogBounds& bounds) {
+  if (CountUnrecordedRecoveries(context) == 0) return ComparisonCause::kEmptyFile;
+  return MayBeDiscarded(context, checkpoint, bounds) ? ComparisonCause::kForcedRecoveryAfterMap
+                                                     : ComparisonCause::kForcedRecovery;
+}
+
 }  // namespace
 
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
                         bool is_for_comparison) {
-  const bool is_withheld = is_for_comparison ? CountMissedRecoveries(context, checkpoint) > 0
-                                             : IsUnverified(context, checkpoint);
-  return !is_withheld && IsInHistory(context.witness, checkpoint);
+  return (is_for_comparison || !IsUnverified(context, checkpoint)) &&
+         IsInHistory(context.witness, checkpoint);
 }
 
 std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
@@ -164,15 +176,18 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
   RunDiskTask<Reader>(
       member_.runtime(), wire::INTERNAL,
       [&files = member_.runtime().GetFileSystem(), name = name_, &witness = member_.witness(),
-       bounds, minimum = GetMinimumHeader(bounds)] {
+       &context = member_.context(), node = member_.node(), bounds,
+       minimum = GetMinimumHeader(bounds)] {
         Reader reader = CheckpointReader::Open(files, name);
         if ((!reader || !IsInHistory(witness, *reader) || !IsAtLeast(reader->header(), minimum)) &&
             RestoreDivergedCheckpoint(files, name, witness, minimum)) {
           reader = CheckpointReader::Open(files, name);
         }
-        if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
+        if (!reader) return reader;
+        if (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds) &&
+            !IsDiscarded(context, node, *reader, bounds)) {
           // A download replaces it.
-          if (reader && !IsAtLeast(reader->header(), minimum)) {
+          if (!IsAtLeast(reader->header(), minimum)) {
             KeepCheckpointBeforeForcedRecovery(files, name, witness.GetHistory());
           }
           return reader;
@@ -185,20 +200,21 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
         if (!reader) RejectRecoveryPoint(reader.error().message);
         const CheckpointHeader minimum = GetMinimumHeader(bounds);
         if (!reader || !*reader || (*reader)->header().version < minimum.version ||
-            (*reader)->header().epoch < minimum.epoch ||
-            MayBeDiscarded(member_.context(), **reader, bounds)) {
+            (*reader)->header().epoch < minimum.epoch) {
           Download(bounds, callback);
         } else if (IsUnverified(member_.context(), **reader)) {
           // A slot of the discarded history may have changed the tree, so that is recomputed.
-          Download(bounds, callback, slot_ ? Fallback::kCompareLocalFile : Fallback::kNone);
+          if (!slot_) return Download(bounds, callback);
+          Download(bounds, callback, GetComparisonCause(member_.context(), **reader, bounds));
         } else {
+          wait_reason_.clear();
           callback(RecoveryPoint{*reader, bounds});
         }
       }));
 }
 
 void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
-                            Fallback fallback) {
+                            std::optional<ComparisonCause> comparison_cause) {
   // The log's updates are valid, but a slot with discarded links may have caused a wrong delta.
   const bool needs_unverified_deltas = !slot_ && bounds.last_epoch > bounds.base_epoch &&
                                        CountUnrecordedRecoveries(member_.context()) > 0;
@@ -212,7 +228,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
       GetAddresses(slot_ ? placement.slots(*slot_) : placement.forest(), self.service);
   const std::vector<Address> assigned_peers = peers;
   // Only the assigned replicas take part in a comparison.
-  if (slot_ && fallback == Fallback::kNone && not_found_count_ > 0) {
+  if (slot_ && !comparison_cause && not_found_count_ > 0) {
     AddUnassignedSources(placement, not_found_count_ - 1, peers);
   }
   std::erase(peers, self);
@@ -228,7 +244,7 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(), peers, name_, GetMinimumHeader(bounds),
       GetCheckpointMarginBytes(member_.options()), check_block,
-      [this, fallback, peers, bounds,
+      [this, comparison_cause, peers, bounds,
        callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         const bool is_not_found = !header && header.error().code == wire::NOT_FOUND;
         not_found_count_ += is_not_found;
@@ -238,8 +254,8 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
           // The file can be newer than `bounds`, so it is checked against current ones.
           return FindRecoveryPoint(callback);
         }
-        if (fallback == Fallback::kCompareLocalFile && is_not_found) {
-          return CompareLocalFile(peers, bounds, callback);
+        if (comparison_cause && is_not_found) {
+          return CompareLocalFile(*comparison_cause, peers, bounds, callback);
         }
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
         callback(header.error());
@@ -253,13 +269,15 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
   }
 }
 
-void Checkpointer::CompareLocalFile(std::vector<Address> peers, const LogBounds& bounds,
-                                    Callback<RecoveryPoint> callback) {
+void Checkpointer::CompareLocalFile(ComparisonCause cause, std::vector<Address> peers,
+                                    const LogBounds& bounds, Callback<RecoveryPoint> callback) {
   comparison_ = std::make_unique<CheckpointComparison>(
-      member_, *slot_, name_, std::move(peers), bounds, GetCheckpointMarginBytes(member_.options()),
+      member_, *slot_, name_, cause, std::move(peers), bounds,
+      GetCheckpointMarginBytes(member_.options()),
       [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
         if (header) return FindRecoveryPoint(callback);
         if (header.error().code == wire::DISK_FULL) RecordFailure(header.error().message);
+        if (header.error().code == wire::NOT_FOUND) wait_reason_ = header.error().message;
         RejectRecoveryPoint(header.error().message);
         callback(header.error());
       });
@@ -371,6 +389,7 @@ void Checkpointer::FillClaim(wire::ReplicaReport& report) const {
   report.set_checkpoint_bytes(std::max(estimated_bytes_, stored_bytes_));
   report.set_disk_bytes(stored_bytes_ + (is_writing_ ? written_bytes_->load() : 0));
   report.set_progress_count(progress_count_ + (download_ ? download_->written_chunk_count() : 0));
+  if (!wait_reason_.empty()) report.set_wait_reason(wait_reason_);
   if (failure_time_) report.set_stall_ms((member_.runtime().GetTime() - *failure_time_) / 1ms + 1);
 }
 

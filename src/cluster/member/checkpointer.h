@@ -42,6 +42,7 @@ struct RecoveryPoint {
 };
 
 class CheckpointComparison;
+enum class ComparisonCause : uint8_t;
 
 class Checkpointer {
  public:
@@ -72,16 +73,11 @@ class Checkpointer {
   void FillClaim(wire::ReplicaReport& report) const;
 
  private:
-  // What follows a download that has found no file.
-  enum class Fallback : uint8_t {
-    kNone,
-    kCompareLocalFile,
-  };
-
   void OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint> callback);
+  // With a `comparison_cause`, CompareLocalFile follows if no peer has a verified file.
   void Download(const LogBounds& bounds, Callback<RecoveryPoint> callback,
-                Fallback fallback = Fallback::kNone);
-  void CompareLocalFile(std::vector<Address> peers, const LogBounds& bounds,
+                std::optional<ComparisonCause> comparison_cause = std::nullopt);
+  void CompareLocalFile(ComparisonCause cause, std::vector<Address> peers, const LogBounds& bounds,
                         Callback<RecoveryPoint> callback);
   CheckpointHeader GetMinimumHeader(const LogBounds& bounds) const;
   void Claim(const CheckpointHeader& header);
@@ -110,6 +106,7 @@ class Checkpointer {
   size_t not_found_count_ = 0;  // Downloads that found no source since ClaimRecoveryPoint.
   std::unique_ptr<CheckpointDownload> download_;
   std::unique_ptr<CheckpointComparison> comparison_;
+  std::string wait_reason_;  // Of the last failed comparison, until a checkpoint is found.
   Lifetime lifetime_;
 };
 

@@ -291,6 +291,7 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
   const wire::ReportReply& reply = result->cluster().report_reply();
   last_reply_stamp_ = reply.stamp();
   is_log_full_ = reply.is_log_full();
+  wait_reason_ = reply.wait_reason();
   required_checkpoint_version_ = Version(reply.required_checkpoint_version());
   progress_monitor_.RecordReply(replicas, reply, runtime().GetTime(),
                                 runtime().GetFileSystem().GetActivity(), rpc_.last_progress_time());

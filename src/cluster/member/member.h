@@ -58,6 +58,7 @@ class Member : public Service {
 
   // As of the controller's last reply.
   bool is_log_full() const { return is_log_full_; }
+  const std::string& wait_reason() const { return wait_reason_; }
   Version required_checkpoint_version() const { return required_checkpoint_version_; }
   TimePoint report_send_time() const { return report_send_time_; }
   bool IsForestServing(NodeId node) const;
@@ -117,6 +118,7 @@ class Member : public Service {
   wire::ReportStamp last_reply_stamp_;
   bool has_reported_ = false;
   bool is_log_full_ = false;
+  std::string wait_reason_;
   Version required_checkpoint_version_;
   TimePoint report_send_time_;
   // An inactive service then reports too, since the replies tell it when to delete them.

@@ -123,4 +123,18 @@ std::string FormatAddress(const wire::PeerAddress& address) {
                  : fmt::format("{}:{}", address.host(), address.port());
 }
 
+std::string DescribeNodes(const wire::Placement& placement, std::span<const NodeId> nodes) {
+  constexpr size_t kMaxDescribedNodeCount = 16;
+  std::vector<std::string> names;
+  for (const NodeId id : nodes.first(std::min(nodes.size(), kMaxDescribedNodeCount))) {
+    const wire::NodeInfo* node = FindNode(placement, id);
+    names.push_back(
+        fmt::format("node {} ({})", id, node ? FormatAddress(node->address()) : "not in the map"));
+  }
+  if (nodes.size() > names.size()) {
+    names.push_back(fmt::format("and {} more", nodes.size() - names.size()));
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
 }  // namespace spantree

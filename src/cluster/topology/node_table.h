@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -70,5 +71,7 @@ inline bool IsSameAddress(const wire::PeerAddress& left, const wire::PeerAddress
 }
 // "host:port".
 std::string FormatAddress(const wire::PeerAddress& address);
+// Lists the ids and addresses of the first `nodes`, for messages to the operator.
+std::string DescribeNodes(const wire::Placement& placement, std::span<const NodeId> nodes);
 
 }  // namespace spantree
