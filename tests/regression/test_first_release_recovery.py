@@ -19,8 +19,6 @@ from first_release_cluster import (
 )
 from known_issues import check_promise, mark_known_issue
 
-SYNC_MARKER_BYTES = 96
-
 
 @pytest.fixture
 def cluster(request, tmp_path):
@@ -218,11 +216,9 @@ def test_log_with_discarded_entries_of_an_equal_term_is_renamed(cluster):
 
 
 def check_segments_are_kept(segments):
-    """A start may append one sync marker."""
+    """A start only removes the padding."""
     for path, original_bytes in segments.items():
-        current_bytes = path.read_bytes()
-        assert current_bytes.startswith(original_bytes), path
-        assert len(current_bytes) - len(original_bytes) in (0, SYNC_MARKER_BYTES), path
+        assert path.read_bytes().rstrip(b"\0") == original_bytes.rstrip(b"\0"), path
 
 
 def start_with_log_conflict(cluster, wrong_node):
