@@ -1013,23 +1013,23 @@ NodeList ListNodesWithDivergedLog(ReturningDiskScenario& scenario) {
   return nodes;
 }
 
-TEST(OneHistoryTest, MixedLogIsRenamedOnlyIfAVoterHasItsCommittedEntries) {
-  for (const bool is_replacement_lagging : {false, true}) {
-    SCOPED_TRACE(is_replacement_lagging);
+TEST(OneHistoryTest, MixedLogWaitsForTheOperator) {
+  for (const bool has_lagging_member : {false, true}) {
+    SCOPED_TRACE(has_lagging_member);
     ReturningDiskScenario scenario(MakeAutomaticConfig(3));
     scenario.WaitUntilTruncated(scenario.CommitRandomRequests(2));
     scenario.world().RunFor(3s);
-    if (is_replacement_lagging) {
+    if (has_lagging_member) {
       scenario.StopNodes({0});
       scenario.CommitRandomRequests(2);
     }
     scenario.StopNodes({0, 1, 2});
-    AddFirstReleaseRecovery(scenario, 0);
-    if (!is_replacement_lagging) AddFirstReleaseRecovery(scenario, 1);
+    for (const NodeId node : {0, 1}) AddFirstReleaseRecovery(scenario, node);
     scenario.StartNodes({0, 1, 2});
-    scenario.world().RunFor(5s);
-    EXPECT_EQ(ListNodesWithDivergedLog(scenario),
-              is_replacement_lagging ? NodeList() : NodeList{2});
+    scenario.ExpectRefusals({0, 1, 2}, HasSubstr("logs of an earlier release differ"));
+    EXPECT_EQ(ListNodesWithDivergedLog(scenario), NodeList());
+    scenario.ReplaceDisk(2, {});
+    scenario.StartNodes({2});
     scenario.CheckFinalState();
   }
 }
