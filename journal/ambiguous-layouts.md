@@ -8,14 +8,17 @@ that have only one reading. So the reader refuses the files that have two, and a
 
 | Input | Option |
 |---|---|
-| Rows one empty field longer than the header, with an extra last column, distinct first fields, and a number after a cost | `--row-names` or `--no-row-names` |
+| Rows one empty field longer than the header, with an extra last column, and a number after a cost | `--row-names` or `--no-row-names` |
 | Between spaces, an extra column under unquoted titles, or two spaces in a row under quoted titles | `--delimiter space` |
 
 One exception remains: if only the shifted reading has a fraction as an id, the rows are read. Otherwise most files with a trailing delimiter and a second numeric column
 would need the option. The exception for words beside integers was dropped, since it misreads a table with text link ids and mixed sites.
 `table_alignment.cc` is deleted. `--row-names` also reads R's default output, which formerly had to be edited.
 
-**Cost.** Aligned tables with extra columns need `--delimiter space`. That option is trusted: with it, a table that has row names, a title of two words and no indent is
-stored shifted, which the alignment check had refused. The message that names the option states its conditions.
+**Cost.** Aligned tables with extra columns need `--delimiter space`. The message that names the option states its conditions.
+
+**Wrong guesses.** Trusting `--delimiter space` stored a pandas table shifted if it had a title of two words and its header had lost its indent. One alignment check
+therefore remains: the rows' right edge locates the header. Repeated first fields were taken as proof that the rows have no names, but R numbers each appended
+table from 1, so the costs 4 and 7 were stored as 20 and 30. That condition is removed.
 
 **Tests.** `AmbiguousRowsTest`, whose formerly accepted inputs now give the same rows with their option; `test_damaged_file_is_read_as_intended_or_refused`.

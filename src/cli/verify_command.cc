@@ -4,6 +4,7 @@
 #include "bench/run_records.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
+#include "cli/csv_flags.h"
 #include "cli/workload_options.h"
 #include "format/file_streams.h"
 #include "verify/final_state.h"
@@ -16,6 +17,7 @@ using std::filesystem::path;
 
 struct VerifyOptions {
   std::vector<path> csv_files;
+  CsvOptions csv{.decimal_separator = DecimalSeparator::kPoint};
   std::vector<path> run_directories;
   std::vector<path> extra_update_files;
   std::optional<path> saved_state_file;
@@ -41,7 +43,9 @@ void LoadRecords(const VerifyOptions& options, verify::History& history,
   Version version;
   for (const path& file : options.csv_files) {
     ReadRecordFile(file, [&](std::istream& input) {
-      version = verify::ReadConsecutiveUpdates(input, version, history, !is_regular_file(file));
+      CsvOptions csv = options.csv;
+      csv.is_pipe = !is_regular_file(file);
+      version = verify::ReadConsecutiveUpdates(input, version, history, csv);
     });
   }
   for (const path& directory : options.run_directories) {
@@ -149,6 +153,7 @@ void AddVerifyCommand(CLI::App& app) {
                   "is the generated graph of the first --run")
       ->type_name("FILE")
       ->check(CLI::ExistingFile);
+  AddCsvFlags(command, options->csv);
   command.add_option("--run", options->run_directories, "Output directories of `bench`")
       ->check(CLI::ExistingDirectory);
   command

@@ -7,7 +7,6 @@
 #include <cctype>
 #include <optional>
 #include <ranges>
-#include <set>
 
 #include "format/csv_numbers.h"
 #include "format/fields.h"
@@ -41,7 +40,8 @@ std::string JoinNames(std::span<const CsvField> fields) {
 }
 
 // True if `title` has the word cost or price, as "cost_eur" and "UnitPrice" do. A word is a run of
-// ASCII letters, which camel case also ends. The Python package has the same rule in _sources.py.
+// ASCII letters, which camel case also ends. It may have a prefix, since PostgreSQL folds UnitPrice
+// to unitprice. The Python package has the same rule in _sources.py.
 bool HasCostWord(std::string_view title) {
   const auto is_lower = [&](size_t index) {
     return index < title.size() && title[index] >= 'a' && title[index] <= 'z';
@@ -55,8 +55,9 @@ bool HasCostWord(std::string_view title) {
       if (is_upper(end)) ++end;
       while (is_lower(end)) ++end;
     }
-    if (IsAnyWord(title.substr(start, end - start), {"cost", "costs", "price", "prices"}))
-      return true;
+    for (const char* suffix : {"cost", "costs", "price", "prices"}) {
+      if (boost::iends_with(title.substr(start, end - start), suffix)) return true;
+    }
   }
   return false;
 }
@@ -213,12 +214,27 @@ bool HasUnquotedDoubleSpace(std::string_view line) {
   return false;
 }
 
+// Returns the number of code points between the end of each word of `line` and the end of its last
+// word, in ascending order.
+std::vector<size_t> MeasureWordSuffixes(std::string_view line) {
+  line = line.substr(0, line.find_last_not_of(" \t\r\n") + 1);
+  std::vector<size_t> lengths;
+  size_t length = 0;
+  bool precedes_space = true;
+  for (const char byte : line | std::views::reverse) {
+    if (precedes_space && byte != ' ') lengths.push_back(length);
+    precedes_space = byte == ' ';
+    if ((byte & 0xc0) != 0x80) ++length;
+  }
+  return lengths;
+}
+
 // Like ReadRecord, but first skips each comment in which one of `delimiters` leaves a quote open,
 // as the comma does in `# delimiter: ","`. That quote would include the next lines in the comment.
 bool ReadRecordBeforeRows(CsvTokenizer& tokenizer, std::string_view delimiters) {
   while (tokenizer.consumed_bytes() <= kMaxHeaderBytes) {
     const std::string_view text = tokenizer.GetUnreadText();
-    const size_t length = IsComment(text) ? text.find_first_of("\r\n") : text.npos;
+    const size_t length = MeasureCommentMarker(text) > 0 ? text.find_first_of("\r\n") : text.npos;
     const auto is_well_formed = [&](char delimiter) {
       return CsvTokenizer(text.substr(0, length), delimiter).TryReadRecord();
     };
@@ -229,7 +245,7 @@ bool ReadRecordBeforeRows(CsvTokenizer& tokenizer, std::string_view delimiters) 
 }
 
 // NumPy writes the header as a comment, but a comment may also describe the header below it. `text`
-// follows such a comment. True if its leading comments or its first other line include a header.
+// follows such a comment. True if it has a header before its first row.
 bool StartsWithHeader(std::string_view text, const ColumnMatcher& matcher, char delimiter) try {
   const std::string delimiters = fmt::format("{} {}", kHeaderDelimiters, delimiter);
   for (CsvTokenizer lines(text.substr(0, kMaxHeaderBytes), delimiter);
@@ -242,7 +258,8 @@ bool StartsWithHeader(std::string_view text, const ColumnMatcher& matcher, char 
         return true;
       }
     }
-    if (!IsBlank(lines.fields()) && MeasureCommentMarker(lines.record_text()) == 0) break;
+    const bool may_be_row = lines.fields().size() > 1 && !IsBlank(lines.fields());
+    if (may_be_row && MeasureCommentMarker(lines.record_text()) == 0) break;
   }
   return false;
 } catch (const InputError&) {
@@ -445,6 +462,7 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
   field_count_ = min_field_count_;
   if (has_titles_ && tokenizer.delimiter() == ' ') {
     indent_size_ = tokenizer.record_text().find_first_not_of(" \t");
+    title_suffix_lengths_ = MeasureWordSuffixes(tokenizer.record_text());
     if (!layout.delimiter) CheckTitlesBetweenSpaces(tokenizer);
   }
   for (const std::string& line : search.skipped_lines)
@@ -513,13 +531,15 @@ void CsvHeader::CheckLineIsNoRow(std::string_view line, char delimiter) const {
 
 bool CsvHeader::IsRow(CsvRecord record) const {
   if (IsHorizontalRule(record)) return false;
-  if (!has_titles_ || record.size() != titles_.size()) return true;
+  // A repeated header lacks the empty title that has_row_names adds.
+  const auto titles = std::span(titles_).subspan(titles_[0].empty() && !record[0].empty() ? 1 : 0);
+  if (!has_titles_ || record.size() != titles.size()) return true;
   // Without a number, a line in another letter case could be a link between two names.
   const auto is_title = [&](std::string_view value, std::string_view title) {
     return value.size() == title.size() &&
            (value == title || (HasNumberField() && boost::iequals(value, title)));
   };
-  return !std::ranges::equal(record, titles_, is_title);
+  return !std::ranges::equal(record, titles, is_title);
 }
 
 bool CsvHeader::IsFieldTitle(std::string_view text) const {
@@ -580,13 +600,20 @@ void CsvHeader::SampleRows(const CsvTokenizer& tokenizer,
 }
 
 // The shortest complete row decides, so that a shifted row is refused even if it is the first. A
-// delete may omit fields, so it decides only in a sample of deletes.
+// delete that may omit fields decides only in a sample of deletes.
 void CsvHeader::DetectFieldCount(const CsvTokenizer& tokenizer, bool is_first_row) {
+  // If the last column holds a field, a shifted row has a value beyond the header in any case.
+  const auto may_omit_fields = [&](CsvRecord record) {
+    return IsDelete(record) && (record.size() != titles_.size() || titles_.back().empty() ||
+                                IsFieldColumn(titles_.size() - 1));
+  };
+  if (has_read_complete_row_) return;
+  has_read_complete_row_ = !may_omit_fields(tokenizer.fields());
   if (tokenizer.fields().size() <= field_count_) return;
-  std::pair shortest_row(/*is_delete=*/true, is_first_row ? SIZE_MAX : field_count_);
+  std::pair shortest_row(/*may_omit_fields=*/true, is_first_row ? SIZE_MAX : field_count_);
   SampleRows(tokenizer, [&](const CsvTokenizer& row) {
     if (row.fields().size() >= min_field_count_)
-      shortest_row = std::min(shortest_row, {IsDelete(row.fields()), row.fields().size()});
+      shortest_row = std::min(shortest_row, {may_omit_fields(row.fields()), row.fields().size()});
   });
   field_count_ = shortest_row.second;
 }
@@ -636,16 +663,14 @@ void CsvHeader::CheckRowHasNoOtherDelimiter(const CsvTokenizer& row) const {
 }
 
 // If the last column is empty, rows with names look like rows that end with a delimiter. Both
-// readings are possible unless the first fields repeat, or dropping them leaves no row with its
-// numbers or turns a fraction into an id.
+// readings are possible unless dropping the first fields leaves no row with its numbers or turns a
+// fraction into an id. Row names may repeat, since R restarts them in each appended table.
 bool CsvHeader::MayEndWithEmptyColumn(const CsvTokenizer& tokenizer) const {
-  const auto has_extra_field = [&](const CsvTokenizer& row) {
-    const std::string_view line = row.record_text();
-    const bool ends_with_space =
-        row.delimiter() == ' ' && line[line.find_last_not_of("\r\n")] == ' ';
-    return row.fields().size() + (ends_with_space ? 1 : 0) == titles_.size() + 1;
-  };
-  if (IsFieldColumn(titles_.size() - 1) || !has_extra_field(tokenizer)) return false;
+  const std::string_view line = tokenizer.record_text();
+  const bool ends_with_space =
+      tokenizer.delimiter() == ' ' && line[line.find_last_not_of("\r\n")] == ' ';
+  const size_t field_count = tokenizer.fields().size() + (ends_with_space ? 1 : 0);
+  if (IsFieldColumn(titles_.size() - 1) || field_count != titles_.size() + 1) return false;
   const auto has_value = [&](CsvRecord record, CsvField::Kind kind, const auto& predicate) {
     return std::ranges::any_of(std::views::iota(size_t{0}, fields_.size()), [&](size_t field) {
       return HasField(field) && fields_[field].kind == kind && predicate(GetValue(record, field));
@@ -655,21 +680,35 @@ bool CsvHeader::MayEndWithEmptyColumn(const CsvTokenizer& tokenizer) const {
     return IsNumber(value) && IsDecimalDigit(value[0]) && value.find_first_of(".,") != value.npos &&
            !MayBeFormattedInteger(value);
   };
-  std::set<std::string> row_names;
-  bool has_names = true;
   bool has_valid_shifted_row = false;
   bool has_fractional_id = false;
   bool has_shifted_fractional_id = false;
   SampleRows(tokenizer, [&](const CsvTokenizer& row) {
     using enum CsvField::Kind;
+    if (row.fields().size() > field_count) return;  // CheckFieldCount reports that row.
     const CsvRecord shifted_record = row.fields().subspan(1);
-    has_names = has_names && has_extra_field(row) && row_names.emplace(row.fields()[0]).second;
     has_valid_shifted_row |= !has_value(shifted_record, kNumber, std::not_fn(IsNumber)) &&
                              !has_value(shifted_record, kOperation, std::not_fn(IsOperationName));
     has_fractional_id |= has_value(row.fields(), kText, is_fraction);
     has_shifted_fractional_id |= has_value(shifted_record, kText, is_fraction);
   });
-  return has_names && has_valid_shifted_row && (has_fractional_id || !has_shifted_fractional_id);
+  return has_valid_shifted_row && (has_fractional_id || !has_shifted_fractional_id);
+}
+
+// All lines of a right-aligned table end in one column, which locates a header that has lost its
+// indent. True if each first field then ends before the header, and each other one with a title.
+bool CsvHeader::AreRowsAlignedWithoutFirstField(const CsvTokenizer& tokenizer) const {
+  if (title_suffix_lengths_.empty()) return false;
+  bool is_aligned = true;
+  SampleRows(tokenizer, [&](const CsvTokenizer& row) {
+    if (row.fields().size() != titles_.size()) return;
+    const std::vector<size_t> lengths = MeasureWordSuffixes(row.record_text());
+    is_aligned =
+        is_aligned && !lengths.empty() &&
+        lengths.back() > title_suffix_lengths_.back() + titles_[0].size() &&
+        std::ranges::includes(title_suffix_lengths_, std::span(lengths).first(lengths.size() - 1));
+  });
+  return is_aligned;
 }
 
 void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const {
@@ -677,7 +716,8 @@ void CsvHeader::CheckRowsHaveNoNames(const CsvTokenizer& tokenizer) const {
   const std::string_view line = tokenizer.record_text();
   // pandas and R print row names to the left of the header.
   const bool starts_before_header =
-      line.find_first_of(" \t", line.find_first_not_of(" \t")) <= indent_size_ &&
+      (line.find_first_of(" \t", line.find_first_not_of(" \t")) <= indent_size_ ||
+       AreRowsAlignedWithoutFirstField(tokenizer)) &&
       !ListExtraTitles().empty();
   if (!starts_before_header && !MayEndWithEmptyColumn(tokenizer)) return;
   throw InputError(fmt::format(

@@ -99,18 +99,21 @@ class CsvHeader {
   void SampleRows(const CsvTokenizer& tokenizer,
                   const std::function<void(const CsvTokenizer&)>& on_row) const;
   bool MayEndWithEmptyColumn(const CsvTokenizer& tokenizer) const;
+  bool AreRowsAlignedWithoutFirstField(const CsvTokenizer& tokenizer) const;
 
   std::span<const CsvField> fields_;
   bool has_titles_;
   bool may_have_row_names_;
   std::vector<std::string> titles_;
   std::vector<size_t> column_indices_;
-  std::vector<std::string> field_titles_;  // Normalized.
-  size_t indent_size_ = 0;                 // Of a header between spaces.
+  std::vector<std::string> field_titles_;     // Normalized.
+  size_t indent_size_ = 0;                    // Of a header between spaces.
+  std::vector<size_t> title_suffix_lengths_;  // Of the same, from MeasureWordSuffixes.
   // R quotes all titles and joins fields by one space, so two spaces enclose an empty field.
   bool requires_single_spaces_ = false;
   size_t min_field_count_ = 0;  // Up to the last column that has a title or holds a field.
   size_t field_count_ = 0;
+  bool has_read_complete_row_ = false;  // Then field_count_ is final.
   uint64_t line_number_ = 0;
   uint64_t row_count_at_footer_ = 0;
 };

@@ -6,8 +6,8 @@
 namespace spantree::verify {
 
 Version ReadConsecutiveUpdates(std::istream& input, Version base_version, History& history,
-                               bool is_pipe) {
-  CsvReader reader(input, {.decimal_separator = DecimalSeparator::kPoint, .is_pipe = is_pipe});
+                               const CsvOptions& options) {
+  CsvReader reader(input, options);
   while (true) {
     const std::vector<Update> updates = reader.ReadUpdates(kMaxUpdatesPerRequest);
     if (updates.empty()) return base_version;

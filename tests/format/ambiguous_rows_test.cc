@@ -32,8 +32,7 @@ TEST(AmbiguousRowsTest, RefusesRowsThatMayStartWithARowName) {
               IsErrorWith("row name"));
   for (const char* text :
        {"from;to;cost\n5;6;1;\n5;7;2;\n", "from;to;cost;x\n5;6;1;a;\n5;7;2;b;\n",
-        "from;to;cost;x\n5;6;1;40;\n5;7;2;10;\n", "from to cost\n5 6 1 \n5 7 2\n",
-        "from;to;cost;x;\n5;6;1;40;\n5;7;2;10;\n"}) {
+        "from to cost\n5 6 1 \n5 7 2\n", "from;to;cost;x;\n5;6;1;40;\n5;7;2;10;\n"}) {
     EXPECT_EQ(ConvertCsv(text), "1,5,6,1\n2,5,7,2\n") << text;
   }
 }
@@ -53,6 +52,19 @@ TEST(AmbiguousRowsTest, ReadsRowsWithATrailingDelimiterIfAShiftWouldDamageTheirI
   }
 }
 
+// write.table(append = TRUE, col.names = FALSE) numbers the rows of each call from 1.
+TEST(AmbiguousRowsTest, RefusesRowNamesThatRepeat) {
+  const char* text = "\"from\";\"to\";\"cost\";\"note\"\n\"1\";10;20;4;\n\"1\";20;30;7;\n";
+  EXPECT_THAT(ConvertCsv(text), IsErrorWith("--row-names"));
+  EXPECT_EQ(ConvertCsv(text, {.layout = {.has_row_names = true}}), "1,10,20,4\n2,20,30,7\n");
+  ExpectReadOnlyWithoutRowNames("from;to;cost;x\n5;6;1;40;\n5;7;2;10;\n", "1,5,6,1\n2,5,7,2\n");
+}
+
+TEST(AmbiguousRowsTest, RefusesRowNamesIfTheLastRowHasLostItsTrailingSpace) {
+  EXPECT_THAT(ConvertCsv("\"from\" \"to\" \"cost\" \"note\"\n\"1\" 10 20 4 \n\"2\" 20 30 7"),
+              IsErrorWith("row name"));
+}
+
 TEST(AmbiguousRowsTest, OptionDecidesWhetherRowsHaveNames) {
   const CsvOptions options{.layout = {.has_row_names = true}};
   for (const char delimiter : {';', '\t', '|', ','}) {
@@ -66,6 +78,8 @@ TEST(AmbiguousRowsTest, OptionDecidesWhetherRowsHaveNames) {
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("--row-names")) << text;
     EXPECT_EQ(ConvertCsv(text, options), "1,5,6,7\n") << text;
   }
+  EXPECT_EQ(ConvertCsv("from;to;cost\n1;5;6;7\nfrom;to;cost\n1;6;8;9\n", options),
+            "1,5,6,7\n2,6,8,9\n");
   EXPECT_EQ(ConvertCsv(",from,to,cost\na,5,6,7\n", options), "1,5,6,7\n");
   EXPECT_THAT(ConvertCsv("from,to,cost,year\n5,6,7,2020\n", options), IsErrorWith("has 4 fields"));
 }
@@ -114,6 +128,7 @@ TEST(AmbiguousRowsTest, RefusesRowNamesUnderAHeaderThatHasLostItsIndent) {
                            "from  to  cost  l\u00e4nge km\n0    11  21     5         3\n",
                            "from to cost km\n1   11 21       5\n"}) {
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 1", "row name")) << text;
+    EXPECT_THAT(ConvertCsv(text, MakeSpaceOptions()), IsErrorWith("line 2", "row name")) << text;
   }
   for (const char* text :
        {"from  to  cost  type\n   5   6     1 fiber\n   6   7     2 fiber\n",

@@ -28,7 +28,8 @@ TEST(CsvLayoutTest, SkipsAnyCommentAboveTheHeader) {
        {"# Fields: from, to, cost\n", "#Fields: from; to; cost\n", "// from to cost\n\n// 2 3\n",
         "-- cost, to, from\n", "# extent: 1,2,3,4\n", "#extent:1,2,3,4\n", "% 3 3 2\n", "%3 3\n",
         "# links from one site to another\n# id, from, to, cost\n", "# ducts, \"4 inch\n",
-        "# delimiter: \",\"\r\n", long_comment.c_str()}) {
+        "# delimiter: \",\"\r\n", "#delimiter:\",\"\n", "-- delimiter: \",\"\n",
+        "# Fields: id, from, to, cost\nBackbone\n", long_comment.c_str()}) {
     for (const char* marker : {"", "# "}) {
       for (const char delimiter : {',', ';', '\t', '|', ' '}) {
         const std::string text = fmt::format("{1}{2}from{0}to{0}cost\n5{0}6{0}1.5\n6{0}7{0}3\n",
@@ -37,6 +38,7 @@ TEST(CsvLayoutTest, SkipsAnyCommentAboveTheHeader) {
       }
     }
   }
+  EXPECT_EQ(ConvertCsv("# id, from, to\nLinks of 2027\nfrom,to,cost\n5,6,1\n"), "1,5,6,1\n");
   EXPECT_EQ(ConvertCsv("# from,to,cost\nsource,target,1\n"), "1,source,target,1\n");
   EXPECT_THAT(ConvertCsv("#12,5,6\nfrom,to,cost\n"), IsErrorWith("the header follows the row"));
   EXPECT_THAT(ConvertCsv("# from,to,cost\nA,B,1\nto,from,cost\n"), IsErrorWith("line 3"));
@@ -88,6 +90,16 @@ TEST(CsvLayoutTest, OnlyADeleteMayHaveFewerFields) {
                            "delete,a,1,,\nreprice,b,3,4\n"})
     EXPECT_THAT(ConvertCsv(std::string("op,owner,id,cost\n") + rows), IsErrorWith("has 5 fields"))
         << rows;
+}
+
+TEST(CsvLayoutTest, RefusesAShiftedRowAmongCompleteDeletes) {
+  const std::string header = "op;id;speed;cost;name\n";
+  std::string deletes;
+  for (int id = 1; id <= 2000; ++id) deletes += fmt::format("delete;{};;;\n", id);
+  for (const std::string& rows :
+       {deletes + "reprice;2;50;30;4;\n", "reprice;2;50;30;4;\n" + deletes})
+    EXPECT_THAT(ConvertCsv(header + rows), IsErrorWith("has 6 fields"));
+  EXPECT_EQ(ConvertCsv(header + "delete;1;\nreprice;2;50;4;;\n"), "delete,1,,,\nreprice,2,,,4\n");
 }
 
 TEST(CsvLayoutTest, TruncatedRowOfAPipeIsNeitherReadNorEvidence) {

@@ -195,14 +195,14 @@ TEST(PlannerFilesTest, DelimitersOfAnotherDialectAreNoPartOfAName) {
 TEST(PlannerFilesTest, CostWithACurrencyMakesItsAliasAmbiguous) {
   for (const std::string title :
        {"Cost (EUR)", "cost USD", "COST [kEUR]", "Cost in EUR", "Cost centre", "cost_eur",
-        "cost:Double", "unitPrice", "EURCost", "costs2027", "price"}) {
+        "cost:Double", "unitPrice", "EURCost", "costs2027", "price", "totalcost", "UNITPRICE"}) {
     const std::string text = "from,to," + title + ",Weight\n5,6,1,40\n";
     EXPECT_THAT(ConvertCsv(text), IsErrorWith("both name cost", title));
     EXPECT_EQ(ConvertRows(text, "cost=" + title), "1,5,6,1\n");
     EXPECT_EQ(ConvertRows(text, "cost=weight"), "1,5,6,40\n");
     EXPECT_EQ(ConvertCsv("from,to," + title + ",cost\n5,6,1,40\n"), "1,5,6,40\n");
   }
-  for (const std::string title : {"Costa", "priced", "accost"})
+  for (const std::string title : {"Costa", "priced", "accosted"})
     EXPECT_EQ(ConvertCsv("from,to," + title + ",Weight\n5,6,1,40\n"), "1,5,6,40\n") << title;
 }
 

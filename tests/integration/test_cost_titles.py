@@ -7,9 +7,9 @@ AMBIGUOUS_TITLES = [
     *("Cost (EUR)", "cost (eur)", "Cost (Euro)", "COST IN EUR", "Costs [kUSD]", "Cost/SEK"),
     *("Cost - EUR", "Cost (k\u20ac)", "Cost (US$)", "Cost in \u20ac", "Cost (KEUR)", "Cost (kr)"),
     *(" Cost (EUR)", "COST CTR", "cost_eur", "cost-eur", "cost:Double", "Price", "unitPrice"),
-    *("EURCost", "costEUR", "cost2027", "total_prices"),
+    *("EURCost", "costEUR", "cost2027", "total_prices", "totalcost", "UNITPRICE"),
 ]
-UNRELATED_TITLES = ["Costa", "priced", "accost", "COSTAL", "capacity"]
+UNRELATED_TITLES = ["Costa", "priced", "accosted", "COSTAL", "capacity"]
 
 
 def find_refusals(cluster, path, title: str, alias: str = "Weight") -> list[bool]:

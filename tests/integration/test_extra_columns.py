@@ -66,6 +66,14 @@ def test_reader_and_package_refuse_the_same_values(start_cluster):
                     )
 
 
+def test_reader_and_package_accept_the_same_missing_values(start_cluster):
+    cluster = start_cluster(1)
+    markers = "unknown|nil|(null)|n.a.|k. A.|TBD|(blank)|#N/A|<NA>|\\N"
+    with spantree.Client(cluster.endpoints) as client:
+        for title, value in ("currency", "EUR"), ("deleted", "no"):
+            assert find_refusals(cluster, client, title, f"{value}|{markers}") == [False, False]
+
+
 def test_summary_names_the_ignored_columns(start_cluster, tmp_path):
     cluster, path = start_cluster(1), tmp_path / "links.csv"
     path.write_bytes(b"id,Owner,from,to,cost,poles_removed,l\xe4nge,\n1,city,5,6,7,2,9\n")

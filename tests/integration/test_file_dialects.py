@@ -135,3 +135,20 @@ def test_decomposed_name_is_the_site_with_the_composed_name(start_cluster, tmp_p
     assert store_content(cluster, "http", path) == ""
     for name in ["Mu\u0308hle", "M\u00fchle"]:
         assert cluster.run_json_command("path-max", "Core", name)["link"]["site_b"] == "M\u00fchle"
+
+
+def test_verify_takes_the_options_that_its_errors_name(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph.csv"
+    path.write_text(HEADER + "1,5,6,2\n")
+    assert store_content(cluster, "http", path) == ""
+    for content, flags in [
+        ("id,from,to,weight,cost_eur\n1,5,6,40,2\n", ["--columns", "cost=cost_eur"]),
+        ("id from to cost km\n1 5 6 2 9\n", ["--delimiter", "space"]),
+        ("id;from;to;cost;km\n1;5;6;2;9;\n", ["--no-row-names"]),
+        ("id,from,to,cost,in_service\n1,5,6,2,no\n", ["--ignore-extra-columns"]),
+    ]:
+        path.write_text(content)
+        assert flags[0] in cluster.run_client_command("verify", path).stderr
+        result = cluster.run_client_command("verify", path, *flags)
+        assert result.returncode == 0, result.stderr

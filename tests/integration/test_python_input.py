@@ -223,9 +223,23 @@ def test_shifted_row_of_a_dict_reader_is_refused(client, header_suffix, row_suff
     assert [link.cost for link in get_links(client)] == [Decimal("0.5")] * 2
 
 
+def test_shifted_row_among_the_deletes_of_a_dict_reader_is_refused(client):
+    for rows in itertools.permutations(["delete,1,,,", "reprice,2,50,30,4,"]):
+        reader = csv.DictReader(["op,id,speed,cost,name", *rows])
+        assert_refused(client, client.apply_updates, reader, "have no title")
+
+
+def test_short_row_of_a_dict_reader_is_refused(client):
+    lines = ["id,from,to,speed,cost,km", "1,5,6,50,4,9", "2,6,7,3,8"]
+    assert_refused(client, client.put_links, csv.DictReader(lines), "restval")
+    client.put_links(csv.DictReader(lines, restval=""))
+    assert [link.cost for link in get_links(client)] == [4, 8]
+
+
 def test_row_names_of_a_dict_reader_are_refused_and_short_deletes_are_not(client):
     lines = ["from,to,cost,note", "1,11,12,4,", "2,12,13,5,"]
     assert_refused(client, client.put_links, csv.DictReader(lines), "row name")
+    assert_refused(client, client.put_links, csv.DictReader([*lines, "1,13,14,6,"]), "row name")
     client.put_links(csv.DictReader(lines[1:], fieldnames=["row", *lines[0].split(",")]))
     deletes = csv.DictReader(["op,duct,id,note", "delete,a,9,", "delete,a,2,9,"])
     assert_refused(client, client.apply_updates, deletes, "have no title")

@@ -1,6 +1,7 @@
 """Refuses a row whose meaning an ignored column changes, as the CSV reader does."""
 
 import re
+import string
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from decimal import Decimal, InvalidOperation
@@ -21,7 +22,11 @@ TITLES_BY_KIND = {
     "reverse_cost": "reverse_COST rev_COST r_COST COST_reverse",
 }
 
-_MISSING_VALUES = {"", "none", "nan", "nat", "<na>", "na", "n/a", "#n/a", "null", "\\n"}
+# The CSV reader's words for a missing value. Punctuation may surround them, as in "<NA>".
+_MISSING_WORDS = set(
+    "na,nan,nat,nil,n/a,n.a,n. a,n/d,n.d,k.a,k. a,null,none,missing,undefined,undef,unknown,blank,"
+    "empty,tbd,tba,nodata,no data,not available,not applicable".split(",")
+)
 _FALSE_WORDS = set("f false n no off falsch faux falso onwaar nein non nee".split())
 _TRUE_WORDS = set(
     "t true y yes on x wahr vrai verdadero verdadeiro vero waar j ja oui si sí sim ✓ ✔".split()
@@ -72,15 +77,18 @@ class ExtraColumn:
         self._first_value = ""  # Of a unit or an active column.
         self._has_missing_value = False
 
+    def is_operation(self, text: str) -> bool:
+        """True if `text` names an operation other than put, which the row would not get."""
+        return text.strip().lower() in self._operations
+
     def check_value(self, value: Any, operation: Any, cost: Any) -> Any:
         """Returns `cost`."""
-        if self.kind is None and not (
-            isinstance(value, str) and value.strip().lower() in self._operations
-        ):
+        if self.kind is None and not (isinstance(value, str) and self.is_operation(value)):
             return cost
         # MySQL's BIT(1) is a byte.
         text = value.hex() if isinstance(value, bytes) else str(value).strip().lower()
-        text = "" if text in _MISSING_VALUES else text
+        if text == "\\n" or text.strip(string.punctuation) in _MISSING_WORDS:
+            text = ""
         # A reprice need not repeat the attributes of its link.
         if (operation := str(operation).lower()) == "delete" or (
             operation == "reprice" and not text

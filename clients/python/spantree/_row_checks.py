@@ -26,16 +26,22 @@ class FieldCountCheck:
     """csv.DictReader lists the fields beyond the header under the key None. If the header ends with
     a delimiter, the last key is "", whose value is None in a row without that delimiter."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_dict_reader: bool) -> None:
+        self._is_dict_reader = is_dict_reader  # Elsewhere None is a value, and no absent field.
         self._untitled_count: int | None = None  # Of every put and reprice.
         self._max_untitled_count = 0  # Including the deletes.
         self._delete_counts = set[int]()  # Of the deletes that have a field for each title.
-        self._first_values = set[str]()  # Of the rows that may have a name.
         self._has_shifted_cost = False
         self._has_fractional_id = False
         self._has_shifted_fractional_id = False
 
     def add_row(self, row: Mapping[Any, Any], operation: Any, field_titles: list[Any]) -> None:
+        if self._is_dict_reader and None in row.values() and str(operation).lower() != "delete":
+            if absent_titles := [title for title in row if title and row[title] is None]:
+                raise ValueError(
+                    f"the row has no fields for {absent_titles}, so its values may be in the wrong "
+                    "columns; complete it, or pass restval='' to csv.DictReader"
+                )
         surplus_fields = row.get(None) or ()
         count = len(surplus_fields)
         if row.get("") is not None and [title for title in row if title is not None][-1] == "":
@@ -43,15 +49,18 @@ class FieldCountCheck:
         if count == 0 == self._untitled_count:
             return
         is_delete = str(operation).lower() == "delete"
+        is_complete = not is_delete
         if is_delete and all(value is not None for title, value in row.items() if title):
             self._delete_counts.add(count)
-        if self._untitled_count is None and not is_delete:
+            # If the last column holds a field, a shifted row has a surplus value in any case.
+            is_complete = list(row)[-1] not in (None, "", *field_titles)
+        if self._untitled_count is None and is_complete:
             self._untitled_count = count
         self._max_untitled_count = max(self._max_untitled_count, count)
         if (
             any(each and str(each).strip() for each in surplus_fields)
             or self._untitled_count not in (None, self._max_untitled_count)
-            or (count != self._untitled_count and not is_delete)
+            or (count != self._untitled_count and is_complete)
         ):
             raise ValueError(
                 f"this row, {list(row.values())!r}, or an earlier one {_LONG_ROW_DEFECT}"
@@ -66,18 +75,17 @@ class FieldCountCheck:
             return
         shifted_row = {title: str(row[next_title]) for title, next_title in zip(titles, titles[1:])}
         *ids, cost = (shifted_row.get(title, "") for title in field_titles[1:])
-        self._first_values.add(str(row[titles[0]]))
         self._has_shifted_cost |= bool(_NUMBER.fullmatch(cost))
         self._has_shifted_fractional_id |= any(map(_FRACTION.fullmatch, ids))
         self._has_fractional_id |= any(
             _FRACTION.fullmatch(str(row.get(title))) for title in field_titles[1:4]
         )
 
-    def check_rows(self, row_count: int) -> None:
+    def check_rows(self) -> None:
         if self._untitled_count is None and len(self._delete_counts) > 1:
             raise TableError(f"a delete {_LONG_ROW_DEFECT}")
         has_valid_ids = self._has_fractional_id or not self._has_shifted_fractional_id
-        if len(self._first_values) == row_count and self._has_shifted_cost and has_valid_ids:
+        if self._has_shifted_cost and has_valid_ids:
             raise TableError(
                 "each row has one field more than the header, so the columns are ambiguous; pass "
                 "fieldnames to csv.DictReader, with an additional first title if the rows start "

@@ -1,5 +1,6 @@
 """Reads updates from rows, a pandas DataFrame or a NetworkX graph, without importing either."""
 
+import csv
 import os
 import re
 import sys
@@ -39,7 +40,7 @@ def _has_symbol(title: object) -> bool:
 def _has_cost_word(title: object) -> bool:
     """A word is a run of ASCII letters, which camel case also ends, as in the CSV reader."""
     words = re.findall("[A-Z]+(?![a-z])|[A-Z]?[a-z]+", str(title))
-    return any(word.lower() in ("cost", "costs", "price", "prices") for word in words)
+    return any(word.lower().endswith(("cost", "costs", "price", "prices")) for word in words)
 
 
 def _are_values_equal(left: Any, right: Any) -> bool:
@@ -165,12 +166,15 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
             series.append(read_column(get_columns(title)[0], is_cost=name == "cost"))
     for extra_column in layout.extra_columns:
         for column in get_columns(extra_column.title):
-            # A number or a date names no operation.
-            if extra_column.kind or column.dtype.kind not in "biufmM":
-                values = (
-                    read_column(column, is_cost=False) if extra_column.kind else column.tolist()
-                )
-                series[4] = map(extra_column.check_value, values, series[0], series[4])
+            if extra_column.kind:
+                values = read_column(column, is_cost=False)
+            else:
+                # A number or a date names no operation.
+                values = [] if column.dtype.kind in "biufmM" else column.tolist()
+                texts = {value for value in values if isinstance(value, str)}
+                if not any(map(extra_column.is_operation, texts)):
+                    continue
+            series[4] = map(extra_column.check_value, values, series[0], series[4])
     return zip(*series)
 
 
@@ -300,7 +304,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
         index for index, name in enumerate(_FIELD_ALIASES) if columns.get(name, "") is None
     ]
     key_check, float_check = EdgeKeyCheck(), WidenedFloatCheck()
-    field_count_check = FieldCountCheck()
+    field_count_check = FieldCountCheck(is_dict_reader=isinstance(rows, csv.DictReader))
     row_count, has_put_object, is_from_pandas = 0, False, False
     for row in rows:
         fields: Sequence[Any]
@@ -339,7 +343,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
         yield fields
     if titles and has_put_object and not mappings.layouts and not edges.layouts:
         raise TableError(f"columns has the titles {titles}, but the rows are Put or Link objects")
-    field_count_check.check_rows(row_count)
+    field_count_check.check_rows()
     key_check.check_rows(row_count)
     float_check.check_rows(is_from_pandas)
 
