@@ -20,6 +20,9 @@ class Splice {
 
   const StepFunction& offsets() const { return offsets_; }
   size_t piece_count() const { return offsets_.steps().size(); }
+  uint32_t GetLastSource(size_t piece_index) const {
+    return GetLastArgument(offsets_.steps(), piece_index);
+  }
 
   TourPosition Translate(TourPosition position) const {
     return position + offsets_.GetValue(position.value);

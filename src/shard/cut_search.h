@@ -1,4 +1,4 @@
-// A slot's certificate (docs/algorithm.md), by the position index or else by the full scan.
+// A slot's certificate (docs/algorithm.md), by the range indexes or else by the full scan.
 #pragma once
 
 #include "shard/cut_search_result.h"

@@ -5,16 +5,13 @@
 #include "graph/parallel_algorithms.h"
 #include "shard/cut_search.h"
 #include "shard/full_scan.h"
+#include "shard/key_prefix.h"
 #include "shard/merge_policy.h"
 #include "shard/splice_queue.h"
 #include "shard/tier_merge.h"
 
 namespace spantree {
 namespace {
-
-// Larger splices are inverted by a background merge only. Most come from imports, which have no
-// cuts and so never use an inverse.
-constexpr size_t kMaxForegroundInversePieceCount = 1 << 15;
 
 class TierSnapshot : public LinkSnapshot {
  public:
@@ -40,11 +37,13 @@ class TierSnapshot : public LinkSnapshot {
   std::vector<std::pair<std::shared_ptr<const LinkTable>, LinkBitmap>> tiers_;
 };
 
-// The positions used by all tiers below `index`, or null if no single bitmap has them.
-std::shared_ptr<const Occupancy> GetOccupancyBelow(std::span<const Tier> tiers, size_t index) {
-  if (index != 1 || !tiers[0].segment().position_index) return nullptr;
-  const auto& position_index = tiers[0].segment().position_index;
-  return {position_index, &position_index->occupancy};
+// Builds what an index search uses for `merged`, which replaces the `tiers` from `first_index` on.
+void IndexMergedTier(std::span<const Tier> tiers, size_t first_index, Tier& merged) {
+  if (merged.LacksRangeIndex()) merged.BuildRangeIndex();
+  merged.ComputeInverse();
+  if (IsKeyPrefixDue(merged.splice().piece_count(), CountStoredLinks(tiers))) {
+    merged.SetKeyPrefix(std::make_shared<const KeyPrefix>(tiers, first_index));
+  }
 }
 
 // A put always takes its new label, because the stored one may be arbitrary.
@@ -52,18 +51,23 @@ bool NeedsRewrite(const NetChange& change) {
   return change.change != Change::kNone || change.last_put_index != NetChange::kAbsent;
 }
 
-Label GetCurrentLabel(std::span<const Tier> tiers, const NetChange& change,
-                      std::span<const TourPosition> put_labels) {
-  if (IsSelfLoop(*change.after)) return {};
-  if (change.last_put_index != NetChange::kAbsent) {
-    const size_t offset = size_t{2} * change.last_put_index;
-    return {put_labels[offset], put_labels[offset + 1]};
+// Writes the link of each of `changes`, with its label in current coordinates, to `entries`.
+void LabelChanges(std::span<const Tier> tiers, std::span<const NetChange* const> changes,
+                  std::span<const TourPosition> put_labels, SegmentEntry* entries) {
+  std::vector<LinkLocation> locations;
+  for (const NetChange* change : changes) {
+    if (change->last_put_index != NetChange::kAbsent) continue;
+    locations.push_back({change->tier_index, change->link_index});
   }
-  Label label = (*tiers[change.tier_index].segment().labels)[change.link_index];
-  for (const Tier& tier : tiers.subspan(change.tier_index + 1)) {
-    label = TranslateLabel(tier.splice(), label);
+  const std::vector<Label> stored_labels = GetCurrentLabels(tiers, locations);
+  auto stored_label = stored_labels.begin();
+  for (const NetChange* change : changes) {
+    const size_t offset = size_t{2} * change->last_put_index;
+    const Label label = change->last_put_index == NetChange::kAbsent
+                            ? *stored_label++
+                            : Label{put_labels[offset], put_labels[offset + 1]};
+    *entries++ = {&*change->after, IsSelfLoop(*change->after) ? Label() : label};
   }
-  return label;
 }
 
 // Indexes the links that exist after `changes`, in current coordinates.
@@ -76,32 +80,21 @@ Segment BuildChangedSegment(std::span<const Tier> tiers, std::span<const NetChan
   }
   std::vector<SegmentEntry> entries(stored_changes.size());
   RunRangesInParallel(stored_changes.size(), kChangesPerTask, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) {
-      const NetChange& change = *stored_changes[index];
-      entries[index] = {&*change.after, GetCurrentLabel(tiers, change, put_labels)};
-    }
+    LabelChanges(tiers, std::span(stored_changes).subspan(begin, end - begin), put_labels,
+                 &entries[begin]);
   });
   return SortIntoSegment(entries);
 }
 
 std::vector<LabelledLink> LabelLinks(std::span<const Tier> tiers,
                                      std::span<const CrossingLink> certificate) {
-  std::vector<LabelledLink> links;
-  std::vector<LinkId> ids;
-  std::vector<uint64_t> hashes;
-  for (const auto& [link, fragment_a, fragment_b] : certificate) {
-    links.push_back({GetKey(link), {}, HashSites(link.site_a, link.site_b)});
-    hashes.push_back(IdIndex::HashId(ids.emplace_back(link.id)));
-  }
-  for (const Tier& tier : tiers) {
-    if (tier.splice().piece_count() > 1) {
-      tier.splice().TranslateAll(
-          2 * links.size(), [&](size_t end) -> auto& { return links[end / 2].positions[end % 2]; });
-    }
-    tier.FindLinks(ids, hashes, [&](size_t index, uint32_t link_index) {
-      const Label label = (*tier.segment().labels)[link_index];
-      links[index].positions = {label.position_a, label.position_b};
-    });
+  const std::vector<Label> labels = FindCurrentLabels(tiers, certificate);
+  std::vector<LabelledLink> links(certificate.size());
+  for (size_t index = 0; index < links.size(); ++index) {
+    const Link& link = certificate[index].link;
+    links[index] = {GetKey(link),
+                    {labels[index].position_a, labels[index].position_b},
+                    HashSites(link.site_a, link.site_b)};
   }
   return links;
 }
@@ -153,8 +146,8 @@ void LinkStore::RemoveEmptyTiers() {
   tiers_.erase(std::remove_if(first_removable, tiers_.end(), is_empty), tiers_.end());
 }
 
-bool LinkStore::MaintainsPositionIndex() const {
-  return !policy_.IsEager() || tiers_.front().segment().position_index;
+bool LinkStore::MaintainsIndexes() const {
+  return policy_.NeedsIndexes() || tiers_.front().segment().range_index;
 }
 
 std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
@@ -177,12 +170,13 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
   // After the search, a merge has no splice to compose.
   if (!policy_.IsRelabelledBySearch() || tiers_.back().splice().piece_count() == 1)
     MergeInForeground();
-  if (MaintainsPositionIndex()) tiers_.back().IndexPositions();
+  if (MaintainsIndexes() && tiers_.back().LacksRangeIndex()) tiers_.back().BuildRangeIndex();
   return net_changes.no_op_indexes();
 }
 
 SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments& fragments,
                                SearchMode mode, const ChangedLinksSink& sink) {
+  policy_.RecordSearch();
   const NetChanges attempt(tiers_, updates);
   std::vector<Link> changed_links;
   for (const NetChange& change : attempt.changes()) {
@@ -199,6 +193,10 @@ SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments&
 
 CutSearchResult LinkStore::FindCertificate(const NetChanges& attempt, const Fragments& fragments,
                                            SearchMode mode) {
+  if (mode == SearchMode::kIndex && fragments.count > 1) {
+    std::ranges::for_each(tiers_, &Tier::BuildRangeIndex);
+    std::ranges::for_each(tiers_, &Tier::ComputeInverse);
+  }
   if (auto result = TrySearchWithoutFullScan(tiers_, attempt, fragments, mode, policy_)) {
     return std::move(*result);
   }
@@ -225,12 +223,7 @@ void LinkStore::MergeInForeground() {
   const auto first_index = SelectForegroundMerge(tiers_, pinned_tier_count_);
   if (!first_index) return;
   Tier merged = MergeTiers(std::span(tiers_).subspan(*first_index), *first_index == 0);
-  if (MaintainsPositionIndex()) {
-    merged.IndexPositions();
-    if (merged.splice().piece_count() <= kMaxForegroundInversePieceCount) {
-      merged.ComputeInverse(GetOccupancyBelow(tiers_, *first_index).get());
-    }
-  }
+  if (MaintainsIndexes()) IndexMergedTier(tiers_, *first_index, merged);
   ReplaceTiers(*first_index, tiers_.size(), {&merged, 1});
 }
 
@@ -243,29 +236,37 @@ std::optional<BackgroundJob> LinkStore::StartCompaction() {
   if (pinned_tier_count_ > 0) return std::nullopt;
   const auto plan =
       SelectCompaction(tiers_, {.search_overhead_ns = search_overhead_ns_,
-                                .is_eager = policy_.IsEager(),
+                                .needs_indexes = policy_.NeedsIndexes(),
                                 .is_relabelled_by_search = policy_.IsRelabelledBySearch(),
                                 .has_snapshot = !last_snapshot_.expired()});
   if (!plan) return std::nullopt;
   const size_t first_index = plan->first_index;
   pinned_tier_count_ = tiers_.size();
   is_rebuilding_ = plan->kind == CompactionPlan::Kind::kMerge && first_index == 0;
-  const auto compaction = std::make_shared<Compaction>(
-      Compaction{*plan, {tiers_.begin() + first_index, tiers_.end()}, {}});
-  // The job after a rebuild indexes its result, once the replaced links have been freed.
-  const bool is_indexed =
-      first_index == 0 ? !policy_.IsEager() && !is_rebuilding_ : MaintainsPositionIndex();
-  const auto run = [compaction, occupancy = GetOccupancyBelow(tiers_, first_index), is_indexed,
-                    later_splices = splices_since_pinning_] {
+  const bool is_indexed = first_index == 0 ? policy_.NeedsIndexes() : MaintainsIndexes();
+  const auto compaction = std::make_shared<Compaction>(Compaction{*plan});
+  for (const Tier& tier : std::span(tiers_).first(first_index)) {
+    // Only a KeyPrefix reads these. Sharing their labels prevents relabelling them in place.
+    compaction->inputs.push_back(is_indexed ? tier.CopyWithoutLiveLinks()
+                                            : Tier(GetIdentitySplice(), Segment()));
+  }
+  compaction->inputs.insert(compaction->inputs.end(), tiers_.begin() + first_index, tiers_.end());
+  const auto run = [compaction, is_indexed, later_splices = splices_since_pinning_] {
     auto& [plan, inputs, outputs] = *compaction;
     if (plan.kind == CompactionPlan::Kind::kMerge) {
-      outputs.push_back(MergeTiers(inputs, plan.first_index == 0));
-      if (is_indexed) outputs.front().ComputeInverse(occupancy.get());
-      if (AppendSplices(*later_splices, outputs)) RelabelTiers(outputs);
-    } else {
-      RelabelTiers(outputs = inputs);
+      outputs.push_back(
+          MergeTiers(std::span(inputs).subspan(plan.first_index), plan.first_index == 0));
+      if (AppendSplices(*later_splices, outputs)) {
+        RelabelTiers(outputs);
+      } else if (is_indexed) {
+        IndexMergedTier(inputs, plan.first_index, outputs.front());
+      }
+      return;
     }
-    if (is_indexed) std::ranges::for_each(outputs, &Tier::IndexPositions);
+    RelabelTiers(outputs = inputs);
+    for (Tier& tier : outputs) {
+      if (is_indexed && tier.LacksRangeIndex()) tier.BuildRangeIndex();
+    }
   };
   return BackgroundJob{run, [this, compaction] { FinishCompaction(std::move(*compaction)); }};
 }
@@ -276,8 +277,8 @@ void LinkStore::FinishCompaction(Compaction compaction) {
                  plan.first_index);
   const bool has_later_splices = AppendSplices(*splices_since_pinning_, outputs);
   if (plan.kind == CompactionPlan::Kind::kMerge) {
-    for (size_t index = 0; index < inputs.size(); ++index) {
-      ReplayRemovals(inputs[index], tiers_[plan.first_index + index], outputs.front());
+    for (size_t index = plan.first_index; index < inputs.size(); ++index) {
+      ReplayRemovals(inputs[index], tiers_[index], outputs.front());
     }
     // A bottom tier leaves the later splices pending. Any other must reach the tiers below it.
     if (plan.first_index > 0 && has_later_splices) RelabelTiers(outputs);

@@ -94,7 +94,7 @@ class LinkStore {
 
   CutSearchResult FindCertificate(const NetChanges& attempt, const Fragments& fragments,
                                   SearchMode mode);
-  bool MaintainsPositionIndex() const;
+  bool MaintainsIndexes() const;
   // `relabel_tiers` must call RelabelTiers on all tiers.
   void RelabelInForeground(const std::function<void()>& relabel_tiers);
   void RemoveEmptyTiers();

@@ -18,12 +18,15 @@ uint64_t CountPendingPieces(std::span<const Tier> tiers);
 // Whether the pending splices would delay a search too long, because no job has applied them.
 bool IsRelabellingOverdue(std::span<const Tier> tiers);
 
+// Whether a tier whose splice has `piece_count` pieces gets a KeyPrefix.
+bool IsKeyPrefixDue(uint64_t piece_count, uint64_t store_link_count);
+
 // What decides, besides the sizes of the tiers, which job runs.
 struct CompactionConditions {
   // The estimated time that searches have lost to outdated coordinates since the last relabelling.
   uint64_t search_overhead_ns = 0;
-  // The next splice would drop a new position index, so none is built for its own sake.
-  bool is_eager = false;
+  // SearchPolicy::NeedsIndexes.
+  bool needs_indexes = false;
   // The next search is expected to apply the pending splices.
   bool is_relabelled_by_search = false;
   // A snapshot would keep the replaced links in memory, so only an overdue rebuild starts.

@@ -204,7 +204,7 @@ TEST_P(EpochTest, MatchesKruskalAfterEveryEpoch) {
   const auto& [scenario, mode] = GetParam();
   for (int seed = 0; seed < scenario.seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    EpochHarness(scenario, mode, 2 * seed + (mode == SearchMode::kLevels ? 1 : 0))
+    EpochHarness(scenario, mode, 2 * seed + (mode == SearchMode::kIndex ? 1 : 0))
         .RunEpochs(scenario);
   }
 }
@@ -232,9 +232,9 @@ std::vector<Scenario> ListScenarios() {
 INSTANTIATE_TEST_SUITE_P(Scenarios, EpochTest,
                          testing::Combine(testing::ValuesIn(ListScenarios()),
                                           testing::Values(SearchMode::kFlatScan,
-                                                          SearchMode::kLevels)),
+                                                          SearchMode::kIndex)),
                          [](const auto& test) {
-                           const bool uses_levels = std::get<1>(test.param) == SearchMode::kLevels;
+                           const bool uses_levels = std::get<1>(test.param) == SearchMode::kIndex;
                            return std::get<0>(test.param).name +
                                   (uses_levels ? "Levels" : "FlatScan");
                          });
