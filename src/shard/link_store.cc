@@ -3,11 +3,9 @@
 #include "graph/array_codec.h"
 #include "graph/check.h"
 #include "graph/parallel_algorithms.h"
+#include "shard/compaction.h"
 #include "shard/cut_search.h"
 #include "shard/full_scan.h"
-#include "shard/key_prefix.h"
-#include "shard/merge_policy.h"
-#include "shard/splice_queue.h"
 #include "shard/tier_merge.h"
 
 namespace spantree {
@@ -36,15 +34,6 @@ class TierSnapshot : public LinkSnapshot {
  private:
   std::vector<std::pair<std::shared_ptr<const LinkTable>, LinkBitmap>> tiers_;
 };
-
-// Builds what an index search uses for `merged`, which replaces the `tiers` from `first_index` on.
-void IndexMergedTier(std::span<const Tier> tiers, size_t first_index, Tier& merged) {
-  if (merged.LacksRangeIndex()) merged.BuildRangeIndex();
-  merged.ComputeInverse();
-  if (IsKeyPrefixDue(merged.splice().piece_count(), CountStoredLinks(tiers))) {
-    merged.SetKeyPrefix(std::make_shared<const KeyPrefix>(tiers, first_index));
-  }
-}
 
 // A put always takes its new label, because the stored one may be arbitrary.
 bool NeedsRewrite(const NetChange& change) {
@@ -99,22 +88,9 @@ std::vector<LabelledLink> LabelLinks(std::span<const Tier> tiers,
   return links;
 }
 
-// Moves each splice of `queue` into an empty tier on top of `tiers`. Returns whether there was one.
-bool AppendSplices(SpliceQueue& queue, std::vector<Tier>& tiers) {
-  const auto splices = queue.TakeSplices();
-  for (const auto& splice : splices) tiers.emplace_back(splice, Segment());
-  return !splices.empty();
-}
-
 }  // namespace
 
-struct LinkStore::Compaction {
-  CompactionPlan plan;
-  std::vector<Tier> inputs;
-  std::vector<Tier> outputs;
-};
-
-LinkStore::LinkStore() : splices_since_pinning_(std::make_shared<SpliceQueue>()) {}
+LinkStore::LinkStore() = default;
 LinkStore::~LinkStore() = default;
 
 void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
@@ -127,12 +103,8 @@ void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
 }
 
 void LinkStore::RelabelInForeground(const std::function<void()>& relabel_tiers) {
-  if (pinned_tier_count_ > 0) {
-    // Even without a later splice, the job's result must lose its own, as the pinned tiers do.
-    splices_since_pinning_->PushSplice(GetIdentitySplice());
-    for (const Tier& tier : std::span(tiers_).subspan(pinned_tier_count_)) {
-      if (tier.splice().piece_count() > 1) splices_since_pinning_->PushSplice(tier.shared_splice());
-    }
+  for (const auto& compaction : {first_compaction_, second_compaction_}) {
+    if (compaction) compaction->RecordRelabelling(tiers_);
   }
   relabel_tiers();
   RemoveEmptyTiers();
@@ -142,7 +114,7 @@ void LinkStore::RemoveEmptyTiers() {
   const auto is_empty = [](const Tier& tier) {
     return tier.GetStoredCount() == 0 && tier.splice().piece_count() == 1;
   };
-  const auto first_removable = tiers_.begin() + std::max<size_t>(pinned_tier_count_, 1);
+  const auto first_removable = tiers_.begin() + std::max<size_t>(CountPinnedTiers(), 1);
   tiers_.erase(std::remove_if(first_removable, tiers_.end(), is_empty), tiers_.end());
 }
 
@@ -162,7 +134,7 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
     }
   }
   if (segment.links().empty()) return net_changes.no_op_indexes();
-  if (tiers_.size() > pinned_tier_count_ && tiers_.back().GetStoredCount() == 0) {
+  if (tiers_.size() > CountPinnedTiers() && tiers_.back().GetStoredCount() == 0) {
     tiers_.back().SetSegment(std::move(segment));
   } else {
     tiers_.emplace_back(GetIdentitySplice(), std::move(segment));
@@ -220,77 +192,54 @@ std::vector<LabelledLink> LinkStore::LabelCertificate(
 }
 
 void LinkStore::MergeInForeground() {
-  const auto first_index = SelectForegroundMerge(tiers_, pinned_tier_count_);
+  const auto first_index = SelectForegroundMerge(tiers_, CountPinnedTiers());
   if (!first_index) return;
   Tier merged = MergeTiers(std::span(tiers_).subspan(*first_index), *first_index == 0);
   if (MaintainsIndexes()) IndexMergedTier(tiers_, *first_index, merged);
-  ReplaceTiers(*first_index, tiers_.size(), {&merged, 1});
+  tiers_.erase(tiers_.begin() + *first_index, tiers_.end());
+  tiers_.push_back(std::move(merged));
 }
 
-void LinkStore::ReplaceTiers(size_t begin, size_t end, std::span<Tier> replacements) {
-  tiers_.insert(tiers_.erase(tiers_.begin() + begin, tiers_.begin() + end),
-                std::move_iterator(replacements.begin()), std::move_iterator(replacements.end()));
+size_t LinkStore::CountPinnedTiers() const {
+  const auto& highest = second_compaction_ ? second_compaction_ : first_compaction_;
+  return highest ? highest->end_index() : 0;
+}
+
+bool LinkStore::IsRebuilding() const {
+  return first_compaction_ && first_compaction_->plan().kind == CompactionPlan::Kind::kMerge &&
+         first_compaction_->plan().first_index == 0;
 }
 
 std::optional<BackgroundJob> LinkStore::StartCompaction() {
-  if (pinned_tier_count_ > 0) return std::nullopt;
+  if (first_compaction_ || second_compaction_) return std::nullopt;
+  return StartJob(first_compaction_);
+}
+
+std::optional<BackgroundJob> LinkStore::StartSecondCompaction() {
+  if (!first_compaction_ || second_compaction_) return std::nullopt;
+  return StartJob(second_compaction_);
+}
+
+std::optional<BackgroundJob> LinkStore::StartJob(std::shared_ptr<Compaction>& compaction) {
   const auto plan =
-      SelectCompaction(tiers_, {.search_overhead_ns = search_overhead_ns_,
+      SelectCompaction(tiers_, {.pinned_tier_count = CountPinnedTiers(),
+                                .search_overhead_ns = search_overhead_ns_,
                                 .needs_indexes = policy_.NeedsIndexes(),
                                 .is_relabelled_by_search = policy_.IsRelabelledBySearch(),
                                 .has_snapshot = !last_snapshot_.expired()});
   if (!plan) return std::nullopt;
-  const size_t first_index = plan->first_index;
-  pinned_tier_count_ = tiers_.size();
-  is_rebuilding_ = plan->kind == CompactionPlan::Kind::kMerge && first_index == 0;
-  const bool is_indexed = first_index == 0 ? policy_.NeedsIndexes() : MaintainsIndexes();
-  const auto compaction = std::make_shared<Compaction>(Compaction{*plan});
-  for (const Tier& tier : std::span(tiers_).first(first_index)) {
-    // Only a KeyPrefix reads these. Sharing their labels prevents relabelling them in place.
-    compaction->inputs.push_back(is_indexed ? tier.CopyWithoutLiveLinks()
-                                            : Tier(GetIdentitySplice(), Segment()));
-  }
-  compaction->inputs.insert(compaction->inputs.end(), tiers_.begin() + first_index, tiers_.end());
-  const auto run = [compaction, is_indexed, later_splices = splices_since_pinning_] {
-    auto& [plan, inputs, outputs] = *compaction;
-    if (plan.kind == CompactionPlan::Kind::kMerge) {
-      outputs.push_back(
-          MergeTiers(std::span(inputs).subspan(plan.first_index), plan.first_index == 0));
-      if (AppendSplices(*later_splices, outputs)) {
-        RelabelTiers(outputs);
-      } else if (is_indexed) {
-        IndexMergedTier(inputs, plan.first_index, outputs.front());
-      }
-      return;
-    }
-    RelabelTiers(outputs = inputs);
-    for (Tier& tier : outputs) {
-      if (is_indexed && tier.LacksRangeIndex()) tier.BuildRangeIndex();
-    }
-  };
-  return BackgroundJob{run, [this, compaction] { FinishCompaction(std::move(*compaction)); }};
+  const bool is_indexed = plan->first_index == 0 ? policy_.NeedsIndexes() : MaintainsIndexes();
+  compaction = std::make_shared<Compaction>(*plan, tiers_, is_indexed);
+  return BackgroundJob{[compaction] { compaction->BuildResult(); },
+                       [this, &compaction] { FinishJob(*std::exchange(compaction, nullptr)); }};
 }
 
-void LinkStore::FinishCompaction(Compaction compaction) {
-  auto& [plan, inputs, outputs] = compaction;
-  SPANTREE_CHECK(!outputs.empty(), "finish was called before run, first_index={}",
-                 plan.first_index);
-  const bool has_later_splices = AppendSplices(*splices_since_pinning_, outputs);
-  if (plan.kind == CompactionPlan::Kind::kMerge) {
-    for (size_t index = plan.first_index; index < inputs.size(); ++index) {
-      ReplayRemovals(inputs[index], tiers_[index], outputs.front());
-    }
-    // A bottom tier leaves the later splices pending. Any other must reach the tiers below it.
-    if (plan.first_index > 0 && has_later_splices) RelabelTiers(outputs);
-    ReplaceTiers(plan.first_index, pinned_tier_count_, outputs);
-  } else if (!has_later_splices) {  // Otherwise the pinned tiers are ahead of the job's.
-    for (size_t index = 0; index < outputs.size(); ++index) {
-      tiers_[index].SetRelabelledSegment(outputs[index].segment());
-    }
-  }
-  if (plan.first_index == 0) search_overhead_ns_ = 0;
-  pinned_tier_count_ = 0;
-  is_rebuilding_ = false;
+void LinkStore::FinishJob(Compaction& compaction) {
+  const auto previous_tier_count = std::ssize(tiers_);
+  compaction.InstallResult(tiers_);
+  if (second_compaction_)
+    second_compaction_->ShiftPinnedTiers(std::ssize(tiers_) - previous_tier_count);
+  if (compaction.plan().first_index == 0) search_overhead_ns_ = 0;
   RemoveEmptyTiers();
 }
 

@@ -107,10 +107,13 @@ std::optional<CompactionPlan> SelectCompaction(std::span<const Tier> tiers,
                                                const CompactionConditions& conditions) {
   using enum CompactionPlan::Kind;
   if (tiers.empty()) return std::nullopt;
-  if (IsRebuildDue(tiers, conditions)) return CompactionPlan{kMerge};
-  if (IsRelabellingDue(tiers, conditions)) return CompactionPlan{kRelabel};
+  if (conditions.pinned_tier_count == 0) {
+    if (IsRebuildDue(tiers, conditions)) return CompactionPlan{kMerge};
+    if (IsRelabellingDue(tiers, conditions)) return CompactionPlan{kRelabel};
+  }
   const auto first_index = FindLowestDueTier(
-      tiers, 1, conditions.is_relabelled_by_search ? GetLinkWeight : GetWeight,
+      tiers, std::max<size_t>(conditions.pinned_tier_count, 1),
+      conditions.is_relabelled_by_search ? GetLinkWeight : GetWeight,
       [&](size_t index, uint64_t weight, uint64_t above) {
         // Only a merge builds an inverse, and without one every search reads all pieces.
         if (conditions.needs_indexes && tiers[index].inverse() == nullptr &&

@@ -23,6 +23,8 @@ bool IsKeyPrefixDue(uint64_t piece_count, uint64_t store_link_count);
 
 // What decides, besides the sizes of the tiers, which job runs.
 struct CompactionConditions {
+  // The tiers below this index belong to a running job.
+  size_t pinned_tier_count = 0;
   // The estimated time that searches have lost to outdated coordinates since the last relabelling.
   uint64_t search_overhead_ns = 0;
   // SearchPolicy::NeedsIndexes.
