@@ -11,27 +11,17 @@ namespace spantree {
 // Positions past the end of the tour are a free pool: an epoch takes the tokens of new sites from
 // it and returns those of reclaimed sites to it. Therefore every composition of splices has an
 // inverse, and a holder can express any current position in its own stored coordinates.
-//
-// A shard's splices omit the pieces that hold no site (DropPieces). Their source positions are
-// *gaps*, whose translation is arbitrary. The first and the last piece are never omitted.
 class Splice {
  public:
   // The identity.
   Splice() = default;
   // Each value of `offsets` is added to the positions of its step, modulo 2^32.
   explicit Splice(StepFunction offsets) : offsets_(std::move(offsets)) {}
-  // `last_sources` has GetLastSource of each step. Steps with a gap between them may have equal
-  // values.
-  Splice(StepFunction offsets, UninitializedVector<uint32_t> last_sources)
-      : offsets_(std::move(offsets)), last_sources_(std::move(last_sources)) {}
 
   const StepFunction& offsets() const { return offsets_; }
   size_t piece_count() const { return offsets_.steps().size(); }
-  bool MayHaveGaps() const { return !last_sources_.empty(); }
-  // The source positions after this one, up to the next piece, are a gap.
   uint32_t GetLastSource(size_t piece_index) const {
-    return MayHaveGaps() ? last_sources_[piece_index]
-                         : GetLastArgument(offsets_.steps(), piece_index);
+    return GetLastArgument(offsets_.steps(), piece_index);
   }
 
   TourPosition Translate(TourPosition position) const {
@@ -48,20 +38,15 @@ class Splice {
 
  private:
   StepFunction offsets_;
-  UninitializedVector<uint32_t> last_sources_;
 };
-
-// Turns the pieces whose element of `is_dropped` is true into gaps, except the first and the last.
-Splice DropPieces(const Splice& splice, const std::vector<bool>& is_dropped);
 
 // Returns the splice that applies `first` and then `second`. O(pieces of both).
 Splice ComposeSplices(const Splice& first, const Splice& second);
 
-// `splice` must have no gaps. O(pieces).
+// O(pieces).
 Splice InvertSplice(const Splice& splice);
 
-// Returns the function position -> function(splice.Translate(position)), which starts no step in a
-// gap. O(pieces of both).
+// Returns the function position -> function(splice.Translate(position)). O(pieces of both).
 StepFunction ComposeAfterSplice(const Splice& splice, const StepFunction& function);
 
 }  // namespace spantree

@@ -14,7 +14,6 @@ struct ModelOptions {
   uint32_t tour_length;
   uint64_t link_id_count;
   uint64_t cost_count;
-  bool has_splice_gaps = false;
 };
 
 class LinkStoreModel {
@@ -83,13 +82,8 @@ class LinkStoreModel {
 
   void ApplyRandomSplice(size_t piece_count, LinkStore& store) {
     const Splice splice = MakeRandomSplice(random_, options_.tour_length, piece_count);
-    std::vector<bool> has_no_site(splice.piece_count(), true);
-    for (TourPosition& position : positions_) {
-      has_no_site[splice.offsets().FindStep(position.value)] = false;
-      position = splice.Translate(position);
-    }
-    const bool has_gaps = options_.has_splice_gaps && splice.piece_count() % 4 != 0;
-    store.ApplySplice(has_gaps ? DropPieces(splice, has_no_site) : splice);
+    for (TourPosition& position : positions_) position = splice.Translate(position);
+    store.ApplySplice(splice);
   }
 
   void ApplyUpdates(const std::vector<Update>& updates, LinkStore& store) {

@@ -173,9 +173,6 @@ INSTANTIATE_TEST_SUITE_P(
                         Scenario{"TiedCosts", {60, 181, 400, 2}, 100, 30, 100, 20},
                         Scenario{"Sparse", {5000, 15001, 2000, 1000}, 200, 400, 100, 4},
                         Scenario{"HighPositions", {300, UINT32_MAX, 1000, 50}, 100, 40, 100, 4},
-                        Scenario{"SpliceGaps", {2000, 6001, 5000, 1000, true}, 100, 60, 200, 3},
-                        Scenario{
-                            "HighSpliceGaps", {300, UINT32_MAX, 1000, 50, true}, 100, 40, 100, 4},
                         Scenario{"Large", {4000, 100000, 30000, 1 << 30}, 20000, 8000, 40, 1}),
         testing::Values(CompactionTiming::kImmediate, CompactionTiming::kRandomDelay,
                         CompactionTiming::kNeverStarted, CompactionTiming::kNeverFinished)),
