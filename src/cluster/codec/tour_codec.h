@@ -11,7 +11,8 @@
 
 namespace spantree {
 
-// Per piece: its length, and its rank in the new tour.
+// Per piece: its rank in the new tour, the distance to the next piece, and the length of the gap
+// after it in each tour.
 std::string EncodeSplice(const Splice& splice);
 Splice DecodeSplice(std::string_view encoded);
 
