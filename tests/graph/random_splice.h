@@ -41,7 +41,7 @@ inline Splice MakeRandomSplice(std::mt19937_64& random, uint32_t tour_length, si
 }
 
 // Returns `splice` with gaps that contain none of `used_positions`. Three quarters of the pieces
-// shrink to the range of their used positions, or disappear if they have none.
+// shrink to the range of their used positions. Those without any keep one position or disappear.
 inline Splice AddGaps(const Splice& splice, std::span<const TourPosition> used_positions) {
   const auto pieces = splice.offsets().steps();
   std::vector<std::pair<uint32_t, uint32_t>> used_ranges(pieces.size(), {UINT32_MAX, 0});
@@ -56,8 +56,9 @@ inline Splice AddGaps(const Splice& splice, std::span<const TourPosition> used_p
     if (index == 0 || index + 1 == pieces.size() || MixBits(pieces[index].start) % 4 == 0) {
       used_ranges[index] = {pieces[index].start, splice.GetLastSource(index)};
     }
-    const auto [first, last] = used_ranges[index];
-    if (first > last) continue;
+    auto [first, last] = used_ranges[index];
+    if (first > last && MixBits(pieces[index].start) % 16 == 1) continue;
+    if (first > last) first = last = splice.GetLastSource(index);
     steps.push_back({first, pieces[index].value});
     last_sources.push_back(last);
   }
