@@ -15,9 +15,6 @@ constexpr uint64_t kBottomTierRatio = 8;
 constexpr uint64_t kMinLiveLinksPerDeadLink = 24;
 // A rebuild is overdue at this multiple of any of its thresholds.
 constexpr uint64_t kOverdueFactor = 3;
-// Bounds the pending pieces. At worst, mapping fragments through all of them then costs about one
-// scan of the links.
-constexpr uint64_t kMinLinksPerPiece = 8;
 // Mapping fragments through a smaller splice costs at most as much as a scan of a KeyPrefix.
 constexpr uint64_t kMaxLinksPerPrefixPiece = 64;
 // Relabelling is overdue beyond both of these limits.

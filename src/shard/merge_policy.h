@@ -8,6 +8,10 @@
 
 namespace spantree {
 
+// Relabelling is due at one pending piece per this many links. At worst, mapping fragments through
+// all of them then costs about one scan of the links.
+inline constexpr uint64_t kMinLinksPerPiece = 8;
+
 // A merge to run at once, of tiers from `first_index` on. It is either small, or the fallback that
 // bounds the tier count and memory when background merges do not keep up.
 std::optional<size_t> SelectForegroundMerge(std::span<const Tier> tiers, size_t first_index);

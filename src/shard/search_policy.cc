@@ -1,9 +1,9 @@
 #include "shard/search_policy.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "graph/parallel_for.h"
+#include "shard/merge_policy.h"
 #include "shard/search_budget.h"
 
 namespace spantree {
@@ -17,8 +17,6 @@ constexpr uint64_t kFullScanSetupNs = 50'000;
 constexpr uint64_t kFullScanNsPerLink = 4;
 // The full scan gains up to this factor more from the compute threads than an index search does.
 constexpr size_t kMaxFullScanSpeedup = 2;
-// A standby whose score reaches this has taken over. Single hedged searches stay below it.
-constexpr int kTakeoverSearchScore = 4;
 // What a splice piece costs a lazy store, in merges, searches and indexing.
 constexpr uint64_t kLazyNsPerPiece = 1000;
 
@@ -35,9 +33,8 @@ void SearchPolicy::RecordSplice(uint64_t piece_count, uint64_t link_count) {
   const uint64_t threshold = EstimateFullScanNs(link_count) / (lazy_cost_factor_ * kLazyNsPerPiece);
   is_eager_ = mean_piece_count_ > (is_eager_ ? threshold / 2 : threshold);
   if (piece_count > 1) ++splices_since_scan_;
-  search_score_ = std::clamp(search_score_ + (std::exchange(has_searched_, false) ? 1 : -1), 0,
-                             kMaxSearchScore);
-  is_standby_ = search_score_ < (is_standby_ ? kTakeoverSearchScore : 1);
+  pieces_since_search_ += piece_count - 1;
+  is_standby_ = kMinLinksPerPiece * pieces_since_search_ > link_count;
 }
 
 void SearchPolicy::RecordAbandonedIndexSearch() {

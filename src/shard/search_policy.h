@@ -15,22 +15,21 @@ namespace spantree {
 class SearchPolicy {
  public:
   void RecordSplice(uint64_t piece_count, uint64_t link_count);
-  void RecordSearch() { has_searched_ = true; }
+  void RecordSearch() {
+    pieces_since_search_ = 0;
+    is_standby_ = false;
+  }
   void RecordAbandonedIndexSearch();
   void RecordFullScan() { splices_since_scan_ = 0; }
 
   bool IsEager() const { return is_eager_; }
   // Whether a full scan relabelled in the previous epoch. False in a replica that does not search.
   bool IsRelabelledBySearch() const { return is_eager_ && splices_since_scan_ <= 1; }
-  // False in a standby, a replica that seldom searches.
+  // False in a standby: a replica that has not searched for a whole relabelling interval.
   bool NeedsIndexes() const { return !is_eager_ && !is_standby_; }
 
  private:
-  static constexpr int kMaxSearchScore = 32;
-
-  bool has_searched_ = false;  // Since the last splice.
-  // Rises by one in an epoch with a search, and falls by one in any other.
-  int search_score_ = kMaxSearchScore;
+  uint64_t pieces_since_search_ = 0;
   bool is_standby_ = false;
   uint64_t mean_piece_count_ = 0;
   bool is_eager_ = false;

@@ -145,16 +145,13 @@ TEST_F(LargeEpochTest, StandbyDropsItsIndexAndBuildsItAfterATakeover) {
     FinishCompactions();
   };
   for (int epoch = 0; epoch < 200; ++epoch) commit_epoch();
-  // A single hedged search starts no indexing.
+  EXPECT_FALSE(SearchesWithIndex());
+  CompareSearch(30);
+  // Occasional hedged searches keep the index across relabellings.
   for (int hedge = 0; hedge < 10; ++hedge) {
-    EXPECT_FALSE(SearchesWithIndex());
-    for (int epoch = 0; epoch < 3; ++epoch) commit_epoch();
+    for (int epoch = 0; epoch < 20; ++epoch) commit_epoch();
+    EXPECT_TRUE(SearchesWithIndex());
   }
-  for (int epoch = 0; epoch < 4; ++epoch) {
-    CompareSearch(30);
-    commit_epoch();
-  }
-  EXPECT_TRUE(SearchesWithIndex());
   CompareSearch(30);
 }
 
