@@ -8,7 +8,7 @@ namespace {
 using enum RoundGroups::State;
 
 // Estimates from bench/shard. They affect speed, never a result.
-constexpr uint64_t kNsPerEntry = 1;
+constexpr uint64_t kNsPerEntry = 2;
 constexpr uint64_t kNsPerList = 25;
 constexpr uint64_t kNsPerLookup = 20;
 constexpr uint64_t kNsPerInterval = 4;
