@@ -17,6 +17,13 @@ constexpr int kMaxBucketBitsPerBlock = 16;
 constexpr size_t kSampledKeyCount = 256;
 constexpr size_t kLinksPerTask = 1 << 15;
 
+struct ListState {
+  uint32_t size = 0;
+  // The bounds of the node's first position and of the other positions of its records.
+  uint32_t min_position = 0;
+  uint32_t max_position = 0;
+};
+
 // Calls `visit(rank, position, other position)` for both sites of the live links in [begin, end).
 template <class Visit>
 void VisitLinkEnds(std::span<const Label> labels, const LinkBitmap& is_live, size_t begin,
@@ -165,14 +172,21 @@ void RangeIndex::FillNodeLists(uint32_t block, std::span<const Entry> entries,
 
     const size_t capacity = GetCapacity(level);
     Entry* const lists = &node_entries_[level - 1][first_node * capacity];
-    size_t free_count = node_count * capacity;
-    std::fill_n(lists, free_count, Entry{UINT32_MAX, 0});
-    std::vector<uint32_t> sizes(node_count);
+    std::fill_n(lists, node_count * capacity, Entry{UINT32_MAX, 0});
+    const size_t lightest_count = GetLightestCount(level);
+    std::vector<ListState> states(node_count);
+    for (uint32_t node = 0; node < node_count; ++node) {
+      states[node].min_position = states[node].max_position = (first_node + node) << node_shift;
+    }
     for (const uint32_t index : outgoing) {
       const size_t node = buckets[index] >> bucket_bits;
-      if (sizes[node] == capacity) continue;
-      lists[node * capacity + sizes[node]++] = entries[index];
-      if (--free_count == 0) break;
+      auto& [size, min_position, max_position] = states[node];
+      const uint32_t position = entries[index].other_position;
+      if (position - min_position <= max_position - min_position || size == capacity) continue;
+      lists[node * capacity + size++] = entries[index];
+      if (size <= lightest_count) continue;
+      min_position = std::min(min_position, position);
+      max_position = std::max(max_position, position);
     }
   }
 }

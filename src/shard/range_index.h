@@ -4,6 +4,10 @@
 // entry per site. The ranges form a tree of fan-out 8:
 // - A *bucket* (level 0) lists all entries at its positions, about 16.
 // - A node of level l has 8^l buckets, and lists the lightest entries whose other site is outside.
+//   Of the remaining such entries, it lists the *records*: those whose other position is lower, or
+//   higher, than that of all lighter ones. The lightest that leaves any interval around the node is
+//   a record.
+//
 // Every list is in rank order. The positions are also divided into at most 512 *blocks*, and a
 // matrix has the lowest rank between each pair of them.
 //
@@ -44,10 +48,12 @@ class RangeIndex {
   std::span<const Entry> GetBucketEntries(size_t begin, size_t end) const {
     return {entries_.data() + bucket_offsets_[begin], entries_.data() + bucket_offsets_[end]};
   }
-  // `level` is at least 1. A list that is not full ends with ranks that exceed those of all links.
+  // `level` is at least 1. The list has GetLightestCount(level) entries, and then the lightest
+  // records. If it is not full, it ends with ranks that exceed those of all links.
   std::span<const Entry> GetNodeEntries(int level, size_t node) const {
     return {&node_entries_[level - 1][node * GetCapacity(level)], GetCapacity(level)};
   }
+  static size_t GetLightestCount(int level) { return size_t{1} << (2 * level); }
   // By block: the lowest rank of a link between it and `block`, or UINT32_MAX.
   std::span<const uint32_t> GetMinRanks(uint32_t block) const {
     return {&min_ranks_[size_t{block} * block_count_], block_count_};
@@ -69,8 +75,8 @@ class RangeIndex {
   static constexpr size_t kEntriesPerCacheLine = 8;
   static constexpr size_t kPaddingEntryCount = 2 * kEntriesPerCacheLine;
 
-  // 8, 128, 512, ...: the lists of all levels take 5 bytes per link.
-  static size_t GetCapacity(int level) { return level == 1 ? 8 : size_t{8} << (2 * level); }
+  // n entries in random order have about 2 ln(n) records. All levels take 3 bytes per link.
+  static size_t GetCapacity(int level) { return GetLightestCount(level) + (level == 1 ? 12 : 32); }
 
   void ChooseShifts(size_t link_count, uint32_t max_position);
   // Fills `entries_` in the order of (block, rank), and `buckets` with each entry's bucket within

@@ -84,10 +84,11 @@ class TierSearch::Worker {
     for (const auto& [min_rank, block] : inner_blocks) {
       if (min_rank >= GetBestRank(group)) break;
       const Range whole = GetBlockRange(block, group);
-      SearchRange(whole.first, whole.last, whole);
+      SearchRange(whole.first, whole.last,
+                  *std::ranges::lower_bound(intervals, whole.last, {}, &Range::last));
     }
     for (const MixedPart& part : mixed_parts) SearchRange(part.first, part.last, *part.interval);
-    SearchMixedBlocksFromOutside(mixed_parts, inner_masks, group);
+    SearchMixedBlocksFromOutside(intervals, mixed_parts, inner_masks);
   }
 
  private:
@@ -126,8 +127,10 @@ class TierSearch::Worker {
   }
 
   // Finds the links from an inner block to a mixed one, at their sites outside the group.
-  void SearchMixedBlocksFromOutside(std::span<const MixedPart> parts,
-                                    std::span<const uint32_t> inner_masks, uint32_t group) {
+  void SearchMixedBlocksFromOutside(std::span<const Range> intervals,
+                                    std::span<const MixedPart> parts,
+                                    std::span<const uint32_t> inner_masks) {
+    const uint32_t group = intervals.front().group;
     is_outside_ = true;
     for (size_t begin = 0, end = 0; begin < parts.size(); begin = end) {
       const uint32_t block = GetBlock(parts[begin].first);
@@ -138,7 +141,11 @@ class TierSearch::Worker {
         // Modulo 2^32, the gap before parts[index] is empty exactly if these are equal.
         const uint32_t first = index == begin ? whole.first : parts[index - 1].last + 1;
         const uint32_t limit = index == end ? whole.last + 1 : parts[index].first;
-        if (first != limit) SearchRange(first, limit - 1, {first, limit - 1, group});
+        if (first == limit) continue;
+        const auto next = std::ranges::upper_bound(intervals, first, {}, &Range::first);
+        SearchRange(first, limit - 1,
+                    {next == intervals.begin() ? 0 : next[-1].last + 1,
+                     next == intervals.end() ? UINT32_MAX : next->first - 1, group});
       }
     }
     is_outside_ = false;
@@ -178,11 +185,27 @@ class TierSearch::Worker {
     for (size_t node = begin; node < end; ++node) __builtin_prefetch(get_entries(node).data());
     for (size_t node = begin; node < end; ++node) {
       const auto entries = get_entries(node);
-      // A link that the node's list lacks is heavier than the whole list.
-      if (ScanEntries(entries, 0, UINT32_MAX) && level > 0) {
+      const size_t lightest_count =
+          level == 0 ? entries.size() : RangeIndex::GetLightestCount(level);
+      // The node's other outgoing links are heavier than all of its lightest ones.
+      if (ScanEntries(entries.first(lightest_count), 0, UINT32_MAX) && level > 0 &&
+          !TryResolveByRecords(entries.subspan(lightest_count))) {
         SearchNodes(level - 1, kFanOut * node, kFanOut * (node + 1));
       }
     }
+  }
+
+  // The first record that leaves the interval is the lightest remaining link of the node that does.
+  // Returns false if that link is dead or stays within the group, or if the list ends before it.
+  bool TryResolveByRecords(std::span<const RangeIndex::Entry> records) {
+    const uint32_t best_rank = GetBestRank(interval_.group);
+    for (const RangeIndex::Entry record : records) {
+      cost_ns_ += kNsPerEntry;
+      ++examined_count_;
+      if (GetRank(record) >= best_rank) return true;
+      if (!interval_.ContainsPosition(record.other_position)) return TryAcceptEntry(record);
+    }
+    return false;
   }
 
   void ScanBucket(size_t bucket, uint32_t first, uint32_t last) {
@@ -201,8 +224,7 @@ class TierSearch::Worker {
     for (; count < entries.size() && entries[count].rank_and_offset < limit; ++count) {
       const RangeIndex::Entry entry = entries[count];
       const bool is_in_range = ((entry.rank_and_offset - first) & offset_mask) <= max_offset;
-      const bool is_outgoing =
-          entry.other_position - interval.first > interval.last - interval.first;
+      const bool is_outgoing = !interval.ContainsPosition(entry.other_position);
       if ((static_cast<int>(is_in_range) & static_cast<int>(is_outgoing)) != 0 &&
           TryAcceptEntry(entry)) {
         break;

@@ -48,6 +48,8 @@ class TierSearch {
     uint32_t first;
     uint32_t last;
     uint32_t group;
+
+    bool ContainsPosition(uint32_t position) const { return position - first <= last - first; }
   };
 
   void CoalesceIntervals(const RoundGroups& groups);
