@@ -15,6 +15,9 @@ constexpr uint64_t kNsPerInterval = 4;
 
 // A group with fewer positions than this many blocks covers too few to gain from the matrix.
 constexpr uint32_t kMinBlocksPerLargeGroup = 6;
+constexpr int kIntervalRemovalRound = 4;
+constexpr size_t kMaxTestedBucketCount = 4;
+constexpr size_t kMaxTestedEntryCount = 128;
 constexpr size_t kRangesPerTask = 2048;
 constexpr size_t kRangePrefetchDistance = 8;
 constexpr uint64_t kMaxUnreportedCostNs = 100'000;
@@ -237,13 +240,17 @@ class TierSearch::Worker {
 
   bool TryAcceptEntry(RangeIndex::Entry entry) {
     cost_ns_ += kNsPerLookup;
-    const uint32_t other_group = groups_.roots[search_.fragments_.GetValue(entry.other_position)];
+    const auto is_in_group = [&](uint32_t position) {
+      return search_.FindGroup(position, groups_) == interval_.group;
+    };
     const uint32_t rank = GetRank(entry);
-    if ((other_group == interval_.group) != is_outside_ ||
-        groups_.states[other_group] == kIsolated || !search_.tier_.is_live().IsSet(rank) ||
+    if (is_in_group(entry.other_position) != is_outside_ || !search_.tier_.is_live().IsSet(rank) ||
         search_.excluded_ranks_.contains(rank)) {
       return false;
     }
+    // The entry's own site may be in a removed interval of another group.
+    const Label label = (*search_.tier_.segment().labels)[rank];
+    if (is_in_group(label.position_a.value) == is_in_group(label.position_b.value)) return false;
     const std::atomic_ref best_rank(best_ranks_[interval_.group]);
     for (uint32_t old_rank = best_rank.load(std::memory_order_relaxed); rank < old_rank;) {
       if (best_rank.compare_exchange_weak(old_rank, rank, std::memory_order_relaxed)) break;
@@ -265,12 +272,53 @@ class TierSearch::Worker {
 
 TierSearch::TierSearch(const Tier& tier, const StepFunction& fragments)
     : tier_(tier), fragments_(fragments) {
-  const size_t last_step = fragments.FindStep(index().GetLastPosition(index().block_count() - 1));
-  const auto steps = fragments.steps().first(last_step + 1);
+  const auto steps = fragments.steps().first(fragments.FindStep(GetLastPosition()) + 1);
   intervals_.assign(steps.begin(), steps.end());
 }
 
-// An interval of an isolated group joins the previous one. TryAcceptEntry rejects its links.
+// Reads only a few entries, and returns true if the range has more.
+bool TierSearch::MayHaveCrossingLink(const Range& range, const RoundGroups& groups) const {
+  const int shift = index().bucket_shift();
+  const size_t end_bucket = size_t{range.last >> shift} + 1;
+  if (end_bucket - (range.first >> shift) > kMaxTestedBucketCount) return true;
+  for (size_t bucket = range.first >> shift; bucket < end_bucket; ++bucket) {
+    const auto entries = index().GetBucketEntries(bucket, bucket + 1);
+    if (entries.size() > kMaxTestedEntryCount) return true;
+    for (const auto [rank_and_offset, other_position] : entries) {
+      if (!range.ContainsPosition(bucket << shift | (rank_and_offset & ((1U << shift) - 1))))
+        continue;
+      const uint32_t other_group = FindGroup(other_position, groups);
+      if (other_group != range.group && groups.states[other_group] != kIsolated) return true;
+    }
+  }
+  return false;
+}
+
+// Such an interval may split that of another group, whose links between the two parts would all
+// force descents.
+void TierSearch::RemoveIntervalsWithoutCrossingLinks(const RoundGroups& groups) {
+  const auto get_start = [&](size_t step) {
+    return intervals_[std::min(step, intervals_.size() - 1)].start;
+  };
+  size_t count = 0;
+  for (size_t step = 0; step < intervals_.size(); ++step) {
+    index().PrefetchBucketOffset(get_start(step + 2 * kRangePrefetchDistance));
+    index().PrefetchBucketEntries(get_start(step + kRangePrefetchDistance));
+    const Range range = GetRange(step);
+    if ((count == 0 || intervals_[count - 1].value != range.group) &&
+        MayHaveCrossingLink(range, groups)) {
+      intervals_[count++] = intervals_[step];
+    }
+  }
+  intervals_.resize(count);
+}
+
+TierSearch::Range TierSearch::GetRange(size_t interval_index) const {
+  const auto [start, group] = intervals_[interval_index];
+  return {start, std::min(GetLastArgument(intervals_, interval_index), GetLastPosition()), group};
+}
+
+// Also removes the intervals of isolated groups.
 void TierSearch::CoalesceIntervals(const RoundGroups& groups) {
   size_t count = 0;
   uint32_t previous_group = UINT32_MAX;
@@ -287,13 +335,16 @@ void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t
                                    SearchBudget& budget) {
   budget.AddCost(kNsPerInterval * intervals_.size());
   CoalesceIntervals(groups);
-  const uint32_t last_position = index().GetLastPosition(index().block_count() - 1);
+  // The first rounds change many small groups. The later ones search the groups that gain.
+  if (++round_count_ == kIntervalRemovalRound) {
+    budget.AddCost(kNsPerList * intervals_.size());
+    RemoveIntervalsWithoutCrossingLinks(groups);
+  }
   UninitializedVector<Range> ranges(intervals_.size());
   size_t count = 0;
   for (size_t step = 0; step < intervals_.size(); ++step) {
-    const auto [start, group] = intervals_[step];
-    ranges[count] = {start, std::min(GetLastArgument(intervals_, step), last_position), group};
-    count += groups.states[group] == kSearched;
+    ranges[count] = GetRange(step);
+    count += groups.states[intervals_[step].value] == kSearched;
   }
   ranges.resize(count);
 

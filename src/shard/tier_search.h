@@ -52,13 +52,22 @@ class TierSearch {
     bool ContainsPosition(uint32_t position) const { return position - first <= last - first; }
   };
 
+  uint32_t GetLastPosition() const { return index().GetLastPosition(index().block_count() - 1); }
+  Range GetRange(size_t interval_index) const;
+  uint32_t FindGroup(uint32_t position, const RoundGroups& groups) const {
+    return groups.roots[fragments_.GetValue(position)];
+  }
   void CoalesceIntervals(const RoundGroups& groups);
+  bool MayHaveCrossingLink(const Range& range, const RoundGroups& groups) const;
+  void RemoveIntervalsWithoutCrossingLinks(const RoundGroups& groups);
 
   const Tier& tier_;
   const StepFunction& fragments_;
   boost::unordered_flat_set<uint32_t> excluded_ranks_;
-  // Position -> root, within the blocks of the index. Isolated groups are omitted.
+  // Position -> root, within the blocks of the index. An interval in which no link between
+  // two groups has a site may be removed, and then counts as part of the previous one.
   std::vector<StepFunction::Step> intervals_;
+  int round_count_ = 0;
 };
 
 }  // namespace spantree
