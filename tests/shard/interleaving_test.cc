@@ -69,7 +69,7 @@ TEST_P(InterleavingTest, SecondCompactionMatchesTheModel) {
     if (operation < 5) {
       model.ApplyRandomSplice(step / 100 % 2 == 0 ? 3000 : 30, store);
     } else if (operation < 11) {
-      model.ApplyUpdates(model.MakeUpdates(3000, 80), store);
+      model.ApplyUpdates(model.MakeUpdates(8000, 80), store);
     } else if (operation < 13) {
       store.Search({}, model.MakeFragments(2 + model.DrawSize(300)));
     } else {
