@@ -51,7 +51,8 @@ whole graph. "Examined" counts index entries and scanned links, in percent of th
 | Full metro, wall time on 8 threads | 10.5, 25, 44 | | 0.62 | 0.8 |
 | Full random, wall time on 8 threads | 7.7, 46, 100 | | 0.57 | 1.2 |
 
-The small rows precede the removal of intervals, below. The scan of a full store was measured only in the prototype.
+The small rows precede the removal of intervals, below. The eager scan of the small stores took 43 (metro) and 40 (random), at a load above 100.
+That of a full store was measured only in the prototype.
 
 Large epochs on the small metro store, as search + apply + jobs: with 40,000 updates, where both versions scan, 97, 92 and 90 before and
 92, 87 and 88 after, in alternating runs. With 5,000 updates, 14 + 1.6 + 14 after, at an epoch period of 100 ms. At a period of 10 ms, where the
