@@ -1,5 +1,5 @@
 // The wire form of splices and fragments. Every shard receives all of them, so their size bounds
-// its traffic: about 2.3 bytes per splice piece, 3 per cut, and 3 more per dearer link.
+// its traffic: a few bytes per splice piece, about 3 per cut, and 3 more per dearer link.
 #pragma once
 
 #include <string>
