@@ -156,38 +156,3 @@
 #ifndef REPORTS_RECOVERY
 #define REPORTS_RECOVERY 0
 #endif
-
-/* Only for histories.pml, which also uses NODE_COUNT. */
-#ifndef MAX_HISTORY_ENTRIES
-#define MAX_HISTORY_ENTRIES 5
-#endif
-#ifndef MAX_FORKS
-#define MAX_FORKS 1 /* Recovery elections from a disk image. */
-#endif
-#ifndef MAX_FORCED_RECOVERIES
-#define MAX_FORCED_RECOVERIES 2
-#endif
-#ifndef RANKS_BY_KNOWN_COMMITS
-#define RANKS_BY_KNOWN_COMMITS 1 /* 0: by the end of the common timeline. */
-#endif
-#ifndef RANKS_BY_START_TIME
-#define RANKS_BY_START_TIME 1
-#endif
-#ifndef CHECKS_REPLACED_HISTORY
-#define CHECKS_REPLACED_HISTORY 1 /* 0: more forced recoveries always win. */
-#endif
-#ifndef ABANDONS_ONLY_KNOWN_ENTRIES
-#define ABANDONS_ONLY_KNOWN_ENTRIES 1
-#endif
-#ifndef COMPARES_COMMIT_TIME
-#define COMPARES_COMMIT_TIME 1
-#endif
-#ifndef REJECTION_COVERS_ELECTING_LIST
-#define REJECTION_COVERS_ELECTING_LIST 1
-#endif
-#ifndef CONFIRMS_LEADER_AFTER_MEETING
-#define CONFIRMS_LEADER_AFTER_MEETING 1
-#endif
-#ifndef LEADER_REJECTS_REPLACEMENT
-#define LEADER_REJECTS_REPLACEMENT 1
-#endif
