@@ -15,6 +15,13 @@ const wire::Timeline* FindNextTimeline(const wire::History& history, uint64_t nu
   return next == timelines.end() ? nullptr : &*next;
 }
 
+// Returns the first timeline of the last generation.
+const wire::Timeline& GetGenerationStart(const wire::History& history) {
+  const uint64_t forced_count = GetLastTimeline(history).forced_count();
+  if (forced_count == 0) return wire::Timeline::default_instance();
+  return *std::ranges::find(history.timelines(), forced_count, &wire::Timeline::forced_count);
+}
+
 // Returns the number before the first timeline of `left` that `right` contradicts or lacks.
 uint64_t FindLastUncontradictedTimeline(const wire::History& left, const wire::History& right) {
   auto other = right.timelines().begin();
@@ -153,6 +160,8 @@ const wire::Timeline& GetLastTimeline(const wire::History& history) {
   const auto& timelines = history.timelines();
   return timelines.empty() ? wire::Timeline::default_instance() : *timelines.rbegin();
 }
+
+uint64_t GetGenerationId(const wire::History& history) { return GetGenerationStart(history).id(); }
 
 void AppendTimeline(wire::History& history, const wire::Timeline& timeline) {
   auto& timelines = *history.mutable_timelines();

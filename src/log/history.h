@@ -12,6 +12,8 @@ namespace spantree {
 inline constexpr int kMaxTimelineCount = 256;
 
 const wire::Timeline& GetLastTimeline(const wire::History& history);
+// Returns the id of the last timeline that a recovery has started, or 0 if there is none.
+uint64_t GetGenerationId(const wire::History& history);
 void AppendTimeline(wire::History& history, const wire::Timeline& timeline);
 
 // Returns the last position of `history` in its timeline `number`.

@@ -138,6 +138,7 @@ void Witness::SetHistory(wire::History history) {
   };
   if (get_state(history) != get_state(history_)) ++generation_;
   history_ = std::move(history);
+  generation_id_ = GetGenerationId(history_);
 }
 
 void Witness::RecordHistory(const wire::History& other) {

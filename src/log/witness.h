@@ -36,9 +36,12 @@ class Witness {
       : cluster_id_(history.cluster_id()),
         had_timeline_(!history.timelines().empty()),
         history_(std::move(history)),
+        generation_id_(GetGenerationId(history_)),
         is_confirmed_(is_confirmed) {}
 
   uint64_t cluster_id() const { return cluster_id_; }
+  // It changes only if the stored history lacked a recovery that the node has taken part in.
+  uint64_t generation_id() const { return generation_id_; }
   // Increases when the history gains a forced recovery, and when GetRefusal changes.
   uint64_t generation() const { return generation_; }
   // False while the node may have forgotten evidence: it has started with an empty directory, and
@@ -101,6 +104,7 @@ class Witness {
   const bool had_timeline_;  // At the node's start.
   mutable std::mutex mutex_;
   wire::History history_;
+  std::atomic<uint64_t> generation_id_;  // Written under the lock.
   LogIndex contact_index_ = 0;  // At the last RecordLeaderContact.
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> generation_ = 0;  // Written under the lock.

@@ -1,0 +1,56 @@
+// Offline recovery: continues one log of a stopped cluster as a new generation, which consists of
+// the surviving data directories. docs/history.md describes the mechanism.
+//
+// All calls block. The caller holds the directory's lock, so no service runs on it. A refusal is an
+// InputError that names the cause and the remedy; a disk failure is an IoError.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "io/runtime.h"
+#include "wire/recovery.pb.h"
+
+namespace spantree {
+
+// The subdirectories of one data directory.
+struct ServiceDirectories {
+  FileSystem& gateway;
+  FileSystem& log;
+  FileSystem& forest;
+  FileSystem& shard;
+};
+
+struct RecoveryOptions {
+  uint64_t generation_id = 0;  // Random and nonzero.
+  int64_t unix_time_ms = 0;    // Only determines how many versions are skipped.
+  // The survivor whose log continues; the other logs are then renamed. The default is the highest
+  // log, which must contain the committed entries of all others.
+  std::optional<NodeId> source_node;
+  std::map<NodeId, wire::PeerAddress> new_addresses;  // Of the survivors that move.
+};
+
+enum class ApplyResult : uint8_t { kApplied, kAlreadyApplied };
+
+// Reads the whole log and every slot checkpoint. It changes no file, except that it calls
+// FinishRecovery. Refuses a directory without a membership file, and that of a removed node.
+wire::DirectorySummary ReadDirectorySummary(const ServiceDirectories& directories);
+
+// A pure function. Refuses summaries of several clusters, two of one node, survivors without a log,
+// logs that contradict each other without options.source_node, and a slot without a checkpoint that
+// the log continues.
+wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summaries,
+                                const RecoveryOptions& options);
+
+// Commits by one rename, and then calls FinishRecovery. Refuses a directory that `plan` does not
+// list, or that has changed since its summary. A directory that is already of the plan's generation
+// stays unchanged, also if its node has run since.
+ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories,
+                              const wire::RecoveryPlan& plan);
+
+// Completes an ApplyRecoveryPlan that a crash has interrupted after its commit, if there is one.
+// Call it at each start of a node, before any other read of the directories.
+void FinishRecovery(const ServiceDirectories& directories);
+
+}  // namespace spantree
