@@ -11,6 +11,8 @@ from cluster_processes import BINARY, wait_until
 from verified_cluster import VerifiedCluster
 
 JOB_KEY = 7
+LOGGED_JOB_KEY = 8
+JOB_CHECKSUM = "12345678901234567890"
 # A data directory is bound to its address, so the address must not depend on the free ports.
 ADVERTISED_ADDRESS = "node.invalid:7000"
 
@@ -66,6 +68,18 @@ def write_log_entries(cluster: ArchivedCluster) -> None:
     cluster.verify_state()
 
 
+def write_logged_job(cluster: ArchivedCluster) -> dict[str, Any]:
+    """Returns the state of a job with a checksum, of which only log entries have a record."""
+    client = cluster.client
+    session = client.fetch_json("/v1/sessions", {})["session"]
+    client.fetch_json(f"/v1/jobs?key={LOGGED_JOB_KEY}&session={session}", {})
+    updates = [{"op": "put", **link} for link in cluster.generator.generate_links(5)]
+    request = {"session": session, "sequence": 1, "updates": updates}
+    client.fetch_json(f"/v1/updates?job_checksum={JOB_CHECKSUM}", request)
+    cluster.model.apply_updates(updates)
+    return {"update_count": len(updates), "other_update_count": 0, "job_checksum": JOB_CHECKSUM}
+
+
 def write_files(cluster: ArchivedCluster) -> None:
     cluster.restart_node(0, "--checkpoint-interval", "0.1")
     cluster.run_json_command("cluster", "init")
@@ -77,12 +91,14 @@ def write_files(cluster: ArchivedCluster) -> None:
         path.mkdir()
     cluster.restart_node(0)
     write_log_entries(cluster)
+    logged_job = write_logged_job(cluster)
     cluster.run_json_command("backup", cluster.directory / "backup")
     expected = {
         "version": cluster.model.version,
         "links": cluster.model.links,
         "sites": cluster.client.fetch_json("/v1/sites")["sites"],
         "first_request": request,
+        "logged_job": logged_job,
     }
     (cluster.directory / "expected.json").write_text(json.dumps(expected))
     cluster.stop()

@@ -5,16 +5,21 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from format_archive import JOB_KEY, ArchivedCluster
+from file_origins import mark_as_originals
+from format_archive import JOB_KEY, LOGGED_JOB_KEY, ArchivedCluster
 from graph_model import UpdateGenerator
+from verified_cluster import assert_contains
 
 
 # The last is the first after a forced recovery by 0.1.0, with its map from before that recovery.
-@pytest.fixture(params=["release-1.tar.xz", "release-2.tar.xz", "release-1-forced.tar.xz"])
+@pytest.fixture(
+    params=["release-1.tar.xz", "release-2.tar.xz", "release-3.tar.xz", "release-1-forced.tar.xz"]
+)
 def expected(request, tmp_path):
     """Extracts an archive into `tmp_path`."""
     with tarfile.open(Path(__file__).parent / "archives" / request.param) as archive:
         archive.extractall(tmp_path)
+    mark_as_originals(tmp_path)
     return json.loads((tmp_path / "expected.json").read_text())
 
 
@@ -46,6 +51,10 @@ def test_data_directory_opens_with_its_graph_sessions_and_jobs(archived_cluster,
     session = client.fetch_json("/v1/sessions", {})["session"]
     job = client.fetch_json(f"/v1/jobs?key={JOB_KEY}&session={session}", {})
     assert job["update_count"] == len(request["updates"])
+    if "logged_job" in expected:  # The first two releases have no job checksums.
+        session = client.fetch_json("/v1/sessions", {})["session"]
+        job = client.fetch_json(f"/v1/jobs?key={LOGGED_JOB_KEY}&session={session}", {})
+        assert_contains(job, expected["logged_job"])
     archived_cluster.write_random_updates()
     archived_cluster.verify_state()
 

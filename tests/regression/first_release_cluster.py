@@ -278,14 +278,14 @@ WRITERS = {
 }
 
 
-def write_archive(binary, archive_path):
+def write_archive(binary, archive_path, write_files):
     with tempfile.TemporaryDirectory() as directory:
         with FirstReleaseCluster(binary, directory) as cluster:
-            WRITERS[Path(archive_path).name](cluster)
+            write_files(cluster)
         with tarfile.open(archive_path, "w:xz") as archive:
             for path in sorted((cluster.directory / "archive").iterdir()):
                 archive.add(path, path.name)
 
 
 if __name__ == "__main__":
-    write_archive(*sys.argv[1:])
+    write_archive(*sys.argv[1:], WRITERS[Path(sys.argv[2]).name])
