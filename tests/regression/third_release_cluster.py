@@ -9,7 +9,6 @@
 """
 
 import json
-import shutil
 import signal
 import sys
 
