@@ -129,10 +129,6 @@ void AddNodeCommand(CLI::App& app) {
       .add_option("--cluster-name", arguments->cluster_name,
                   "Nodes and data directories with another name are refused")
       ->capture_default_str();
-  command.add_flag(
-      "--force-log-recovery", options.cluster.log.force_recovery,
-      "Form a log without the members that are gone for good. Loses every "
-      "acknowledged write that only they held; it works once, and only on a member that has a log");
   CLI::App& security_flags = AddSecurityFlags(command, options.security);
   security_flags
       .add_flag("--insecure", options.security.is_insecure,

@@ -123,7 +123,6 @@ LogRoleStarter::LogRoleStarter(Runtime& runtime, NodeContext& context)
       [&files = runtime.GetFileSystem()] { return files.ListFiles().size(); },
       [this](const Result<size_t>& count) {
         if (count && *count > 0) StartRole();
-        if (!role_) context_.witness.MarkLogRecorded();
       });
 }
 

@@ -17,7 +17,6 @@ NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
         std::min(options.history_bytes, GetMaxHistoryBytes(identity.node().memory_bytes()));
   }
   membership.history.set_cluster_id(membership.placement.cluster_id());
-  identity.mutable_node()->set_has_force_flag(options.log.force_recovery);
   return {options,
           std::move(identity),
           membership.is_founder,
@@ -46,7 +45,7 @@ std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
                                          std::bind_front(&Node::CreateUnfencedService, this));
 }
 
-std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t generation) {
+std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t reset_count) {
   switch (runtime.GetAddress().service) {
     case ServiceKind::kLog: {
       auto log = std::make_unique<LogRoleStarter>(runtime, context_);
@@ -54,7 +53,7 @@ std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t 
       return log;
     }
     case ServiceKind::kForest:
-      published_view_->StartGeneration(generation);
+      published_view_->SetResetCount(reset_count);
       return std::make_unique<ForestService>(runtime, context_, *published_view_);
     case ServiceKind::kShard:
       return std::make_unique<ShardService>(runtime, context_);

@@ -44,7 +44,7 @@ class Node {
   const PublishedView& published_view() const { return *published_view_; }
 
  private:
-  std::unique_ptr<Service> CreateUnfencedService(Runtime& runtime, uint64_t generation);
+  std::unique_ptr<Service> CreateUnfencedService(Runtime& runtime, uint64_t reset_count);
 
   NodeContext context_;
   std::unique_ptr<PublishedView> published_view_;

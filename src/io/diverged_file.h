@@ -13,6 +13,10 @@ inline std::string GetDivergedName(const std::string& name, int number) {
   return name + (number == 1 ? "" : '.' + std::to_string(number)) + std::string(kDivergedSuffix);
 }
 
+inline bool IsDivergedName(const std::string& file_name, const std::string& original_name) {
+  return file_name.starts_with(original_name + '.') && file_name.ends_with(kDivergedSuffix);
+}
+
 // Blocking and durable. Returns the new name, which no earlier diverged file has.
 inline std::string RenameDivergedFile(FileSystem& file_system, const std::string& name) {
   int number = 1;
@@ -21,13 +25,6 @@ inline std::string RenameDivergedFile(FileSystem& file_system, const std::string
   file_system.RenameFile(name, new_name);
   file_system.SyncDirectory();
   return new_name;
-}
-
-// Like RenameDivergedFile, but with FileSystem::LinkFile. A repetition adds no name.
-inline void LinkDivergedFile(FileSystem& file_system, const std::string& name) {
-  int number = 1;
-  while (!file_system.LinkFile(name, GetDivergedName(name, number))) ++number;
-  file_system.SyncDirectory();
 }
 
 }  // namespace spantree

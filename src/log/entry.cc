@@ -23,22 +23,13 @@ bool HasAllPayloads(std::span<const Entry> entries) {
   return std::ranges::all_of(entries, [](const Entry& entry) { return entry.payload != nullptr; });
 }
 
-wire::UsedForceFlags ListUsedForceFlags(const wire::Placement& placement) {
-  wire::UsedForceFlags flags;
-  flags.set_placement_revision(placement.revision());
-  for (const wire::NodeInfo& node : placement.nodes()) {
-    if (node.has_force_flag()) flags.add_nodes(node.id());
-  }
-  return flags;
-}
-
 std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded) {
   if (encoded.empty()) return std::make_shared<const Snapshot>();
   wire::LogSnapshot snapshot;
   SPANTREE_CHECK(snapshot.ParseFromString(encoded), "byte_count={}", encoded.size());
   return std::make_shared<const Snapshot>(
       Snapshot{DecodeStruct<EntryHeader>(snapshot.last_header()), std::move(encoded),
-               snapshot.members(), snapshot.history(), ListUsedForceFlags(snapshot.placement())});
+               snapshot.members(), snapshot.history()});
 }
 
 wire::LogPosition EncodePosition(LogPosition position) {

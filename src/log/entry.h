@@ -55,12 +55,6 @@ struct EntryHeader {
 };
 static_assert(sizeof(EntryHeader) == 88);
 
-// A delta has no session, so Raft::GetMajorityUnixTimeMs at its proposal takes the place of its
-// sequence. Returns 0 for other entries, and for the deltas of earlier releases.
-inline int64_t GetMajorityUnixTimeMs(const EntryHeader& header) {
-  return header.kind == EntryKind::kDelta ? static_cast<int64_t>(header.sequence) : 0;
-}
-
 struct EntryLocation {
   uint64_t segment = 0;
   uint64_t offset = 0;
@@ -80,18 +74,15 @@ struct Entry {
 // The state after the entries through `last_header`, which are discarded.
 struct Snapshot {
   EntryHeader last_header;
-  std::string encoded;               // A wire::LogSnapshot; empty for the initial state.
-  wire::LogMembers members;          // A copy from `encoded`.
-  wire::History history;             // The same.
-  wire::UsedForceFlags force_flags;  // Of the cluster map in `encoded`.
+  std::string encoded;       // A wire::LogSnapshot; empty for the initial state.
+  wire::LogMembers members;  // A copy from `encoded`.
+  wire::History history;     // The same.
 };
 
 // Returns the entry that follows `previous` and changes neither version nor epoch.
 Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload);
 
 bool HasAllPayloads(std::span<const Entry> entries);
-
-wire::UsedForceFlags ListUsedForceFlags(const wire::Placement& placement);
 
 std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded);
 wire::LogPosition EncodePosition(LogPosition position);

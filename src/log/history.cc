@@ -52,53 +52,14 @@ bool HasOwnCommits(const wire::History& history, const wire::History& other, uin
                    GetTimelineEnd(other, common));
 }
 
-bool IsAbandoned(const wire::History& history, const wire::Timeline& forced) {
-  return std::ranges::any_of(forced.abandoned_ends(), [&](const wire::TimelineEnd& end) {
-    return end.timeline_id() == GetLastTimeline(history).id() &&
-           IsWithin(DecodePosition(history.last_position()), DecodePosition(end.position()));
-  });
-}
-
-// True if a forced recovery of `forced` has given up the diverged `other`. That needs evidence that
-// `other` commits nothing more, or that the forcing node knew all of it. In both cases no leader of
-// `other` must have reached a majority after they met.
-bool ReplacesHistory(const wire::History& forced, const wire::History& other) {
-  const wire::Timeline& other_last = GetLastTimeline(other);
-  if (GetLastTimeline(forced).forced_count() <= other_last.forced_count()) return false;
-  const uint64_t common = FindLastCommonTimeline(forced, other);
-  uint64_t previous_count = 0;
-  for (const wire::Timeline& timeline : forced.timelines()) {
-    const uint64_t base_count = std::exchange(previous_count, timeline.forced_count());
-    if (timeline.number() <= common || timeline.forced_count() == base_count) continue;
-    // A recovery of an earlier release has replaced every history with a lower count.
-    if (timeline.start_unix_time_ms() == 0 && timeline.forced_count() > other_last.forced_count()) {
-      return true;
-    }
-    if (timeline.forced_count() <= other.rejected_forced_count()) continue;
-    // The election has taken a majority of the list under which `other` would commit, unless an
-    // elector was an empty replacement of a voter that still ran. A leader or a later commit shows
-    // that.
-    const bool has_lost_majority =
-        timeline.number() == common + 1 && other_last.forced_count() == base_count &&
-        other.members_revision() <= timeline.base_members_revision() &&
-        other.commit_unix_time_ms() <= timeline.start_unix_time_ms() &&
-        (other_last.number() == common ||
-         (other_last.start_unix_time_ms() < timeline.start_unix_time_ms() &&
-          !HasOwnCommits(forced, other, common)));
-    if (has_lost_majority || IsAbandoned(other, timeline)) return true;
-  }
-  return false;
-}
-
 // Of two diverged histories, one that lacks a known commit of the other is the fork, and otherwise
 // the one that started later. The last two criteria are for the timelines of earlier releases.
 bool Outranks(const wire::History& left, const wire::History& right) {
   const uint64_t common = FindLastCommonTimeline(left, right);
   const auto get_rank = [common](const wire::History& history, const wire::History& other) {
     const wire::Timeline* next = FindNextTimeline(history, common);
-    return std::tuple(ReplacesHistory(history, other), HasOwnCommits(history, other, common),
-                      next ? -next->start_unix_time_ms() : 0, GetTimelineEnd(history, common),
-                      history.members_revision());
+    return std::tuple(HasOwnCommits(history, other, common), next ? -next->start_unix_time_ms() : 0,
+                      GetTimelineEnd(history, common), history.members_revision());
   };
   return get_rank(left, right) > get_rank(right, left);
 }
@@ -121,33 +82,36 @@ void MergeFirstReleaseRecoveries(wire::History& history, const wire::History& ot
       std::max(history.first_release_recovery_count(), other.first_release_recovery_count()));
 }
 
+bool IsSameGeneration(const wire::History& left, const wire::History& right) {
+  return GetGenerationId(left) == GetGenerationId(right);
+}
+
+// Earlier releases started a generation while the nodes ran, and a node stored it up to 500 ms
+// after it had taken part. So a node still follows such a generation if it loses nothing by that.
+bool ContinuesByForcedRecovery(const wire::History& other, const wire::History& history) {
+  const wire::Timeline& start = GetGenerationStart(other);
+  return !start.is_offline_recovery() && !other.has_superseded_by() &&
+         start.forced_count() > GetLastTimeline(history).forced_count() &&
+         (ContainsHistory(other, history) || HasMissedFirstReleaseRecovery(history, other));
+}
+
 // Ignores other.superseded_by().
 void MergePrefix(wire::History& history, const wire::History& other) {
   if (HasMissedFirstReleaseRecovery(other, history)) return;
   MergeFirstReleaseRecoveries(history, other);
-  const bool is_extended = ContainsHistory(other, history);
-  const bool is_replaced = !is_extended && ReplacesHistory(other, history);
-  if (is_replaced) {
-    history.clear_members_revision();
-    history.clear_commit_unix_time_ms();
-  }
-  if (is_replaced || is_extended) {
+  if (ContainsHistory(other, history)) {
     *history.mutable_timelines() = other.timelines();
     *history.mutable_last_position() = other.last_position();
   }
   const bool has_diverged = !ContainsHistory(history, other);
   if (!has_diverged) {
     history.set_members_revision(std::max(history.members_revision(), other.members_revision()));
-    history.set_commit_unix_time_ms(
-        std::max(history.commit_unix_time_ms(), other.commit_unix_time_ms()));
-    history.set_rejected_forced_count(
-        std::max(history.rejected_forced_count(), other.rejected_forced_count()));
   }
-  if (history.has_superseded_by() && (ContainsHistory(history, history.superseded_by()) ||
-                                      Outranks(history, history.superseded_by()))) {
+  if (history.has_superseded_by() && IsSameGeneration(history, history.superseded_by()) &&
+      (ContainsHistory(history, history.superseded_by()) ||
+       Outranks(history, history.superseded_by()))) {
     history.clear_superseded_by();
   }
-  // The longest known form is kept, since a forced recovery can abandon only that.
   if (has_diverged && ContainsHistory(other, history.superseded_by()) &&
       !Outranks(history, other)) {
     (*history.mutable_superseded_by() = other).clear_superseded_by();
@@ -201,28 +165,30 @@ LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& 
   return is_decided ? std::min(log_end, committed_end) : log.last_position().index();
 }
 
-void AbandonHistory(wire::Timeline& forced, const wire::History& log, const wire::History& known) {
-  if (ContainsHistory(log, known)) return;
-  const auto add_end = [&](const wire::Timeline& timeline) {
-    wire::TimelineEnd& end = *forced.add_abandoned_ends();
-    end.set_timeline_id(timeline.id());
-    *end.mutable_position() = EncodePosition(GetTimelineEnd(known, timeline.number()));
-  };
-  const uint64_t common = FindLastCommonTimeline(log, known);
-  if (common == 0) add_end({});
-  for (const wire::Timeline& timeline : known.timelines()) {
-    if (timeline.number() >= common) add_end(timeline);
-    // Nodes of `known` can still have files of the histories that it has replaced.
-    if (timeline.number() > common) {
-      forced.mutable_abandoned_ends()->MergeFrom(timeline.abandoned_ends());
-    }
-  }
+bool IsSuccessor(const wire::History& other, const wire::History& history) {
+  const wire::Timeline& start = GetGenerationStart(history);
+  return GetLastTimeline(other).forced_count() > start.forced_count() &&
+         (start.forced_count() == 0 ||
+          std::ranges::count(other.timelines(), start.id(), &wire::Timeline::id) > 0);
 }
 
 void MergeHistory(wire::History& history, const wire::History& other) {
+  if (!IsSameGeneration(history, other) && !ContinuesByForcedRecovery(other, history)) return;
   // In this order, a common prefix of both is extended to the one that is not superseded.
-  if (other.has_superseded_by()) MergePrefix(history, other.superseded_by());
+  if (other.has_superseded_by() && IsSameGeneration(other, other.superseded_by())) {
+    MergePrefix(history, other.superseded_by());
+  } else if (other.has_superseded_by()) {
+    // An earlier release has stopped this whole generation.
+    *history.mutable_superseded_by() = other.superseded_by();
+  }
   MergePrefix(history, other);
+}
+
+void MergeOwnHistory(wire::History& history, const wire::History& other) {
+  MergeHistory(history, other);
+  if (GetLastTimeline(other).forced_count() <= GetLastTimeline(history).forced_count()) return;
+  const wire::History previous = std::exchange(history, other);
+  MergeFirstReleaseRecoveries(history, previous);
 }
 
 }  // namespace spantree

@@ -8,7 +8,8 @@
 
 namespace spantree {
 
-// Older timelines are omitted, apart from forced ones. Those are then compared by position only.
+// Older timelines are omitted, apart from the first of each generation. They are then compared by
+// position only.
 inline constexpr int kMaxTimelineCount = 256;
 
 const wire::Timeline& GetLastTimeline(const wire::History& history);
@@ -32,11 +33,14 @@ bool ContainsState(const wire::History& history, const wire::History& origin, Ep
 // else its last index.
 LogIndex FindLastCompatibleIndex(const wire::History& log, const wire::History& committed);
 
-// Adds to the `forced` timeline, which is to follow `log`, what `log` lacks of `known`.
-void AbandonHistory(wire::Timeline& forced, const wire::History& log, const wire::History& known);
+// True if `other` is a later generation that descends from the generation of `history`.
+bool IsSuccessor(const wire::History& other, const wire::History& history);
 
-// Extends `history` to `other`, or replaces it if a forced recovery of `other` has given it up. If
-// they have diverged otherwise, sets superseded_by unless `history` outranks `other`.
+// Extends `history` to `other`. If they have diverged, sets superseded_by unless `history` outranks
+// `other`. Ignores another generation.
 void MergeHistory(wire::History& history, const wire::History& other);
+// The same for two of a node's own files: its membership, its history file and its log. They are
+// written at different times, so the one with the later generation replaces the other.
+void MergeOwnHistory(wire::History& history, const wire::History& other);
 
 }  // namespace spantree

@@ -9,22 +9,7 @@ namespace {
 
 constexpr std::string_view kSilentMembersRemedy =
     "start them, with an empty data directory if the disk is lost. If they run, check the network "
-    "and their /healthz. Only if a minority is gone for good, see --force-log-recovery; "
-    "a node that has already used that flag must first start without it";
-
-uint64_t CountFirstReleaseRecoveries(const RaftLog& log) {
-  wire::LogSnapshot state;
-  uint64_t count =
-      state.ParseFromString(log.snapshot().encoded) ? state.forced_recovery_count() : 0;
-  count -= std::min(count, GetLastTimeline(log.snapshot().history).forced_count());
-  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
-    const Entry& entry = log.GetEntry(index);
-    if (entry.header.kind != EntryKind::kCommand) continue;
-    wire::LogCommand command;
-    count += command.ParseFromString(*entry.payload) && command.has_forced_recovery();
-  }
-  return count;
-}
+    "and their /healthz. Only if they are gone for good, see `spantree recover`";
 
 std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::History& evidence) {
   if (ContainsHistory(log.GetHistory(log.GetLastIndex()), evidence)) return std::nullopt;
@@ -41,7 +26,7 @@ LogIndex FindCommittedIndex(const RaftLog& log, const wire::History& witnessed) 
 }
 
 // A restart forgets the commit index. Entries after `index` that `witnessed` contradicts can be
-// acknowledged if a forced recovery has given them up, or if they are updates of a fork.
+// acknowledged if a later generation has given them up, or if they are updates of a fork.
 bool MayHaveCommittedAfter(const RaftLog& log, LogIndex index, const wire::History& witnessed) {
   if (index >= log.GetLastIndex()) return false;
   const wire::Timeline& timeline = log.GetTimeline(log.GetLastIndex());
@@ -50,9 +35,8 @@ bool MayHaveCommittedAfter(const RaftLog& log, LogIndex index, const wire::Histo
          (timeline.base_position().index() >= index && log.GetLastHeader().version > version);
 }
 
-// A forced recovery takes effect with its first entry, not with that entry's commit. The entries
-// that follow reuse positions of the former history, which only the witness tells apart, and a
-// crash can lose both the commit index and the witness.
+// A generation starts with its first entry. After a forced recovery of an earlier release, nothing
+// may show that entry's commit.
 LogIndex GetDecidedIndex(const Raft& raft) {
   const RaftLog& log = raft.log();
   const uint64_t forced_count = log.GetTimeline(log.GetLastIndex()).forced_count();
@@ -77,13 +61,35 @@ LogIndex FindLastIndexInEpoch(const RaftLog& log) {
 
 }  // namespace
 
-LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement) {
-  if (placement.revision() > 0 && placement.cluster_id() != witness_.cluster_id()) {
+uint64_t CountFirstReleaseRecoveries(const RaftLog& log) {
+  wire::LogSnapshot state;
+  uint64_t count =
+      state.ParseFromString(log.snapshot().encoded) ? state.forced_recovery_count() : 0;
+  count -= std::min(count, GetLastTimeline(log.snapshot().history).forced_count());
+  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
+    const Entry& entry = log.GetEntry(index);
+    if (entry.header.kind != EntryKind::kCommand) continue;
+    wire::LogCommand command;
+    count += command.ParseFromString(*entry.payload) && command.has_forced_recovery();
+  }
+  return count;
+}
+
+LogIndex FindProvenCommitIndex(const RaftLog& log) {
+  return std::max(FindLastIndexInEpoch(log), log.recorded_commit_index());
+}
+
+void CheckLogCluster(const wire::Placement& placement, uint64_t cluster_id) {
+  if (placement.revision() > 0 && placement.cluster_id() != cluster_id) {
     throw IoError(fmt::format(
         "the directory log is of cluster {:016x}, but this node is in cluster {:016x}; "
         "restore the right files, or rename the data directory and start with a new one",
-        placement.cluster_id(), witness_.cluster_id()));
+        placement.cluster_id(), cluster_id));
   }
+}
+
+LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement) {
+  CheckLogCluster(placement, witness_.cluster_id());
   const RaftLog& log = raft.log();
   LogIndex decided_index = GetDecidedIndex(raft);
   if (!first_release_recovery_count_) {
@@ -100,42 +106,35 @@ LogValidity HistoryGuard::CheckLog(Raft& raft, const wire::Placement& placement)
       ancestry.set_last_index(log.GetLastIndex());
     }
     witness_.RecordLogAncestry(ancestry);
-    decided_index =
-        std::max({decided_index, FindLastIndexInEpoch(log), log.recorded_commit_index()});
+    decided_index = std::max(decided_index, FindProvenCommitIndex(log));
   }
   const LogPosition committed = log.GetHeader(decided_index).GetPosition();
   const uint64_t timeline_id = log.GetTimeline(committed.index).id();
   if (!witness_.RecordCommit(timeline_id, committed, log.GetMembers(committed.index).revision(),
-                             *first_release_recovery_count_, log.majority_unix_time_ms())) {
+                             *first_release_recovery_count_)) {
     wire::History history = log.GetHistory(committed.index);
     history.set_cluster_id(witness_.cluster_id());
     history.set_first_release_recovery_count(*first_release_recovery_count_);
     witness_.RecordHistory(history);
     // A superseded node changes no file: this log may be the one that has superseded it.
-    if (!ContainsHistory(witness_.GetHistory(), history) && !witness_.GetRefusal()) {
+    if (!ContainsHistory(witness_.GetHistory(), history) && !witness_.IsStopped()) {
       return LogValidity::kDiverged;
     }
   }
-  witness_.MarkLogRecorded();
 
-  const uint64_t generation = witness_.generation();
-  const bool is_new_generation = std::exchange(generation_, generation) != generation;
-  if (!is_new_generation && !raft.is_rejoining()) return LogValidity::kValid;
+  const uint64_t reset_count = witness_.reset_count();
+  const bool is_reset = std::exchange(reset_count_, reset_count) != reset_count;
+  if (!is_reset && !raft.is_rejoining()) return LogValidity::kValid;
   const wire::History witnessed = witness_.GetHistory();
-  must_abstain_ = false;
-  if (witness_.GetRefusal()) {
-    must_abstain_ =
-        FindLastCompatibleIndex(log.GetHistory(log.GetLastIndex()), witnessed) < log.GetLastIndex();
-    return is_new_generation ? LogValidity::kMustRejoin : LogValidity::kValid;
+  if (witness_.IsStopped()) {
+    return is_reset ? LogValidity::kMustRejoin : LogValidity::kValid;
   }
   const wire::Timeline& timeline = GetLastTimeline(witnessed);
-  // A voter hears of the forced timeline before it gets the first entry, and must keep its boot.
-  if (timeline.id() == raft.voted_timeline_id()) return LogValidity::kValid;
   if (HasReplacementLog(log, witnessed)) return LogValidity::kDiverged;
   // A leader's snapshot and first entries can be older than the recovery too.
   has_had_leader_ |= raft.leader().has_value();
   if (!has_had_leader_ && MayBeDiscarded(log)) return LogValidity::kDiverged;
-  if (is_new_generation && timeline.id() != log.GetTimeline(log.GetLastIndex()).id()) {
+  if (is_reset && timeline.id() != log.GetTimeline(log.GetLastIndex()).id()) {
     return LogValidity::kMustRejoin;
   }
   // Two timelines can have different entries at one position, which Raft would take for equal.
@@ -203,39 +202,15 @@ bool HistoryGuard::PermitsRecovery(const RaftLog& log, const RecoveryAttempt& at
   return !obstacle_ && !witness_.GetRefusal();
 }
 
-void HistoryGuard::CompleteTimeline(const RaftLog& log, bool is_forced,
-                                    wire::Timeline& timeline) const {
-  const wire::History base = log.GetHistory(log.GetLastIndex());
+void HistoryGuard::CompleteTimeline(const RaftLog& log, wire::Timeline& timeline) const {
   const wire::History witnessed = witness_.GetHistory();
   *timeline.mutable_committed_position() =
       EncodePosition(log.GetHeader(FindCommittedIndex(log, witnessed)).GetPosition());
   timeline.set_start_unix_time_ms(runtime_.GetUnixTimeMs());
-  if (!is_forced) return;
-  for (const wire::History* known : {&witnessed, &witnessed.superseded_by()}) {
-    AbandonHistory(timeline, base, *known);
-    timeline.set_forced_count(
-        std::max({timeline.forced_count(), GetLastTimeline(*known).forced_count() + 1,
-                  known->rejected_forced_count() + 1}));
-  }
 }
 
 std::string HistoryGuard::DescribeWait(const Raft& raft) const {
-  const std::vector<NodeId>& voters = raft.failed_pre_vote().stale_flag_voters;
-  std::string obstacle = DescribeObstacle(raft);
-  if (voters.empty()) return obstacle;
-  if (!obstacle.empty()) obstacle += ". ";
-  return fmt::format(
-      "{}The --force-log-recovery of {} has no effect, since it was already used in an election "
-      "that may have succeeded; remove it. To force again, use another member, or run that one "
-      "without the flag for some seconds beside the other nodes, and then with it",
-      obstacle, authority_.DescribeNodes(voters));
-}
-
-std::string HistoryGuard::DescribeObstacle(const Raft& raft) const {
-  if (const std::optional<Error> refusal = witness_.GetRefusal()) {
-    return refusal->message +
-           (must_abstain_ ? ". That must be another member: this log is of another history" : "");
-  }
+  if (const std::optional<Error> refusal = witness_.GetRefusal()) return refusal->message;
   const auto describe_obstacle = [&](std::string_view obstacle) {
     return fmt::format("the log on {} cannot restart, because {}",
                        authority_.DescribeNodes(ListLogMembers(raft.GetMembers())), obstacle);

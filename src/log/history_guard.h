@@ -13,6 +13,12 @@ enum class LogValidity : uint8_t {
   kDiverged,    // Entries that may be committed belong to a history that the node has left.
 };
 
+uint64_t CountFirstReleaseRecoveries(const RaftLog& log);
+// Returns the last index that `log` itself shows to be committed.
+LogIndex FindProvenCommitIndex(const RaftLog& log);
+// Throws IoError if `placement`, the last map in a log, is of another cluster.
+void CheckLogCluster(const wire::Placement& placement, uint64_t cluster_id);
+
 class HistoryGuard {
  public:
   HistoryGuard(const Runtime& runtime, Witness& witness, RecoveryAuthority& authority)
@@ -22,12 +28,9 @@ class HistoryGuard {
   // log's own. Discards the uncommitted entries that the Witness contradicts. Throws IoError for
   // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
-  // True if this node is superseded and retains a log that its history contradicts. Raft must then
-  // get no input, or a forced recovery of that history could elect this log.
-  bool must_abstain() const { return must_abstain_; }
   // As in RaftConfig.
   bool PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
-  void CompleteTimeline(const RaftLog& log, bool is_forced, wire::Timeline& timeline) const;
+  void CompleteTimeline(const RaftLog& log, wire::Timeline& timeline) const;
   // Returns what the election waits for and the remedy. Empty if that is unknown.
   std::string DescribeWait(const Raft& raft) const;
 
@@ -35,15 +38,13 @@ class HistoryGuard {
   bool MayBeDiscarded(const RaftLog& log) const;
   bool HasReplacementLog(const RaftLog& log, const wire::History& witnessed) const;
   std::string DescribeMembersToForce(const Raft& raft) const;
-  std::string DescribeObstacle(const Raft& raft) const;
   std::optional<std::string> FindNewerMembers(const wire::LogMembers& members) const;
 
   const Runtime& runtime_;
   Witness& witness_;
   RecoveryAuthority& authority_;
-  uint64_t generation_ = witness_.generation();
+  uint64_t reset_count_ = witness_.reset_count();
   std::optional<std::string> obstacle_;  // Of the last PermitsRecovery.
-  bool must_abstain_ = false;
   bool has_had_leader_ = false;
   std::optional<uint64_t> first_release_recovery_count_;  // Of the log at its start.
   std::optional<uint64_t> first_timeline_id_;             // Of the log at its start.

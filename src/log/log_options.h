@@ -51,11 +51,6 @@ struct LogOptions {
   // Further space that must be free, for the node's next checkpoints. It changes at run time.
   uint64_t checkpoint_reserve_bytes = 0;
   PutLimit put_limit;  // It changes at run time.
-  // Lets a majority of restarted members elect a leader without the others, and although their
-  // logs are damaged. Off because it loses every acknowledged write that only the absent members or
-  // the damaged bytes held. Turn it on when those are gone for good. It has no effect on an empty
-  // log, nor again before a start without it. See journal/rejoining.md.
-  bool force_recovery = false;
 };
 
 }  // namespace spantree

@@ -37,10 +37,9 @@ LogService::LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
     : context_(std::make_unique<ReplicaContext>(ReplicaContext{
           rpc, witness, authority, std::move(known_members), std::move(subscribers), options})) {
   // Corruption found while running is repaired as it is after a restart: recovery keeps the valid
-  // prefix, and the member rejoins. The operator's override does not extend to that.
+  // prefix, and the member rejoins.
   context_->restart_replica = [this](LogValidity validity) {
     if (validity == LogValidity::kDiverged) StartRenamingDivergedLog(context_->rpc.runtime());
-    if (context_->force_flag == ForceFlag::kOn) context_->force_flag = ForceFlag::kExpired;
     StartReplica();
   };
   StartFinishingRenames(rpc.runtime(), witness);
@@ -109,11 +108,6 @@ LogStatus LogService::GetStatus() const {
 void LogService::ProposePlacement(wire::Placement placement, uint64_t base_revision) {
   if (!replica_) return;
   replica_->UseSequencer([&](Sequencer& sequencer) {
-    // The first map after a forced recovery records the flag, whose node may have stopped already.
-    if (placement.revision() >> kRevisionBitsPerRecovery > base_revision >>
-        kRevisionBitsPerRecovery) {
-      replica_->raft().MarkForcingVoters(placement);
-    }
     sequencer.ProposePlacement(std::move(placement), base_revision);
   });
 }

@@ -31,8 +31,7 @@ struct LogStatus {
   bool is_full = false;               // On the leader: writes get DISK_FULL.
   bool is_between_bulk_runs = false;  // On the leader: the next run awaits a truncation.
   uint64_t site_name_bytes = 0;
-  uint64_t entry_header_bytes = 0;    // The memory that the entries take without their payloads.
-  int64_t majority_unix_time_ms = 0;  // On the leader: Raft::GetMajorityUnixTimeMs.
+  uint64_t entry_header_bytes = 0;  // The memory that the entries take without their payloads.
 };
 
 class LogService {

@@ -63,8 +63,8 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   state.set_forced_recovery_count(forced_recovery_count_);
   if (first_release_recovery_) *state.mutable_first_release_recovery() = *first_release_recovery_;
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
-  return std::make_shared<const Snapshot>(Snapshot{
-      last_header_, state.SerializeAsString(), members_, history_, ListUsedForceFlags(placement_)});
+  return std::make_shared<const Snapshot>(
+      Snapshot{last_header_, state.SerializeAsString(), members_, history_});
 }
 
 wire::LogBounds LogState::GetBounds() const {
@@ -96,8 +96,6 @@ void LogState::Apply(const Entry& entry) {
   if (header.kind == EntryKind::kDelta) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
     last_delta_hash_ = header.payload_hash;
-    history_.set_commit_unix_time_ms(
-        std::max(history_.commit_unix_time_ms(), GetMajorityUnixTimeMs(header)));
   } else if (header.session != SessionId()) {
     RecordWrite(header);
   }
@@ -106,6 +104,7 @@ void LogState::Apply(const Entry& entry) {
 
 // The lost history may have other updates at the versions after the last epoch. No read sees this
 // log's updates at those versions, so a retry reports them with the last versions of the gap.
+// Sessions outlive only the gaps of earlier releases.
 void LogState::RecordVersionGap(const EntryHeader& header) {
   const uint64_t skipped_count = CountSkippedVersions(header);
   wire::LostVersions lost_versions = GetLostVersions(restore_);
@@ -161,6 +160,8 @@ void LogState::ApplyCommand(const Entry& entry) {
     forced_recovery_count_ +=
         command.timeline().forced_count() - GetLastTimeline(history_).forced_count();
     AppendTimeline(history_, command.timeline());
+    // A session may have lost requests, for which its later ones would wait forever.
+    if (command.timeline().is_offline_recovery()) ExpireSessions(Duration::max());
   }
   if (command.has_create_session()) {
     session_table_.AddSession(
@@ -190,9 +191,6 @@ void LogState::ApplyCommand(const Entry& entry) {
     first_release_recovery_->set_version(entry.header.epoch_version.value);
   } else if (command.has_restore()) {
     ApplyRestore(entry.header, command.restore());
-  } else if (command.has_commit_record()) {
-    history_.set_commit_unix_time_ms(
-        std::max(history_.commit_unix_time_ms(), command.commit_record().majority_unix_time_ms()));
   } else if (command.has_placement()) {
     placement_ = command.placement();
   } else if (command.has_truncation()) {

@@ -49,7 +49,7 @@ class LogState {
   SessionTable session_table_;
   wire::Placement placement_;
   wire::LogMembers members_;
-  wire::History history_;  // Only its timelines and commit_unix_time_ms.
+  wire::History history_;  // Only its timelines.
   wire::Restore restore_;
   uint64_t last_delta_hash_ = 0;
   uint64_t forced_recovery_count_ = 0;

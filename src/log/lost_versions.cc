@@ -25,11 +25,10 @@ std::optional<Error> LostVersions::CheckVersion(Version version) const {
     if (version < first || version > last) continue;
     return Error{
         wire::HISTORY_TRUNCATED,
-        fmt::format(
-            "version {} may include updates that were lost: this cluster was restored from "
-            "a backup or by a forced log recovery, and does not continue versions {} to {}; "
-            "read without min_version or with a new client, and repeat the missing writes",
-            version, first, last)};
+        fmt::format("version {} may include updates that were lost: this cluster was restored from "
+                    "a backup or by `spantree recover`, and does not continue versions {} to {}; "
+                    "read without min_version or with a new client, and repeat the missing writes",
+                    version, first, last)};
   }
   return std::nullopt;
 }
@@ -38,7 +37,7 @@ void AddLostVersions(wire::LostVersions& lost_versions, Version backup_version,
                      Version base_version) {
   if (base_version <= backup_version + 1) return;
   auto& ranges = *lost_versions.mutable_ranges();
-  // A second forced recovery can precede the first epoch after another.
+  // A second recovery can precede the first epoch after another.
   if (ranges.empty() || ranges.rbegin()->last() <= backup_version.value) {
     ranges.Add()->set_first(backup_version.value + 1);
   }

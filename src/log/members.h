@@ -8,8 +8,7 @@
 
 namespace spantree {
 
-// A forced recovery may lose revisions of the list and of the cluster map that some nodes know, so
-// the next ones skip ahead.
+// A recovery may lose revisions of the list and of the cluster map, so the next ones skip ahead.
 inline constexpr int kRevisionBitsPerRecovery = 32;
 
 // `founders` is in ascending order.

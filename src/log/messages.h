@@ -41,7 +41,7 @@ inline Error MakeStalledQuorumError(const std::vector<NodeId>& stalled_members) 
 
 inline Error MakeRestoreError(Version version, Version restored_version) {
   return {wire::UNAVAILABLE,
-          fmt::format("the cluster is at version {} and serves from version {} on: a forced log "
+          fmt::format("the cluster is at version {} and serves from version {} on: a "
                       "recovery awaits its first epoch, or a restore is incomplete; if `spantree "
                       "restore` has stopped, repeat it",
                       version, restored_version)};

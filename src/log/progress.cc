@@ -24,10 +24,7 @@ void Progress::RecordResponse(const wire::AppendResponse& response) {
   is_storage_degraded = response.is_storage_degraded();
   is_storage_stalled = response.is_storage_stalled();
   is_stopping = response.is_stopping();
-  if (response.sequence() > acknowledged_sequence) {
-    acknowledged_sequence = response.sequence();
-    acknowledged_unix_time_ms = response.send_unix_time_ms();
-  }
+  acknowledged_sequence = std::max(acknowledged_sequence, response.sequence());
   received_index = std::max(received_index, response.received_index());
   match_index = std::max(match_index, response.durable_index());
   next_index = std::max(next_index, received_index + 1);

@@ -47,7 +47,6 @@ struct Progress {
   LogIndex match_index = 0;  // Durable on the follower.
   LogIndex sent_commit_index = 0;
   uint64_t acknowledged_sequence = 0;
-  uint64_t acknowledged_unix_time_ms = 0;  // When that request was sent.
   uint64_t rewind_sequence = 0;
   bool is_loading = false;  // Payloads for it are being read from disk.
 

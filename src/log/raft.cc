@@ -31,12 +31,6 @@ Raft::Raft(RaftConfig config, StoredLog stored)
   // Entries without a term mean that the term file is corrupt, not that the disk is new.
   hard_state_.has_joined |= term() == 0 && log_.GetLastIndex() > 0;
   hard_state_.term = std::max({term(), log_.GetLastHeader().term, hard_state_.lost_position.term});
-  // A flag that was left in the configuration must not force again, even on a replaced disk.
-  hard_state_.has_used_force_flag &= config_.force_flag != ForceFlag::kOff;
-  can_force_recovery_ = config_.force_flag == ForceFlag::kOn && !hard_state_.has_used_force_flag &&
-                        (hard_state_.has_joined || log_.GetLastIndex() > 0 ||
-                         hard_state_.lost_position != LogPosition());
-  RecordForceFlagReset();
   ResetElectionTimer();
   if (GetMembers().voters_size() == 1) StartPreVote();
 }
@@ -49,7 +43,6 @@ void Raft::HandleTick() {
     CheckQuorum();
   } else {
     MeasureLag();
-    RecordForceFlagReset();
     AdvanceElectionTimer();
   }
 }
@@ -139,11 +132,6 @@ void Raft::BecomeFollower() {
   recovery_nonces_.clear();
   followers_.clear();
   transfer_.reset();
-}
-
-void Raft::SetLeader(NodeId leader) {
-  leader_ = leader;
-  RecordForceFlagUse();
 }
 
 void Raft::FinishRejoining() {

@@ -30,26 +30,19 @@ struct FailedPreVote {
   std::vector<NodeId> silent_voters;  // Of a recovery election.
   bool is_unanimous = false;
   bool has_recovery_quorum = false;
-  std::vector<NodeId> stale_flag_voters;  // See Raft::IsForceFlagStale.
 };
-
-// LogOptions::force_recovery. It applies to the first boot of a process only.
-enum class ForceFlag : uint8_t { kOff, kOn, kExpired };
 
 struct RaftConfig {
   NodeId self = 0;
   // A committed list, or the founders. Elections use it only while the log is empty.
   wire::LogMembers known_members;
   uint64_t boot_nonce = 0;  // Random and nonzero. It also seeds the election timeouts.
-  ForceFlag force_flag = ForceFlag::kOff;
   // Called before a recovery election starts, and again before it is won.
   std::function<bool(const RaftLog&, const RecoveryAttempt&)> permits_recovery;
   // Adds what the node knows beyond its log to the timeline that is to follow it. May be empty.
-  std::function<void(const RaftLog&, bool is_forced, wire::Timeline&)> complete_timeline;
+  std::function<void(const RaftLog&, wire::Timeline&)> complete_timeline;
   // True while the disk is known to be a copy, which may be old. May be empty.
   std::function<bool()> is_restored_copy;
-  // Returns the newest cluster map that the node has heard of, or null. May be empty.
-  std::function<std::shared_ptr<const wire::Placement>()> get_known_placement;
 };
 
 enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
@@ -81,8 +74,6 @@ class Raft {
   void HandleLoadedEntries(const RaftOutput::Load& load);
   // Everything proposed since the last round of replication goes out together.
   RaftOutput TakeOutput(TimePoint now);
-  // A lower bound for the time of all later output. It serves only GetMajorityUnixTimeMs.
-  void SetUnixTimeMs(int64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }
 
   // At most one batch may be outstanding. Messages never wait for it, except votes.
   WriteBatch GetWriteBatch() const;
@@ -117,12 +108,6 @@ class Raft {
   std::optional<NodeId> leader() const { return leader_; }
   LogIndex commit_index() const { return commit_index_; }
   bool is_rejoining() const { return is_rejoining_; }
-  // False without the flag, and if it has no effect on this disk.
-  bool can_force_recovery() const { return can_force_recovery_; }
-  // On the leader: sets has_force_flag for each node whose vote for it had forces_recovery.
-  void MarkForcingVoters(wire::Placement& placement) const;
-  // The timeline that the winner of the last recovery election with this boot's vote would start.
-  std::optional<uint64_t> voted_timeline_id() const { return voted_timeline_id_; }
   bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
   const FailedPreVote& failed_pre_vote() const { return failed_pre_vote_; }
   bool IsLeader() const { return role_ == RaftRole::kLeader; }
@@ -150,8 +135,6 @@ class Raft {
   // been elected before this call.
   uint64_t StartConfirmationRound();
   uint64_t GetConfirmedRound() const;
-  // The time at which this leader sent the last request that a majority has answered.
-  int64_t GetMajorityUnixTimeMs() const;
   std::vector<NodeId> GetActiveMembers() const;
   std::vector<NodeId> ListStalledMembers() const;
   // Only the leader's storage is known to be degraded. It steps down once the others confirm that.
@@ -187,11 +170,7 @@ class Raft {
   wire::RaftMessage& AddMessage(NodeId destination);
   void EnterTerm(Term term);
   void BecomeFollower();
-  void SetLeader(NodeId leader);
   void FinishRejoining();
-  static uint64_t MakeTimelineId(uint64_t leader_nonce, Term term) {
-    return MixBits(leader_nonce + term);
-  }
 
   // raft_election.cc
   void ResetElectionTimer();
@@ -218,17 +197,7 @@ class Raft {
   bool HasActiveMajority() const;
   bool HasRecoveryQuorum() const;
   bool CanRecover() const;
-  bool CanForceRecovery() const;
   void RecordFailedPreVote();
-
-  // raft_force_flag.cc
-  wire::UsedForceFlags GetKnownForceFlags() const;
-  void RecordForceFlagUse();
-  void RecordForceFlagReset();
-  bool IsForcingRecovery() const;
-  bool MayHaveSucceeded(const wire::ForcingVote& forcing_vote) const;
-  void FillForceFlags(wire::VoteResponse& response) const;
-  bool IsForceFlagStale(NodeId voter, const wire::VoteResponse& response) const;
 
   // raft_follower.cc
   void HandleAppendRequest(NodeId leader, wire::AppendRequest& request);
@@ -238,8 +207,8 @@ class Raft {
   void MeasureLag();
 
   // raft_leader.cc
-  void BecomeLeader(bool is_forced);
-  wire::Timeline MakeTimeline(bool is_forced) const;
+  void BecomeLeader();
+  wire::Timeline MakeTimeline() const;
   void TrackFollower(NodeId node);
   void ProposeCommand(const wire::LogCommand& command);
   void CheckQuorum();
@@ -277,15 +246,11 @@ class Raft {
   std::optional<NodeId> leader_;
   LogIndex commit_index_;
   bool is_rejoining_ = true;
-  bool can_force_recovery_ = false;
-  std::map<uint64_t, Term> forcing_vote_terms_;  // By the candidate's nonce; see wire::ForcingVote.
-  Term forced_leader_term_ = 0;                  // See wire::VoteResponse.
   bool is_disk_nearly_full_ = false;
   bool is_storage_stalled_ = false;
   bool is_stopping_ = false;
   uint64_t redirect_end_tick_ = 0;  // Until then, requests for the last led term can arrive.
   uint64_t uptime_ticks_ = 0;
-  int64_t unix_time_ms_ = 0;
   RaftOutput output_;
 
   // Elections.
@@ -293,7 +258,6 @@ class Raft {
   int timeout_ticks_ = 0;
   int failed_election_count_ = 0;
   uint64_t overload_end_tick_ = 0;
-  int64_t election_unix_time_ms_ = 0;
   bool can_yield_ = false;
   std::optional<NodeId> voted_for_;
   std::optional<wire::VoteResponse> unsent_vote_;  // It waits for the term to be durable.
@@ -304,13 +268,11 @@ class Raft {
   // those whose term is above that of the last entry.
   Term recovery_vote_term_ = 0;
   std::vector<NodeId> recovery_voters_;
-  std::optional<uint64_t> voted_timeline_id_;
 
   // What a follower has received from the leader of the current term.
   struct FollowerState {
     std::optional<uint64_t> contact_tick;  // uptime_ticks_ at the last request.
     uint64_t sequence = 0;
-    uint64_t send_unix_time_ms = 0;  // Of the request `sequence`.
     LogIndex received_index = 0;
     LogIndex reported_index = 0;
     LogIndex leader_commit_index = 0;

@@ -50,8 +50,6 @@ void Raft::AdvanceElectionTimer() {
   if (++elapsed_ticks_ < timeout_ticks_ + (prefers_others ? kDegradedStorageDelayTicks : 0)) {
     if (role_ != RaftRole::kFollower) RequestVotes();
     CountVotes();  // The review of a recovery may have changed.
-  } else if (role_ == RaftRole::kPreCandidate && CanForceRecovery()) {
-    StartElection(/*is_recovery=*/true);
   } else {
     if (role_ == RaftRole::kCandidate) ++failed_election_count_;
     RecordFailedPreVote();
@@ -63,9 +61,6 @@ void Raft::RecordFailedPreVote() {
   failed_pre_vote_ = {.is_unanimous = role_ == RaftRole::kPreCandidate};
   if (role_ != RaftRole::kPreCandidate) return;
   failed_pre_vote_.has_recovery_quorum = HasRecoveryQuorum();
-  for (const auto& [voter, vote] : votes_) {
-    if (IsForceFlagStale(voter, vote.response)) failed_pre_vote_.stale_flag_voters.push_back(voter);
-  }
   for (const NodeId voter : ListRecoveryElectors()) {
     const auto vote = votes_.find(voter);
     if (vote == votes_.end()) failed_pre_vote_.silent_voters.push_back(voter);
@@ -90,11 +85,9 @@ void Raft::StartElection(bool is_recovery) {
   std::map<NodeId, uint64_t> nonces;
   if (is_recovery) {
     for (const auto& [voter, vote] : votes_) nonces[voter] = vote.boot_nonce;
-    RecordForceFlagUse();
   }
   EnterTerm(term() + 1);
   role_ = RaftRole::kCandidate;
-  election_unix_time_ms_ = unix_time_ms_;
   voted_for_ = config_.self;
   hard_state_.has_joined = true;  // The pre-vote has shown that this log is complete.
   recovery_nonces_ = std::move(nonces);
@@ -189,9 +182,6 @@ bool Raft::CanCastOrdinaryVote(NodeId candidate) const {
 }
 
 void Raft::RecordRecoveryVote(const wire::RaftMessage& message) {
-  RecordForceFlagUse();
-  voted_timeline_id_ = MakeTimelineId(message.boot_nonce(), term());
-  if (IsForcingRecovery()) forcing_vote_terms_.try_emplace(message.boot_nonce(), term());
   const auto& voters = message.vote_request().recovery_voters();
   if (log_.GetLastHeader().term >= recovery_vote_term_) {
     recovery_voters_.assign(voters.begin(), voters.end());
@@ -244,7 +234,6 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   const bool has_had_entries =
       log_.GetLastIndex() > 0 || (lost_index > 0 && lost_index != kUnknownLostIndex);
   response.set_is_founder(!has_had_entries && config_.known_members.revision() == 0);
-  FillForceFlags(response);
   return response;
 }
 
@@ -268,12 +257,10 @@ void Raft::CountVotes() {
   if (role_ == RaftRole::kPreCandidate) {
     if (HasActiveMajority() || CanRecover()) StartElection(!HasActiveMajority());
   } else if (role_ == RaftRole::kCandidate && durable_hard_state_.term == term()) {
-    if (recovery_nonces_.empty()) {
-      if (HasActiveMajority()) BecomeLeader(/*is_forced=*/false);
-    } else if (votes_.size() == recovery_nonces_.size()) {
-      const bool is_forced = !CanRecover();
-      if (!is_forced || CanForceRecovery()) BecomeLeader(is_forced);
-    }
+    const bool has_won = recovery_nonces_.empty()
+                             ? HasActiveMajority()
+                             : votes_.size() == recovery_nonces_.size() && CanRecover();
+    if (has_won) BecomeLeader();
   }
 }
 
@@ -314,17 +301,6 @@ bool Raft::CanRecover() const {
     attempt.boots_hash = MixBits(attempt.boots_hash + vote.boot_nonce);
   }
   return config_.permits_recovery(log_, attempt);
-}
-
-bool Raft::CanForceRecovery() const {
-  bool is_forced = false;
-  size_t voter_count = 0;
-  for (const auto& [voter, vote] : votes_) {
-    if (!vote.response.is_granted()) return false;
-    is_forced |= vote.response.forces_recovery() && !IsForceFlagStale(voter, vote.response);
-    voter_count += IsVoter(GetMembers(), voter);
-  }
-  return is_forced && voter_count >= GetQuorumSize();
 }
 
 }  // namespace spantree

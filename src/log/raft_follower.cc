@@ -9,7 +9,7 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
   SPANTREE_CHECK(!IsLeader() && leader_.value_or(leader) == leader,
                  "term={} has two leaders: sender={} known_leader={}", term(), leader, *leader_);
   if (role_ != RaftRole::kFollower) BecomeFollower();
-  SetLeader(leader);
+  leader_ = leader;
   RecordLeaderContact();
 
   if (request.has_snapshot()) {
@@ -17,10 +17,7 @@ void Raft::HandleAppendRequest(NodeId leader, wire::AppendRequest& request) {
   } else if (request.has_previous()) {
     AcceptEntries(request);
   }
-  if (request.sequence() > follower_.sequence) {
-    follower_.sequence = request.sequence();
-    follower_.send_unix_time_ms = request.send_unix_time_ms();
-  }
+  follower_.sequence = std::max(follower_.sequence, request.sequence());
   follower_.needs_response |= request.needs_response();
   follower_.leader_commit_index = std::max(follower_.leader_commit_index, request.commit_index());
   if (request.admitted_nonce() == config_.boot_nonce) {
@@ -84,7 +81,6 @@ void Raft::RespondToLeader() {
 
   wire::AppendResponse& response = *AddMessage(*leader_).mutable_append_response();
   response.set_sequence(follower_.sequence);
-  response.set_send_unix_time_ms(follower_.send_unix_time_ms);
   response.set_received_index(follower_.received_index);
   response.set_durable_index(durable_index);
   response.set_is_storage_degraded(IsStorageDegraded());

@@ -3,7 +3,6 @@
 
 #include "graph/check.h"
 #include "log/raft.h"
-#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
@@ -16,25 +15,20 @@ bool CanSucceedLeader(const Progress& progress) {
 
 }  // namespace
 
-void Raft::BecomeLeader(bool is_forced) {
+void Raft::BecomeLeader() {
   role_ = RaftRole::kLeader;
-  SetLeader(config_.self);
+  leader_ = config_.self;
   failed_election_count_ = 0;
   failed_pre_vote_ = {};
-  if (is_forced) forced_leader_term_ = term();
   FinishRejoining();
   wire::LogCommand command;
-  if (!recovery_nonces_.empty()) *command.mutable_timeline() = MakeTimeline(is_forced);
-  if (log_.GetLastIndex() == 0 || is_forced) {
+  if (!recovery_nonces_.empty()) *command.mutable_timeline() = MakeTimeline();
+  if (log_.GetLastIndex() == 0) {
     *command.mutable_members() = GetMembers();
     command.mutable_members()->set_commit_index(commit_index_);
-    command.mutable_members()->set_revision(
-        1 + std::max({GetMembers().revision(), config_.known_members.revision(),
-                      command.timeline().forced_count() << kRevisionBitsPerRecovery}));
+    command.mutable_members()->set_revision(GetMembers().revision() + 1);
   }
-  Entry entry = MakeEntry(log_.GetLastHeader(), EntryKind::kCommand, command.SerializeAsString());
-  if (is_forced) SkipVersions(entry.header, command.timeline().start_unix_time_ms());
-  Propose(std::move(entry));
+  ProposeCommand(command);
   for (const NodeId voter : GetMembers().voters()) TrackFollower(voter);
   for (auto& [follower, progress] : followers_) {
     if (!recovery_nonces_.contains(follower)) continue;
@@ -46,18 +40,17 @@ void Raft::BecomeLeader(bool is_forced) {
   needs_heartbeat_ = true;
 }
 
-wire::Timeline Raft::MakeTimeline(bool is_forced) const {
+wire::Timeline Raft::MakeTimeline() const {
   const EntryHeader& base = log_.GetLastHeader();
   const wire::Timeline& previous = log_.GetTimeline(base.index);
   wire::Timeline timeline;
   timeline.set_number(previous.number() + 1);
-  timeline.set_id(MakeTimelineId(config_.boot_nonce, term()));
-  timeline.set_forced_count(previous.forced_count() + is_forced);
-  if (is_forced) timeline.set_base_members_revision(GetMembers().revision());
+  timeline.set_id(MixBits(config_.boot_nonce + term()));
+  timeline.set_forced_count(previous.forced_count());
   *timeline.mutable_base_position() = EncodePosition(base.GetPosition());
   timeline.set_base_epoch(base.epoch.value);
   timeline.set_base_epoch_version(base.epoch_version.value);
-  if (config_.complete_timeline) config_.complete_timeline(log_, is_forced, timeline);
+  if (config_.complete_timeline) config_.complete_timeline(log_, timeline);
   return timeline;
 }
 
@@ -182,11 +175,6 @@ uint64_t Raft::GetConfirmedRound() const {
   return GetQuorumValue(last_sequence_, &Progress::acknowledged_sequence);
 }
 
-int64_t Raft::GetMajorityUnixTimeMs() const {
-  const uint64_t time_ms = GetQuorumValue(unix_time_ms_, &Progress::acknowledged_unix_time_ms);
-  return time_ms == 0 ? election_unix_time_ms_ : static_cast<int64_t>(time_ms);
-}
-
 std::vector<NodeId> Raft::GetActiveMembers() const {
   std::vector<NodeId> members = {config_.self};
   for (const auto& [follower, progress] : followers_) {
@@ -274,7 +262,6 @@ void Raft::HandleLoadedEntries(const RaftOutput::Load& load) {
 wire::AppendRequest& Raft::AddAppendRequest(NodeId follower, Progress& progress) {
   wire::AppendRequest& request = *AddMessage(follower).mutable_append_request();
   request.set_sequence(++last_sequence_);
-  request.set_send_unix_time_ms(unix_time_ms_);
   request.set_commit_index(commit_index_);
   progress.sent_commit_index = commit_index_;
   if (!progress.is_active && IsAdmitted(progress)) {

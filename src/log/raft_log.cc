@@ -31,18 +31,12 @@ RaftLog::RaftLog(std::shared_ptr<const Snapshot> snapshot, std::deque<Entry> dur
 }
 
 void RaftLog::RecordEntry(const Entry& entry) {
-  majority_unix_time_ms_ = std::max(majority_unix_time_ms_, GetMajorityUnixTimeMs(entry.header));
   if (entry.header.kind != EntryKind::kCommand) return;
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
   if (command.has_members()) member_lists_[entry.header.index] = command.members();
   if (command.has_timeline()) timelines_[entry.header.index] = command.timeline();
-  if (command.has_placement()) {
-    force_flags_[entry.header.index] = ListUsedForceFlags(command.placement());
-  }
-  const wire::LogCommand::CommitRecord& record = command.commit_record();
-  majority_unix_time_ms_ = std::max(majority_unix_time_ms_, record.majority_unix_time_ms());
-  recorded_commit_index_ = std::max(recorded_commit_index_, record.commit_index());
+  recorded_commit_index_ = std::max(recorded_commit_index_, command.commit_record().commit_index());
 }
 
 const wire::LogMembers& RaftLog::GetMembers(LogIndex index) const {
@@ -62,12 +56,7 @@ wire::History RaftLog::GetHistory(LogIndex index) const {
   }
   *history.mutable_last_position() = EncodePosition(GetHeader(index).GetPosition());
   history.set_members_revision(GetMembers(index).revision());
-  history.set_commit_unix_time_ms(majority_unix_time_ms_);
   return history;
-}
-
-const wire::UsedForceFlags& RaftLog::GetLastForceFlags() const {
-  return force_flags_.empty() ? snapshot_->force_flags : force_flags_.rbegin()->second;
 }
 
 const EntryHeader& RaftLog::GetHeader(LogIndex index) const {
@@ -131,7 +120,6 @@ void RaftLog::RemoveLastEntry() {
   entries_.pop_back();
   member_lists_.erase(index);
   timelines_.erase(index);
-  force_flags_.erase(index);
   durable_index_ = std::min(durable_index_, index - 1);
   evicted_index_ = std::min(evicted_index_, index - 1);
 }
@@ -145,18 +133,14 @@ void RaftLog::Compact(std::shared_ptr<const Snapshot> snapshot) {
   entries_.erase(entries_.begin(), entries_.begin() + (index - GetSnapshotIndex()));
   member_lists_.erase(member_lists_.begin(), member_lists_.upper_bound(index));
   timelines_.erase(timelines_.begin(), timelines_.upper_bound(index));
-  force_flags_.erase(force_flags_.begin(), force_flags_.upper_bound(index));
   snapshot_ = std::move(snapshot);
 }
 
 void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   snapshot_ = std::move(snapshot);
-  majority_unix_time_ms_ =
-      std::max(majority_unix_time_ms_, snapshot_->history.commit_unix_time_ms());
   entries_.clear();
   member_lists_.clear();
   timelines_.clear();
-  force_flags_.clear();
   durable_index_ = 0;
   evicted_index_ = GetSnapshotIndex();
   undurable_bytes_ = cached_bytes_ = 0;

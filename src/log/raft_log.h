@@ -25,11 +25,6 @@ struct HardState {
   // This disk has voted in the first election, or has held every committed entry at some time.
   // Otherwise it may have replaced one with entries that it still lacks.
   bool has_joined = false;
-  // With ForceFlag set, the member has voted in a recovery election or has had a leader. It has not
-  // started without the flag since.
-  bool has_used_force_flag = false;
-  // Of the last cluster map that showed its ForceFlag while the member ran without flag and leader.
-  uint64_t force_flag_reset_revision = 0;
 
   friend bool operator==(const HardState&, const HardState&) = default;
 };
@@ -69,8 +64,7 @@ class RaftLog {
   const Snapshot& snapshot() const { return *snapshot_; }
   LogIndex durable_index() const { return durable_index_; }
   uint64_t undurable_bytes() const { return undurable_bytes_; }
-  // The highest of any delta or CommitRecord that this log has had, committed or not.
-  int64_t majority_unix_time_ms() const { return majority_unix_time_ms_; }
+  // The highest of any CommitRecord that this log has had, committed or not.
   LogIndex recorded_commit_index() const { return recorded_commit_index_; }
   LogIndex GetSnapshotIndex() const { return snapshot_->last_header.index; }
   LogIndex GetLastIndex() const { return GetSnapshotIndex() + entries_.size(); }
@@ -84,8 +78,6 @@ class RaftLog {
   // These need an `index` from the snapshot's on. The history has no cluster id.
   const wire::Timeline& GetTimeline(LogIndex index) const;
   wire::History GetHistory(LogIndex index) const;
-  // Of the last cluster map, which may be uncommitted. Takes constant time, since votes need it.
-  const wire::UsedForceFlags& GetLastForceFlags() const;
 
   // Returns the first index after the snapshot whose header satisfies the monotonic `predicate`, or
   // the last index plus 1.
@@ -132,14 +124,12 @@ class RaftLog {
   std::shared_ptr<const Snapshot> snapshot_;
   std::shared_ptr<const Snapshot> durable_snapshot_;
   std::deque<Entry> entries_;
-  std::map<LogIndex, wire::LogMembers> member_lists_;     // Those in entries_.
-  std::map<LogIndex, wire::Timeline> timelines_;          // The same.
-  std::map<LogIndex, wire::UsedForceFlags> force_flags_;  // Of the cluster maps in entries_.
+  std::map<LogIndex, wire::LogMembers> member_lists_;  // Those in entries_.
+  std::map<LogIndex, wire::Timeline> timelines_;       // The same.
   LogIndex durable_index_;  // 0 while an installed snapshot is not durable.
   LogIndex evicted_index_;
   uint64_t undurable_bytes_ = 0;  // Of the entries after durable_index_.
   uint64_t cached_bytes_ = 0;     // Of the entries in (evicted_index_, durable_index_].
-  int64_t majority_unix_time_ms_ = snapshot_->history.commit_unix_time_ms();
   LogIndex recorded_commit_index_ = 0;
 };
 

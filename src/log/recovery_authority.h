@@ -2,7 +2,6 @@
 // disks cannot show that their member list is current. Used on the log's thread.
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,13 +14,12 @@ namespace spantree {
 inline constexpr std::string_view kLostEntriesRemedy =
     "start the log members with their current data directories. If those are lost, restore a "
     "backup into a new cluster, or copy all data directories and accept the loss of acknowledged "
-    "writes with --force-log-recovery";
+    "writes with `spantree recover`";
 
 inline constexpr std::string_view kRestoredCopyRemedy =
     "a copy may be older than the cluster, so reconnect the other nodes, or start the original "
-    "directories. If the copies are current, as after a move to another disk, start one log member "
-    "once with --force-log-recovery. If its previous start had that flag too, first start it "
-    "without";
+    "directories. If the copies are current, as after a move to another disk, stop all nodes and "
+    "run `spantree recover` on them";
 
 // A recovery election for which all voters have granted their pre-vote.
 struct RecoveryAttempt {
@@ -39,8 +37,6 @@ class RecoveryAuthority {
   virtual std::optional<std::string> FindObstacle(const RecoveryAttempt& attempt) = 0;
   // The list in the newest cluster map.
   virtual wire::LogMembers GetKnownMembers() const = 0;
-  // That map, or null if the node has none.
-  virtual std::shared_ptr<const wire::Placement> GetKnownPlacement() const { return nullptr; }
   // True while this node runs from a copy of its data directory that no leader has confirmed.
   virtual bool IsRestoredCopy() const { return false; }
   // For messages to the operator.

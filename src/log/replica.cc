@@ -24,7 +24,6 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       transport_(runtime_),
       read_server_(rpc_, raft_, committed_, std::bind_front(&Replica::LoadPayloads, this)) {
   ReportCorruption();
-  ReportForceFlag();
   ApplyCommittedEntries();
   CheckHistory();  // Before the witness admits a message for this log.
   // Members that tick in phase would split votes more often.
@@ -37,11 +36,9 @@ RaftConfig Replica::MakeRaftConfig() {
   return {runtime_.GetAddress().node,
           context_.known_members,
           runtime_.GetRandom() | 1,
-          context_.force_flag,
           std::bind_front(&HistoryGuard::PermitsRecovery, &history_guard_),
           std::bind_front(&HistoryGuard::CompleteTimeline, &history_guard_),
-          std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority),
-          std::bind_front(&RecoveryAuthority::GetKnownPlacement, &context_.authority)};
+          std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority)};
 }
 
 bool Replica::CheckHistory() {
@@ -104,7 +101,6 @@ LogStatus Replica::GetStatus() const {
     status.is_quorum_stalled = raft_.IsQuorumStalled();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
     status.is_between_bulk_runs = sequencer_ && sequencer_->IsBetweenBulkRuns();
-    status.majority_unix_time_ms = raft_.GetMajorityUnixTimeMs();
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {
@@ -133,14 +129,13 @@ void Replica::HandleTick() {
       rpc_.IsTransferring({*leader, ServiceKind::kLog}, kRaftTickInterval)) {
     raft_.HandleMessage(*leader, MakeHeartbeat(raft_.term()));
   }
-  if (!history_guard_.must_abstain()) raft_.HandleTick();
+  raft_.HandleTick();
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();
   if (++tick_count_ % kRejoiningWarningIntervalTicks == 0 && raft_.is_rejoining() &&
       !raft_.leader() && IsVoter(raft_.GetMembers(), runtime_.GetAddress().node)) {
     LogWarning(runtime_, "the log has no leader; {}", DescribeWait());
     ReportCorruption();
-    ReportForceFlag();
   }
   // A snapshot would start the repair and end the reports, which only a leader may cause.
   if (corruption_.empty() || raft_.leader()) CompactLog();
@@ -167,28 +162,14 @@ void Replica::ReportCorruption() const {
   const std::string text = fmt::format(
       "the log is unreadable after index {}: log/{}. Its files stay on disk until this member has "
       "caught up with a leader. {} restore the file and restart, restore a backup, or discard "
-      "the later records with --force-log-recovery",
+      "the later records with `spantree recover`",
       raft_.log().GetLastIndex(), corruption_,
       raft_.GetMembers().voters_size() == 1 ? "No other log member is known, so"
                                             : "If no other log member is intact,");
   WriteLogLine(Severity::kError, runtime_.GetAddress(), text);
 }
 
-void Replica::ReportForceFlag() const {
-  if (raft_.can_force_recovery()) {
-    LogWarning(runtime_,
-               "forced log recovery is on: acknowledged writes that only absent members hold will "
-               "be lost");
-  } else if (context_.force_flag != ForceFlag::kOff) {
-    LogWarning(runtime_,
-               "--force-log-recovery has no effect, since it was already used or this node has no "
-               "log; remove it. To force again, start a member that has a log without the flag, "
-               "and then with it");
-  }
-}
-
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
-  if (history_guard_.must_abstain()) return;
   raft_.HandleMessage(sender, std::move(message));
   if (!CheckHistory()) return;
   TrackLeadership();
@@ -307,7 +288,6 @@ void Replica::ScheduleFlush() {
 
 void Replica::Flush() {
   if (!CheckHistory()) return;
-  raft_.SetUnixTimeMs(runtime_.GetUnixTimeMs());
   if (sequencer_) sequencer_->RecordCommits();
   RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
   if (output.next_round_time) ScheduleRound(*output.next_round_time);

@@ -24,7 +24,6 @@ struct ReplicaContext {
   std::optional<Error> put_refusal;
   // Destroys the replica and starts another.
   std::function<void(LogValidity)> restart_replica;
-  ForceFlag force_flag = options.force_recovery ? ForceFlag::kOn : ForceFlag::kOff;
 };
 
 class Replica {
@@ -51,7 +50,6 @@ class Replica {
   void HandleTick();
   void UpdateStorageState();
   void ReportCorruption() const;
-  void ReportForceFlag() const;
   // Why the log has no leader, or an empty text if this member does not know.
   std::string DescribeWait() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);

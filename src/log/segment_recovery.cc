@@ -53,6 +53,16 @@ bool HasValidSuffix(std::string_view bytes, const LogSegment& segment, uint64_t 
 }  // namespace
 
 StoredLog SegmentStore::Recover() {
+  StoredLog log = ReadLog();
+  if (!repair_) {
+    RemoveTornTail();
+  } else if (!segment_list_.segments.empty()) {
+    RewriteUnmarkedRecords();
+  }
+  return log;
+}
+
+StoredLog SegmentStore::ReadLog() {
   // A killed process leaves renames that are visible but not durable.
   file_system_.SyncDirectory();
   RecoverHardState();
@@ -76,12 +86,8 @@ StoredLog SegmentStore::Recover() {
   synced_location_ = segment_list_.GetEndLocation();
   StoredLog log = std::move(replayed.log);
   log.hard_state = stored_hard_state_;
-  if (corruption.empty() && !was_repairing) {
-    RemoveTornTail();
-    return log;
-  }
+  if (corruption.empty() && !was_repairing) return log;
   repair_ = {FindLostEnd(synced_end), log.snapshot};
-  if (!segment_list_.segments.empty()) RewriteUnmarkedRecords();
   log.hard_state.lost_position = std::max(log.hard_state.lost_position, repair_->lost_end.position);
   const bool is_complete = was_repairing && last_position_ >= repair_->lost_end.position;
   log.corruption = is_complete ? "" : corruption;
@@ -101,8 +107,7 @@ void SegmentStore::RecoverHardState() {
   wire::LogTermFile content;
   if (!ParseFile(bytes, content)) return;
   stored_hard_state_ = {content.term(), DecodePosition(content.lost_position()),
-                        content.has_joined(), content.has_used_force_flag(),
-                        content.force_flag_reset_revision()};
+                        content.has_joined()};
   is_format_current_ = ReadFormatVersion(bytes) == kLogFormatVersion;
 }
 

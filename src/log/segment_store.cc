@@ -105,8 +105,6 @@ void SegmentStore::WriteHardState(HardState hard_state) {
   content.set_term(hard_state.term);
   *content.mutable_lost_position() = EncodePosition(hard_state.lost_position);
   content.set_has_joined(hard_state.has_joined);
-  content.set_has_used_force_flag(hard_state.has_used_force_flag);
-  content.set_force_flag_reset_revision(hard_state.force_flag_reset_revision);
   ReplaceFile(file_system_, kTermFileName, EncodeFile(content.SerializeAsString()));
   stored_hard_state_ = hard_state;
   is_format_current_ = true;

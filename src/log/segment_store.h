@@ -25,6 +25,8 @@ class SegmentStore {
   // hard_state.lost_position. Until a write clears lost_position, restoring those bytes makes all
   // records readable again.
   StoredLog Recover();
+  // Returns what Recover would, but modifies no file. The store must not be used afterwards.
+  StoredLog ReadLog();
   // Like Recover, but discards everything if there is space to record that.
   StoredLog Erase();
 

@@ -2,6 +2,7 @@
 #include "log/sequencer.h"
 
 #include "log/messages.h"
+#include "log/version_gap.h"
 
 namespace spantree {
 namespace {
@@ -154,8 +155,7 @@ std::optional<Error> Sequencer::CheckStorage() const {
     return Error{
         wire::DISK_FULL,
         fmt::format("no majority of log members has min_free_disk_bytes={} free, in addition to "
-                    "the space for its next checkpoints ({} bytes on the leader). After a forced "
-                    "recovery, see *.diverged in docs/history.md",
+                    "the space for its next checkpoints ({} bytes on the leader)",
                     options_.min_free_disk_bytes, options_.checkpoint_reserve_bytes)};
   }
   if (raft_.IsStorageDegraded()) {
@@ -170,10 +170,12 @@ void Sequencer::CreateSession(const Caller& caller) {
   if (const std::optional<Error> error = CheckStorage()) return rpc_.ReplyWithError(caller, *error);
   EvictSessions();
   // The index makes it unique in this log. The random bits set it apart from the ids of another
-  // cluster, or of a history that a forced recovery has dropped. After a restore, when clients
-  // are sure to bring such ids, all 64 bits do.
+  // cluster. After a restore or a recovery, when clients are sure to bring such ids, all 64 bits
+  // do.
+  const uint64_t origin_version =
+      std::max(tail_.restore().base_version(), GetGapEnd(tail_.restore().lost_versions()).value);
   const SessionId session((rpc_.runtime().GetRandom() << kSessionIndexBits) +
-                          MixBits(tail_.restore().base_version()) + raft_.log().GetLastIndex() + 1);
+                          MixBits(origin_version) + raft_.log().GetLastIndex() + 1);
   wire::LogCommand command;
   command.set_create_session(session.value);
   AppendCommand(command);
@@ -213,7 +215,6 @@ void Sequencer::CommitDelta(const Caller& caller, wire::DeltaRecord delta) {
   header.epoch = Epoch(delta.epoch());
   header.epoch_version = Version(delta.version());
   header.coordinator = delta.coordinator();
-  header.sequence = raft_.GetMajorityUnixTimeMs();
 
   const bool is_retry = header.epoch == last.epoch && header.epoch_version == last.epoch_version &&
                         header.payload_hash == tail_.last_delta_hash();

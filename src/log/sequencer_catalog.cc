@@ -106,7 +106,6 @@ void Sequencer::RecordCommits() {
   if (!replies_.NeedsCommitRecord()) return;
   wire::LogCommand command;
   command.mutable_commit_record()->set_commit_index(raft_.commit_index());
-  command.mutable_commit_record()->set_majority_unix_time_ms(raft_.GetMajorityUnixTimeMs());
   AppendCommand(command);
   replies_.HandleCommitRecord();
 }

@@ -13,12 +13,16 @@ constexpr uint64_t kSkippedCountWithoutClock = uint64_t{1} << 40;
 
 }  // namespace
 
-void SkipVersions(EntryHeader& header, int64_t unix_time_ms) {
+Version ChooseGapEnd(Version max_seen_version, int64_t unix_time_ms) {
   const Version clock_version(kVersionsPerMillisecond *
                               std::max<int64_t>(unix_time_ms - kOriginUnixTimeMs, 0));
-  const bool is_usable = clock_version > header.version && clock_version.value <= kMaxBaseVersion;
-  header.sequence = is_usable ? clock_version - header.version : kSkippedCountWithoutClock;
-  header.version = header.version + header.sequence;
+  const bool is_usable = clock_version > max_seen_version && clock_version.value <= kMaxBaseVersion;
+  return is_usable ? clock_version : max_seen_version + kSkippedCountWithoutClock;
+}
+
+void SkipVersions(EntryHeader& header, Version gap_end) {
+  header.sequence = gap_end - header.version;
+  header.version = gap_end;
 }
 
 Version GetVisibleVersion(const LogBounds& bounds) {

@@ -1,4 +1,4 @@
-// The first entry of a forced timeline skips the versions that the lost history may have assigned.
+// The first entry of a generation skips the versions that the lost history may have assigned.
 // Readers get it as a request without updates that takes those versions.
 #pragma once
 
@@ -14,8 +14,11 @@ struct LogBounds;
 inline constexpr int64_t kVersionsPerMillisecond = 4000;
 inline constexpr int64_t kOriginUnixTimeMs = 1'767'225'600'000;
 
-// Raises the version of a command to the base version of a restore at `unix_time_ms`.
-void SkipVersions(EntryHeader& header, int64_t unix_time_ms);
+// Returns the version after a gap: the base version of a restore at `unix_time_ms` if that is above
+// `max_seen_version`, and otherwise one far above `max_seen_version`.
+Version ChooseGapEnd(Version max_seen_version, int64_t unix_time_ms);
+// Raises the version of a command to `gap_end`.
+void SkipVersions(EntryHeader& header, Version gap_end);
 
 // A command has no session, so the count takes the place of its sequence.
 inline uint64_t CountSkippedVersions(const EntryHeader& header) {
@@ -33,7 +36,7 @@ inline Version GetGapEnd(const wire::LostVersions& lost_versions) {
 }
 
 // Returns `last_epoch_version`, or the version before its range if it is lost. That is the case
-// between the epoch of a bulk run that precedes a forced recovery and the epoch of the gap.
+// between the epoch of a bulk run that precedes a recovery and the epoch of the gap.
 Version GetVisibleVersion(const LogBounds& bounds);
 
 }  // namespace spantree

@@ -17,7 +17,7 @@ void Witness::FillStamp(wire::HistoryStamp& stamp) const {
   stamp.set_term(history_.last_position().term());
   stamp.set_index(history_.last_position().index());
   stamp.set_is_superseded(history_.has_superseded_by());
-  stamp.set_superseding_index(history_.superseded_by().last_position().index());
+  stamp.set_generation_id(generation_id_);
   stamp.set_first_release_recovery_count(history_.first_release_recovery_count());
   if (log_ancestry_.first_release_recovery_count() > 0) {
     *stamp.mutable_log_ancestry() = log_ancestry_;
@@ -51,10 +51,25 @@ bool Witness::ContainsState(const wire::History& origin, Epoch epoch, Version ve
          spantree::ContainsState(history_, origin, epoch, version);
 }
 
+bool Witness::IsStopped() const {
+  const std::scoped_lock lock(mutex_);
+  return history_.has_superseded_by() || (foreign_claim_ && foreign_claim_->has_leader);
+}
+
 std::optional<Error> Witness::GetRefusal() const {
   const std::scoped_lock lock(mutex_);
   if (foreign_claim_ && foreign_claim_->has_leader) {
     return Error{wire::UNAVAILABLE, foreign_claim_->description};
+  }
+  if (has_successor()) {
+    return Error{
+        wire::UNAVAILABLE,
+        fmt::format("this node is of generation {:016x}, which has no leader, and the cluster has "
+                    "been recovered as generation {:016x}. If the recovery plan lists this node, "
+                    "stop it and run `spantree recover apply`. Otherwise stop it, rename its data "
+                    "directory, which may hold writes that the recovery has lost, and start it "
+                    "with a new one and with --seeds of the recovered cluster",
+                    generation_id(), successor_id_.load())};
   }
   if (!history_.has_superseded_by()) return std::nullopt;
   const wire::History& other = history_.superseded_by();
@@ -65,9 +80,8 @@ std::optional<Error> Witness::GetRefusal() const {
                   "other lacks, so keep all data directories. To join the other, stop this node, "
                   "rename its data directory and start it with a new one, into which you copy the "
                   "subdirectories forest and shard: they can hold the other's only checkpoints. To "
-                  "continue this history "
-                  "instead, copy all directories, stop a majority of the other's log members, and "
-                  "restart a log member of this one with --force-log-recovery",
+                  "continue this history instead, stop its nodes and run `spantree recover` on "
+                  "their directories",
                   GetLastTimeline(history_).id(), history_.last_position().index(),
                   GetLastTimeline(other).id(), other.last_position().index())};
 }
@@ -102,41 +116,30 @@ const wire::Timeline* Witness::ExtendTimeline(uint64_t timeline_id, LogPosition 
 
 StampMatch Witness::RecordStamp(const wire::HistoryStamp& stamp) {
   const std::scoped_lock lock(mutex_);
+  if (stamp.generation_id() != generation_id_) return StampMatch::kUnknown;
   const wire::Timeline* timeline = ExtendTimeline(
       stamp.timeline_id(), {stamp.term(), stamp.index()}, stamp.first_release_recovery_count());
-  const wire::Timeline& last = GetLastTimeline(history_);
-  if (!timeline || timeline->forced_count() != last.forced_count() ||
-      stamp.is_superseded() != history_.has_superseded_by()) {
+  if (!timeline || stamp.is_superseded() != history_.has_superseded_by()) {
     return StampMatch::kUnknown;
   }
-  // The node that forces a recovery must know as much of the superseding history as any other.
-  const bool is_current = timeline == &last && stamp.superseding_index() >=
-                                                   history_.superseded_by().last_position().index();
-  return is_current ? StampMatch::kCurrent : StampMatch::kEarlier;
-}
-
-void Witness::RaiseCommitTime(int64_t unix_time_ms) {
-  history_.set_commit_unix_time_ms(std::max(history_.commit_unix_time_ms(), unix_time_ms));
+  return timeline == &GetLastTimeline(history_) ? StampMatch::kCurrent : StampMatch::kEarlier;
 }
 
 bool Witness::RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision,
-                           uint64_t first_release_recovery_count, int64_t majority_unix_time_ms) {
+                           uint64_t first_release_recovery_count) {
   const std::scoped_lock lock(mutex_);
   const wire::Timeline* timeline =
       ExtendTimeline(timeline_id, position, first_release_recovery_count);
   if (timeline == nullptr) return false;
   history_.set_members_revision(std::max(history_.members_revision(), members_revision));
-  if (timeline->forced_count() == GetLastTimeline(history_).forced_count()) {
-    RaiseCommitTime(majority_unix_time_ms);
-  }
   return true;
 }
 
 void Witness::SetHistory(wire::History history) {
   const auto get_state = [](const wire::History& each) {
-    return std::pair(GetLastTimeline(each).forced_count(), each.has_superseded_by());
+    return std::pair(GetGenerationId(each), each.has_superseded_by());
   };
-  if (get_state(history) != get_state(history_)) ++generation_;
+  if (get_state(history) != get_state(history_)) ++reset_count_;
   history_ = std::move(history);
   generation_id_ = GetGenerationId(history_);
 }
@@ -145,7 +148,7 @@ void Witness::RecordHistory(const wire::History& other) {
   if (other.cluster_id() != cluster_id_) return;
   const std::scoped_lock lock(mutex_);
   wire::History merged = history_;
-  MergeHistory(merged, other);
+  MergeOwnHistory(merged, other);
   SetHistory(std::move(merged));
 }
 
@@ -154,28 +157,15 @@ void Witness::RecordPeerHistory(const wire::History& other, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   wire::History merged = history_;
   MergeHistory(merged, other);
-  const uint64_t forced_count = GetLastTimeline(merged).forced_count();
-  if (forced_count > GetLastTimeline(history_).forced_count()) {
-    if (!is_log_recorded_) return;
-    if (HasLeader(now) && !ContainsHistory(merged, history_)) {
-      contested_forced_count_ = forced_count;
-      return;
-    }
-  }
   SetHistory(std::move(merged));
+  if (IsSuccessor(other, history_) && !other.has_superseded_by() && !HasLeader(now)) {
+    successor_id_ = GetGenerationId(other);
+  }
 }
 
-void Witness::RejectForcedRecovery(uint64_t forced_count) {
+void Witness::RecordLeaderContact(uint64_t members_revision, TimePoint expiry_time) {
   const std::scoped_lock lock(mutex_);
-  history_.set_rejected_forced_count(std::max(history_.rejected_forced_count(), forced_count));
-}
-
-void Witness::RecordLeaderContact(uint64_t members_revision, int64_t majority_unix_time_ms,
-                                  TimePoint expiry_time) {
-  const std::scoped_lock lock(mutex_);
-  // Without a commit the history stays unchanged, so an idle node stores nothing.
-  const LogIndex index = history_.last_position().index();
-  if (std::exchange(contact_index_, index) != index) RaiseCommitTime(majority_unix_time_ms);
+  successor_id_ = 0;
   history_.set_members_revision(std::max(history_.members_revision(), members_revision));
   leader_expiry_time_ = expiry_time;
 }
@@ -183,7 +173,7 @@ void Witness::RecordLeaderContact(uint64_t members_revision, int64_t majority_un
 void Witness::RecordForeignClaim(ForeignClaim claim) {
   const std::scoped_lock lock(mutex_);
   if (foreign_claim_ && foreign_claim_->has_leader) return;
-  if (claim.has_leader) ++generation_;
+  if (claim.has_leader) ++reset_count_;
   foreign_claim_ = std::move(claim);
 }
 

@@ -2,7 +2,7 @@
 // has heard of or found on disk. Thread-safe.
 //
 // Invariant: whatever the node holds or has told a client follows from a prefix of this history,
-// unless it belongs to an earlier generation.
+// unless reset_count has increased since.
 #pragma once
 
 #include <atomic>
@@ -17,9 +17,7 @@ namespace spantree {
 
 enum class StampMatch : uint8_t {
   kCurrent,  // It names the last timeline.
-  // It names a prefix of an earlier timeline, and no forced recovery has followed. Or its sender
-  // knows less of the superseding history.
-  kEarlier,
+  kEarlier,  // It names a prefix of an earlier timeline of the same generation.
   kUnknown,
 };
 
@@ -42,8 +40,10 @@ class Witness {
   uint64_t cluster_id() const { return cluster_id_; }
   // It changes only if the stored history lacked a recovery that the node has taken part in.
   uint64_t generation_id() const { return generation_id_; }
-  // Increases when the history gains a forced recovery, and when GetRefusal changes.
-  uint64_t generation() const { return generation_; }
+  // Increases when generation_id or IsStopped changes, which invalidates the services' state.
+  uint64_t reset_count() const { return reset_count_; }
+  // True if the node has heard of a successor of its generation, and of no leader since.
+  bool has_successor() const { return successor_id_ != 0; }
   // False while the node may have forgotten evidence: it has started with an empty directory, and
   // no leader has answered it since.
   bool is_confirmed() const { return is_confirmed_; }
@@ -64,7 +64,10 @@ class Witness {
   void FillStamp(wire::HistoryStamp& stamp) const;
   // As ContainsState. Files of release 0.1.0 have an empty `origin`.
   bool ContainsState(const wire::History& origin, Epoch epoch, Version version) const;
-  // Returns why this node must not serve, or nullopt.
+  // True if the history is superseded, or another cluster with a leader lists this node. The node
+  // then runs no replica and changes no log or checkpoint.
+  bool IsStopped() const;
+  // Returns why this node must not serve, which is IsStopped or has_successor, or else nullopt.
   std::optional<Error> GetRefusal() const;
   std::optional<ForeignClaim> GetForeignClaim() const;
   // True if a leader that a majority had recently confirmed has answered recently.
@@ -75,29 +78,20 @@ class Witness {
   // The same for the node's own log. Returns true if the history then contains `position`, and
   // false if it does not, or omits the timeline. `members_revision` is that at `position`.
   bool RecordCommit(uint64_t timeline_id, LogPosition position, uint64_t members_revision,
-                    uint64_t first_release_recovery_count, int64_t majority_unix_time_ms);
-  // The history includes the evidence in the node's log, or the node has no log.
-  void MarkLogRecorded() { is_log_recorded_ = true; }
-  // As MergeHistory. Ignores a history of another cluster.
+                    uint64_t first_release_recovery_count);
+  // As MergeOwnHistory. Ignores a history of another cluster.
   void RecordHistory(const wire::History& other);
-  // The same, but it ignores a forced recovery before MarkLogRecorded, and one that would replace
-  // the history while HasLeader. The latter is then *contested*. Each later stamp repeats the call.
+  // As MergeHistory, and likewise. It also records a successor, unless HasLeader.
   void RecordPeerHistory(const wire::History& other, TimePoint now);
-  // Returns the forced count of the recovery that was contested since the last call, or 0.
-  uint64_t TakeContestedForcedCount() { return contested_forced_count_.exchange(0); }
-  // A majority has confirmed a leader of this history after `forced_count` was contested.
-  void RejectForcedRecovery(uint64_t forced_count);
   // A leader of this history has answered. HasLeader is true until `expiry_time`.
-  void RecordLeaderContact(uint64_t members_revision, int64_t majority_unix_time_ms,
-                           TimePoint expiry_time);
+  void RecordLeaderContact(uint64_t members_revision, TimePoint expiry_time);
   void RecordForeignClaim(ForeignClaim claim);
 
  private:
   // Returns the timeline `timeline_id` if it then contains `position`, or null. Needs the lock.
   const wire::Timeline* ExtendTimeline(uint64_t timeline_id, LogPosition position,
                                        uint64_t first_release_recovery_count);
-  // These need the lock too.
-  void RaiseCommitTime(int64_t unix_time_ms);
+  // Needs the lock too.
   void SetHistory(wire::History history);
 
   const uint64_t cluster_id_;
@@ -105,15 +99,13 @@ class Witness {
   mutable std::mutex mutex_;
   wire::History history_;
   std::atomic<uint64_t> generation_id_;  // Written under the lock.
-  LogIndex contact_index_ = 0;  // At the last RecordLeaderContact.
   std::optional<ForeignClaim> foreign_claim_;
-  std::atomic<uint64_t> generation_ = 0;  // Written under the lock.
+  std::atomic<uint64_t> reset_count_ = 0;  // Written under the lock.
   wire::LogAncestry log_ancestry_;
   std::map<NodeId, wire::LogAncestry> peer_ancestries_;
   std::atomic<bool> is_confirmed_;
   std::atomic<uint64_t> own_recovery_count_ = 0;
-  std::atomic<bool> is_log_recorded_ = false;
-  std::atomic<uint64_t> contested_forced_count_ = 0;
+  std::atomic<uint64_t> successor_id_ = 0;  // Written under the lock.
   std::atomic<TimePoint> leader_expiry_time_ = TimePoint::min();
 };
 

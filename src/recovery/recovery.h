@@ -26,15 +26,16 @@ struct RecoveryOptions {
   uint64_t generation_id = 0;  // Random and nonzero.
   int64_t unix_time_ms = 0;    // Only determines how many versions are skipped.
   // The survivor whose log continues; the other logs are then renamed. The default is the highest
-  // log, which must contain the committed entries of all others.
+  // log, which must contain the committed entries of all others, and be of their generation.
   std::optional<NodeId> source_node;
   std::map<NodeId, wire::PeerAddress> new_addresses;  // Of the survivors that move.
 };
 
 enum class ApplyResult : uint8_t { kApplied, kAlreadyApplied };
 
-// Reads the whole log and every slot checkpoint. It changes no file, except that it calls
-// FinishRecovery. Refuses a directory without a membership file, and that of a removed node.
+// Reads the whole log and every slot checkpoint. It changes no file, except to finish a step that
+// a crash has interrupted. Refuses a directory without a membership file, and that of a removed
+// node.
 wire::DirectorySummary ReadDirectorySummary(const ServiceDirectories& directories);
 
 // A pure function. Refuses summaries of several clusters, two of one node, survivors without a log,

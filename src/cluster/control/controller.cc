@@ -15,8 +15,6 @@ namespace {
 constexpr uint64_t kMemoryPerRetainedByte = 32;
 // A leader with outages sends a notice in every report interval.
 constexpr int kMaxIntervalsWithoutNotice = 8;
-// Above the round trip and the silence after which a running leader steps down.
-constexpr int64_t kMaxMajorityAgeMs = 1000;
 // Until a node has received the map, freed a dropped replica and reported its memory.
 constexpr int kIntervalsToReleaseReplica = 6;
 
@@ -105,9 +103,6 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   reply.set_is_log_full(status.is_full);
   if (status.is_between_bulk_runs) reply.set_required_checkpoint_version(bounds.last_version.value);
   reply.set_site_name_bytes(status.site_name_bytes);
-  if (rpc_.runtime().GetUnixTimeMs() - status.majority_unix_time_ms < kMaxMajorityAgeMs) {
-    reply.set_majority_unix_time_ms(status.majority_unix_time_ms);
-  }
   for (const NodeId node : reports_.placement().forest().nodes()) {
     const Address forest{node, ServiceKind::kForest};
     // A new leader must not send all shards to the first cells that report to it.

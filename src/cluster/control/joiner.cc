@@ -51,8 +51,8 @@ void Joiner::AddContact(const wire::PeerAddress& address) {
 
 // The next request does not wait for the reply, which is lost if the seed has just joined.
 void Joiner::PollContact(Contact& contact) {
-  if (!callback_ || membership_) return;
-  SendRequest(contact, std::nullopt, [](const wire::JoinReply&) {});
+  if (!callback_) return;
+  if (!membership_) SendRequest(contact, std::nullopt, [](const wire::JoinReply&) {});
   const Duration interval =
       std::max(std::clamp<Duration>(GetUptime() / 4, kMinRequestInterval, kMaxRequestInterval),
                std::min(kRequestIntervalPerNode * request_.plan().expected_node_count(),
@@ -68,7 +68,8 @@ void Joiner::SendRequest(Contact& contact, const std::optional<wire::FoundingReq
   wire::JoinRequest& request = *AddMembership(message).mutable_join_request() = request_;
   if (founding) *request.mutable_founding() = *founding;
   if (const std::set<uint64_t> clusters = ListClusters();
-      clusters.size() == 1 && HasHeardAllContacts()) {
+      clusters.size() == 1 && HasHeardAllContacts() &&
+      !IsOutdated(*clusters.begin(), contact.generation)) {
     request.set_admitting_cluster_id(*clusters.begin());
   }
   rpc_.Call(RegisterAlias(rpc_.runtime(), contact.address), std::move(message), kJoinCallTimeout,
@@ -115,6 +116,7 @@ void Joiner::HandleReply(Contact& contact, const Result<wire::Message>& result) 
   contact.cluster_id.reset();
   if (reply.has_cluster_id()) {
     contact.cluster_id = reply.cluster_id();
+    contact.generation = {reply.forced_count(), reply.generation_id()};
     RecordCluster(reply.cluster_id(), contact.address);
     contact.state =
         fmt::format("its cluster has not admitted this node yet (id {:016x})", reply.cluster_id());
@@ -151,9 +153,16 @@ std::set<uint64_t> Joiner::ListClusters() const {
   return cluster_ids;
 }
 
+bool Joiner::IsOutdated(uint64_t cluster_id, const Generation& generation) const {
+  return std::ranges::any_of(contacts_ | std::views::values, [&](const Contact& contact) {
+    return contact.cluster_id == cluster_id && contact.generation > generation;
+  });
+}
+
 void Joiner::ChooseMembership(const wire::JoinReply& reply) {
   const wire::NodeInfo* entry = FindNodeByAddress(reply.placement(), request_.node().address());
-  if (entry == nullptr) return;
+  const Generation generation(reply.forced_count(), reply.generation_id());
+  if (entry == nullptr || IsOutdated(reply.cluster_id(), generation)) return;
   // Emptying is the remedy for a superseded node, so it must not return to that history while it
   // can hear another. The revisions of their maps are not comparable.
   if (reply.history().has_superseded_by() && (membership_ || GetUptime() < kListeningDuration))
@@ -168,10 +177,14 @@ void Joiner::ChooseMembership(const wire::JoinReply& reply) {
     const bool is_new = entry->join_nonce() == request_.boot_nonce();
     membership_ = {entry->id(), reply.placement(), reply.history(), is_new,
                    is_new && reply.placement().revision() == 0};
+    membership_generation_ = generation;
   }
 }
 
 void Joiner::FinishJoining() {
+  if (IsOutdated(membership_->placement.cluster_id(), membership_generation_)) {
+    return membership_.reset();
+  }
   if (!is_listed_twice_) return Finish(*membership_);
   Finish(Error{wire::INVALID_ARGUMENT,
                fmt::format("two clusters named {} list the address {}; remove this node from one "

@@ -1,5 +1,6 @@
 // The only service of a node that has no id yet. It asks the seeds until one of them returns a map
 // that lists this node's address. It asks for admission only if the seeds name a single cluster.
+// Of several generations of that cluster, it joins the one with the most recoveries.
 //
 // The first seed creates that map, but only while it handles a request of `spantree cluster init`,
 // which any waiting node forwards. No node stores such a request. Every seed must answer and have
@@ -29,6 +30,8 @@ class Joiner : public Service {
   std::string DescribeWait() const;
 
  private:
+  using Generation = std::pair<uint64_t, uint64_t>;  // As in JoinReply: forced_count and the id.
+
   struct Contact {
     wire::PeerAddress address;
     std::optional<uint64_t> boot_nonce;  // Present while it is ready to found with this node.
@@ -36,6 +39,7 @@ class Joiner : public Service {
     bool has_replied = false;            // Or a call to it has timed out.
     std::optional<Error> refusal;        // Which only another command can end.
     std::optional<uint64_t> cluster_id;  // Of a member.
+    Generation generation;               // The same.
 
     Error MakeWaitError() const;
   };
@@ -51,6 +55,7 @@ class Joiner : public Service {
   void FinishIfAllRefuse();
   bool HasHeardAllContacts() const;
   std::set<uint64_t> ListClusters() const;
+  bool IsOutdated(uint64_t cluster_id, const Generation& generation) const;
   void ChooseMembership(const wire::JoinReply& reply);
   void HandleRequest(const Caller& caller, const wire::JoinRequest& request);
   void HandleNotice(const wire::ClusterNotice& notice);
@@ -72,7 +77,8 @@ class Joiner : public Service {
   std::optional<uint64_t> known_cluster_id_;  // Of the last member that sent a message.
   std::optional<wire::PeerAddress> notice_sender_;
   std::optional<Membership> membership_;  // With the newest map received.
-  bool is_listed_twice_ = false;          // By different clusters.
+  Generation membership_generation_;
+  bool is_listed_twice_ = false;  // By different clusters.
   FounderTable founders_;
 };
 

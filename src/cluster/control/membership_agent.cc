@@ -19,9 +19,14 @@ constexpr int kNotifiedSuccessorCount = 3;
 constexpr Duration kMapIntervalPerNode = std::chrono::microseconds(20);
 constexpr Duration kMaxMapBurst = std::chrono::milliseconds(500);
 
-wire::Message CreateReply(const ClusterMap& map) {
+wire::Message CreateReply(const Witness& witness) {
   wire::Message message;
-  AddMembership(message).mutable_join_reply()->set_cluster_id(map.GetPlacement()->cluster_id());
+  wire::JoinReply& reply = *AddMembership(message).mutable_join_reply();
+  reply.set_cluster_id(witness.cluster_id());
+  if (const wire::History history = witness.GetHistory(); !history.has_superseded_by()) {
+    reply.set_generation_id(GetGenerationId(history));
+    reply.set_forced_count(GetLastTimeline(history).forced_count());
+  }
   return message;
 }
 
@@ -36,7 +41,6 @@ const wire::PeerAddress& GetSuccessorAddress(const wire::Placement& placement, N
 wire::NodeInfo CreateOwnEntry(Member& member, const NodeContext& context) {
   wire::NodeInfo entry = context.identity.node();
   entry.set_id(member.node());
-  if (entry.has_force_flag()) entry.set_join_nonce(member.runtime().GetRandom());
   return entry;
 }
 
@@ -52,10 +56,9 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
   member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
 }
 
-void MembershipAgent::RecordReportReply(const wire::ReportReply& reply) {
+void MembershipAgent::RecordReportReply() {
   map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
   store_.ConfirmWitness();
-  if (!reply.has_majority_unix_time_ms()) return;
   // The relays delay a report by less than this. A later reply may have waited for a paused
   // process.
   const Duration timeout = 3 * GetReportInterval(member_.placement());
@@ -63,17 +66,7 @@ void MembershipAgent::RecordReportReply(const wire::ReportReply& reply) {
       std::min(member_.runtime().GetTime(), member_.report_send_time() + timeout);
   // Without a leader of this history, the map could be from the files of another.
   context_.witness.RecordLeaderContact(member_.placement().log_members().revision(),
-                                       reply.majority_unix_time_ms(), contact_time + timeout);
-  ResolveContestedRecovery();
-}
-
-// HasLeader can outlast the leader's majority, so only a round that begins now rejects a recovery.
-void MembershipAgent::ResolveContestedRecovery() {
-  const uint64_t forced_count = context_.witness.TakeContestedForcedCount();
-  if (forced_count == 0) return;
-  member_.log().ReadBounds([this, forced_count](const Result<LogBounds>& bounds) {
-    if (bounds) context_.witness.RejectForcedRecovery(forced_count);
-  });
+                                       contact_time + timeout);
 }
 
 bool MembershipAgent::HasLeader() const {
@@ -210,7 +203,15 @@ void MembershipAgent::HandleMessage(const Caller& caller, const wire::Membership
   if (!message.has_join_request()) return;
   const wire::JoinRequest& request = message.join_request();
   if (!CheckClusterName(member_.rpc(), caller, request, context_.identity)) return;
-  if (!ReserveMapBandwidth(request)) return member_.rpc().Reply(caller, CreateReply(context_.map));
+  // An emptied node must join the successor, and not complete this generation's majority.
+  if (context_.witness.has_successor() && !request.has_cluster_id()) {
+    return member_.rpc().ReplyWithError(caller,
+                                        {wire::UNAVAILABLE,
+                                         "the cluster has been recovered without it; --seeds must "
+                                         "name a node of the recovered cluster"});
+  }
+  if (!ReserveMapBandwidth(request))
+    return member_.rpc().Reply(caller, CreateReply(context_.witness));
   if (request.has_cluster_id()) return HandleJoinRequest(caller, request);
   VerifyAddress(member_.rpc(), caller, request,
                 [this, caller, request] { HandleJoinRequest(caller, request); });
@@ -234,7 +235,7 @@ bool MembershipAgent::ReserveMapBandwidth(const wire::JoinRequest& request) {
 // A listed node is answered without the log, which may be waiting for that very node.
 void MembershipAgent::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {
   const auto placement = context_.map.GetPlacement();
-  wire::Message message = CreateReply(context_.map);
+  wire::Message message = CreateReply(context_.witness);
   wire::JoinReply& reply = *AddMembership(message).mutable_join_reply();
   if (request.has_cluster_id()) {
     if (request.cluster_id() != placement->cluster_id()) {

@@ -15,13 +15,12 @@ class MembershipAgent {
   MembershipAgent(Member& member, NodeContext& context);
 
   void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
-  void RecordReportReply(const wire::ReportReply& reply);
+  void RecordReportReply();
   MembershipStore& store() { return store_; }
 
  private:
   void RunPeriodicTasks();
   bool HasLeader() const;
-  void ResolveContestedRecovery();
   wire::Message CreateRequest(const wire::Placement& placement) const;
   void UpdateOwnEntry(const wire::Placement& placement, const wire::NodeInfo& entry);
   void RequestNewerMap(const wire::Placement& placement);

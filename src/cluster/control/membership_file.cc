@@ -80,7 +80,7 @@ void MergeStoredHistories(FileSystem& file_system, Membership& membership) {
       // it.
       wire::History own_history = reader.history();
       own_history.clear_superseded_by();
-      MergeHistory(membership.history, own_history);
+      (name == kHistoryFileName ? MergeOwnHistory : MergeHistory)(membership.history, own_history);
       MergeHistory(membership.history, reader.history());
     } catch (const IoError&) {
       // The node may have forgotten evidence that it has reported as stored.

@@ -18,7 +18,7 @@ void MembershipStore::StoreChanges() {
   if (is_storing_) return;
   const Witness& witness = context_.witness;
   const auto placement = witness.is_confirmed() ? context_.map.GetPlacement() : nullptr;
-  const uint64_t generation = witness.generation();
+  const uint64_t reset_count = witness.reset_count();
   const wire::History history = witness.GetHistory();
   const bool has_new_map = placement != stored_placement_;
   if (!has_new_map && history.SerializeAsString() == stored_history_.SerializeAsString()) return;
@@ -44,7 +44,7 @@ void MembershipStore::StoreChanges() {
         if (!result) return LogWriteFailure(result.error());
         stored_placement_ = placement;
         stored_history_ = history;
-        stored_generation_ = generation;
+        stored_reset_count_ = reset_count;
         if (has_new_map && !FindNode(*placement, member_.node())) ConfirmRemoval();
       });
 }
@@ -102,7 +102,7 @@ void MembershipStore::ConfirmWitness() {
 
 void MembershipStore::FillReport(wire::ServiceReport& report) const {
   // The indexes of a replaced history say nothing about the current one.
-  if (!stored_placement_ || stored_generation_ != context_.witness.generation()) return;
+  if (!stored_placement_ || stored_reset_count_ != context_.witness.reset_count()) return;
   wire::StoredEvidence& evidence = *report.mutable_stored_evidence();
   evidence.set_commit_index(stored_history_.last_position().index());
   evidence.set_placement_revision(stored_placement_->revision());

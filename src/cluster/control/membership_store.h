@@ -39,7 +39,7 @@ class MembershipStore {
   // In this boot, whose first write repairs any damage.
   std::shared_ptr<const wire::Placement> stored_placement_;
   wire::History stored_history_;
-  uint64_t stored_generation_ = 0;
+  uint64_t stored_reset_count_ = 0;
   bool is_storing_ = false;
   bool is_confirming_removal_ = false;
   std::string stored_outages_ = context_.status.GetOutages();

@@ -295,7 +295,7 @@ bool Reconciler::ProposeChange(const wire::Placement& placement, wire::Placement
   const uint64_t log_revision = log_.GetPlacement().revision();
   const uint64_t min_revision = log_.GetBounds().forced_recovery_count << kRevisionBitsPerRecovery;
   if (placement.revision() < min_revision) {
-    // The forced recovery may have lost node ids that are in use.
+    // A forced recovery of an earlier release may have lost node ids that are in use.
     next.set_next_node_id(next.next_node_id() + kMaxNodeCount);
   }
   witnesses_.UpdateSilentRemovals(placement, next,

@@ -12,22 +12,22 @@ constexpr int kMaxIdsPerCall = 1024;
 
 }  // namespace
 
-void SiteNameCache::DropEarlierGeneration() {
-  const uint64_t generation = witness_.generation();
-  if (std::exchange(generation_, generation) != generation) {
+void SiteNameCache::DropNamesAfterReset() {
+  const uint64_t reset_count = witness_.reset_count();
+  if (std::exchange(reset_count_, reset_count) != reset_count) {
     listed_lines_.clear();
     names_ = {};
   }
 }
 
 void SiteNameCache::PrefetchNames(uint64_t byte_count) {
-  DropEarlierGeneration();
+  DropNamesAfterReset();
   prefetch_byte_count_ = byte_count;
   FetchNextPage();
 }
 
 void SiteNameCache::FindNames(const wire::SiteIds& sites, Callback<wire::CatalogReply> callback) {
-  DropEarlierGeneration();
+  DropNamesAfterReset();
   wire::CatalogReply cached;
   if (AppendSiteNames(names_, sites, *cached.mutable_site_names()))
     return callback(std::move(cached));
@@ -65,7 +65,7 @@ void SiteNameCache::HandlePage(const Result<wire::CatalogReply>& page) {
   is_fetching_ = false;
   const uint64_t call_number = call_count_;  // A callback may start the next call.
   if (!page || !page->has_more_site_names()) prefetch_byte_count_ = 0;
-  // A new generation has cleared the lines that this page continues.
+  // A reset has cleared the lines that this page continues.
   if (page && page->site_name_offset() > listed_lines_.size()) return FetchNextPage();
   if (page) {
     // A forced recovery has dropped some of them.

@@ -29,7 +29,7 @@ class SiteNameCache {
     uint64_t min_call_number = 0;           // An earlier call was sent before it arrived.
   };
 
-  void DropEarlierGeneration();
+  void DropNamesAfterReset();
   void FetchNextPage();
   void HandlePage(const Result<wire::CatalogReply>& page);
   void IndexNames(std::string_view lines);
@@ -38,9 +38,9 @@ class SiteNameCache {
   Runtime& runtime_;
   LogClient& log_;
   const Witness& witness_;
-  uint64_t generation_ = witness_.generation();  // A later one may lack cached names.
-  std::string listed_lines_;                     // A prefix of the leader's SiteNameTable::lines().
-  SiteNameTable names_;                          // These, and the results of small lookups.
+  uint64_t reset_count_ = witness_.reset_count();  // Another history may lack cached names.
+  std::string listed_lines_;  // A prefix of the leader's SiteNameTable::lines().
+  SiteNameTable names_;       // These, and the results of small lookups.
   std::vector<std::shared_ptr<Lookup>> lookups_;
   uint64_t prefetch_byte_count_ = 0;
   uint64_t call_count_ = 0;

@@ -96,7 +96,7 @@ std::optional<std::string> Census::FindMissingNodes(const wire::Placement& place
   return fmt::format(
       "it waits for {} of {} to confirm that its history is current: start them, with an empty "
       "data directory if the disk is lost. Only if they are gone for good, see "
-      "--force-log-recovery",
+      "`spantree recover`",
       std::min(quorum - confirmed_count, silent_nodes.size()), DescribeNodes(silent_nodes));
 }
 

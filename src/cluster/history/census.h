@@ -31,9 +31,6 @@ class Census : public RecoveryAuthority {
   wire::LogMembers GetKnownMembers() const override {
     return context_.map.GetPlacement()->log_members();
   }
-  std::shared_ptr<const wire::Placement> GetKnownPlacement() const override {
-    return context_.map.GetPlacement();
-  }
   bool IsRestoredCopy() const override { return context_.IsUnconfirmedCopy(); }
   std::string DescribeNodes(std::span<const NodeId> nodes) const override;
 

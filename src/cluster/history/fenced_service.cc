@@ -5,7 +5,7 @@
 namespace spantree {
 namespace {
 
-constexpr Duration kGenerationPollInterval = std::chrono::milliseconds(250);
+constexpr Duration kResetPollInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -21,14 +21,14 @@ FencedService::FencedService(Runtime& runtime, Witness& witness, bool holds_repl
 void FencedService::RestartService() {
   service_.reset();
   lifetime_.Renew();
-  generation_ = witness_.generation();
-  if (holds_replicas_ && witness_.GetRefusal()) return PollGeneration();
-  service_ = create_service_(*this, generation_);
+  reset_count_ = witness_.reset_count();
+  if (holds_replicas_ && witness_.IsStopped()) return PollResetCount();
+  service_ = create_service_(*this, reset_count_);
 }
 
-// GuardTask compares the generation. Without a service there is no other task.
-void FencedService::PollGeneration() {
-  runtime_.Schedule(kGenerationPollInterval, GuardTask([this] { PollGeneration(); }));
+// GuardTask compares the reset_count. Without a service there is no other task.
+void FencedService::PollResetCount() {
+  runtime_.Schedule(kResetPollInterval, GuardTask([this] { PollResetCount(); }));
 }
 
 Task FencedService::GuardTask(Task task) {
@@ -46,14 +46,16 @@ void FencedService::Send(Address destination, wire::Message message) {
     witness_.FillStamp(stamp);
     if (destination.node >= kFirstAliasId) stamp.set_cluster_id(witness_.cluster_id());
   }
-  // After FillStamp, so that no state of an earlier generation gets a stamp of the current one.
+  // After FillStamp, so that no state from before a reset gets a stamp from after it.
   if (!IsOutdated()) runtime_.Send(destination, std::move(message));
 }
 
 void FencedService::HandleMessage(Address sender, wire::Message message) {
   if (message.has_history_exchange()) return HandleExchange(sender, message.history_exchange());
-  // Only a node that has not joined sends no stamp.
-  const bool is_stamped = sender.node != GetAddress().node && message.has_stamp();
+  // Only a node that has not joined sends no stamp. Another generation can use this node's id.
+  const bool is_stamped =
+      message.has_stamp() && (sender.node != GetAddress().node ||
+                              message.stamp().generation_id() != witness_.generation_id());
   if (is_stamped && !CheckStamp(sender, message.stamp())) return;
   if (IsOutdated()) RestartService();
   if (service_) service_->HandleMessage(sender, std::move(message));
@@ -69,10 +71,12 @@ bool FencedService::CheckStamp(Address sender, const wire::HistoryStamp& stamp) 
 }
 
 void FencedService::HandleExchange(Address sender, const wire::HistoryExchange& exchange) {
-  const uint64_t previous_generation = witness_.generation();
+  const uint64_t previous_reset_count = witness_.reset_count();
+  const bool had_successor = witness_.has_successor();
   witness_.RecordPeerHistory(exchange.history(), GetTime());
   if (exchange.needs_reply()) SendHistory(sender, /*needs_reply=*/false);
-  if (witness_.generation() == previous_generation) return;
+  const bool has_new_successor = !had_successor && witness_.has_successor();
+  if (witness_.reset_count() == previous_reset_count && !has_new_successor) return;
   if (const std::optional<Error> refusal = witness_.GetRefusal()) {
     WriteLogLine(Severity::kError, GetAddress(), refusal->message);
   } else {

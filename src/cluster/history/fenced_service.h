@@ -3,7 +3,7 @@
 // Each message to another node gets the stamp of the node's Witness, and each received stamp
 // extends the Witness before the service sees the message. So a node has evidence of everything
 // that it has been told. A message with an unknown stamp is dropped, and the two nodes exchange
-// their histories.
+// their histories. That includes every message of another generation.
 #pragma once
 
 #include "io/lifetime.h"
@@ -13,19 +13,19 @@ namespace spantree {
 
 class FencedService : public Service, private Runtime {
  public:
-  // `generation` is that of the Witness.
-  using Factory = std::function<std::unique_ptr<Service>(Runtime&, uint64_t generation)>;
+  // `reset_count` is that of the Witness.
+  using Factory = std::function<std::unique_ptr<Service>(Runtime&, uint64_t reset_count)>;
 
-  // With `holds_replicas`, the service is destroyed at the end of each generation, and is created
-  // again unless the Witness refuses service.
+  // With `holds_replicas`, the service is destroyed at each reset of the Witness, and is created
+  // again unless the Witness is stopped.
   FencedService(Runtime& runtime, Witness& witness, bool holds_replicas, Factory create_service);
 
   void HandleMessage(Address sender, wire::Message message) override;
 
  private:
-  bool IsOutdated() const { return holds_replicas_ && generation_ != witness_.generation(); }
+  bool IsOutdated() const { return holds_replicas_ && reset_count_ != witness_.reset_count(); }
   void RestartService();
-  void PollGeneration();
+  void PollResetCount();
   Task GuardTask(Task task);
   // Returns true if the service may see the message.
   bool CheckStamp(Address sender, const wire::HistoryStamp& stamp);
@@ -62,7 +62,7 @@ class FencedService : public Service, private Runtime {
   Witness& witness_;
   const bool holds_replicas_;
   const Factory create_service_;
-  uint64_t generation_ = 0;
+  uint64_t reset_count_ = 0;
   Lifetime lifetime_;  // Of `service_`.
   std::unique_ptr<Service> service_;
 };

@@ -130,7 +130,6 @@ void CheckpointComparison::RewriteFile() {
         const Reader reader = OpenCheckpoint(files, name, name);
         const auto copy_blocks = [&](const BlockSink& sink) {
           while (const std::optional<std::string> block = reader->ReadBlock()) sink(*block);
-          KeepCheckpointBeforeForcedRecovery(files, name, history);
         };
         WriteCheckpoint(files, name, reader->header(), copy_blocks, history);
         return reader->header();

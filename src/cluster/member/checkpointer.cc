@@ -92,7 +92,7 @@ void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
     try {
       const auto reader = CheckpointReader::Open(file_system, name);
       if (!reader || reader->header().version >= version) continue;
-      if (IsInHistory(witness, *reader) && !PrecedesForcedRecovery(*reader, witness.GetHistory())) {
+      if (IsInHistory(witness, *reader)) {
         file_system.RemoveFile(name);
       } else {
         RenameDivergedFile(file_system, name);
@@ -171,10 +171,6 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
           reader = CheckpointReader::Open(files, name);
         }
         if (!reader || (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds))) {
-          // A download replaces it.
-          if (reader && !IsAtLeast(reader->header(), minimum)) {
-            KeepCheckpointBeforeForcedRecovery(files, name, witness.GetHistory());
-          }
           return reader;
         }
         throw CorruptionError(fmt::format("its version {} is of another history; renamed to {}",
@@ -335,8 +331,6 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
             sink(block);
             *written_bytes += block.size();
           });
-          // As late as possible, since a file system without hard links renames the file.
-          KeepCheckpointBeforeForcedRecovery(files, name, *history);
         };
         WriteCheckpoint(files, name, state, write_counted_blocks, *history);
         return state;

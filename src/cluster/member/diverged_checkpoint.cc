@@ -12,15 +12,8 @@ bool IsUsable(std::shared_ptr<File> file, const std::string& name, const wire::H
               const CheckpointHeader& minimum) {
   try {
     const CheckpointReader reader(std::move(file), name);
-    const CheckpointHeader& header = reader.header();
-    if (!IsAtLeast(header, minimum)) return false;
-    if (reader.history().timelines().empty()) {
-      // A forced recovery of release 0.1.0 may have discarded the history of such a file.
-      return history.first_release_recovery_count() == 0 &&
-             ContainsState(history, reader.history(), header.epoch, header.version);
-    }
-    return reader.history().cluster_id() == history.cluster_id() &&
-           ContainsHistory(history, reader.history());
+    return IsAtLeast(reader.header(), minimum) &&
+           CanRestoreCheckpoint(history, reader.history(), reader.header());
   } catch (const IoError&) {
     return false;
   }
@@ -28,21 +21,14 @@ bool IsUsable(std::shared_ptr<File> file, const std::string& name, const wire::H
 
 }  // namespace
 
-bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history) {
-  return GetLastTimeline(checkpoint.history()).forced_count() <
-         GetLastTimeline(history).forced_count();
-}
-
-void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::string& name,
-                                        const wire::History& history) {
-  if (GetLastTimeline(history).forced_count() == 0) return;
-  try {
-    const auto reader = CheckpointReader::Open(file_system, name);
-    if (!reader || !PrecedesForcedRecovery(*reader, history)) return;
-  } catch (const IoError&) {
-    return;  // An unreadable file must not prevent its replacement.
+bool CanRestoreCheckpoint(const wire::History& history, const wire::History& origin,
+                          const CheckpointHeader& header) {
+  if (origin.timelines().empty()) {
+    // A forced recovery of release 0.1.0 may have discarded the history of such a file.
+    return history.first_release_recovery_count() == 0 &&
+           ContainsState(history, origin, header.epoch, header.version);
   }
-  LinkDivergedFile(file_system, name);
+  return origin.cluster_id() == history.cluster_id() && ContainsHistory(history, origin);
 }
 
 bool RestoreDivergedCheckpoint(FileSystem& file_system, const std::string& name,
@@ -50,8 +36,7 @@ bool RestoreDivergedCheckpoint(FileSystem& file_system, const std::string& name,
   std::vector<std::string> file_names = file_system.ListFiles();
   std::ranges::sort(file_names);
   for (const std::string& diverged_name : file_names) {
-    if (!diverged_name.starts_with(name + '.') || !diverged_name.ends_with(kDivergedSuffix))
-      continue;
+    if (!IsDivergedName(diverged_name, name)) continue;
     std::shared_ptr<File> file = file_system.OpenFile(diverged_name);
     if (!file || !IsUsable(std::move(file), name, witness.GetHistory(), minimum)) continue;
     if (file_system.OpenFile(name)) RenameDivergedFile(file_system, name);

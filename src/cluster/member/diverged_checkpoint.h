@@ -1,5 +1,6 @@
-// A node without the log can take a forced history before it hears that its former one continues.
-// The checkpoints that it has renamed can then be the only copies of that history's slots.
+// A later recovery can return to the history of a diverged checkpoint, which may be the only copy
+// of its slot. Earlier releases also renamed checkpoints for a forced recovery that was then
+// superseded.
 #pragma once
 
 #include "io/checkpoint_file.h"
@@ -11,14 +12,9 @@ inline bool IsAtLeast(const CheckpointHeader& header, const CheckpointHeader& mi
   return header.version >= minimum.version && header.epoch >= minimum.epoch;
 }
 
-// True if `history` has a forced recovery that the writer of `checkpoint` had not heard of. The
-// file is then also of the history that the recovery gave up, which can continue.
-bool PrecedesForcedRecovery(const CheckpointReader& checkpoint, const wire::History& history);
-
-// Adds a diverged name to the file `name` if it is intact and PrecedesForcedRecovery. It keeps
-// `name` too, so it is loaded after a crash before its replacement. Blocking and durable.
-void KeepCheckpointBeforeForcedRecovery(FileSystem& file_system, const std::string& name,
-                                        const wire::History& history);
+// True if a diverged checkpoint with `origin` and `header` was written in a prefix of `history`.
+bool CanRestoreCheckpoint(const wire::History& history, const wire::History& origin,
+                          const CheckpointHeader& header);
 
 // Gives `name` back to a diverged checkpoint that was written in a prefix of the history of
 // `witness`, and reaches `minimum`. An existing file `name` becomes a diverged one. Returns false

@@ -102,7 +102,7 @@ void Member::RecordStorageFailure(std::string_view cause) {
 
 std::optional<wire::History> Member::GetOwnHistory() const {
   wire::History history = witness().GetHistory();
-  if (generation_ != witness().generation()) return std::nullopt;
+  if (reset_count_ != witness().reset_count()) return std::nullopt;
   return history;
 }
 

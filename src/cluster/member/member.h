@@ -104,7 +104,7 @@ class Member : public Service {
   void RemoveObsoleteCheckpoints(Version truncated_version);
 
   NodeContext& context_;
-  const uint64_t generation_ = context_.witness.generation();
+  const uint64_t reset_count_ = context_.witness.reset_count();
   Rpc rpc_;
   LogClient log_;
   CheckpointServer checkpoint_server_;

@@ -4,7 +4,8 @@ namespace spantree {
 
 std::shared_ptr<const ForestView> PublishedView::GetView(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
-  return now < expiry_time_ && generation_ == witness_.generation() ? view_ : nullptr;
+  const bool is_valid = reset_count_ == witness_.reset_count() && !witness_.has_successor();
+  return now < expiry_time_ && is_valid ? view_ : nullptr;
 }
 
 void PublishedView::SetView(std::shared_ptr<const ForestView> view) {

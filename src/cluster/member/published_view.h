@@ -25,8 +25,8 @@ class PublishedView {
 
   // Returns null unless a view is set and has a lease at `now`.
   std::shared_ptr<const ForestView> GetView(TimePoint now) const;
-  // The following views are withdrawn as soon as the Witness leaves `generation`.
-  void StartGeneration(uint64_t generation) { generation_ = generation; }
+  // The following views are withdrawn as soon as that of the Witness differs.
+  void SetResetCount(uint64_t reset_count) { reset_count_ = reset_count; }
   void SetView(std::shared_ptr<const ForestView> view);
   void AddLease(ReadLease lease, TimePoint now);
 
@@ -41,7 +41,7 @@ class PublishedView {
   void UpdateExpiryTime();
 
   const Witness& witness_;
-  std::atomic<uint64_t> generation_ = 0;
+  std::atomic<uint64_t> reset_count_ = 0;
   std::atomic<Version> base_version_;
   mutable std::mutex mutex_;
   std::shared_ptr<const ForestView> view_;

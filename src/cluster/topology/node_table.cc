@@ -63,10 +63,6 @@ void CopyNodeProperties(const wire::NodeInfo& source, wire::NodeInfo& target) {
   target.set_zone(source.zone());
   target.set_core_count(source.core_count());
   target.set_memory_bytes(source.memory_bytes());
-  target.set_has_force_flag(source.has_force_flag());
-  // Each boot with the flag changes the entry, so the map revision increases even if has_force_flag
-  // was still set; see Raft::IsForceFlagStale. The request of a Joiner never has the flag.
-  if (source.has_force_flag()) target.set_join_nonce(source.join_nonce());
 }
 
 const wire::NodeInfo* FindNodeByAddress(const wire::Placement& placement,

@@ -39,7 +39,7 @@ std::vector<std::string> GetRoleNames(const NodeRoles& roles);
 
 NodeRoles GetRoles(const wire::NodeInfo& node);
 void SetRoles(wire::NodeInfo& node, const NodeRoles& roles);
-// Copies what may change when a node restarts: the URL, the zone, the size and the force flag.
+// Copies what may change when a node restarts: the URL, the zone and the size.
 void CopyNodeProperties(const wire::NodeInfo& source, wire::NodeInfo& target);
 
 // Null if the table has no such node. O(log nodes).

@@ -1,0 +1,1 @@
+spantree_add_library(recovery DEPENDS spantree_control)

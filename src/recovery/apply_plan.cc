@@ -1,0 +1,138 @@
+// The rename that creates gateway/recovery commits a plan. Each step after it can be repeated, and
+// the last one removes that file, so a node runs either with none of the changes or with all.
+#include "cluster/control/membership_file.h"
+#include "cluster/member/checkpointer.h"
+#include "graph/check.h"
+#include "io/diverged_file.h"
+#include "log/diverged_log.h"
+#include "log/segment_store.h"
+#include "log/version_gap.h"
+#include "recovery/recovery.h"
+
+namespace spantree {
+namespace {
+
+constexpr const char* kRecoveryFileName = "recovery";
+
+Entry MakeRecoveryEntry(const EntryHeader& previous, const wire::RecoveryPlan& plan) {
+  wire::LogCommand command;
+  *command.mutable_timeline() = GetLastTimeline(plan.history());
+  *command.mutable_members() = plan.placement().log_members();
+  *command.mutable_placement() = plan.placement();
+  Entry entry = MakeEntry(previous, EntryKind::kCommand, command.SerializeAsString());
+  entry.header.term = plan.history().last_position().term();
+  SkipVersions(entry.header, Version(plan.first_version()));
+  return entry;
+}
+
+// Every voter counts as intact: the generation has committed nothing that it could have lost.
+void UpdateLog(FileSystem& files, const wire::PendingRecovery& recovery) {
+  const wire::RecoveryPlan& plan = recovery.plan();
+  const NodeId node = recovery.survivor().node();
+  const auto create_store = [&] {
+    return SegmentStore(files, LogOptions().segment_bytes, {plan.history().cluster_id(), node});
+  };
+  FinishLogRenames(files);
+  if (recovery.survivor().renames_log() && create_store().ReadLog().GetLastHeader().index > 0) {
+    RenameDivergedLog(files);
+  }
+  SegmentStore store = create_store();
+  const EntryHeader last = store.Recover().GetLastHeader();
+  const LogPosition position = DecodePosition(plan.history().last_position());
+  WriteBatch batch{.hard_state = HardState{.term = position.term, .has_joined = true},
+                   .is_only_copy = true};
+  if (node == plan.source_node() && last.GetPosition() != position) {
+    const LogPosition base = DecodePosition(GetLastTimeline(plan.history()).base_position());
+    if (last.GetPosition() != base) {
+      throw IoError(
+          fmt::format("the recovery continues the log after index {}, but it now ends at index {}; "
+                      "restore the log's files, or remove gateway/{} and make a new plan",
+                      base.index, last.index, kRecoveryFileName));
+    }
+    batch.entries.push_back(MakeRecoveryEntry(last, plan));
+  }
+  if (!store.Write(batch, /*reserved_bytes=*/0)) {
+    throw IoError(
+        "the disk is too full to finish the recovery; free space, and repeat the command");
+  }
+}
+
+// The last epochs of the source's log may be uncommitted, and a later leader may have ended epochs
+// with the same numbers at other versions. Only the forest depends on that.
+void RenameLaterForestCheckpoint(FileSystem& files, const wire::History& history) {
+  const std::string name(kForestCheckpointName);
+  try {
+    const auto reader = CheckpointReader::Open(files, name);
+    if (reader && !ContainsHistory(history, reader->history())) RenameDivergedFile(files, name);
+  } catch (const CorruptionError&) {
+    return;  // The replica replaces a damaged file.
+  }
+}
+
+}  // namespace
+
+ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories,
+                              const wire::RecoveryPlan& plan) {
+  const wire::DirectorySummary summary = ReadDirectorySummary(directories);
+  const NodeId node = summary.node().id();
+  if (summary.history().cluster_id() != plan.history().cluster_id()) {
+    throw InputError(
+        fmt::format("the plan is for cluster {:016x}, but the directory is of cluster {:016x}",
+                    plan.history().cluster_id(), summary.history().cluster_id()));
+  }
+  if (GetGenerationId(summary.history()) == plan.generation_id())
+    return ApplyResult::kAlreadyApplied;
+  const auto survivor =
+      std::ranges::find(plan.survivors(), node, &wire::RecoveryPlan::Survivor::node);
+  if (survivor == plan.survivors().end()) {
+    throw InputError(
+        fmt::format("the plan does not list node {}; make a new plan with its summary, or start it "
+                    "with a new data directory after the recovery",
+                    node));
+  }
+  if (survivor->summary_checksum() != ComputeChecksum(summary.SerializeAsString())) {
+    throw InputError(fmt::format(
+        "the directory of node {} has changed since its summary, or is a copy of the summarized "
+        "one; keep the nodes stopped, and make a new plan from new summaries",
+        node));
+  }
+  // The summary may include records that a killed process has not synced.
+  if (summary.has_log()) {
+    SegmentStore(directories.log, LogOptions().segment_bytes, {plan.history().cluster_id(), node})
+        .Recover();
+  }
+  wire::PendingRecovery recovery;
+  *recovery.mutable_plan() = plan;
+  *recovery.mutable_survivor() = *survivor;
+  WriteCheckpoint(directories.gateway, kRecoveryFileName, {},
+                  [&](const BlockSink& sink) { sink(recovery.SerializeAsString()); });
+  FinishRecovery(directories);
+  return ApplyResult::kApplied;
+}
+
+void FinishRecovery(const ServiceDirectories& directories) {
+  // A killed process may have removed the file, and a power loss must not bring it back.
+  directories.gateway.SyncDirectory();
+  const auto reader = CheckpointReader::Open(directories.gateway, kRecoveryFileName);
+  if (!reader) return;
+  wire::PendingRecovery recovery;
+  if (!recovery.ParseFromString(reader->ReadBlock().value_or("")) || !recovery.has_plan()) {
+    throw CorruptionError(fmt::format("gateway/{} holds no recovery plan", kRecoveryFileName));
+  }
+  const wire::RecoveryPlan& plan = recovery.plan();
+  const NodeId node = recovery.survivor().node();
+  if (IsVoter(plan.placement().log_members(), node)) UpdateLog(directories.log, recovery);
+  RenameLaterForestCheckpoint(directories.forest, plan.history());
+
+  Membership membership = ReadMembership(directories.gateway).value_or(Membership{.node = node});
+  membership.placement = plan.placement();
+  membership.history = plan.history();
+  WriteMembership(directories.gateway, membership);
+  // The plan confirms only the directory in which it was committed.
+  WriteHistoryFile(directories.gateway, plan.history(), reader->is_copy());
+  WriteOutageFile(directories.gateway, "");
+  directories.gateway.RemoveFile(kRecoveryFileName);
+  directories.gateway.SyncDirectory();
+}
+
+}  // namespace spantree

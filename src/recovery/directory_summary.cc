@@ -1,0 +1,142 @@
+#include "cluster/control/membership_file.h"
+#include "cluster/member/checkpointer.h"
+#include "graph/check.h"
+#include "io/diverged_file.h"
+#include "io/slot_checkpoint.h"
+#include "log/diverged_log.h"
+#include "log/history_guard.h"
+#include "log/log_state.h"
+#include "log/segment_store.h"
+#include "recovery/recovery.h"
+
+namespace spantree {
+namespace {
+
+void RecordVersion(wire::DirectorySummary& summary, Version version) {
+  summary.set_max_version(std::max(summary.max_version(), version.value));
+}
+
+void RecordPlacement(wire::DirectorySummary& summary, const wire::Placement& placement) {
+  summary.set_max_placement_revision(
+      std::max(summary.max_placement_revision(), placement.revision()));
+  summary.set_max_members_revision(
+      std::max(summary.max_members_revision(), placement.log_members().revision()));
+  summary.set_next_node_id(std::max(summary.next_node_id(), placement.next_node_id()));
+}
+
+void SummarizeLog(FileSystem& files, const Membership& membership,
+                  wire::DirectorySummary& summary) {
+  const uint64_t cluster_id = membership.placement.cluster_id();
+  StoredLog stored =
+      SegmentStore(files, LogOptions().segment_bytes, {cluster_id, membership.node}).ReadLog();
+  const EntryHeader last = stored.GetLastHeader();
+  summary.set_log_corruption(stored.corruption);
+  summary.set_max_term(std::max({summary.max_term(), last.term, stored.hard_state.term,
+                                 stored.hard_state.lost_position.term}));
+  if (last.index == 0 && stored.corruption.empty()) return;
+
+  const RaftLog log(std::move(stored.snapshot), std::move(stored.entries));
+  LogState state(log.snapshot());
+  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= last.index; ++index) {
+    state.Apply(log.GetEntry(index));
+  }
+  const wire::Placement& placement = state.placement();
+  CheckLogCluster(placement, cluster_id);
+  const auto get_history = [&, recovery_count = CountFirstReleaseRecoveries(log)](LogIndex index) {
+    wire::History history = log.GetHistory(index);
+    history.set_cluster_id(cluster_id);
+    history.set_first_release_recovery_count(recovery_count);
+    return history;
+  };
+  wire::LogSummary& result = *summary.mutable_log();
+  *result.mutable_history() = get_history(last.index);
+  *result.mutable_committed_history() = get_history(FindProvenCommitIndex(log));
+  result.set_last_version(last.version.value);
+  result.set_last_epoch(last.epoch.value);
+  result.set_last_epoch_version(last.epoch_version.value);
+  if (state.truncated_version().value != state.restore().base_version()) {
+    result.set_min_checkpoint_version(state.truncated_version().value);
+  }
+  *result.mutable_placement() =
+      placement.revision() > membership.placement.revision() ? placement : membership.placement;
+  if (log.GetMembers(last.index).revision() > result.placement().log_members().revision()) {
+    *result.mutable_placement()->mutable_log_members() = log.GetMembers(last.index);
+  }
+  RecordPlacement(summary, result.placement());
+  RecordVersion(summary, last.version);
+  MergeOwnHistory(*summary.mutable_history(), result.committed_history());
+}
+
+// Omits a damaged file.
+void SummarizeSlotCheckpoint(FileSystem& files, const std::string& file_name, Slot slot,
+                             uint32_t slot_count, wire::DirectorySummary& summary) {
+  try {
+    CheckpointReader reader(files.OpenFile(file_name), GetSlotCheckpointName(slot));
+    const wire::History& origin = reader.history();
+    if (!origin.timelines().empty() && origin.cluster_id() != summary.history().cluster_id())
+      return;
+    while (const auto block = reader.ReadBlock()) CheckSlotBlock(slot, slot_count, *block);
+    wire::SlotCheckpointSummary& checkpoint = *summary.add_slot_checkpoints();
+    checkpoint.set_slot(slot);
+    checkpoint.set_epoch(reader.header().epoch.value);
+    checkpoint.set_version(reader.header().version.value);
+    *checkpoint.mutable_history() = origin;
+    checkpoint.set_is_diverged(file_name.ends_with(kDivergedSuffix));
+    if (!checkpoint.is_diverged()) RecordVersion(summary, reader.header().version);
+  } catch (const CorruptionError&) {
+    return;
+  }
+}
+
+void SummarizeSlotCheckpoints(FileSystem& files, uint32_t slot_count,
+                              wire::DirectorySummary& summary) {
+  const std::vector<std::string> file_names = files.ListFiles();
+  for (Slot slot = 0; slot < slot_count; ++slot) {
+    const std::string name = GetSlotCheckpointName(slot);
+    for (const std::string& file_name : file_names) {
+      if (file_name == name || IsDivergedName(file_name, name)) {
+        SummarizeSlotCheckpoint(files, file_name, slot, slot_count, summary);
+      }
+    }
+  }
+}
+
+// `files` is not empty.
+uint64_t ReadDirectoryIdentity(FileSystem& files) {
+  const InodeIdentity identity = files.OpenFile(files.ListFiles().front())->GetIdentity().directory;
+  return MixBits(identity.birth_time_ns) + identity.inode_number;
+}
+
+}  // namespace
+
+wire::DirectorySummary ReadDirectorySummary(const ServiceDirectories& directories) {
+  FinishRecovery(directories);
+  std::optional<Membership> membership = ReadMembership(directories.gateway);
+  if (!membership) {
+    throw InputError(
+        "the directory has no valid file gateway/membership, so it is not a survivor; omit it, and "
+        "start its node with a new data directory after the recovery");
+  }
+  const wire::NodeInfo* node = FindNode(membership->placement, membership->node);
+  if (node == nullptr) {
+    throw InputError(fmt::format("node {} has been removed from the cluster; omit its directory",
+                                 membership->node));
+  }
+  for (FileSystem* files : {&directories.gateway, &directories.forest, &directories.shard}) {
+    MergeStoredHistories(*files, *membership);
+  }
+  wire::DirectorySummary summary;
+  *summary.mutable_node() = *node;
+  *summary.mutable_history() = membership->history;
+  summary.mutable_history()->set_cluster_id(membership->placement.cluster_id());
+  summary.set_max_term(membership->history.last_position().term());
+  summary.set_directory_identity(ReadDirectoryIdentity(directories.gateway));
+  summary.set_is_restored_copy(membership->is_restored_copy);
+  RecordPlacement(summary, membership->placement);
+  FinishLogRenames(directories.log);
+  SummarizeLog(directories.log, *membership, summary);
+  SummarizeSlotCheckpoints(directories.shard, membership->placement.slots_size(), summary);
+  return summary;
+}
+
+}  // namespace spantree

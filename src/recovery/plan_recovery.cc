@@ -1,0 +1,224 @@
+#include <ranges>
+
+#include "cluster/member/diverged_checkpoint.h"
+#include "cluster/topology/map_planner.h"
+#include "graph/check.h"
+#include "log/members.h"
+#include "log/version_gap.h"
+#include "recovery/survivor_map.h"
+
+namespace spantree {
+namespace {
+
+template <class GetValue>
+uint64_t FindMaximum(const Survivors& survivors, GetValue get_value) {
+  return std::ranges::max(survivors | std::views::values | std::views::transform(get_value));
+}
+
+Survivors IndexSummaries(std::span<const wire::DirectorySummary> summaries) {
+  Survivors survivors;
+  for (const wire::DirectorySummary& summary : summaries) {
+    const wire::DirectorySummary& first = summaries.front();
+    if (summary.history().cluster_id() != first.history().cluster_id()) {
+      throw InputError(
+          fmt::format("the node at {} is of cluster {:016x}, but the node at {} is of cluster "
+                      "{:016x}; omit one",
+                      FormatAddress(first.node().address()), first.history().cluster_id(),
+                      FormatAddress(summary.node().address()), summary.history().cluster_id()));
+    }
+    if (!survivors.emplace(summary.node().id(), &summary).second) {
+      throw InputError(fmt::format("node {} has two summaries; omit one", summary.node().id()));
+    }
+  }
+  return survivors;
+}
+
+// A forced recovery of release 0.1.0 has discarded such a log, and its positions are not
+// comparable.
+bool HasMissedRecovery(const wire::History& history, const wire::History& source) {
+  return history.first_release_recovery_count() < source.first_release_recovery_count();
+}
+
+bool IsPrefixOfSource(const wire::History& history, const wire::History& source) {
+  return ContainsHistory(source, history) && !HasMissedRecovery(history, source);
+}
+
+// Only the operator can choose between logs that each have their own acknowledged writes.
+void CheckSourceIsUnambiguous(const wire::DirectorySummary& source, const Survivors& survivors) {
+  for (const auto& [node, summary] : survivors) {
+    if (GetGenerationId(summary->history()) != GetGenerationId(source.history())) {
+      throw InputError(
+          fmt::format("node {} is of generation {:016x}, but node {} is of generation {:016x}; "
+                      "apply the earlier plan on all its nodes, omit the nodes of one generation, "
+                      "or choose the log to continue with --source-node",
+                      source.node().id(), GetGenerationId(source.history()), node,
+                      GetGenerationId(summary->history())));
+    }
+    const wire::History& committed = summary->log().committed_history();
+    const bool is_discarded =
+        committed.timelines().empty() && HasMissedRecovery(committed, source.log().history());
+    if (!is_discarded && !IsPrefixOfSource(committed, source.log().history())) {
+      throw InputError(fmt::format(
+          "the logs of node {} (version {}) and node {} (version {}) have different committed "
+          "entries; choose the one to continue with --source-node",
+          source.node().id(), source.log().last_version(), node, summary->log().last_version()));
+    }
+  }
+}
+
+const wire::DirectorySummary& SelectSource(const Survivors& survivors,
+                                           std::optional<NodeId> source_node) {
+  std::vector<const wire::DirectorySummary*> candidates;
+  for (const auto& [node, summary] : survivors) {
+    if (summary->has_log() && source_node.value_or(node) == node) candidates.push_back(summary);
+  }
+  if (candidates.empty()) {
+    throw InputError(
+        source_node
+            ? fmt::format("--source-node {} is not a survivor with a readable log", *source_node)
+            : "no survivor has a readable log; add the directory of a log member, or restore a "
+              "backup into a new cluster");
+  }
+  const wire::DirectorySummary& source = *std::ranges::max(candidates, {}, [](const auto* each) {
+    const wire::History& history = each->log().history();
+    return std::tuple(GetLastTimeline(history).forced_count(),
+                      history.first_release_recovery_count(),
+                      DecodePosition(history.last_position()), each->log_corruption().empty());
+  });
+  if (!source_node) CheckSourceIsUnambiguous(source, survivors);
+  return source;
+}
+
+// Returns the history of `log` and the recovery entry.
+wire::History CreateHistory(const wire::LogSummary& log, const Survivors& survivors,
+                            const RecoveryOptions& options) {
+  wire::History history = log.history();
+  wire::Timeline timeline;
+  timeline.set_number(GetLastTimeline(history).number() + 1);
+  timeline.set_id(options.generation_id);
+  timeline.set_forced_count(1 + FindMaximum(survivors, [](const auto* each) {
+                              return std::max(
+                                  GetLastTimeline(each->history()).forced_count(),
+                                  GetLastTimeline(each->log().history()).forced_count());
+                            }));
+  timeline.set_is_offline_recovery(true);
+  *timeline.mutable_base_position() = history.last_position();
+  *timeline.mutable_committed_position() = log.committed_history().last_position();
+  timeline.set_base_epoch(log.last_epoch());
+  timeline.set_base_epoch_version(log.last_epoch_version());
+  timeline.set_start_unix_time_ms(options.unix_time_ms);
+  AppendTimeline(history, timeline);
+  *history.mutable_last_position() =
+      EncodePosition({FindMaximum(survivors, &wire::DirectorySummary::max_term) + 1,
+                      history.last_position().index() + 1});
+  history.set_first_release_recovery_count(FindMaximum(
+      survivors, [](const auto* each) { return each->history().first_release_recovery_count(); }));
+  return history;
+}
+
+bool IsContinued(const wire::SlotCheckpointSummary& checkpoint, const wire::History& history) {
+  const CheckpointHeader header{Epoch(checkpoint.epoch()), Version(checkpoint.version())};
+  return checkpoint.is_diverged()
+             ? CanRestoreCheckpoint(history, checkpoint.history(), header)
+             : ContainsState(history, checkpoint.history(), header.epoch, header.version);
+}
+
+void CheckSlotCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
+                          const wire::History& history) {
+  const wire::LogSummary& log = source.log();
+  if (!log.has_min_checkpoint_version()) return;
+  std::set<Slot> missing_slots;
+  for (int slot = 0; slot < log.placement().slots_size(); ++slot) missing_slots.insert(slot);
+  for (const auto& [node, summary] : survivors) {
+    for (const wire::SlotCheckpointSummary& checkpoint : summary->slot_checkpoints()) {
+      if (checkpoint.version() >= log.min_checkpoint_version() &&
+          IsContinued(checkpoint, history)) {
+        missing_slots.erase(checkpoint.slot());
+      }
+    }
+  }
+  if (missing_slots.empty()) return;
+  throw InputError(
+      fmt::format("the log of node {} continues checkpoints of versions {} to {}, but no survivor "
+                  "has an intact one for slots {}; add the directories of further shard nodes or "
+                  "log members, or restore a backup into a new cluster",
+                  source.node().id(), log.min_checkpoint_version(), log.last_epoch_version(),
+                  fmt::join(missing_slots, ", ")));
+}
+
+// Sets the map of `plan`, whose voters are the survivors with a log.
+void PlanMap(const wire::Placement& previous, const Survivors& survivors,
+             const RecoveryOptions& options, wire::RecoveryPlan& plan) {
+  wire::History& history = *plan.mutable_history();
+  const uint64_t recovery_count =
+      GetLastTimeline(history).forced_count() + history.first_release_recovery_count();
+  const auto get_next_revision = [&](auto get_revision) {
+    return std::max(recovery_count << kRevisionBitsPerRecovery,
+                    FindMaximum(survivors, get_revision)) +
+           1;
+  };
+  wire::LogMembers members;
+  members.set_revision(get_next_revision(&wire::DirectorySummary::max_members_revision));
+  // Every survivor's Witness has the recovery entry, so no leader of the generation can lack it.
+  members.set_commit_index(history.last_position().index());
+  for (const auto& [node, summary] : survivors) {
+    if (summary->has_log()) members.add_voters(node);
+  }
+  history.set_members_revision(members.revision());
+  wire::Placement& placement = *plan.mutable_placement() =
+      CreateSurvivorMap(previous, survivors, options.new_addresses);
+  placement.set_revision(get_next_revision(&wire::DirectorySummary::max_placement_revision));
+  RecordLogMembers(placement, members);
+}
+
+void RecordLostNodes(const wire::Placement& previous, const Survivors& survivors,
+                     wire::RecoveryPlan& plan) {
+  for (const wire::NodeInfo& node : previous.nodes()) {
+    if (!survivors.contains(node.id())) *plan.add_removed_nodes() = node;
+  }
+  plan.set_previous_voter_count(previous.log_members().voters_size());
+  for (const NodeId voter : previous.log_members().voters()) {
+    const auto entry = survivors.find(voter);
+    if (entry == survivors.end() || !entry->second->has_log() ||
+        !entry->second->log_corruption().empty()) {
+      plan.add_lost_voters(voter);
+    }
+  }
+}
+
+}  // namespace
+
+wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summaries,
+                                const RecoveryOptions& options) {
+  SPANTREE_CHECK(options.generation_id != 0, "summary_count={}", summaries.size());
+  const Survivors survivors = IndexSummaries(summaries);
+  const wire::DirectorySummary& source = SelectSource(survivors, options.source_node);
+  const wire::LogSummary& log = source.log();
+  wire::RecoveryPlan plan;
+  plan.set_generation_id(options.generation_id);
+  plan.set_source_node(source.node().id());
+  *plan.mutable_history() = CreateHistory(log, survivors, options);
+  CheckSlotCheckpoints(source, survivors, plan.history());
+  PlanMap(log.placement(), survivors, options, plan);
+  RecordLostNodes(log.placement(), survivors, plan);
+  plan.set_kept_version(log.last_version());
+  plan.set_max_seen_version(FindMaximum(survivors, &wire::DirectorySummary::max_version));
+  plan.set_first_version(
+      ChooseGapEnd(Version(plan.max_seen_version()), options.unix_time_ms).value);
+  for (const auto& [node, summary] : survivors) {
+    wire::RecoveryPlan::Survivor& survivor = *plan.add_survivors();
+    survivor.set_node(node);
+    survivor.set_summary_checksum(ComputeChecksum(summary->SerializeAsString()));
+    survivor.set_renames_log(
+        summary != &source && summary->has_log() &&
+        (options.source_node || !IsPrefixOfSource(summary->log().history(), log.history())));
+    survivor.set_has_corrupt_log(!summary->log_corruption().empty());
+    survivor.set_has_seen_lost_entries(!ContainsHistory(log.history(), summary->history()));
+    const wire::NodeInfo* previous = FindNode(log.placement(), node);
+    survivor.set_has_new_roles(GetRoles(*FindNode(plan.placement(), node)) !=
+                               GetRoles(previous != nullptr ? *previous : summary->node()));
+  }
+  return plan;
+}
+
+}  // namespace spantree

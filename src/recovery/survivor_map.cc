@@ -1,0 +1,104 @@
+#include "recovery/survivor_map.h"
+
+#include <algorithm>
+
+#include "cluster/topology/node_table.h"
+#include "graph/check.h"
+
+namespace spantree {
+namespace {
+
+// The notices of a moved cluster must not reach the nodes at its former addresses, which may run
+// the original of a copy. So the lists of addresses then keep only the survivors.
+void ChangeAddresses(wire::Placement& placement,
+                     const std::map<NodeId, wire::PeerAddress>& new_addresses) {
+  if (new_addresses.empty()) return;
+  const wire::Placement previous = placement;
+  for (const auto& [id, address] : new_addresses) {
+    const auto node = std::ranges::find(*placement.mutable_nodes(), id, &wire::NodeInfo::id);
+    if (node == placement.mutable_nodes()->end()) {
+      throw InputError(fmt::format("node {} gets the address {}, but has no summary", id,
+                                   FormatAddress(address)));
+    }
+    *node->mutable_address() = address;
+  }
+  for (auto* addresses :
+       {placement.mutable_founding_seeds(), placement.mutable_log_member_addresses()}) {
+    for (const wire::PeerAddress& address : std::exchange(*addresses, {})) {
+      if (const wire::NodeInfo* node = FindNodeByAddress(previous, address)) {
+        *addresses->Add() = FindNode(placement, node->id())->address();
+      }
+    }
+  }
+}
+
+void CheckAddresses(const wire::Placement& placement) {
+  std::map<AddressKey, NodeId> nodes;
+  for (const wire::NodeInfo& node : placement.nodes()) {
+    const auto [entry, is_new] = nodes.emplace(GetAddressKey(node.address()), node.id());
+    if (is_new) continue;
+    throw InputError(fmt::format(
+        "nodes {} and {} would both have the address {}; omit one, or change its address",
+        entry->second, node.id(), FormatAddress(node.address())));
+  }
+}
+
+void AssignMissingRoles(wire::Placement& placement) {
+  for (const RoleName& role : kRoleNames) {
+    if (!FindNodes(placement, role.member).empty()) continue;
+    wire::NodeInfo& node =
+        *std::ranges::max_element(*placement.mutable_nodes(), {}, [](const wire::NodeInfo& each) {
+          return std::tuple(each.state() == wire::NodeInfo::ACTIVE, !each.has_fixed_roles(),
+                            each.memory_bytes());
+        });
+    NodeRoles roles = GetRoles(node);
+    roles.*role.member = true;
+    SetRoles(node, roles);
+    node.set_state(wire::NodeInfo::ACTIVE);
+  }
+}
+
+void RemoveLostReplicas(wire::ReplicaSet& replicas, const Survivors& survivors,
+                        NodeId fallback_node) {
+  for (auto* nodes : {replicas.mutable_nodes(), replicas.mutable_home_nodes()}) {
+    const auto is_lost = [&](NodeId node) { return !survivors.contains(node); };
+    nodes->erase(std::ranges::remove_if(*nodes, is_lost).begin(), nodes->end());
+  }
+  if (replicas.nodes().empty()) replicas.add_nodes(fallback_node);
+  if (replicas.home_nodes().empty()) replicas.add_home_nodes(replicas.nodes(0));
+}
+
+}  // namespace
+
+wire::Placement CreateSurvivorMap(const wire::Placement& previous, const Survivors& survivors,
+                                  const std::map<NodeId, wire::PeerAddress>& new_addresses) {
+  wire::Placement placement = previous;
+  placement.clear_nodes();
+  for (const auto& [id, summary] : survivors) {
+    // A survivor may have joined after the end of the log.
+    const wire::NodeInfo* node = FindNode(previous, id);
+    *placement.add_nodes() =
+        node != nullptr && IsSameAddress(node->address(), summary->node().address())
+            ? *node
+            : summary->node();
+    placement.set_next_node_id(std::max(placement.next_node_id(), summary->next_node_id()));
+  }
+  // Every survivor stores this map, and no other node answers a census of its generation.
+  placement.clear_established_id_limit();
+  placement.clear_silent_removal_ids();
+  placement.clear_silent_removal_count();
+  placement.clear_removed_nodes();
+  ChangeAddresses(placement, new_addresses);
+  CheckAddresses(placement);
+  AssignMissingRoles(placement);
+  RemoveLostReplicas(*placement.mutable_forest(), survivors,
+                     FindNodes(placement, &NodeRoles::forest).front());
+  const std::vector<NodeId> shard_nodes = FindNodes(placement, &NodeRoles::shard);
+  for (int slot = 0; slot < placement.slots_size(); ++slot) {
+    RemoveLostReplicas(*placement.mutable_slots(slot), survivors,
+                       shard_nodes[slot % shard_nodes.size()]);
+  }
+  return placement;
+}
+
+}  // namespace spantree
