@@ -32,8 +32,8 @@
 #ifndef SELECTS_HIGHEST_LOG
 #define SELECTS_HIGHEST_LOG 1
 #endif
-#ifndef REFUSES_MIXED_GENERATIONS
-#define REFUSES_MIXED_GENERATIONS 1
+#ifndef REFUSES_CONTRADICTING_LOGS
+#define REFUSES_CONTRADICTING_LOGS 1
 #endif
 #ifndef DRAWS_RANDOM_ID
 #define DRAWS_RANDOM_ID 1 /* 0: the id counts the recoveries. */
@@ -49,6 +49,9 @@
 #endif
 #ifndef APPLY_IS_ATOMIC
 #define APPLY_IS_ATOMIC 1 /* 0: a node can start with the new voters and the old generation id. */
+#endif
+#ifndef FINISH_CHECKS_DIRECTORY_IDENTITY
+#define FINISH_CHECKS_DIRECTORY_IDENTITY 1 /* 0: it confirms a copy of an interrupted directory. */
 #endif
 #ifndef REPEATED_APPLY_CHANGES_NOTHING
 #define REPEATED_APPLY_CHANGES_NOTHING 1 /* 0: it marks the directory as intact again. */
@@ -93,13 +96,14 @@ typedef Directory {
   byte generation; /* An index of `generations`. */
   byte voters = ALL_NODES;
   byte last_id;
+  byte pending_plan; /* Committed, but the other files are not yet rewritten. 0 if there is none. */
   bool is_unconfirmed /* Emptied, or a copy that its node detects. */
 }
 
 /* Generation 0 has no plan. */
 typedef Generation {
   byte id;
-  byte parent;
+  byte recovery_count;
   byte survivors;
   byte selected_id;
   byte summarized_ids[NODE_COUNT];
@@ -135,6 +139,7 @@ inline copy_directory(target, source) {
   target.generation = source.generation;
   target.voters = source.voters;
   target.last_id = source.last_id;
+  target.pending_plan = source.pending_plan;
   target.is_unconfirmed = source.is_unconfirmed
 }
 
@@ -144,15 +149,18 @@ inline poll_nodes() {
   outranking_nodes = 0;
   intact_nodes = 0;
   for (peer : 0 .. NODE_COUNT - 1) {
-    peers = peers | ((!HANDSHAKE_COMPARES_GENERATIONS ||
-                      generations[directories[peer].generation].id == OWN_GENERATION.id) << peer);
+    peers = peers | ((directories[peer].pending_plan == 0 &&
+                      (!HANDSHAKE_COMPARES_GENERATIONS ||
+                       generations[directories[peer].generation].id == OWN_GENERATION.id)) << peer);
     outranking_nodes = outranking_nodes | ((directories[peer].last_id > OWN.last_id) << peer);
     intact_nodes = intact_nodes | ((!directories[peer].is_unconfirmed) << peer)
   }
 }
 
+#define HAS_WRITES_OF(log_id, other_id) ((prefix_ids[other_id] & acknowledged_ids & ~prefix_ids[log_id]) == 0)
+
 inline check_log_replacement(old_id, new_id) {
-  log_keeps_acknowledged_writes = (prefix_ids[old_id] & acknowledged_ids & ~prefix_ids[new_id]) == 0;
+  log_keeps_acknowledged_writes = HAS_WRITES_OF(new_id, old_id);
   assert(log_keeps_acknowledged_writes)
 }
 
@@ -228,6 +236,9 @@ inline append_entry(quorum, is_committed) {
 
 #define NEW_PLAN generations[plan_count]
 #define GET_SUMMARY(node, old_node, field) (node == old_node -> backups[node].field : directories[node].field)
+#define GET_LOG_RANK(node, old_node) \
+  (generations[GET_SUMMARY(node, old_node, generation)].recovery_count * (MAX_ENTRIES + 1) + \
+   GET_SUMMARY(node, old_node, last_id))
 
 /* This node has the selected log. The summary of `old_node`, if that is a node, dates from the backup.
  * The nodes can restart and rejoin after their summaries, so active_nodes stays unchanged. */
@@ -235,18 +246,18 @@ inline create_plan(nodes, old_node) {
   is_permitted = old_node == NODE_COUNT || (has_backup && HAS(nodes, old_node));
   for (peer : 0 .. NODE_COUNT - 1) {
     is_permitted =
-        is_permitted &&
+        is_permitted && !(HAS(nodes, peer) && GET_SUMMARY(peer, old_node, pending_plan) != 0) &&
         (!HAS(nodes, peer) ||
-         ((!SELECTS_HIGHEST_LOG ||
-           GET_SUMMARY(peer, old_node, last_id) <= GET_SUMMARY(self, old_node, last_id)) &&
-          (!REFUSES_MIXED_GENERATIONS ||
-           GET_SUMMARY(peer, old_node, generation) == GET_SUMMARY(self, old_node, generation))))
+         (GET_LOG_RANK(peer, old_node) <= GET_LOG_RANK(self, old_node)
+              -> !REFUSES_CONTRADICTING_LOGS ||
+                 HAS_WRITES_OF(GET_SUMMARY(self, old_node, last_id), GET_SUMMARY(peer, old_node, last_id))
+              : !SELECTS_HIGHEST_LOG))
   }
   if
   :: is_permitted ->
     plan_count++;
-    NEW_PLAN.parent = GET_SUMMARY(self, old_node, generation);
-    NEW_PLAN.id = (DRAWS_RANDOM_ID -> plan_count : generations[NEW_PLAN.parent].id + 1);
+    NEW_PLAN.recovery_count = generations[GET_SUMMARY(self, old_node, generation)].recovery_count + 1;
+    NEW_PLAN.id = (DRAWS_RANDOM_ID -> plan_count : NEW_PLAN.recovery_count);
     NEW_PLAN.survivors = nodes;
     NEW_PLAN.selected_id = GET_SUMMARY(self, old_node, last_id);
     NEW_PLAN.replaced_directories = replaced_since_backup & nodes & BIT(old_node);
@@ -277,11 +288,17 @@ inline apply_plan(plan, is_interrupted) {
     assert(plan_acts_once);
     check_log_replacement(OWN.last_id, generations[plan].selected_id);
     generations[plan].applied_nodes = generations[plan].applied_nodes | BIT(self);
-    OWN.generation = plan;
-    OWN.voters = generations[plan].survivors;
-    OWN.is_unconfirmed = false
+    OWN.pending_plan = plan
   :: else
   fi
+}
+
+/* The rest of the command, or after a crash the first step of any start. */
+inline finish_recovery() {
+  OWN.generation = OWN.pending_plan;
+  OWN.pending_plan = 0;
+  OWN.voters = OWN_GENERATION.survivors;
+  OWN.is_unconfirmed = FINISH_CHECKS_DIRECTORY_IDENTITY && HAS(OWN_GENERATION.replaced_directories, self)
 }
 
 inline save_directories() {
@@ -339,6 +356,7 @@ inline adopt_generation(seed) {
   OWN.generation = directories[seed].generation;
   OWN.voters = directories[seed].voters;
   OWN.last_id = 0;
+  OWN.pending_plan = 0;
   OWN.is_unconfirmed = true
 }
 
@@ -351,7 +369,7 @@ inline join_with_empty_directory(seed) {
 }
 
 #define IS_SUCCESSOR(node) \
-  (directories[node].generation != 0 && generations[directories[node].generation].parent == OWN.generation)
+  (generations[directories[node].generation].recovery_count > OWN_GENERATION.recovery_count)
 inline join_successor(seed) {
   check_log_replacement(OWN.last_id, generations[directories[seed].generation].selected_id);
   adopt_generation(seed)
@@ -364,11 +382,12 @@ active [NODE_COUNT] proctype run_node() {
       :: HAS(active_nodes, self) && newest_id < MAX_ENTRIES ->
         CHOOSE_VALUE(2 * ALL_NODES + 1);
         RUN_ACTION(HAS(choice / 2, self), append_entry((choice / 2), choice % 2))
+      :: OWN.pending_plan != 0 -> RUN_ACTION(true, finish_recovery())
       :: HAS(OWN.voters, self) -> RUN_ACTION(true, run_recovery_election())
       :: plan_count < MAX_PLANS ->
         CHOOSE_VALUE((NODE_COUNT << NODE_COUNT) + ALL_NODES);
         RUN_ACTION(HAS(choice, self), create_plan((choice & ALL_NODES), (choice >> NODE_COUNT)))
-      :: plan_count > 0 ->
+      :: plan_count > 0 && OWN.pending_plan == 0 ->
         CHOOSE_VALUE(2 * plan_count + 1);
         RUN_ACTION(HAS(generations[choice / 2].survivors, self), apply_plan(choice / 2, (choice % 2)))
       :: HAS_BACKUP && !has_backup -> RUN_ACTION(true, save_directories())
