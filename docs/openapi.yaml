@@ -736,6 +736,7 @@ components:
                     address: {type: string}
               revision: {$ref: "#/components/schemas/Count"}
               settled: {type: boolean, description: "No replica is missing, all serve and no move is planned"}
+              warning: {type: string, description: "Present while too few nodes run for a change of the log members; it names the remedy"}
               nodes:
                 type: array
                 items:

@@ -133,9 +133,18 @@ ClientOptions AddRemainingEndpoints(ClientCommand& command, const json::value& l
   return options;
 }
 
+// Prints the warning of `list`, unless it equals `last_warning`.
+void PrintNewWarning(const json::value& list, std::string& last_warning) {
+  const json::value* warning = list.as_object().if_contains("warning");
+  if (warning == nullptr || warning->as_string() == last_warning) return;
+  last_warning = warning->as_string();
+  fmt::print(stderr, "warning: {}\n", last_warning);
+}
+
 json::value WaitForNodes(ClientCommand& command, json::value list, const NodesArguments& arguments,
-                         const std::vector<uint64_t>& ids) {
+                         const std::vector<uint64_t>& ids, std::string& last_warning) {
   for (std::string last_text;; list = FetchNodeList(command)) {
+    PrintNewWarning(list, last_warning);
     const std::string text = DescribeRemainingWork(list, arguments, ids);
     if (text.empty()) return list;
     if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
@@ -155,10 +164,12 @@ void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
     if (!arguments.role.empty()) suffix += "&role=" + arguments.role;
     list = ChangeNodes(command, suffix);
   }
+  std::string last_warning;
+  PrintNewWarning(list, last_warning);
   if (arguments.waits) {
     ClientCommand poller(arguments.action == "remove" ? AddRemainingEndpoints(command, list, ids)
                                                       : command.options());
-    list = WaitForNodes(poller, std::move(list), arguments, ids);
+    list = WaitForNodes(poller, std::move(list), arguments, ids, last_warning);
   }
   WriteOutput(command.is_json() ? serialize(list) + '\n' : FormatNodeTable(list));
 }

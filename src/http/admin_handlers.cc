@@ -44,10 +44,11 @@ std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& 
     removed_nodes.push_back(
         json::object{{"id", node.id()}, {"address", FormatAddress(node.address())}});
   }
-  const json::object document = {{"revision", list.revision()},
-                                 {"settled", list.is_settled()},
-                                 {"nodes", std::move(nodes)},
-                                 {"removed_nodes", std::move(removed_nodes)}};
+  json::object document = {{"revision", list.revision()},
+                           {"settled", list.is_settled()},
+                           {"nodes", std::move(nodes)},
+                           {"removed_nodes", std::move(removed_nodes)}};
+  if (!list.warning().empty()) document["warning"] = list.warning();
   return json::serialize(document) + '\n';
 }
 

@@ -68,5 +68,22 @@ TEST(WitnessTableTest, RemovalsWithoutIdsCountUntilAMajorityHasStoredThem) {
   EXPECT_EQ(WitnessTable().CountSilentRemovals(placement), 0);
 }
 
+TEST(WitnessTableTest, RemainingHalfOfTheNodesIsNoMajority) {
+  WitnessTable table;
+  const wire::Placement placement = ProposeMap(table, MakePlacement(6), /*removed_count=*/3);
+  wire::StoredEvidence evidence;
+  evidence.set_commit_index(7);
+  for (const NodeId node : {0, 1, 2}) table.RecordEvidence(node, evidence);
+  const auto get_witnessed_index = [&] {
+    return table.ComputeMajorityEvidence(placement, table.CountSilentRemovals(placement))
+        .commit_index();
+  };
+  EXPECT_EQ(get_witnessed_index(), 0);
+  EXPECT_FALSE(table.HasRemainingMajority(placement));
+  table.ConfirmRemoval(4);
+  EXPECT_EQ(get_witnessed_index(), 7);
+  EXPECT_TRUE(table.HasRemainingMajority(placement));
+}
+
 }  // namespace
 }  // namespace spantree

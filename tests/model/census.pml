@@ -13,6 +13,7 @@ hidden byte is_census_complete, log_contains_evidence;
 #define IS_WITNESS_SET(nodes) \
   ((nodes & ~ESTABLISHED_NODES) == 0 && \
    (set_size[nodes] == MAJORITY_SIZE || (nodes == ESTABLISHED_NODES && set_size[nodes] < MAJORITY_SIZE)))
+#define HAS_WITNESS_SET (!GATE_ALWAYS_NEEDS_MAJORITY || set_size[ESTABLISHED_NODES] >= MAJORITY_SIZE)
 /* The range ends at a witness set, so that the choice never blocks. */
 #define CHOOSE_WITNESSES \
   do :: IS_WITNESS_SET(first_witnesses) -> break :: else -> first_witnesses++ od; \
@@ -71,7 +72,7 @@ inline confirm_node() {
   ADVANCE_STORED_ID(maps[self], COMMITTED_ENTRY.map_id);
 #endif
   INSERT(confirmed_nodes, self);
-  old_copy_nodes = old_copy_nodes & (~BIT(self) | (REMOVES_HALF -> entries[newest_id].removed_nodes : 0))
+  REMOVE(old_copy_nodes, self)
 }
 
 /* MembershipStore::ConfirmRemoval. The real node then exits; that this one continues only adds

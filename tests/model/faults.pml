@@ -3,12 +3,10 @@
  * 1. The lost disks (old, empty or erased, and not active again) are a minority of the voters of
  *    the last committed list, and of a list that extends the committed log.
  * 2. At most MAX_OLD_COPIES nodes run from a disk image, which is an old copy that its node cannot
- *    detect, and have not been confirmed again. If half of the nodes are removed from the map,
- *    each of their disks counts as an image until it is emptied (LIMITS_REMOVED_NODES).
+ *    detect, and have not been confirmed again.
  *
  * Any number of other nodes are empty, stale or detected copies. census.pml has the one exception. */
 
-#define REMOVES_HALF (LIMITS_REMOVED_NODES && 2 * MAX_REMOVALS >= INITIAL_NODE_COUNT)
 #define GET_MARGIN(voter_count) (voter_count < 5 -> 1 : (voter_count - 1) / 2)
 #define MAX_OLD_COPIES GET_MARGIN(MIN_VOTERS)
 

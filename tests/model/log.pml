@@ -42,7 +42,7 @@ inline run_any_step() {
 #if MAX_REMOVALS > 0
   :: NODE_STEP(IS_LEADER && removal_count < MAX_REMOVALS, CAN_REMOVE_NODE,
                propose_node_removal(choice))
-  :: CHOICE_STEP(IS_LEADER && UNSTORED_REMOVALS != 0, CHOOSE_WITNESSES,
+  :: CHOICE_STEP(IS_LEADER && UNSTORED_REMOVALS != 0 && HAS_WITNESS_SET, CHOOSE_WITNESSES,
                  store_map_on_majority(choice))
 #endif
 #if HAS_REMOVAL_CONFIRMATIONS
@@ -53,7 +53,7 @@ inline run_any_step() {
 #endif
 
   :: STEP(IS_IN_CLUSTER(self) && NEEDS_CONFIRMATION(self), confirm_node())
-  :: CHOICE_STEP(IS_LEADER && list_count < MAX_LISTS &&
+  :: CHOICE_STEP(IS_LEADER && list_count < MAX_LISTS && HAS_WITNESS_SET &&
                      stored_gate_id != GET_GATE_ID(COMMITTED_ENTRY),
                  CHOOSE_WITNESSES, store_record_on_majority(choice))
 #if HAS_EARLY_STORES
@@ -62,7 +62,7 @@ inline run_any_step() {
 
 #if INITIAL_NODE_COUNT < NODE_COUNT
   :: CHOICE_STEP(IS_LEADER && CAN_PROPOSE_JOIN, CHOOSE_NODE_COUNT, propose_join(choice))
-  :: CHOICE_STEP(IS_LEADER && stored_node_count < COMMITTED_ENTRY.node_count,
+  :: CHOICE_STEP(IS_LEADER && stored_node_count < COMMITTED_ENTRY.node_count && HAS_WITNESS_SET,
                  CHOOSE_WITNESSES, store_map_on_majority(choice))
   :: STEP(IS_LEADER && CAN_PROPOSE_ESTABLISHMENT, propose_establishment())
 #endif

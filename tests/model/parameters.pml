@@ -131,8 +131,8 @@
 #ifndef EXCLUDES_IMAGE_OF_FORMER_MAP
 #define EXCLUDES_IMAGE_OF_FORMER_MAP 1
 #endif
-#ifndef LIMITS_REMOVED_NODES
-#define LIMITS_REMOVED_NODES 1
+#ifndef GATE_ALWAYS_NEEDS_MAJORITY
+#define GATE_ALWAYS_NEEDS_MAJORITY 1 /* 0: all nodes that remain in the map suffice too. */
 #endif
 #ifndef GATE_COUNTS_REMOVED_NODES
 #define GATE_COUNTS_REMOVED_NODES 1

@@ -199,12 +199,10 @@ inline propose_establishment() {
 /* The map shows only committed lists, so the node is in neither that one nor a later one. */
 #define CAN_REMOVE_NODE(node) \
   (HAS(GET_NODES(LAST_ENTRY(self)) & ~(OWN_VOTERS | LAST_ENTRY(self).learners), node) && \
-   IS_PREFIX(LAST_ENTRY(self).list_id, committed_id) && \
-   (!REMOVES_HALF || !HAS(confirmed_nodes, node) || TOLERATES_IMAGE(node)))
+   IS_PREFIX(LAST_ENTRY(self).list_id, committed_id))
 inline propose_node_removal(node) {
   removal_count++;
   append_entry();
   entries[newest_id].map_id = newest_id;
-  INSERT(entries[newest_id].removed_nodes, node);
-  old_copy_nodes = old_copy_nodes | (REMOVES_HALF -> confirmed_nodes & BIT(node) : 0)
+  INSERT(entries[newest_id].removed_nodes, node)
 }

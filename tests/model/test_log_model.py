@@ -2,7 +2,6 @@
 
 import pytest
 from check_model import check_model
-from known_issues import check_promise, mark_known_issue
 
 LOST_ENTRY_ASSERTION = "leader_has_acknowledged_entries"
 EVIDENCE_ASSERTION = "log_contains_evidence"
@@ -14,6 +13,7 @@ MOVED_VOTER = (
     f"{LATE_FAULTS} NODE_COUNT=4 FOUNDER_COUNT=1 MAX_LISTS=2 MAX_ELECTIONS=1 MAX_DISK_FAULTS=1 "
     "MINIMIZES_RECORDS=1"
 )
+REMOVED_HALF = f"{MOVED_VOTER} MAX_REMOVALS=2"
 FORMER_MEMBERS = f"{LATE_FAULTS} MAX_DISK_FAULTS=2 HAS_LOG_ERASURE=0 HAS_RECOVERY_OF_LATER_LISTS=0"
 
 
@@ -68,10 +68,9 @@ SAFE_CONFIGURATIONS = {
     "detected_copy_of_one_node": "NODE_COUNT=3 INITIAL_NODE_COUNT=1 FOUNDER_COUNT=1 MAX_VOTERS=3 "
     "MAX_LISTS=3 HAS_DISK_IMAGES=0",
     "removed_node": f"{ONE_REPLACEMENT} MAX_REMOVALS=1 MINIMIZES_RECORDS=1",
-    "removed_node_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1 LIMITS_REMOVED_NODES=0",
-    "confirmed_removal_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1 LIMITS_REMOVED_NODES=0 "
-    "HAS_REMOVAL_CONFIRMATIONS=1",
-    "half_of_the_nodes_removed": f"{MOVED_VOTER} MAX_REMOVALS=2",
+    "removed_node_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1",
+    "confirmed_removal_and_image": f"{MOVED_VOTER} MAX_REMOVALS=1 HAS_REMOVAL_CONFIRMATIONS=1",
+    "half_of_the_nodes_removed": f"{REMOVED_HALF} HAS_REMOVAL_CONFIRMATIONS=1",
     "unlimited_faults": f"{UNLIMITED_FAULTS} MAX_WRITES=1 HAS_EARLY_STORES=1",
 }
 
@@ -102,10 +101,10 @@ CONFIGURATIONS_BY_RULE = {
     "GATE_COUNTS_REMOVED_NODES": SAFE_CONFIGURATIONS["removed_node_and_image"],
     "STORES_REMOVAL_BEFORE_CONFIRMING": SAFE_CONFIGURATIONS["confirmed_removal_and_image"],
     "TRACKS_UNWITNESSED_VOTERS": SAFE_CONFIGURATIONS["removed_node_and_image"],
-    # Clauses of the fault model.
+    "GATE_ALWAYS_NEEDS_MAJORITY": REMOVED_HALF,
+    # A clause of the fault model.
     "EXCLUDES_IMAGE_OF_FORMER_MAP": f"{ONE_REPLACEMENT} {LATE_FAULTS} MAX_DISK_FAULTS=2 "
     "INITIAL_NODE_COUNT=3",
-    "LIMITS_REMOVED_NODES": SAFE_CONFIGURATIONS["half_of_the_nodes_removed"],
 }
 
 
@@ -115,13 +114,9 @@ def test_acknowledged_entry_is_lost_without_rule(rule):
     assert result.violated_assertion == LOST_ENTRY_ASSERTION
 
 
-@mark_known_issue(
-    "the disks of half of the nodes, removed while down, pass a census with one image"
-)
 def test_disks_of_removed_nodes_need_not_count_as_images():
-    rule = "LIMITS_REMOVED_NODES"
-    result = find_violation(f"{CONFIGURATIONS_BY_RULE[rule]} {rule}=0")
-    check_promise(result.violated_assertion is None, "\n".join(result.counterexample_steps))
+    result = check_model(REMOVED_HALF.split())
+    assert result.violated_assertion is None, "\n".join(result.counterexample_steps)
 
 
 @pytest.mark.parametrize("rule", ["COMPARES_EVIDENCE", "RECORD_HAS_TIMELINE"])

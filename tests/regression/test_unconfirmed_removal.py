@@ -36,6 +36,25 @@ def test_only_a_node_that_misses_its_removal_delays_a_new_log_majority(make_clus
     assert cluster.fetch_json(6)["link_count"] == 1
 
 
+def test_removal_of_half_of_the_nodes_while_down_names_the_remedy(make_cluster):
+    cluster = make_cluster(2, uses_proxy=False)
+    cluster.node_flags = {1: ["--role", "gateway"]}
+    cluster.start_and_wait(range(2))
+    removed_id = cluster.wait_until_settled()[1]["id"]
+    cluster.kill_nodes([1])
+    result = cluster.run_command("nodes", "remove", "--wait", removed_id, nodes=[0])
+    assert result.returncode == 0, result.stderr
+    assert f"start the removed nodes {removed_id} " in result.stderr
+    assert "spantree recover" in result.stderr
+
+    cluster.start_nodes([1])
+    assert wait_for_result(cluster.list_exited_nodes, "node 1 exits") == {1: 3}
+    wait_for_result(
+        lambda: "warning" not in cluster.fetch_json(0, "/v1/admin/nodes"),
+        "node 1 has confirmed its removal",
+    )
+
+
 @pytest.mark.parametrize("is_confirmed_before_election", [True, False])
 def test_growth_after_removal_and_election_does_not_wait_for_a_dead_gateway(
     make_cluster, is_confirmed_before_election

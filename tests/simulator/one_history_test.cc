@@ -250,6 +250,13 @@ wire::AdminRequest MakeRemoveRequest(const NodeList& nodes) {
   return request;
 }
 
+void ExpectRemedyForRemovedNodes(Scenario& scenario, const std::string& node_ids, NodeId gateway) {
+  const Result<wire::NodeList> list = scenario.Administer({}, gateway);
+  ASSERT_TRUE(list) << list.error().message;
+  EXPECT_THAT(list->warning(), AllOf(HasSubstr("start the removed nodes " + node_ids + " on"),
+                                     HasSubstr("spantree recover")));
+}
+
 TEST(OneHistoryTest, DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved) {
   ReturningDiskScenario scenario(MakeAutomaticConfig(1));
   // Node 1 becomes established, but never a voter.
@@ -265,6 +272,13 @@ TEST(OneHistoryTest, DeadLearnerThatIsHalfOfTheEstablishedNodesCanBeRemoved) {
   scenario.AddNode();
   scenario.world().RunFor(5s);
   ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({1}), /*gateway=*/0));
+  scenario.WaitUntil("the map lacks node 1",
+                     [&] { return !FindNode(scenario.cluster().GetPlacement(), 1); });
+  // Its disk and an image of node 0 would pass a census, so node 0 stays half of the voters.
+  scenario.world().RunFor(20s);
+  EXPECT_THAT(scenario.GetVoters(), ElementsAre(0, 2));
+  ExpectRemedyForRemovedNodes(scenario, "1", /*gateway=*/0);
+  scenario.StartNodes({1});
   scenario.WaitUntilVotersAre({0, 2, 3});
   scenario.CheckFinalState();
 }
@@ -295,9 +309,14 @@ TEST(OneHistoryTest, NodeThatIsRemovedWhileDownCountsUntilAMajorityHasStoredThat
 
     if (removes_all) {
       ASSERT_TRUE(scenario.Administer(MakeRemoveRequest({0, 4}), /*gateway=*/1));
+      scenario.world().RunFor(20s);
+      EXPECT_THAT(scenario.GetVoters(), ElementsAre(1, 2, substitute, second_substitute));
+      ExpectRemedyForRemovedNodes(scenario, "0, 4, 5", /*gateway=*/1);
     } else {
-      scenario.StartNodes({4});
+      EXPECT_THAT(scenario.Administer({}, /*gateway=*/1)->warning(),
+                  HasSubstr("start the nodes 0, 4,"));
     }
+    scenario.StartNodes({4});
     scenario.WaitUntilVotersAre({1, substitute, second_substitute});
     scenario.CommitRandomRequests(2);
     scenario.CheckAllLinks();

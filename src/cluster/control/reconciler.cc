@@ -61,6 +61,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
     log_contacts_.clear();
     join_requests_.clear();
     witnesses_ = {};
+    blocked_index_.reset();
     unchanged_interval_count_ = 0;
   }
   if (std::exchange(last_revision_, claim_revision) != claim_revision) {
@@ -111,6 +112,8 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   if (!std::ranges::equal(log_members, log_.GetMembers().voters()) &&
       witnessed.commit_index() < status.commit_index) {
     ReportBlockedChange(placement, witnessed.commit_index());
+  } else {
+    blocked_index_.reset();
   }
 }
 
@@ -132,13 +135,12 @@ void Reconciler::CheckMemoryBlock(const wire::Placement& placement, const Cluste
 
 void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index) {
   const TimePoint now = rpc_.runtime().GetTime();
+  if (blocked_index_ != witnessed_index) blocked_index_.reset();
   if (now < next_blocked_check_time_) return;
   next_blocked_check_time_ = now + kBlockedChangeWarningInterval;
   if (std::exchange(last_witnessed_index_, witnessed_index) != witnessed_index) return;
-  LogWarning(
-      rpc_.runtime(),
-      "a change of the log members needs a majority of all nodes; start or remove the nodes {}",
-      fmt::join(witnesses_.ListLaggingNodes(placement, witnessed_index), ", "));
+  blocked_index_ = witnessed_index;
+  LogWarning(rpc_.runtime(), "{}", witnesses_.DescribeMissingWitnesses(placement, witnessed_index));
 }
 
 // A node that has only the log role sends no reports, and a learner is not an active member.
@@ -288,6 +290,9 @@ void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminReque
   wire::Message reply;
   wire::NodeList& list = *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
   if (!probes.silent_nodes().empty() || !probes.unready_nodes().empty()) list.set_is_settled(false);
+  if (blocked_index_ || !witnesses_.HasRemainingMajority(*placement)) {
+    list.set_warning(witnesses_.DescribeMissingWitnesses(*placement, blocked_index_.value_or(0)));
+  }
   rpc_.Reply(caller, std::move(reply));
 }
 

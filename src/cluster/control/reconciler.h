@@ -78,6 +78,7 @@ class Reconciler {
   WitnessTable witnesses_;
   OutageTable outages_;
   std::optional<uint64_t> last_witnessed_index_;  // At the last check for a blocked member change.
+  std::optional<uint64_t> blocked_index_;         // The same, while that change stays blocked.
   TimePoint next_blocked_check_time_ = TimePoint::min();
   TimePoint next_memory_check_time_ = TimePoint::min();
   TimePoint memory_request_end_ = TimePoint::min();

@@ -1,5 +1,7 @@
 #include "cluster/history/witness_table.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace spantree {
@@ -23,15 +25,13 @@ void WitnessTable::StartInterval(const wire::Placement& placement,
 wire::StoredEvidence WitnessTable::ComputeMajorityEvidence(const wire::Placement& placement,
                                                            uint32_t removed_count) {
   std::vector<const wire::StoredEvidence*> reports;
-  size_t remaining_count = 0;
   for (const wire::NodeInfo& node : placement.nodes()) {
     // If all established nodes have been removed, the oldest other node replaces them.
     if (node.id() >= GetEstablishedIdLimit(placement) && !reports.empty()) break;
     reports.push_back(&evidence_[node.id()]);
-    remaining_count += node.state() != wire::NodeInfo::REMOVING;
   }
-  const size_t majority_size = std::max(
-      reports.size() / 2 + 1, std::min((reports.size() + removed_count) / 2 + 1, remaining_count));
+  const size_t majority_size = (reports.size() + removed_count) / 2 + 1;
+  if (majority_size > reports.size()) return {};
   const auto get_majority_value = [&](auto field) {
     std::ranges::sort(reports, std::greater(), field);
     return std::invoke(field, reports[majority_size - 1]);
@@ -68,6 +68,15 @@ uint32_t WitnessTable::CountSilentRemovals(const wire::Placement& placement) con
          std::ranges::count_if(placement.silent_removal_ids(), is_unstored);
 }
 
+bool WitnessTable::HasRemainingMajority(const wire::Placement& placement) const {
+  const auto is_established = [&](const wire::NodeInfo& node) {
+    return node.id() < GetEstablishedIdLimit(placement);
+  };
+  const uint32_t removed_count = CountSilentRemovals(placement);
+  return removed_count == 0 ||
+         std::ranges::count_if(placement.nodes(), is_established) > removed_count;
+}
+
 bool WitnessTable::IsConfirmationPending(const wire::Placement& placement, TimePoint now) const {
   return std::ranges::any_of(placement.silent_removal_ids(), [&](NodeId node) {
     const auto entry = confirmation_deadlines_.find(node);
@@ -84,15 +93,30 @@ bool WitnessTable::IsRemovalUnstored(const wire::Placement& placement) const {
   return revision != 0 && revision < placement.last_removal_revision();
 }
 
-std::vector<NodeId> WitnessTable::ListLaggingNodes(const wire::Placement& placement,
+std::string WitnessTable::DescribeMissingWitnesses(const wire::Placement& placement,
                                                    uint64_t commit_index) const {
-  std::vector<NodeId> nodes;
+  std::vector<NodeId> lagging_nodes;
   for (const auto& [node, evidence] : evidence_) {
     if (node < GetEstablishedIdLimit(placement) && evidence.commit_index() <= commit_index) {
-      nodes.push_back(node);
+      lagging_nodes.push_back(node);
     }
   }
-  return nodes;
+  std::string text = "a change of the log members needs a majority of all nodes";
+  if (!lagging_nodes.empty()) {
+    text += fmt::format("; start the nodes {}, with an empty data directory if the disk is lost",
+                        fmt::join(lagging_nodes, ", "));
+  }
+  const std::set<NodeId> removed_nodes(placement.silent_removal_ids().begin(),
+                                       placement.silent_removal_ids().end());
+  if (!removed_nodes.empty()) {
+    text += fmt::format(
+        "; start the removed nodes {} on their own data directories, since they count until they "
+        "confirm their removal",
+        fmt::join(removed_nodes, ", "));
+  }
+  return text +
+         ". Removing nodes that are down lets only a minority of the log members change. If they "
+         "cannot be started, stop the cluster and use `spantree recover`";
 }
 
 }  // namespace spantree

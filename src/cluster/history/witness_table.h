@@ -7,12 +7,13 @@
 // A removed node that has not stored its removal can return with its directory, and answer a census
 // from an older map. So it still counts toward the size of a majority
 // (Placement.silent_removal_ids), until it or such a majority has stored the map without it. The
-// leader that learns of either commits a map without its id. All remaining nodes always suffice.
+// leader that learns of either commits a map without its id.
 // Without that majority, only a member change that keeps enough voters proceeds (Raft::IsStepSafe).
 #pragma once
 
 #include <map>
 #include <set>
+#include <string>
 
 #include "cluster/topology/node_table.h"
 
@@ -30,7 +31,7 @@ class WitnessTable {
   // terms get `confirmation_deadline`.
   void StartInterval(const wire::Placement& placement, TimePoint confirmation_deadline);
   // Returns what a majority of the established nodes has stored, if `removed_count` further nodes
-  // count toward its size.
+  // count toward its size. The result is empty if those are half of all.
   wire::StoredEvidence ComputeMajorityEvidence(const wire::Placement& placement,
                                                uint32_t removed_count);
   // Call it before proposing `next`, a changed copy of `placement`. Drops its silent removals that
@@ -44,13 +45,17 @@ class WitnessTable {
   void RecordStoredRemovals(const wire::Placement& placement);
   // Returns how many removals up to `placement` are neither confirmed nor stored by a majority.
   uint32_t CountSilentRemovals(const wire::Placement& placement) const;
+  // False if the established nodes do not outnumber those removals. Only their confirmations, or an
+  // offline recovery, can then restore a majority.
+  bool HasRemainingMajority(const wire::Placement& placement) const;
   // True if a silent removal of `placement` has a confirmation_deadline after `now`.
   bool IsConfirmationPending(const wire::Placement& placement, TimePoint now) const;
   // True if the voters that have reported would all restart with a map that lists a removed node,
   // so that their census could wait for it.
   bool IsRemovalUnstored(const wire::Placement& placement) const;
-  // Returns the established nodes that have stored nothing beyond `commit_index`.
-  std::vector<NodeId> ListLaggingNodes(const wire::Placement& placement,
+  // For the operator. Names the established nodes that have stored nothing beyond `commit_index`,
+  // the silent removals, and the remedies.
+  std::string DescribeMissingWitnesses(const wire::Placement& placement,
                                        uint64_t commit_index) const;
 
  private:
