@@ -80,9 +80,6 @@ class FileSystem {
   virtual std::shared_ptr<File> OpenFile(const std::string& name) = 0;
   // Atomically replaces `to`.
   virtual void RenameFile(const std::string& from, const std::string& to) = 0;
-  // Makes `to` a hard link of `from`, unless it is one. Returns false if `to` is another file.
-  // Renames `from` on a file system without hard links.
-  virtual bool LinkFile(const std::string& from, const std::string& to) = 0;
   // Does nothing if the file does not exist.
   virtual void RemoveFile(const std::string& name) = 0;
   // In ascending order.

@@ -166,25 +166,6 @@ class PosixFileSystem final : public FileSystem {
                 new_path);
   }
 
-  bool LinkFile(const std::string& from, const std::string& to) override {
-    const DiskCallTimer::Call call(*timer_);
-    const std::string operation = fmt::format("link {} to", GetPath(from).native());
-    const path new_path = GetPath(to);
-    const int directory = descriptor_.get();
-    struct stat source{};
-    struct stat destination{};
-    CheckResult(fstatat(directory, from.c_str(), &source, 0), operation, new_path);
-    if (fstatat(directory, to.c_str(), &destination, 0) == 0) {
-      return source.st_dev == destination.st_dev && source.st_ino == destination.st_ino;
-    }
-    int result = linkat(directory, from.c_str(), directory, to.c_str(), 0);
-    if (result < 0 && (errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS)) {
-      result = renameat(directory, from.c_str(), directory, to.c_str());
-    }
-    CheckResult(result, operation, new_path);
-    return true;
-  }
-
   void RemoveFile(const std::string& name) override {
     const DiskCallTimer::Call call(*timer_);
     const path file_path = GetPath(name);

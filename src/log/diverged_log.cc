@@ -40,7 +40,6 @@ class DivergedLogView final : public FileSystem {
   void RenameFile(const std::string& /*from*/, const std::string& /*to*/) override {
     RefuseChange();
   }
-  bool LinkFile(const std::string& /*from*/, const std::string& /*to*/) override { RefuseChange(); }
   void RemoveFile(const std::string& /*name*/) override { RefuseChange(); }
   void SyncDirectory() override {}
   uint64_t GetFreeBytes() override { return 0; }

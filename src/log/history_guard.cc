@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::string_view kSilentMembersRemedy =
     "start them, with an empty data directory if the disk is lost. If they run, check the network "
-    "and their /healthz. Only if they are gone for good, see `spantree recover`";
+    "and their /healthz. Only if they are gone for good, see `spantree recover`; after that command, "
+    "each of them must have applied the same plan";
 
 std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::History& evidence) {
   if (ContainsHistory(log.GetHistory(log.GetLastIndex()), evidence)) return std::nullopt;

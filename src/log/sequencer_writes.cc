@@ -174,8 +174,8 @@ void Sequencer::AcknowledgeCommittedWrite(const Caller& caller, const wire::Comm
   const VersionRange versions = {Version(write.first_version()), Version(write.last_version())};
   if (write.forced_recovery_count() != UpdateTailState().forced_recovery_count()) {
     return rpc_.ReplyWithError(
-        caller, {wire::UNAVAILABLE,
-                 fmt::format("a forced log recovery may have lost version {}", versions.last)});
+        caller,
+        {wire::UNAVAILABLE, fmt::format("a recovery may have lost version {}", versions.last)});
   }
   replies_.AcknowledgeWrite(caller, versions);
 }

@@ -48,7 +48,7 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
     history.set_first_release_recovery_count(recovery_count);
     return history;
   };
-  wire::LogSummary& result = *summary.mutable_log();
+  wire::StoredLogSummary& result = *summary.mutable_log();
   *result.mutable_history() = get_history(last.index);
   *result.mutable_committed_history() = get_history(FindProvenCommitIndex(log));
   result.set_last_version(last.version.value);

@@ -90,7 +90,7 @@ const wire::DirectorySummary& SelectSource(const Survivors& survivors,
 }
 
 // Returns the history of `log` and the recovery entry.
-wire::History CreateHistory(const wire::LogSummary& log, const Survivors& survivors,
+wire::History CreateHistory(const wire::StoredLogSummary& log, const Survivors& survivors,
                             const RecoveryOptions& options) {
   wire::History history = log.history();
   wire::Timeline timeline;
@@ -125,7 +125,7 @@ bool IsContinued(const wire::SlotCheckpointSummary& checkpoint, const wire::Hist
 
 void CheckSlotCheckpoints(const wire::DirectorySummary& source, const Survivors& survivors,
                           const wire::History& history) {
-  const wire::LogSummary& log = source.log();
+  const wire::StoredLogSummary& log = source.log();
   if (!log.has_min_checkpoint_version()) return;
   std::set<Slot> missing_slots;
   for (int slot = 0; slot < log.placement().slots_size(); ++slot) missing_slots.insert(slot);
@@ -193,7 +193,7 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
   SPANTREE_CHECK(options.generation_id != 0, "summary_count={}", summaries.size());
   const Survivors survivors = IndexSummaries(summaries);
   const wire::DirectorySummary& source = SelectSource(survivors, options.source_node);
-  const wire::LogSummary& log = source.log();
+  const wire::StoredLogSummary& log = source.log();
   wire::RecoveryPlan plan;
   plan.set_generation_id(options.generation_id);
   plan.set_source_node(source.node().id());

@@ -47,17 +47,6 @@ TEST_F(PosixFileSystemTest, RenamesRemovesAndListsInOrder) {
   EXPECT_GT(file_system->GetFreeBytes(), 0);
 }
 
-TEST_F(PosixFileSystemTest, LinkKeepsBothNamesAndReplacesNoFile) {
-  for (const char* name : {"a", "b"}) file_system->CreateFile(name)->Write(0, name);
-  EXPECT_FALSE(file_system->LinkFile("a", "b"));
-  EXPECT_TRUE(file_system->LinkFile("a", "c"));
-  EXPECT_TRUE(file_system->LinkFile("a", "c"));
-  EXPECT_THAT(file_system->ListFiles(), ElementsAre("a", "b", "c"));
-  file_system->RenameFile("b", "a");
-  EXPECT_EQ(file_system->OpenFile("a")->Read(0, 1), "b");
-  EXPECT_EQ(file_system->OpenFile("c")->Read(0, 1), "a");
-}
-
 TEST_F(PosixFileSystemTest, DropCacheKeepsSyncedAndUnsyncedContents) {
   const std::shared_ptr<File> file = file_system->CreateFile("file");
   file->Write(0, "synced ");

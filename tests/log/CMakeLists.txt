@@ -1,2 +1,2 @@
-spantree_add_library(log_testing DEPENDS spantree_log spantree_sim_runtime)
+spantree_add_library(log_testing DEPENDS spantree_recovery spantree_sim_runtime)
 spantree_add_test(log DEPENDS spantree_log_testing)

@@ -146,9 +146,7 @@ TEST(SingleMemberFaultTest, CorruptLogServesOnlyAfterForcedRecovery) {
   cluster.world().RunFor(10s);
   EXPECT_EQ(GetErrorCode(cluster.ReadBounds()), wire::UNAVAILABLE);
 
-  cluster.options().force_recovery = true;
-  cluster.RestartAll();
-  cluster.WaitUntilSettled();
+  cluster.RecoverFrom({0});
   const LogBounds bounds = cluster.ReadBounds().value();
   EXPECT_TRUE(bounds.lost_versions.CheckVersion(Version(1)));
   const uint64_t version = bounds.last_version.value + 1;
@@ -225,9 +223,7 @@ TEST(CorruptionTest, LogWithADamagedFirstEntryPreventsAnotherFirstElection) {
   ASSERT_FALSE(cluster.FindLeader());
 
   cluster.GetMachine(0).disk().FlipBit(ServiceKind::kLog, GetSegmentName(1), 30);
-  cluster.options().force_recovery = true;
-  cluster.RestartAll();
-  cluster.WaitForLeader();
+  cluster.RecoverFrom({0});
   EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
 }
 

@@ -1,7 +1,11 @@
+// The scenarios in which --force-log-recovery of earlier releases had to act exactly once. A
+// recovery plan has the same duty.
 #include <gmock/gmock.h>
 
 #include <ctime>
 
+#include "graph/check.h"
+#include "log/log_cluster.h"
 #include "log/log_state.h"
 #include "log/raft.h"
 
@@ -12,21 +16,8 @@ Entry MakeCommandEntry(const EntryHeader& previous, const wire::LogCommand& comm
   return MakeEntry(previous, EntryKind::kCommand, command.SerializeAsString());
 }
 
-// Only the node whose id equals `revision` has the force flag.
-Entry MakePlacementEntry(const EntryHeader& previous, uint32_t revision) {
-  wire::LogCommand command;
-  command.mutable_placement()->set_revision(revision);
-  for (NodeId id = 0; id <= revision; ++id) {
-    wire::NodeInfo& node = *command.mutable_placement()->add_nodes();
-    node.set_id(id);
-    node.set_has_force_flag(id == revision);
-  }
-  return MakeCommandEntry(previous, command);
-}
-
-// One cluster map of revision 7, followed by `session_count` sessions.
 StoredLog MakeLogWithSessions(uint64_t session_count, bool is_compacted) {
-  StoredLog stored{.hard_state = {.term = 1}, .entries = {MakePlacementEntry({.term = 1}, 7)}};
+  StoredLog stored{.hard_state = {.term = 1}, .entries = {MakeCommandEntry({.term = 1}, {})}};
   for (uint64_t id = 1; id <= session_count; ++id) {
     wire::LogCommand command;
     command.set_create_session(id);
@@ -51,7 +42,6 @@ double MeasureRefusedPreVotes(StoredLog stored) {
     raft.HandleMessage(1, request);
     const wire::VoteResponse response = raft.TakeOutput({}).messages.at(0).body.vote_response();
     EXPECT_FALSE(response.is_granted());
-    EXPECT_EQ(response.used_force_flags().placement_revision(), 7u);
   }
   return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
 }
@@ -65,29 +55,75 @@ TEST(ForceFlagTest, CostOfARefusedVoteIsIndependentOfTheSessionCount) {
   }
 }
 
-TEST(ForceFlagTest, LogTracksTheFlagsOfItsLastMap) {
-  RaftLog log(std::make_shared<const Snapshot>(), {MakePlacementEntry({}, 1)});
-  const auto expect_revision = [&](uint32_t revision) {
-    EXPECT_EQ(log.GetLastForceFlags().placement_revision(), revision);
-    EXPECT_THAT(log.GetLastForceFlags().nodes(), testing::ElementsAre(revision));
-  };
-  log.Append(MakePlacementEntry(log.GetLastHeader(), 2));
-  expect_revision(2);
-  log.Append(MakeCommandEntry(log.GetHeader(1), {}));
-  expect_revision(1);
+uint64_t ReadRecoveryCount(LogCluster& cluster) {
+  cluster.WaitUntilSettled();
+  return cluster.ReadBounds().value().forced_recovery_count;
+}
 
-  LogState state{Snapshot()};
-  state.Apply(log.GetEntry(1));
-  log.Append(MakePlacementEntry(log.GetLastHeader(), 3));
-  log.Compact(state.MakeSnapshot());
-  expect_revision(3);
-  log.RemoveEntriesAfter(2);
-  expect_revision(1);
+TEST(RejoiningTest, ForcedRecoveryElectsTheHighestLogOfAMajority) {
+  LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  cluster.GetMachine(1).Crash();
+  cluster.WaitForLeader();
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  const wire::RecoveryPlan plan = cluster.RecoverFrom({1, 2});
+  EXPECT_EQ(cluster.FindLeader(), 2);
+  EXPECT_EQ(cluster.Write(MakeWrite(2)).value().last, Version(plan.first_version() + 1));
+  EXPECT_THAT(cluster.ReadLinkIds(), testing::ElementsAre(1, 2));
+}
 
-  log.Append(MakePlacementEntry(log.GetLastHeader(), 4));
-  state.Apply(MakePlacementEntry(state.last_header(), 5));
-  log.InstallSnapshot(DecodeSnapshot(state.MakeSnapshot()->encoded));
-  expect_revision(5);
+TEST(RejoiningTest, ForceFlagWorksAgainOnlyAfterAStartWithoutIt) {
+  LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  const wire::RecoveryPlan plan = cluster.RecoverFrom({0, 1, 2});
+  cluster.StopForRecovery();
+  for (const NodeId member : {1, 2}) {
+    EXPECT_EQ(cluster.ApplyPlan(member, plan), ApplyResult::kAlreadyApplied);
+    cluster.GetMachine(member).Start();
+  }
+  cluster.world().RunFor(std::chrono::seconds(10));
+  EXPECT_FALSE(cluster.FindLeader());
+  cluster.RecoverFrom({1, 2});
+  EXPECT_EQ(ReadRecoveryCount(cluster), 2);
+}
+
+TEST(RejoiningTest, ForceFlagThatWasNotNeededIsUsedUpToo) {
+  LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  cluster.StopForRecovery();
+  const wire::RecoveryPlan plan = cluster.MakePlan({1, 2});
+  cluster.RestartAll();
+  EXPECT_EQ(ReadRecoveryCount(cluster), 0);
+  cluster.StopForRecovery();
+  for (const NodeId member : {1, 2}) EXPECT_THROW(cluster.ApplyPlan(member, plan), InputError);
+}
+
+TEST(RejoiningTest, ForceFlagUseIsDurableBeforeTheElectionSucceeds) {
+  for (int delay_ms = 0; delay_ms < 600; delay_ms += 7) {
+    SCOPED_TRACE(delay_ms);
+    LogCluster cluster(3, MakeOptionsWithoutEpochs());
+    ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+    cluster.StopForRecovery();
+    const wire::RecoveryPlan plan = cluster.MakePlan({1, 2});
+    for (const NodeId member : {1, 2}) {
+      // The power losses then fall between all writes of the election.
+      cluster.GetMachine(member).disk().options().sync_latency = std::chrono::milliseconds(10);
+      cluster.ApplyPlan(member, plan);
+      cluster.GetMachine(member).Start();
+    }
+    cluster.world().RunFor(std::chrono::milliseconds(delay_ms));
+    for (const NodeId member : {1, 2}) cluster.GetMachine(member).CutPower();
+    for (const NodeId member : {1, 2}) cluster.GetMachine(member).Start();
+    EXPECT_EQ(ReadRecoveryCount(cluster), 1);
+    EXPECT_THAT(cluster.ReadLinkIds(), testing::ElementsAre(1));
+  }
+}
+
+TEST(RejoiningTest, ForceFlagHasNoEffectOnAnEmptyDisk) {
+  LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  cluster.StopForRecovery();
+  const wire::RecoveryPlan plan = cluster.MakePlan({1, 2});
+  cluster.GetMachine(2).disk().Erase();
+  EXPECT_THROW(cluster.ApplyPlan(2, plan), InputError);
+  EXPECT_THROW(cluster.MakePlan({1, 2}), InputError);
+  EXPECT_EQ(cluster.GetMachine(2).disk().GetUsedBytes(), 0);
 }
 
 }  // namespace

@@ -31,8 +31,7 @@ ExplicitLog StartTimeline(const ExplicitLog& base, bool is_forced = false) {
   timeline.set_forced_count(timeline.forced_count() + is_forced);
   timeline.set_start_unix_time_ms(log.entry_ids.back());
   *timeline.mutable_committed_position() = base.history.last_position();
-  timeline.set_base_members_revision(base.history.members_revision());
-  timeline.clear_abandoned_ends();
+  timeline.set_is_offline_recovery(is_forced);
   *timeline.mutable_base_position() = base.history.last_position();
   timeline.set_base_epoch(base.entry_ids.size());
   timeline.set_base_epoch_version(base.entry_ids.size());
@@ -50,24 +49,12 @@ ExplicitLog ChangeMembers(const ExplicitLog& base) {
   return log;
 }
 
-// As the leader of a forced recovery whose node has heard of `known`.
-ExplicitLog ForceAgainst(const ExplicitLog& base, const wire::History& known) {
-  ExplicitLog log = StartTimeline(base, /*is_forced=*/true);
-  wire::Timeline& timeline = GetMutableLastTimeline(log);
-  AbandonHistory(timeline, base.history, known);
-  timeline.set_forced_count(
-      std::max(timeline.forced_count(), GetLastTimeline(known).forced_count() + 1));
-  return log;
-}
-
 enum class Outcome : uint8_t { kContinues, kSuperseded, kReplaced };
 
 // Returns what becomes of each history when two nodes exchange them.
-std::pair<Outcome, Outcome> ExchangeHistories(const ExplicitLog& left, const ExplicitLog& right,
-                                              bool left_has_leader = false) {
+std::pair<Outcome, Outcome> ExchangeHistories(const ExplicitLog& left, const ExplicitLog& right) {
   wire::History first = left.history;
   wire::History second = right.history;
-  if (left_has_leader) first.set_rejected_forced_count(GetLastTimeline(second).forced_count());
   MergeHistory(first, second);
   MergeHistory(second, first);
   const auto get_outcome = [](const wire::History& result, const ExplicitLog& log) {
@@ -78,7 +65,7 @@ std::pair<Outcome, Outcome> ExchangeHistories(const ExplicitLog& left, const Exp
 }
 
 constexpr std::pair kSecondIsSuperseded(Outcome::kContinues, Outcome::kSuperseded);
-constexpr std::pair kFirstIsReplaced(Outcome::kReplaced, Outcome::kContinues);
+constexpr std::pair kBothContinue(Outcome::kContinues, Outcome::kContinues);
 
 // Returns every prefix of a tree of logs. Timeline 0 has entries too, as after an upgrade.
 std::vector<ExplicitLog> GenerateLogs(uint64_t seed) {
@@ -149,13 +136,19 @@ TEST(WitnessTest, AfterAnExchangeAtMostOneHistoryServes) {
   CheckAllPairs([](const ExplicitLog& left, const ExplicitLog& right) {
     Witness first(left.history, /*is_confirmed=*/true);
     Witness second(right.history, /*is_confirmed=*/true);
-    first.RecordHistory(second.GetHistory());
-    second.RecordHistory(first.GetHistory());
+    first.RecordPeerHistory(second.GetHistory(), TimePoint());
+    second.RecordPeerHistory(first.GetHistory(), TimePoint());
+    if (GetGenerationId(left.history) != GetGenerationId(right.history)) {
+      EXPECT_EQ(first.GetHistory().SerializeAsString(), left.history.SerializeAsString());
+      EXPECT_EQ(first.RecordStamp(GetStamp(second)), StampMatch::kUnknown);
+      const uint64_t id = first.generation_id();
+      EXPECT_EQ(first.GetRefusal().has_value(),
+                id == 0 || std::ranges::count(right.entry_ids, id) > 0);
+      return;
+    }
     const bool has_diverged =
         CountCommonEntries(left, right) < std::min(left.entry_ids.size(), right.entry_ids.size());
-    const bool is_forced = GetLastTimeline(left.history).forced_count() !=
-                           GetLastTimeline(right.history).forced_count();
-    EXPECT_EQ(first.generation() + second.generation() > 0, has_diverged || is_forced);
+    EXPECT_EQ(first.reset_count() + second.reset_count() > 0, has_diverged);
     EXPECT_FALSE(first.GetRefusal() && second.GetRefusal());
     if (first.GetRefusal() || second.GetRefusal()) return;
     EXPECT_EQ(first.GetHistory().SerializeAsString(), second.GetHistory().SerializeAsString());
@@ -179,7 +172,7 @@ TEST(WitnessTest, ForkThatLostEntriesStaysSupersededUntilARecoveryIsForced) {
     EXPECT_EQ(ContainsHistory(peer.GetHistory(), complete.history), log != &fork);
   }
 
-  witness.RecordHistory(ForceAgainst(fork, complete.history).history);
+  witness.RecordHistory(StartTimeline(fork, /*is_forced=*/true).history);
   witness.RecordHistory(complete.history);
   EXPECT_FALSE(witness.GetRefusal());
 }
@@ -218,78 +211,70 @@ TEST(HistoryTest, ForkThatLacksAKnownCommitIsSupersededAlthoughItStartedFirst) {
   EXPECT_EQ(ExchangeHistories(StartTimeline(AppendEntry(common)), fork), kSecondIsSuperseded);
 }
 
-TEST(HistoryTest, ForcedRecoveryReplacesTheHistoryOfItsOwnListButNotOfALaterOne) {
+TEST(HistoryTest, GenerationsNeitherReplaceNorSupersedeEachOtherAtAnyClock) {
   const ExplicitLog common = ChangeMembers(StartTimeline({}));
-  const ExplicitLog same_list = StartTimeline(AppendEntry(common));
-  const ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
-  EXPECT_EQ(ExchangeHistories(same_list, forced), kFirstIsReplaced);
-  EXPECT_EQ(ExchangeHistories(same_list, forced, /*left_has_leader=*/true), kSecondIsSuperseded);
-  EXPECT_EQ(ExchangeHistories(ChangeMembers(common), forced), kSecondIsSuperseded);
-}
-
-TEST(HistoryTest, ForcedRecoveryReplacesAKnownHistoryOnlyIfThatHasStopped) {
-  const ExplicitLog common = StartTimeline({});
-  const ExplicitLog earlier = ChangeMembers(common);
-  const ExplicitLog known = StartTimeline(AppendEntry(earlier));
-  const ExplicitLog forced = ForceAgainst(common, known.history);
-  EXPECT_EQ(ExchangeHistories(known, forced), kFirstIsReplaced);
-  EXPECT_EQ(ExchangeHistories(earlier, forced), kFirstIsReplaced);
-  EXPECT_EQ(ExchangeHistories(AppendEntry(known), forced), kSecondIsSuperseded);
-  EXPECT_EQ(ExchangeHistories(known, forced, /*left_has_leader=*/true), kSecondIsSuperseded);
-}
-
-TEST(WitnessTest, ForcedRecoveryWaitsForTheEvidenceInTheLog) {
-  const ExplicitLog common = StartTimeline({});
-  const ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
-  Witness witness(common.history, /*is_confirmed=*/true);
-  witness.RecordPeerHistory(forced.history, TimePoint());
-  EXPECT_FALSE(ContainsHistory(witness.GetHistory(), forced.history));
-  witness.MarkLogRecorded();
-  witness.RecordPeerHistory(forced.history, TimePoint());
-  EXPECT_TRUE(ContainsHistory(witness.GetHistory(), forced.history));
+  for (const int64_t unix_time_ms : {int64_t{0}, int64_t{1}, INT64_MAX}) {
+    ExplicitLog recovered = StartTimeline(common, /*is_forced=*/true);
+    GetMutableLastTimeline(recovered).set_start_unix_time_ms(unix_time_ms);
+    const ExplicitLog sibling = StartTimeline(common, /*is_forced=*/true);
+    for (const ExplicitLog& other :
+         {common, StartTimeline(AppendEntry(common)), ChangeMembers(common), sibling,
+          StartTimeline(sibling, /*is_forced=*/true)}) {
+      EXPECT_EQ(ExchangeHistories(other, recovered), kBothContinue);
+    }
+  }
 }
 
 TEST(WitnessTest, OnlyAConfirmationAfterTheMeetingRejectsAForcedRecovery) {
   const ExplicitLog common = StartTimeline({});
   const ExplicitLog former = AppendEntry(common);
-  const ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
+  const ExplicitLog recovered = StartTimeline(common, /*is_forced=*/true);
   const TimePoint expiry_time(std::chrono::seconds(1));
-  for (const bool has_majority : {false, true}) {
-    Witness witness(former.history, /*is_confirmed=*/true);
-    witness.MarkLogRecorded();
-    witness.RecordLeaderContact(/*members_revision=*/0, /*majority_unix_time_ms=*/0, expiry_time);
-    witness.RecordPeerHistory(forced.history, TimePoint());
-    EXPECT_EQ(witness.GetHistory().SerializeAsString(), former.history.SerializeAsString());
-    const uint64_t forced_count = witness.TakeContestedForcedCount();
-    EXPECT_EQ(forced_count, 1);
-    if (has_majority) witness.RejectForcedRecovery(forced_count);
-    witness.RecordPeerHistory(forced.history, expiry_time);
-    EXPECT_TRUE(ContainsHistory(witness.GetHistory(), (has_majority ? former : forced).history));
+  Witness witness(former.history, /*is_confirmed=*/true);
+  witness.RecordLeaderContact(/*members_revision=*/0, expiry_time);
+  witness.RecordPeerHistory(recovered.history, TimePoint());
+  EXPECT_FALSE(witness.GetRefusal());
+  witness.RecordPeerHistory(recovered.history, expiry_time);
+  EXPECT_TRUE(witness.GetRefusal());
+  witness.RecordLeaderContact(/*members_revision=*/0, TimePoint::max());
+  EXPECT_FALSE(witness.GetRefusal());
+  EXPECT_EQ(witness.reset_count(), 0);
+  EXPECT_EQ(witness.GetHistory().SerializeAsString(), former.history.SerializeAsString());
+}
+
+ExplicitLog ForceWithEarlierRelease(const ExplicitLog& base) {
+  ExplicitLog log = StartTimeline(base, /*is_forced=*/true);
+  GetMutableLastTimeline(log).clear_is_offline_recovery();
+  return log;
+}
+
+TEST(HistoryTest, ForcedRecoveryOfAnEarlierReleaseExtendsOnlyAPrefixOrTheNodesOwnFiles) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog forced = ForceWithEarlierRelease(common);
+  const wire::History restarted = StartTimeline(forced).history;
+  wire::History prefix = common.history;
+  MergeHistory(prefix, restarted);
+  EXPECT_EQ(GetGenerationId(prefix), forced.entry_ids.back());
+  wire::History longer = ChangeMembers(common).history;
+  MergeHistory(longer, restarted);
+  EXPECT_EQ(GetGenerationId(longer), 0);
+  MergeOwnHistory(longer, restarted);
+  MergeOwnHistory(longer, AppendEntry(common).history);
+  EXPECT_EQ(longer.SerializeAsString(), restarted.SerializeAsString());
+}
+
+TEST(WitnessTest, GenerationThatAnEarlierReleaseHasSupersededStaysStoppedAndStopsNoOther) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog forced = ForceWithEarlierRelease(common);
+  wire::History superseded = forced.history;
+  *superseded.mutable_superseded_by() = AppendEntry(common).history;
+  for (const ExplicitLog* log : {&common, &forced}) {
+    Witness witness(log->history, /*is_confirmed=*/true);
+    witness.RecordPeerHistory(superseded, TimePoint());
+    witness.RecordPeerHistory(log->history, TimePoint());
+    EXPECT_EQ(witness.GetRefusal().has_value(), log == &forced);
+    EXPECT_EQ(witness.generation_id(), GetGenerationId(log->history));
   }
-}
-
-TEST(HistoryTest, IndependentForcedRecoveriesReplaceEachOtherOnlyOnceOneKnowsTheOther) {
-  const ExplicitLog common = StartTimeline({});
-  const ExplicitLog first = StartTimeline(common, /*is_forced=*/true);
-  const ExplicitLog second = StartTimeline(common, /*is_forced=*/true);
-  EXPECT_EQ(ExchangeHistories(first, second), kSecondIsSuperseded);
-  EXPECT_EQ(ExchangeHistories(first, StartTimeline(second, /*is_forced=*/true)),
-            kSecondIsSuperseded);
-  EXPECT_EQ(ExchangeHistories(first, ForceAgainst(second, first.history)), kFirstIsReplaced);
-}
-
-TEST(HistoryTest, ForcedRecoveryAlsoReplacesWhatAKnownHistoryHasReplaced) {
-  const ExplicitLog common = StartTimeline({});
-  const ExplicitLog lost = ChangeMembers(common);
-  const ExplicitLog forced = ForceAgainst(common, ForceAgainst(common, lost.history).history);
-  EXPECT_EQ(ExchangeHistories(lost, forced), kFirstIsReplaced);
-}
-
-TEST(HistoryTest, ForcedRecoveryOfAnEarlierReleaseStillReplacesALaterList) {
-  const ExplicitLog common = StartTimeline({});
-  ExplicitLog forced = StartTimeline(common, /*is_forced=*/true);
-  GetMutableLastTimeline(forced).clear_start_unix_time_ms();
-  EXPECT_EQ(ExchangeHistories(ChangeMembers(common), forced), kFirstIsReplaced);
 }
 
 TEST(HistoryTest, HistoryThatMissedARecoveryOfTheFirstReleaseIsNoEvidence) {

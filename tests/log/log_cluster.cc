@@ -2,9 +2,12 @@
 
 #include <numeric>
 
+#include "cluster/control/membership_file.h"
+#include "cluster/topology/node_table.h"
 #include "graph/check.h"
 #include "io/logging.h"
 #include "log/recovery_authority.h"
+#include "log/version_gap.h"
 #include "log/witness.h"
 
 namespace spantree {
@@ -12,9 +15,10 @@ namespace {
 
 // The members are the only nodes, so a recovery or a member change waits for no other.
 struct MemberService : Service, RecoveryAuthority {
-  MemberService(Runtime& runtime, const wire::LogMembers& members, NodeId client,
-                const LogOptions& options)
+  MemberService(Runtime& runtime, const wire::LogMembers& members, const wire::History& history,
+                NodeId client, const LogOptions& options)
       : rpc(runtime),
+        witness(history, /*is_confirmed=*/true),
         log(rpc, witness, *this, members, {{client, ServiceKind::kGateway}}, options) {}
 
   void HandleMessage(Address sender, wire::Message message) override {
@@ -30,7 +34,7 @@ struct MemberService : Service, RecoveryAuthority {
   }
 
   Rpc rpc;
-  Witness witness{{}, /*is_confirmed=*/true};
+  Witness witness;
   LogService log;
 };
 
@@ -78,7 +82,13 @@ LogCluster::LogCluster(size_t founder_count, const LogOptions& options, uint64_t
   known_members_ = MakeFoundingMembers({members_.begin(), members_.begin() + founder_count});
   for (size_t index = 0; index < members_.size(); ++index) {
     world_.AddMachine({ServiceKind::kLog}, [this](Runtime& runtime) {
-      return std::make_unique<MemberService>(runtime, known_members_, GetClientNode(), options_);
+      const MountedDisk disk(GetMachine(runtime.GetAddress().node).disk());
+      const Membership membership =
+          ReadMembership(disk.GetDirectories().gateway).value_or(Membership());
+      const wire::LogMembers& members = std::ranges::max(
+          known_members_, membership.placement.log_members(), {}, &wire::LogMembers::revision);
+      return std::make_unique<MemberService>(runtime, members, membership.history, GetClientNode(),
+                                             options_);
     });
   }
   world_.AddMachine({ServiceKind::kGateway}, [this](Runtime& runtime) {
@@ -153,6 +163,58 @@ void LogCluster::IsolateWithNewClient(NodeId member) {
   world_.Isolate({member, GetClientNode()});
   GetMachine(GetClientNode()).Crash();
   GetMachine(GetClientNode()).Start();
+}
+
+void LogCluster::StopForRecovery() {
+  wire::Placement placement;
+  *placement.mutable_log_members() = known_members_;
+  placement.set_next_node_id(members_.size());
+  for (const NodeId member : members_) {
+    wire::NodeInfo& node = *placement.add_nodes();
+    node.set_id(member);
+    node.mutable_address()->set_host("original");
+    node.mutable_address()->set_port(member);
+    SetRoles(node, {.log = true, .forest = true, .shard = true});
+    *placement.add_founding_seeds() = node.address();
+    for (wire::ReplicaSet* replicas : {placement.mutable_forest(), placement.add_slots()}) {
+      replicas->add_nodes(member);
+      replicas->add_home_nodes(member);
+    }
+  }
+  for (const NodeId member : members_) {
+    GetMachine(member).Crash();
+    const MountedDisk disk(GetMachine(member).disk());
+    const ServiceDirectories directories = disk.GetDirectories();
+    if (directories.log.ListFiles().empty() || ReadMembership(directories.gateway)) continue;
+    WriteMembership(directories.gateway, {.node = member, .placement = placement});
+  }
+}
+
+wire::DirectorySummary LogCluster::ReadSummary(NodeId member) {
+  return ReadDirectorySummary(MountedDisk(GetMachine(member).disk()).GetDirectories());
+}
+
+wire::RecoveryPlan LogCluster::MakePlan(const std::vector<NodeId>& survivors,
+                                        RecoveryOptions options) {
+  std::vector<wire::DirectorySummary> summaries(survivors.size());
+  std::ranges::transform(survivors, summaries.begin(),
+                         std::bind_front(&LogCluster::ReadSummary, this));
+  options.generation_id = MixBits(++plan_count_);
+  options.unix_time_ms = kOriginUnixTimeMs + world_.GetTime() / std::chrono::milliseconds(1);
+  return PlanRecovery(summaries, options);
+}
+
+ApplyResult LogCluster::ApplyPlan(NodeId member, const wire::RecoveryPlan& plan) {
+  return ApplyRecoveryPlan(MountedDisk(GetMachine(member).disk()).GetDirectories(), plan);
+}
+
+wire::RecoveryPlan LogCluster::RecoverFrom(const std::vector<NodeId>& survivors) {
+  StopForRecovery();
+  wire::RecoveryPlan plan = MakePlan(survivors);
+  for (const NodeId member : survivors) ApplyPlan(member, plan);
+  for (const NodeId member : survivors) GetMachine(member).Start();
+  WaitUntilSettled();
+  return plan;
 }
 
 Result<ReadResult> LogCluster::Read(const ReadRequest& request) {

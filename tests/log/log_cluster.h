@@ -3,6 +3,7 @@
 #pragma once
 
 #include "log/log_service.h"
+#include "recovery/recovery.h"
 #include "sim_runtime/world.h"
 
 namespace spantree {
@@ -18,6 +19,22 @@ inline VersionRange MakeRange(uint64_t first, uint64_t last) {
 // Empty until the call completes.
 template <class Value>
 using Future = std::shared_ptr<std::optional<Result<Value>>>;
+
+// The directories of a stopped node. A power loss detaches them from the disk.
+class MountedDisk {
+ public:
+  explicit MountedDisk(sim::Disk& disk) {
+    for (const ServiceKind kind : kServiceKinds) directories_[kind] = disk.OpenDirectory(kind);
+  }
+
+  ServiceDirectories GetDirectories() const {
+    return {*directories_.at(ServiceKind::kGateway), *directories_.at(ServiceKind::kLog),
+            *directories_.at(ServiceKind::kForest), *directories_.at(ServiceKind::kShard)};
+  }
+
+ private:
+  std::map<ServiceKind, std::unique_ptr<FileSystem>> directories_;
+};
 
 class LogCluster {
  public:
@@ -55,6 +72,18 @@ class LogCluster {
   void RestartAll(sim::PowerLossMode mode = sim::PowerLossMode::kDropUnsynced);
   // Restarts the client in a partition with only `member`, which replaces any other partition.
   void IsolateWithNewClient(NodeId member);
+
+  // Offline recovery.
+
+  // Kills all members, and gives each one that has files the membership file of a node. In its map,
+  // all members have all roles, and slot i is only on node i.
+  void StopForRecovery();
+  wire::DirectorySummary ReadSummary(NodeId member);
+  // Sets options.generation_id and options.unix_time_ms.
+  wire::RecoveryPlan MakePlan(const std::vector<NodeId>& survivors, RecoveryOptions options = {});
+  ApplyResult ApplyPlan(NodeId member, const wire::RecoveryPlan& plan);
+  // All of these steps. Then starts only `survivors`, and waits until they have settled.
+  wire::RecoveryPlan RecoverFrom(const std::vector<NodeId>& survivors);
 
   // Calls a method of the client whose last parameter is a Callback<Value>.
   template <class Value, class Method, class... Arguments>
@@ -98,6 +127,7 @@ class LogCluster {
   LogOptions options_;
   std::vector<NodeId> members_;
   wire::LogMembers known_members_;
+  uint64_t plan_count_ = 0;
 };
 
 // The defaults, except that acknowledgements do not wait for epochs.

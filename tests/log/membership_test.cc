@@ -243,16 +243,12 @@ TEST(TransferTest, WriteThatAForcedRecoveryHasLostIsNotAcknowledged) {
   cluster.world().RunFor(600ms);
   cluster.GetMachine(cluster.GetClientNode()).Pause();
   cluster.GetMachine(cluster.GetClientNode()).SetClockRate(0.01);
-  cluster.GetMachine(leader).Crash();
-  cluster.GetMachine(emptied_member).Start();
-  cluster.options().force_recovery = true;
-  cluster.GetMachine(outdated_member).Start();
-  cluster.WaitForLeader();
+  cluster.RecoverFrom({outdated_member});
   cluster.GetMachine(cluster.GetClientNode()).SetClockRate(1);
   cluster.GetMachine(cluster.GetClientNode()).Resume();
   ASSERT_TRUE(cluster.CommitDelta(1, cluster.ReadBounds().value().last_version.value));
   EXPECT_THAT(cluster.WaitForResult(write).error().message,
-              testing::HasSubstr("a forced log recovery may have lost version 1"));
+              testing::HasSubstr("a recovery may have lost version 1"));
 }
 
 TEST_F(MembershipTest, WritesResumeAfterAFailedTransfer) {

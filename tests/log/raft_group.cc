@@ -43,10 +43,9 @@ std::vector<std::string> RaftGroup::GetCommittedPayloads() const {
   return payloads;
 }
 
-void RaftGroup::Restart(NodeId node, bool force_recovery) {
+void RaftGroup::Restart(NodeId node) {
   Member& member = members_[node];
   const RaftConfig config{node, known_members_, MixBits(++boot_count_),
-                          force_recovery ? ForceFlag::kOn : ForceFlag::kOff,
                           [](auto&...) { return true; }};
   member = {std::make_unique<Raft>(config, member.disk), member.disk};
   member.raft->SetWitnessedIndex(UINT64_MAX);

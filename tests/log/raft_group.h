@@ -36,7 +36,7 @@ class RaftGroup {
   // Single steps.
 
   // Starts a new boot from GetDisk(node). An unfinished write is lost.
-  void Restart(NodeId node, bool force_recovery = false);
+  void Restart(NodeId node);
   void Tick(NodeId node);
   void Deliver(Packet packet);
   // Completes the write in progress, if any, and starts the next.

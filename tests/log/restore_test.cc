@@ -19,15 +19,6 @@ class RestoreTest : public testing::Test {
         cluster.StartCall<wire::Restore>(&LogClient::StartRestore, restore));
   }
 
-  void ForceRecovery() {
-    for (const bool has_flag : {false, true}) {
-      for (const NodeId node : {0, 1, 2}) cluster.GetMachine(node).CutPower();
-      cluster.options().force_recovery = has_flag;
-      for (const NodeId node : {0, 1}) cluster.GetMachine(node).Start();
-      cluster.world().RunFor(std::chrono::seconds(4));
-    }
-  }
-
   LogCluster cluster{3, MakeOptionsWithoutEpochs()};
 };
 
@@ -54,8 +45,8 @@ TEST_F(RestoreTest, OnlyTheLatestSessionWritesUntilTheBackupIsStored) {
 
 TEST_F(RestoreTest, StartsAboveTheGapsOfForcedRecoveries) {
   cluster.WaitUntilSettled();
-  ForceRecovery();
-  ForceRecovery();
+  cluster.RecoverFrom({0, 1});
+  cluster.RecoverFrom({0, 1});
   const LogBounds bounds = cluster.ReadBounds().value();
   ASSERT_EQ(bounds.forced_recovery_count, 2);
   const wire::Restore restore = StartRestore(1000).value();
@@ -67,7 +58,7 @@ TEST_F(RestoreTest, StartsAboveTheGapsOfForcedRecoveries) {
 
 TEST_F(RestoreTest, WriteBeforeAForcedRecoveryStillPreventsIt) {
   ASSERT_TRUE(cluster.Write(MakeWrite(1)));
-  ForceRecovery();
+  cluster.RecoverFrom({0, 1});
   EXPECT_EQ(GetErrorCode(StartRestore(1000)), wire::INVALID_ARGUMENT);
 }
 

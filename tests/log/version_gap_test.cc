@@ -13,7 +13,7 @@ constexpr int64_t kUnixTimeMs = kOriginUnixTimeMs + 1'000'000;
 
 Version ApplyGap(LogState& state, int64_t unix_time_ms) {
   Entry entry = MakeEntry(state.last_header(), EntryKind::kCommand, "");
-  SkipVersions(entry.header, unix_time_ms);
+  SkipVersions(entry.header, ChooseGapEnd(entry.header.version, unix_time_ms));
   state.Apply(entry);
   return entry.header.version;
 }
@@ -21,7 +21,7 @@ Version ApplyGap(LogState& state, int64_t unix_time_ms) {
 TEST(VersionGapTest, WrongClockStillSkipsVersionsWithinTheLimit) {
   for (const int64_t unix_time_ms : {int64_t{0}, kUnixTimeMs, 10 * kOriginUnixTimeMs}) {
     EntryHeader header{.version = Version(uint64_t{1} << 45)};
-    SkipVersions(header, unix_time_ms);
+    SkipVersions(header, ChooseGapEnd(header.version, unix_time_ms));
     EXPECT_EQ(header.version, Version((uint64_t{1} << 45) + (uint64_t{1} << 40)));
   }
 }
@@ -92,10 +92,7 @@ TEST(VersionGapTest, ObservableVersionIsNotLostAfterAForcedRecoveryDuringABulkRu
   request.bulk_role = BulkRole::kStart;
   ASSERT_EQ(cluster.Write(request).value(), MakeRange(1, 10));
   cluster.WaitUntilSettled();
-  cluster.options().force_recovery = true;
-  cluster.RestartAll();
-  cluster.GetMachine(2).Crash();
-  cluster.WaitForLeader();
+  cluster.RecoverFrom({0, 1});
   ASSERT_TRUE(cluster.CommitDelta(/*epoch=*/1, /*version=*/10));
 
   const LogBounds bounds = cluster.ReadBounds().value();

@@ -65,9 +65,6 @@ class Directory {
 
   std::shared_ptr<Inode> Create(const std::string& name);
   void Rename(const std::string& from, const std::string& to) { Record({from, to, Find(from)}); }
-  void Link(const std::string& from, const std::string& to) {
-    Record({std::nullopt, to, Find(from)});
-  }
   void Remove(const std::string& name) { Record({name, std::nullopt, Find(name)}); }
   void Sync();
   Directory DrawSurvivingDirectory(PowerLossMode mode, Random& random) const;

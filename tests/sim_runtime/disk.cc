@@ -76,13 +76,6 @@ class Disk::Mount final : public FileSystem {
     directory_->Rename(from, to);
   }
 
-  bool LinkFile(const std::string& from, const std::string& to) override {
-    disk_.BeginOperation(generation_);
-    if (!directory_->Find(from)) throw IoError("link " + from + ": No such file or directory");
-    if (!directory_->Find(to)) directory_->Link(from, to);
-    return directory_->Find(to) == directory_->Find(from);
-  }
-
   void RemoveFile(const std::string& name) override {
     disk_.BeginOperation(generation_);
     directory_->Remove(name);

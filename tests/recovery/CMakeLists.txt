@@ -1,0 +1,1 @@
+spantree_add_test(recovery DEPENDS spantree_log_testing)

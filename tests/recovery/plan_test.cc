@@ -1,0 +1,155 @@
+#include "cluster/member/checkpointer.h"
+#include "io/diverged_file.h"
+#include "log/version_gap.h"
+#include "recovery/recovery_fixture.h"
+
+namespace spantree {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class PlanTest : public RecoveryFixture {
+ protected:
+  // Each epoch has one update. Returns the file's name.
+  std::string WriteSlotCheckpoint(NodeId node, Slot slot, uint64_t version) {
+    const std::string name = GetSlotCheckpointName(slot);
+    WriteCheckpoint(
+        *GetDisk(node).OpenDirectory(ServiceKind::kShard), name, {Epoch(version), Version(version)},
+        [](const BlockSink&) {}, cluster.ReadSummary(node).history());
+    return name;
+  }
+};
+
+TEST_F(PlanTest, SummaryChangesNoFile) {
+  StopWithOutdatedNode();
+  CorruptWrite(1, 2);
+  for (const NodeId node : cluster.members()) {
+    const sim::DiskImage image = GetDisk(node).TakeSnapshot();
+    EXPECT_EQ(cluster.ReadSummary(node).log().last_version(), node == 2 ? 2 : 1);
+    EXPECT_TRUE(GetDisk(node).TakeSnapshot() == image);
+  }
+}
+
+TEST_F(PlanTest, ContinuesTheHighestLogAndListsOnlyTheSurvivors) {
+  StopWithOutdatedNode();
+  const wire::RecoveryPlan plan = cluster.MakePlan({0, 2});
+  EXPECT_EQ(plan.source_node(), 2);
+  EXPECT_EQ(plan.kept_version(), 2);
+  EXPECT_EQ(GetGenerationId(plan.history()), plan.generation_id());
+  EXPECT_THAT(plan.lost_voters(), ElementsAre(1));
+  EXPECT_THAT(plan.removed_nodes(), ElementsAre(testing::Property(&wire::NodeInfo::id, 1)));
+  const wire::Placement& placement = plan.placement();
+  EXPECT_EQ(FindNode(placement, 1), nullptr);
+  EXPECT_THAT(placement.log_members().voters(), ElementsAre(0, 2));
+  EXPECT_THAT(placement.forest().nodes(), ElementsAre(0, 2));
+  EXPECT_THAT(placement.slots(1).nodes(), ElementsAre(2));
+  EXPECT_THAT(placement.slots(1).home_nodes(), ElementsAre(2));
+  EXPECT_THAT(cluster.MakePlan({0, 1, 2}).lost_voters(), IsEmpty());
+}
+
+TEST_F(PlanTest, ReportsTheLossThatACorruptLogOrACheckpointShows) {
+  StopWithOutdatedNode();
+  WriteSlotCheckpoint(1, /*slot=*/1, /*version=*/2);
+  CorruptWrite(1, 2);
+  const wire::RecoveryPlan plan = cluster.MakePlan({0, 1});
+  EXPECT_EQ(plan.kept_version(), 1);
+  EXPECT_EQ(plan.max_seen_version(), 2);
+  EXPECT_THAT(plan.lost_voters(), ElementsAre(1, 2));
+  for (const wire::RecoveryPlan::Survivor& survivor : plan.survivors()) {
+    EXPECT_EQ(survivor.has_corrupt_log(), survivor.node() == 1);
+    EXPECT_EQ(survivor.has_seen_lost_entries(), survivor.node() == 1);
+  }
+}
+
+TEST_F(PlanTest, TruncatedLogNeedsAnIntactCheckpointThatItContinuesForEachSlot) {
+  ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+  cluster.TruncateAll();
+  cluster.StopForRecovery();
+  const auto make_plan = [&] { cluster.MakePlan({0, 1}); };
+  EXPECT_THAT(make_plan, IsRefusedWith("for slots 0, 1, 2;"));
+  WriteSlotCheckpoint(0, /*slot=*/0, /*version=*/1);
+  WriteSlotCheckpoint(1, /*slot=*/1, /*version=*/1);
+  for (const uint64_t version : {0, 2}) {
+    WriteSlotCheckpoint(0, /*slot=*/2, version);
+    EXPECT_THAT(make_plan, IsRefusedWith("for slots 2;")) << version;
+  }
+  const std::string name = WriteSlotCheckpoint(1, /*slot=*/2, /*version=*/1);
+  const std::unique_ptr<FileSystem> files = GetDisk(1).OpenDirectory(ServiceKind::kShard);
+  const uint64_t last_offset = files->OpenFile(name)->GetSize() - 1;
+  GetDisk(1).FlipBit(ServiceKind::kShard, name, last_offset);
+  EXPECT_THAT(make_plan, IsRefusedWith("for slots 2;"));
+  GetDisk(1).FlipBit(ServiceKind::kShard, name, last_offset);
+  EXPECT_NO_THROW(make_plan());
+  RenameDivergedFile(*files, name);
+  EXPECT_NO_THROW(make_plan());
+}
+
+TEST_F(PlanTest, RefusesInconsistentSummariesAndOptions) {
+  cluster.StopForRecovery();
+  std::vector summaries = {cluster.ReadSummary(0), cluster.ReadSummary(1)};
+  RecoveryOptions options{.generation_id = 7};
+  const auto make_plan = [&] { PlanRecovery(summaries, options); };
+  EXPECT_THAT([&] { cluster.MakePlan({}); }, IsRefusedWith("no survivor has a readable log"));
+  EXPECT_THAT([&] { cluster.MakePlan({1, 1}); }, IsRefusedWith("node 1 has two summaries"));
+  options.new_addresses[0] = summaries[1].node().address();
+  EXPECT_THAT(make_plan, IsRefusedWith("nodes 0 and 1 would both have the address original:1"));
+  options.new_addresses[2] = {};
+  EXPECT_THAT(make_plan, IsRefusedWith("has no summary"));
+  summaries[1].clear_log();
+  options.source_node = 1;
+  EXPECT_THAT(make_plan, IsRefusedWith("--source-node 1 is not a survivor with a readable log"));
+  summaries[1].mutable_history()->set_cluster_id(5);
+  EXPECT_THAT(make_plan, IsRefusedWith("is of cluster 0000000000000005"));
+}
+
+TEST_F(PlanTest, OperatorChoosesBetweenLogsWithDifferentCommittedEntries) {
+  StopWithOutdatedNode();
+  std::vector summaries = {cluster.ReadSummary(0), cluster.ReadSummary(1)};
+  wire::StoredLogSummary& fork = *summaries[0].mutable_log();
+  fork.mutable_history()->mutable_timelines(0)->set_id(5);
+  fork.mutable_committed_history()->mutable_timelines(0)->set_id(5);
+  EXPECT_THAT([&] { PlanRecovery(summaries, {.generation_id = 7}); },
+              IsRefusedWith("have different committed entries"));
+  const wire::RecoveryPlan plan = PlanRecovery(summaries, {.generation_id = 7, .source_node = 0});
+  EXPECT_EQ(plan.kept_version(), 1);
+  EXPECT_FALSE(plan.survivors(0).renames_log());
+  EXPECT_TRUE(plan.survivors(1).renames_log());
+}
+
+TEST_F(PlanTest, VersionsSkipBeyondAllSurvivorsAtAnyClock) {
+  StopWithOutdatedNode();
+  std::vector summaries = {cluster.ReadSummary(0), cluster.ReadSummary(1)};
+  constexpr uint64_t kSeenVersion = uint64_t{1} << 45;
+  summaries[0].set_max_version(kSeenVersion);
+  for (const int64_t unix_time_ms : {int64_t{0}, kOriginUnixTimeMs + 1000, 2 * kOriginUnixTimeMs}) {
+    const wire::RecoveryPlan plan =
+        PlanRecovery(summaries, {.generation_id = 7, .unix_time_ms = unix_time_ms});
+    EXPECT_EQ(plan.source_node(), 1);
+    EXPECT_GE(plan.first_version(), kSeenVersion + (uint64_t{1} << 40));
+  }
+}
+
+TEST_F(PlanTest, SurvivorGetsTheRolesThatOnlyLostNodesHad) {
+  cluster.StopForRecovery();
+  std::vector summaries = {cluster.ReadSummary(0)};
+  wire::NodeInfo& node = *summaries[0].mutable_log()->mutable_placement()->mutable_nodes(0);
+  SetRoles(node, {.log = true});
+  node.set_has_fixed_roles(true);
+  const wire::RecoveryPlan plan = PlanRecovery(summaries, {.generation_id = 7});
+  EXPECT_EQ(FormatRoles(GetRoles(plan.placement().nodes(0))), "log+forest+shard");
+  EXPECT_TRUE(plan.survivors(0).has_new_roles());
+}
+
+TEST_F(PlanTest, MapOfAMovedClusterHasNoFormerAddress) {
+  cluster.StopForRecovery();
+  RecoveryOptions options;
+  for (const NodeId node : {0, 1}) options.new_addresses[node].set_host(fmt::format("new{}", node));
+  const wire::Placement placement = cluster.MakePlan({0, 1}, options).placement();
+  EXPECT_THAT(placement.SerializeAsString(), testing::Not(testing::HasSubstr("original")));
+  EXPECT_EQ(placement.nodes(1).address().host(), "new1");
+  EXPECT_EQ(placement.founding_seeds_size(), 2);
+}
+
+}  // namespace
+}  // namespace spantree
