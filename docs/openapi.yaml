@@ -911,9 +911,17 @@ components:
         total_cost: {$ref: "#/components/schemas/Decimal"}
     Status:
       type: object
-      required: [node, leader, coordinator, available, healthy, version, visible_version, services]
+      required: [node, generation_id, leader, coordinator, available, healthy, version, visible_version, services]
       properties:
         node: {$ref: "#/components/schemas/Count"}
+        generation_id:
+          type: string
+          pattern: "^[0-9]+$"
+          description: >-
+            Drawn by the last `spantree recover`, or 0. Every response of a member has it in the header
+            Spantree-Generation-Id, beside Spantree-Cluster-Id. Any request with the header
+            `Spantree-Min-Generation: CLUSTER_ID/GENERATION_ID` gets 503 from a node of that cluster
+            whose generation is neither that one nor recovered from it.
         leader: {$ref: "#/components/schemas/Count"}
         coordinator: {type: [integer, "null"], format: int64}
         available: {type: boolean, description: "A majority of the log can store entries, and a forest replica and every slot are serving"}

@@ -17,12 +17,18 @@ wire::BackupReply BackupClient::Call(const wire::BackupRequest& request) {
   if (!body) throw CallError(body.error());
   wire::BackupReply reply;
   if (!reply.ParseFromString(*body)) throw CallError({wire::INTERNAL, "malformed BackupReply"});
-  if (!cluster_id_ && reply.has_cluster_id()) cluster_id_ = reply.cluster_id();
-  if (cluster_id_ && *cluster_id_ != reply.cluster_id()) {
+  if (!source_ && reply.has_cluster_id()) source_ = {reply.cluster_id(), reply.generation_id()};
+  if (source_ && source_->cluster_id != reply.cluster_id()) {
     throw CallError(
         {wire::INVALID_ARGUMENT,
          fmt::format("--endpoints lead to different clusters, with the ids {:016x} and {:016x}",
-                     *cluster_id_, reply.cluster_id())});
+                     source_->cluster_id, reply.cluster_id())});
+  }
+  if (source_ && source_->generation_id != reply.generation_id()) {
+    throw CallError(
+        {wire::INVALID_ARGUMENT,
+         fmt::format("--endpoints lead to different generations, with the ids {} and {}",
+                     source_->generation_id, reply.generation_id())});
   }
   return reply;
 }

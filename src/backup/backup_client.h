@@ -16,23 +16,28 @@ class CallError : public std::runtime_error {
   wire::ErrorCode code_;
 };
 
+struct ClusterGeneration {
+  uint64_t cluster_id = 0;
+  uint64_t generation_id = 0;
+};
+
 class BackupClient {
  public:
-  // All replies must be from the cluster `cluster_id`, or else from that of the first.
-  explicit BackupClient(const ClientOptions& options, std::optional<uint64_t> cluster_id = {})
-      : client_(io_context_, options), cluster_id_(cluster_id) {}
+  // All replies must be from `source`, or else from that of the first.
+  explicit BackupClient(const ClientOptions& options, std::optional<ClusterGeneration> source = {})
+      : client_(io_context_, options), source_(source) {}
 
   wire::BackupReply Call(const wire::BackupRequest& request);
   boost::json::object FetchObject(const std::string& method, const std::string& target);
 
   boost::asio::io_context& io_context() { return io_context_; }
-  std::optional<uint64_t> cluster_id() const { return cluster_id_; }
+  std::optional<ClusterGeneration> source() const { return source_; }
   Client& client() { return client_; }
 
  private:
   boost::asio::io_context io_context_{1};
   Client client_;
-  std::optional<uint64_t> cluster_id_;
+  std::optional<ClusterGeneration> source_;
 };
 
 }  // namespace spantree

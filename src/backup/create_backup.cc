@@ -123,7 +123,7 @@ class BackupAttempt {
   }
 
   void DownloadSlots() {
-    BackupClient client(options_, cluster_id_);
+    BackupClient client(options_, source_);
     for (Slot slot = next_slot_++; slot < checksums_.size(); slot = next_slot_++) {
       checksums_[slot] = DownloadSlot(client, slot);
     }
@@ -204,7 +204,7 @@ class BackupAttempt {
   bool has_version_gap_ = false;
   BackupClient client_{options_};
   const Layout layout_ = FetchLayout(client_);
-  const std::optional<uint64_t> cluster_id_ = client_.cluster_id();
+  const std::optional<ClusterGeneration> source_ = client_.source();
   Version log_version_{layout_.truncated_version()};
   std::vector<uint64_t> checksums_ = std::vector<uint64_t>(layout_.slots_size());
   std::mutex progress_mutex_;

@@ -11,6 +11,7 @@ void AddClusterCommand(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
 void AddNodesCommand(CLI::App& app);
 void AddPlanCommand(CLI::App& app);
+void AddRecoverCommand(CLI::App& app);
 void AddSecurityCommand(CLI::App& app);
 
 // Updates and queries.

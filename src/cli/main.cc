@@ -78,6 +78,7 @@ int RunCommandLine(int argc, char** argv) {
   AddNodeCommand(app);
   AddNodesCommand(app);
   AddPlanCommand(app);
+  AddRecoverCommand(app);
   AddSecurityCommand(app);
 
   // Updates and queries.

@@ -23,16 +23,6 @@ struct NodeArguments {
   uint32_t core_count = GetCoreCount();
 };
 
-std::pair<std::string_view, std::string_view> SplitPair(std::string_view flag,
-                                                        std::string_view text,
-                                                        std::string_view syntax) {
-  const size_t index = text.find('=');
-  if (index == text.npos) {
-    throw InputError(fmt::format("{} {} is not {}", flag, QuoteValue(text), syntax));
-  }
-  return {text.substr(0, index), text.substr(index + 1)};
-}
-
 NodeServerOptions ParseOptions(const NodeArguments& arguments) {
   NodeServerOptions options = arguments.options;
   const uint16_t port = options.runtime.peer_port;
@@ -67,6 +57,13 @@ NodeServerOptions ParseOptions(const NodeArguments& arguments) {
   }
   options.runtime.peers = std::make_shared<AddressBook>(std::move(redirections));
   return options;
+}
+
+[[noreturn]] void RefuseForceFlag() {
+  throw InputError(
+      "force-log-recovery no longer exists; remove it from the flags and the configuration file. "
+      "To continue without a log majority, or after a move, stop the nodes and run `spantree "
+      "recover plan` and `spantree recover apply`");
 }
 
 void AddJoinFlags(CLI::App& command, NodeArguments& arguments) {
@@ -129,6 +126,8 @@ void AddNodeCommand(CLI::App& app) {
       .add_option("--cluster-name", arguments->cluster_name,
                   "Nodes and data directories with another name are refused")
       ->capture_default_str();
+  // The empty group hides it from --help.
+  command.add_flag_callback("--force-log-recovery", RefuseForceFlag)->group("");
   CLI::App& security_flags = AddSecurityFlags(command, options.security);
   security_flags
       .add_flag("--insecure", options.security.is_insecure,

@@ -62,7 +62,8 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     co_return DescribeFailure(error, /*is_sent=*/false);
   }
 
-  asio::awaitable<Result<HttpResponse>> Send(const HttpRequest& request, Duration timeout) {
+  asio::awaitable<Result<HttpResponse>> Send(const HttpRequest& request, Duration timeout,
+                                             std::string_view min_generation) {
     if (!IsReusable()) Close();
     StartTimer(timeout);
     error_code error;
@@ -72,7 +73,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     if (is_sent) {
       StartPhase(ConnectionPhase::kExchange);
       is_uploading_ = request.body.size() >= kMinUploadBytes;
-      FormatHeader(request);
+      FormatHeader(request, min_generation);
       const std::array<asio::const_buffer, 2> buffers = {asio::buffer(std::string_view(header_)),
                                                          asio::buffer(request.body)};
       error = std::get<0>(co_await stream_.WriteAll(buffers, kAwaitTuple));
@@ -90,7 +91,7 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
       co_return DescribeFailure(error, is_sent);
     }
     if (response.status != 401 || !endpoint_.ReloadTokenFile()) co_return response;
-    co_return co_await Send(request, timeout);
+    co_return co_await Send(request, timeout, min_generation);
   }
 
   void Close() {
@@ -181,11 +182,14 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
     co_return error;
   }
 
-  void FormatHeader(const HttpRequest& request) {
+  void FormatHeader(const HttpRequest& request, std::string_view min_generation) {
     header_.assign(request.method).append(" ").append(request.target);
     header_.append(" HTTP/1.1\r\nHost: ").append(authority_);
     if (!endpoint_.token.empty()) {
       header_.append("\r\nAuthorization: Bearer ").append(endpoint_.token);
+    }
+    if (!min_generation.empty()) {
+      header_.append("\r\nSpantree-Min-Generation: ").append(min_generation);
     }
     if (!request.content_type.empty()) {
       header_.append("\r\nContent-Type: ").append(request.content_type);
@@ -215,6 +219,9 @@ class HttpConnection::Stream : public std::enable_shared_from_this<Stream> {
       }
       if (const std::string_view id = message["Spantree-Cluster-Id"]; !id.empty()) {
         response.cluster_id = ParseUnsigned("Spantree-Cluster-Id", id);
+      }
+      if (const std::string_view id = message["Spantree-Generation-Id"]; !id.empty()) {
+        response.generation_id = ParseUnsigned("Spantree-Generation-Id", id);
       }
       if (request.consume_body && response.status == 200) {
         response.body += message.body();
@@ -266,8 +273,9 @@ HttpConnection::HttpConnection(asio::io_context& io_context, Endpoint endpoint)
 HttpConnection::~HttpConnection() = default;
 
 asio::awaitable<Result<HttpResponse>> HttpConnection::Send(const HttpRequest& request,
-                                                           Duration timeout) {
-  return stream_->Send(request, timeout);
+                                                           Duration timeout,
+                                                           std::string_view min_generation) {
+  return stream_->Send(request, timeout, min_generation);
 }
 
 asio::awaitable<std::optional<Error>> HttpConnection::Open(Duration timeout) {

@@ -20,6 +20,7 @@ struct HttpResponse {
   std::optional<Version> version;      // The Spantree-Version header.
   std::optional<uint64_t> link_count;  // The Spantree-Link-Count header.
   std::optional<uint64_t> cluster_id;  // The Spantree-Cluster-Id header.
+  uint64_t generation_id = 0;          // The Spantree-Generation-Id header.
   std::string body;
   Duration latency{};  // Without the time to connect.
 };
@@ -44,8 +45,10 @@ class HttpConnection {
   ~HttpConnection();
 
   // Fails if the peer makes no progress for `timeout`. The error is UNAVAILABLE if the request was
-  // not sent; otherwise it is TIMEOUT, or OUTCOME_UNKNOWN for a broken connection.
-  boost::asio::awaitable<Result<HttpResponse>> Send(const HttpRequest& request, Duration timeout);
+  // not sent; otherwise it is TIMEOUT, or OUTCOME_UNKNOWN for a broken connection. Unless
+  // `min_generation` is empty, it is sent as Spantree-Min-Generation.
+  boost::asio::awaitable<Result<HttpResponse>> Send(const HttpRequest& request, Duration timeout,
+                                                    std::string_view min_generation = {});
 
   // Connects ahead of Send, and returns the error with which that would fail.
   boost::asio::awaitable<std::optional<Error>> Open(Duration timeout);

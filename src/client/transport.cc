@@ -228,7 +228,8 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
   const auto connection = idle.begin();
   busy.splice(busy.begin(), idle, connection);
   if (request.consume_body) pool.streaming_connections.insert(&*connection);
-  Result<HttpResponse> response = co_await connection->Send(request, timeout);
+  const std::string sent_generation = generation_;
+  Result<HttpResponse> response = co_await connection->Send(request, timeout, sent_generation);
   pool.streaming_connections.erase(&*connection);
   ReleaseConnection(pool, connection);
 
@@ -247,7 +248,24 @@ asio::awaitable<Result<HttpResponse>> Transport::SendToPool(Pool& pool, const Ht
   pool.health = response->status >= 500 ? Health::kUnavailable : Health::kHealthy;
   if (response->status != 200 && response->status != 202)
     co_return ConvertToError(*response, pool.endpoint, request.body.size());
+  if (!RecordGeneration(*response, sent_generation)) {
+    co_return Error{
+        wire::OUTCOME_UNKNOWN,
+        fmt::format("{} has answered from generation {}, but the client now uses another",
+                    pool.endpoint.ToString(), response->generation_id)};
+  }
   co_return response;
+}
+
+bool Transport::RecordGeneration(const HttpResponse& response, std::string_view sent_generation) {
+  if (!response.cluster_id) return true;
+  const std::string generation =
+      response.generation_id == 0
+          ? ""
+          : fmt::format("{}/{}", *response.cluster_id, response.generation_id);
+  // The node has only checked that its generation continues `sent_generation`.
+  if (generation_ == sent_generation) generation_ = generation;
+  return generation_ == generation;
 }
 
 asio::awaitable<Result<HttpResponse>> Transport::SendAttempt(const HttpRequest& request,
@@ -279,7 +297,7 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
 }
 
 void Transport::RaiseVersionFloor(Version version) {
-  // A restore or a forced recovery skips 4 million versions per second, and takes seconds.
+  // A restore or a recovery skips 4 million versions per second, and takes seconds.
   constexpr uint64_t kMinVersionGap = 1'000'000;
   if (floor_ && version >= *floor_ + kMinVersionGap) unverified_floors_.insert(*floor_);
   floor_ = std::max(floor_.value_or(version), version);

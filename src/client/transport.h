@@ -101,6 +101,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
   boost::asio::awaitable<Result<bool>> OpenTlsConnections(Pool& pool, Duration timeout);
   static void ReleaseConnection(Pool& pool, std::list<HttpConnection>::iterator connection);
   void ReportFailure(Pool& pool, const HttpConnection& connection, const Error& error);
+  // Returns false if `response` may be from a generation that the client has left.
+  bool RecordGeneration(const HttpResponse& response, std::string_view sent_generation);
   // Unless it fails or the transport closes, the first idle connection is then open.
   boost::asio::awaitable<std::optional<Error>> AwaitTlsConnection(Pool& pool, Duration timeout);
   boost::asio::awaitable<Result<HttpResponse>> SendToPool(Pool& pool, const HttpRequest& request,
@@ -116,6 +118,8 @@ class Transport : public std::enable_shared_from_this<Transport> {
   std::optional<Version> floor_;
   std::set<Version> unverified_floors_;  // The floor before each large jump.
   std::optional<uint64_t> first_cluster_id_;
+  // The value of Spantree-Min-Generation. Empty for generation 0, which all others continue.
+  std::string generation_;
   uint64_t retry_count_ = 0;
   bool has_response_ = false;
   bool is_closed_ = false;

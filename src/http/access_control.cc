@@ -4,6 +4,7 @@
 #include <boost/beast/core/string.hpp>
 
 #include "format/fields.h"
+#include "graph/check.h"
 #include "security/hosts.h"
 
 namespace spantree {
@@ -79,6 +80,27 @@ std::optional<Error> CheckAccess(const HttpServerOptions& options, Access requir
   }
   if (!options.tokens || required == Access::kPublic) return std::nullopt;
   return CheckToken(*options.tokens.GetValue(), required, headers.authorization);
+}
+
+std::optional<Error> CheckGeneration(const HttpServerOptions& options,
+                                     std::string_view min_generation) {
+  if (min_generation.empty()) return std::nullopt;
+  const size_t index = min_generation.find('/');
+  if (index == min_generation.npos) {
+    throw InputError(fmt::format("Spantree-Min-Generation {} is not CLUSTER_ID/GENERATION_ID",
+                                 QuoteValue(min_generation)));
+  }
+  const uint64_t cluster_id =
+      ParseUnsigned("Spantree-Min-Generation", min_generation.substr(0, index));
+  const uint64_t generation_id =
+      ParseUnsigned("Spantree-Min-Generation", min_generation.substr(index + 1));
+  // A cluster that was restored from a backup has another id, and knows only the lost versions.
+  if (cluster_id != options.cluster_id || options.continues_generation(generation_id))
+    return std::nullopt;
+  return Error{wire::UNAVAILABLE,
+               fmt::format("the client has used generation {} of this cluster, whose writes this "
+                           "node of generation {} lacks; use the nodes of one generation",
+                           generation_id, options.get_generation_id())};
 }
 
 }  // namespace spantree

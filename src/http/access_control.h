@@ -18,4 +18,9 @@ struct AccessHeaders {
 std::optional<Error> CheckAccess(const HttpServerOptions& options, Access required,
                                  const AccessHeaders& headers);
 
+// Refuses a client that has used a generation which this node's does not continue. `min_generation`
+// is empty or "CLUSTER_ID/GENERATION_ID". Throws InputError for any other text.
+std::optional<Error> CheckGeneration(const HttpServerOptions& options,
+                                     std::string_view min_generation);
+
 }  // namespace spantree

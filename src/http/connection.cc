@@ -144,7 +144,7 @@ std::optional<Error> Connection::RecheckToken() const {
   return CheckAccess(context_.options, Access::kRead, {.authorization = authorization_});
 }
 
-// A partition or a forced recovery can make the floor unreadable for good, and behind a proxy it
+// A partition or a recovery can make the floor unreadable for good, and behind a proxy it
 // may be that of another client. So the retry gets a new connection, which has no floor.
 void Connection::HandleRefusalAtVersionFloor(Response& response) {
   if (response.status == 410) {
@@ -292,6 +292,7 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
                                      header[http::field::authorization]};
   const auto [access, request_class] = GetRoutePolicy(header.method_string(), target);
   if (const auto error = CheckAccess(options, access, access_headers)) return *error;
+  if (const auto error = CheckGeneration(options, header["Spantree-Min-Generation"])) return *error;
   authorization_ = access_headers.authorization;
   // Beast ignores other encodings, and would parse the body as the next request.
   if (!parser.chunked() && header.count(http::field::transfer_encoding) > 0) {

@@ -30,9 +30,10 @@ void Connection::FormatHeader(const Response& response, std::optional<size_t> co
   } else if (supports_chunks_) {
     header_text_ += "\r\nTransfer-Encoding: chunked";
   }
-  // A client detects a restore by a change of this header.
+  // A client detects a restore or a recovery by a change of these headers.
   if (context_.options.cluster_id != 0) {
-    AppendText(header_text_, "\r\nSpantree-Cluster-Id: ", context_.options.cluster_id);
+    AppendText(header_text_, "\r\nSpantree-Cluster-Id: ", context_.options.cluster_id,
+               "\r\nSpantree-Generation-Id: ", context_.options.get_generation_id());
   }
   // A cached response would not be linearizable.
   header_text_ += "\r\nCache-Control: no-store";

@@ -10,7 +10,7 @@ namespace {
 
 namespace json = boost::json;
 
-std::string FormatStatus(const ClusterStatus& status, NodeId node) {
+std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& options) {
   json::array services;
   for (const ServiceStatus& service : status.services) {
     services.push_back(json::object{{"node", service.node},
@@ -19,7 +19,8 @@ std::string FormatStatus(const ClusterStatus& status, NodeId node) {
                                     {"metrics", json::value_from(service.metrics)}});
   }
   const json::object document = {
-      {"node", node},
+      {"node", options.node},
+      {"generation_id", std::to_string(options.get_generation_id())},
       {"leader", status.leader},
       {"coordinator", status.coordinator ? json::value(*status.coordinator) : json::value()},
       {"available", status.is_available},
@@ -47,7 +48,7 @@ HandlerResult HandleStatus(Connection& connection, Request& request) {
   const auto status = co_await connection.CallApi<ClusterStatus>(&Api::GetStatus, detail);
   if (!status) co_return MakeErrorResponse(status.error());
   connection.RaiseVersionFloor(GetVisibleVersion(status->bounds));
-  co_return Response{FormatStatus(*status, connection.context().options.node)};
+  co_return Response{FormatStatus(*status, connection.context().options)};
 }
 
 HandlerResult HandleEndpoints(Connection& connection, Request&) {

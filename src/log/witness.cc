@@ -64,8 +64,8 @@ std::optional<Error> Witness::GetRefusal() const {
   if (has_successor()) {
     return Error{
         wire::UNAVAILABLE,
-        fmt::format("this node is of generation {:016x}, which has no leader, and the cluster has "
-                    "been recovered as generation {:016x}. If the recovery plan lists this node, "
+        fmt::format("this node is of generation {}, which has no leader, and the cluster has "
+                    "been recovered as generation {}. If the recovery plan lists this node, "
                     "stop it and run `spantree recover apply`. Otherwise stop it, rename its data "
                     "directory, which may hold writes that the recovery has lost, and start it "
                     "with a new one and with --seeds of the recovered cluster",

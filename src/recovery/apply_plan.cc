@@ -71,14 +71,13 @@ void RenameLaterForestCheckpoint(FileSystem& files, const wire::History& history
 
 }  // namespace
 
-ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories,
-                              const wire::RecoveryPlan& plan) {
+ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire::RecoveryPlan& plan,
+                              const Task& before_change) {
   const wire::DirectorySummary summary = ReadDirectorySummary(directories);
   const NodeId node = summary.node().id();
   if (summary.history().cluster_id() != plan.history().cluster_id()) {
-    throw InputError(
-        fmt::format("the plan is for cluster {:016x}, but the directory is of cluster {:016x}",
-                    plan.history().cluster_id(), summary.history().cluster_id()));
+    throw InputError(fmt::format("the plan is for cluster {}, but the directory is of cluster {}",
+                                 plan.history().cluster_id(), summary.history().cluster_id()));
   }
   if (GetGenerationId(summary.history()) == plan.generation_id())
     return ApplyResult::kAlreadyApplied;
@@ -96,6 +95,7 @@ ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories,
         "one; keep the nodes stopped, and make a new plan from new summaries",
         node));
   }
+  if (before_change) before_change();
   // The summary may include records that a killed process has not synced.
   if (summary.has_log()) {
     SegmentStore(directories.log, LogOptions().segment_bytes, {plan.history().cluster_id(), node})

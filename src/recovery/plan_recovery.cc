@@ -21,8 +21,8 @@ Survivors IndexSummaries(std::span<const wire::DirectorySummary> summaries) {
     const wire::DirectorySummary& first = summaries.front();
     if (summary.history().cluster_id() != first.history().cluster_id()) {
       throw InputError(
-          fmt::format("the node at {} is of cluster {:016x}, but the node at {} is of cluster "
-                      "{:016x}; omit one",
+          fmt::format("the node at {} is of cluster {}, but the node at {} is of cluster "
+                      "{}; omit one",
                       FormatAddress(first.node().address()), first.history().cluster_id(),
                       FormatAddress(summary.node().address()), summary.history().cluster_id()));
     }
@@ -48,7 +48,7 @@ void CheckSourceIsUnambiguous(const wire::DirectorySummary& source, const Surviv
   for (const auto& [node, summary] : survivors) {
     if (GetGenerationId(summary->history()) != GetGenerationId(source.history())) {
       throw InputError(
-          fmt::format("node {} is of generation {:016x}, but node {} is of generation {:016x}; "
+          fmt::format("node {} is of generation {}, but node {} is of generation {}; "
                       "apply the earlier plan on all its nodes, omit the nodes of one generation, "
                       "or choose the log to continue with --source-node",
                       source.node().id(), GetGenerationId(source.history()), node,

@@ -46,9 +46,10 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
 
 // Commits by one rename, and then calls FinishRecovery. Refuses a directory that `plan` does not
 // list, or that has changed since its summary. A directory that is already of the plan's generation
-// stays unchanged, also if its node has run since.
-ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories,
-                              const wire::RecoveryPlan& plan);
+// stays unchanged, also if its node has run since. `before_change` runs once the checks have
+// passed.
+ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire::RecoveryPlan& plan,
+                              const Task& before_change = nullptr);
 
 // Completes an ApplyRecoveryPlan that a crash has interrupted after its commit, if there is one.
 // Call it at each start of a node, before any other read of the directories.

@@ -1,1 +1,2 @@
-spantree_add_library(server DEPENDS spantree_client spantree_cluster spantree_http spantree_net)
+spantree_add_library(server DEPENDS spantree_client spantree_cluster spantree_http spantree_net
+  spantree_recovery)

@@ -2,9 +2,11 @@
 
 #include <boost/json.hpp>
 
+#include "format/file_streams.h"
 #include "graph/check.h"
 #include "io/posix_file_system.h"
 #include "io/temporary_file.h"
+#include "server/port_probes.h"
 #include "server/role_list.h"
 
 namespace spantree {
@@ -16,6 +18,18 @@ constexpr const char* kFileName = "cluster.json";
 constexpr int kFormatVersion = 1;
 
 }  // namespace
+
+std::filesystem::path GetNodeDirectory(const std::filesystem::path& directory, size_t index) {
+  return directory / fmt::format("node-{}", index);
+}
+
+std::vector<std::string> GetPeerAddresses(const ClusterIdentity& identity) {
+  const size_t node_count = identity.nodes.size();
+  std::vector<std::string> peers(node_count);
+  for (size_t id = 0; id < node_count; ++id)
+    peers[id] = fmt::format("{}:{}", kLoopbackAddress, identity.first_base_port + node_count + id);
+  return peers;
+}
 
 std::optional<ClusterIdentity> ReadClusterFile(const std::filesystem::path& directory) {
   const std::shared_ptr<File> file = OpenPosixFileSystem(directory)->OpenFile(kFileName);
@@ -68,6 +82,12 @@ void WriteClusterFile(const std::filesystem::path& directory, const ClusterIdent
                              {"first_base_port", identity.first_base_port},
                              {"founded", identity.is_founded},
                              {"nodes", std::move(entries)}};
+  ReplaceFile(*OpenPosixFileSystem(directory), kFileName, json::serialize(cluster) + '\n');
+}
+
+void WriteFirstBasePort(const std::filesystem::path& directory, uint16_t base_port) {
+  json::object cluster = json::parse(ReadTextFile(directory / kFileName)).as_object();
+  cluster["first_base_port"] = base_port;
   ReplaceFile(*OpenPosixFileSystem(directory), kFileName, json::serialize(cluster) + '\n');
 }
 

@@ -28,11 +28,17 @@ struct LocalNode {
   std::vector<std::string> command;
 };
 
+std::filesystem::path GetNodeDirectory(const std::filesystem::path& directory, size_t index);
+// The advertised address of each node.
+std::vector<std::string> GetPeerAddresses(const ClusterIdentity& identity);
+
 // Returns nullopt if `directory` has no cluster.json. Throws InputError if that is malformed.
 std::optional<ClusterIdentity> ReadClusterFile(const std::filesystem::path& directory);
 
 // Atomic and durable. `nodes` is indexed by NodeId.
 void WriteClusterFile(const std::filesystem::path& directory, const ClusterIdentity& identity,
                       const std::vector<LocalNode>& nodes);
+// The same, but replaces only first_base_port.
+void WriteFirstBasePort(const std::filesystem::path& directory, uint16_t base_port);
 
 }  // namespace spantree

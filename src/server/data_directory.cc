@@ -6,7 +6,6 @@
 #include <array>
 #include <thread>
 
-#include "cluster/control/membership_file.h"
 #include "cluster/topology/node_table.h"
 #include "graph/check.h"
 #include "io/checkpoint_file.h"
@@ -18,37 +17,57 @@ namespace {
 
 constexpr const char* kLockFileName = "lock";
 constexpr const char* kIdentityFileName = "identity";
-// A program of version 1 would copy the origin of one file into all files that it writes.
-constexpr const char* kFormatField = "format version 2";
-constexpr const char* kPreviousFormatField = "format version 1";
+// A program of version 1 would copy the origin of one file into all files that it writes. One of
+// version 2 would ignore an interrupted recovery, and let one generation replace another.
+constexpr const char* kFormatField = "format version 3";
+constexpr std::array kReadableFormatFields = {"format version 1", "format version 2", kFormatField};
+constexpr std::string_view kClusterNamePrefix = "cluster name ";
+constexpr std::string_view kAddressPrefix = "address ";
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(10);
 
-// Returns no fields if the file is absent or damaged.
-std::vector<std::string> ReadIdentityFields(FileSystem& file_system) {
-  std::vector<std::string> fields;
+[[noreturn]] void ThrowMismatch(const std::filesystem::path& directory, std::string_view prefix,
+                                std::string_view stored_value, std::string_view own_value) {
+  throw InputError(fmt::format("data directory {0} has {1}{2}, but this process has {1}{3}",
+                               directory.native(), prefix, stored_value, own_value));
+}
+
+struct IdentityFile {
+  NodeIdentity identity;
+  bool has_current_format = false;
+};
+
+// Returns nullopt if the file is absent or damaged.
+std::optional<IdentityFile> ReadIdentityFile(const std::filesystem::path& directory) {
+  const std::unique_ptr<FileSystem> file_system = OpenPosixFileSystem(directory);
   try {
-    if (const auto reader = CheckpointReader::Open(file_system, kIdentityFileName)) {
-      while (auto field = reader->ReadBlock()) fields.push_back(std::move(*field));
+    const auto reader = CheckpointReader::Open(*file_system, kIdentityFileName);
+    if (!reader) return std::nullopt;
+    const auto read_field = [&](std::string_view prefix) {
+      const std::string field = reader->ReadBlock().value_or("");
+      return field.starts_with(prefix) ? field.substr(prefix.size()) : field;
+    };
+    const std::string format = read_field("");
+    if (format.empty()) return std::nullopt;
+    if (std::ranges::count(kReadableFormatFields, format) == 0) {
+      ThrowMismatch(directory, "", format, kFormatField);
     }
+    return IdentityFile{{read_field(kClusterNamePrefix), read_field(kAddressPrefix)},
+                        format == kFormatField};
   } catch (const IoError& error) {
     // A node with a damaged disk must start, so that it can be repaired from its peers.
     WriteLogLine(Severity::kWarning, {kFirstTemporaryId, ServiceKind::kGateway},
-                 fmt::format("rewriting the identity file: {}", error.what()));
-    fields.clear();
+                 fmt::format("ignoring the identity file: {}", error.what()));
+    return std::nullopt;
   }
-  return fields;
 }
 
-// A wrong address must not become the identity of a directory that has lost its own.
-void CheckStoredAddress(const std::filesystem::path& directory, const std::string& address) {
-  const std::filesystem::path path = directory / GetServiceName(ServiceKind::kGateway);
-  if (!std::filesystem::exists(path)) return;
-  const std::optional<Membership> membership = ReadMembership(*OpenPosixFileSystem(path));
-  const wire::NodeInfo* entry =
-      membership ? FindNode(membership->placement, membership->node) : nullptr;
-  if (entry == nullptr || FormatAddress(entry->address()) == address) return;
-  throw InputError(fmt::format("data directory {} has address {}, but this process has address {}",
-                               directory.native(), FormatAddress(entry->address()), address));
+void WriteIdentityFile(const std::filesystem::path& directory, const NodeIdentity& identity) {
+  WriteCheckpoint(*OpenPosixFileSystem(directory), kIdentityFileName, {},
+                  [&](const BlockSink& sink) {
+                    sink(kFormatField);
+                    sink(std::string(kClusterNamePrefix) + identity.cluster_name);
+                    sink(std::string(kAddressPrefix) + identity.address);
+                  });
 }
 
 }  // namespace
@@ -65,8 +84,8 @@ FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration ti
                                 std::generic_category().message(error_number)));
     }
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw IoError(
-          fmt::format("data directory {} is in use by another process", directory.native()));
+      throw IoError(fmt::format("data directory {} is in use by another process; stop that first",
+                                directory.native()));
     }
     std::this_thread::sleep_for(kLockRetryInterval);
   }
@@ -74,29 +93,42 @@ FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration ti
 }
 
 void VerifyIdentity(const std::filesystem::path& directory, const NodeIdentity& identity) {
-  const std::array expected_fields = {std::string(kFormatField),
-                                      fmt::format("cluster name {}", identity.cluster_name),
-                                      fmt::format("address {}", identity.address)};
-  const std::unique_ptr<FileSystem> file_system = OpenPosixFileSystem(directory);
-  std::vector<std::string> fields = ReadIdentityFields(*file_system);
-  const auto write_identity = [&] {
-    WriteCheckpoint(*file_system, kIdentityFileName, {}, [&](const BlockSink& sink) {
-      for (const std::string& field : expected_fields) sink(field);
-    });
-  };
-  if (fields.empty()) {
-    CheckStoredAddress(directory, identity.address);
-    return write_identity();
+  const std::optional<IdentityFile> file = ReadIdentityFile(directory);
+  if (file && file->identity.cluster_name != identity.cluster_name) {
+    ThrowMismatch(directory, kClusterNamePrefix, file->identity.cluster_name,
+                  identity.cluster_name);
   }
-  const bool is_upgrade = fields.front() == kPreviousFormatField;
-  if (is_upgrade) fields.front() = kFormatField;
-  fields.resize(expected_fields.size());
-  const auto [field, expected_field] = std::ranges::mismatch(fields, expected_fields);
-  if (field != fields.end()) {
-    throw InputError(fmt::format("data directory {} has {}, but this process has {}",
-                                 directory.native(), *field, *expected_field));
+  // A wrong address must not become the identity of a directory that has lost its own.
+  const std::optional<std::string> address =
+      file ? file->identity.address : ReadStoredAddress(directory);
+  if (address && *address != identity.address) {
+    ThrowMismatch(directory, kAddressPrefix, *address, identity.address);
   }
-  if (is_upgrade) write_identity();
+  if (!file || !file->has_current_format) WriteIdentityFile(directory, identity);
+}
+
+std::optional<NodeIdentity> ReadIdentity(const std::filesystem::path& directory) {
+  const std::optional<IdentityFile> file = ReadIdentityFile(directory);
+  return file ? std::optional(file->identity) : std::nullopt;
+}
+
+void ChangeAddress(const std::filesystem::path& directory, const std::string& address) {
+  const std::optional<NodeIdentity> identity = ReadIdentity(directory);
+  if (identity && identity->address != address) {
+    WriteIdentityFile(directory, {identity->cluster_name, address});
+  }
+}
+
+std::optional<Membership> ReadStoredMembership(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / GetServiceName(ServiceKind::kGateway);
+  return std::filesystem::exists(path) ? ReadMembership(*OpenPosixFileSystem(path)) : std::nullopt;
+}
+
+std::optional<std::string> ReadStoredAddress(const std::filesystem::path& directory) {
+  const std::optional<Membership> membership = ReadStoredMembership(directory);
+  const wire::NodeInfo* entry =
+      membership ? FindNode(membership->placement, membership->node) : nullptr;
+  return entry != nullptr ? std::optional(FormatAddress(entry->address())) : std::nullopt;
 }
 
 }  // namespace spantree

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "cluster/control/membership_file.h"
 #include "io/file_descriptor.h"
 #include "io/runtime.h"
 
@@ -20,5 +21,14 @@ FileDescriptor LockDirectory(const std::filesystem::path& directory, Duration ti
 // Records `identity` in a new directory. Throws InputError if `directory` has another identity or
 // format version.
 void VerifyIdentity(const std::filesystem::path& directory, const NodeIdentity& identity);
+// Returns nullopt if the file is absent or damaged. Throws InputError for a later format version.
+std::optional<NodeIdentity> ReadIdentity(const std::filesystem::path& directory);
+// Replaces the address in the identity, if `directory` has one.
+void ChangeAddress(const std::filesystem::path& directory, const std::string& address);
+
+// Like ReadMembership, but it creates no directory.
+std::optional<Membership> ReadStoredMembership(const std::filesystem::path& directory);
+// The node's address in its stored map, unless it has no map or has been removed.
+std::optional<std::string> ReadStoredAddress(const std::filesystem::path& directory);
 
 }  // namespace spantree

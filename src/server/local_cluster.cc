@@ -1,6 +1,5 @@
 #include "server/local_cluster.h"
 #include "io/logging.h"
-#include "io/posix_file_system.h"
 
 #include <sys/wait.h>
 
@@ -17,6 +16,7 @@
 #include "graph/parallel_for.h"
 #include "server/child_process.h"
 #include "server/cluster_file.h"
+#include "server/copied_cluster.h"
 #include "server/data_directory.h"
 #include "server/founding_client.h"
 #include "server/membership_loader.h"
@@ -68,24 +68,15 @@ void CheckPorts(uint16_t base_port, size_t port_count) {
   for (size_t index = 0; index < port_count; ++index) CheckPortIsFree(base_port + index);
 }
 
-std::vector<wire::Placement> ReadStoredPlacements(std::span<const LocalNode> nodes) {
-  std::vector<wire::Placement> placements;
-  for (const LocalNode& node : nodes) {
-    const auto path = node.data_directory / GetServiceName(ServiceKind::kGateway);
-    if (!std::filesystem::exists(path)) continue;
-    const std::optional<Membership> membership = ReadMembership(*OpenPosixFileSystem(path));
-    if (membership) placements.push_back(membership->placement);
-  }
-  return placements;
-}
-
 // Returns the ids and URLs that the membership files have for each of `nodes`, whose advertised
 // addresses are `peers`.
 std::vector<std::set<NodeUrl>> ReadStoredUrls(std::span<const std::string> peers,
                                               std::span<const LocalNode> nodes) {
   std::vector<std::set<NodeUrl>> urls(nodes.size());
-  for (const wire::Placement& placement : ReadStoredPlacements(nodes)) {
-    for (const wire::NodeInfo& stored : placement.nodes()) {
+  for (const LocalNode& node : nodes) {
+    const std::optional<Membership> membership = ReadStoredMembership(node.data_directory);
+    if (!membership) continue;
+    for (const wire::NodeInfo& stored : membership->placement.nodes()) {
       const auto peer = std::ranges::find(peers, FormatAddress(stored.address()));
       if (peer != peers.end()) urls[peer - peers.begin()].emplace(stored.id(), stored.http_url());
     }
@@ -138,14 +129,6 @@ void AddUrlReplacements(std::span<const std::string> peers, const ClusterIdentit
   }
 }
 
-std::vector<std::string> GetPeerAddresses(const ClusterIdentity& identity) {
-  const size_t node_count = identity.nodes.size();
-  std::vector<std::string> peers(node_count);
-  for (size_t id = 0; id < node_count; ++id)
-    peers[id] = fmt::format("{}:{}", kLoopbackAddress, identity.first_base_port + node_count + id);
-  return peers;
-}
-
 std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
                                      const ClusterIdentity& identity) {
   const size_t node_count = identity.nodes.size();
@@ -162,7 +145,7 @@ std::vector<LocalNode> DescribeNodes(const LocalClusterOptions& options,
     LocalNode& node = nodes[id];
     node.http_url = fmt::format("{}://{}:{}", options.security_directory.empty() ? "http" : "https",
                                 kLoopbackAddress, options.base_port + id);
-    node.data_directory = directory / fmt::format("node-{}", id);
+    node.data_directory = GetNodeDirectory(directory, id);
     node.log_path = directory / fmt::format("node-{}.log", id);
     // clang-format off
     node.command = {std::filesystem::read_symlink("/proc/self/exe"), "node",
@@ -196,30 +179,6 @@ std::string FindLastLine(const std::filesystem::path& path, std::string_view tex
   return last_line;
 }
 
-// True if the newest stored map has a node outside `peers`.
-bool HasExternalNode(std::span<const std::string> peers, std::span<const LocalNode> nodes) {
-  const std::vector<wire::Placement> placements = ReadStoredPlacements(nodes);
-  const auto newest = std::ranges::max_element(placements, {}, &wire::Placement::revision);
-  return newest != placements.end() &&
-         std::ranges::any_of(newest->nodes(), [&](const wire::NodeInfo& node) {
-           return std::ranges::count(peers, FormatAddress(node.address())) == 0;
-         });
-}
-
-// A directory that holds all nodes of its cluster can be copied like any other.
-void AcceptRestoredCopy(const std::filesystem::path& data_directory) {
-  const std::filesystem::path path = data_directory / GetServiceName(ServiceKind::kGateway);
-  if (!std::filesystem::exists(path)) return;
-  const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(path);
-  std::optional<Membership> membership = ReadMembership(*files);
-  if (!membership) return;
-  MergeStoredHistories(*files, *membership);
-  if (!membership->is_restored_copy) return;
-  const FileDescriptor lock = LockDirectory(data_directory, kLockTimeout);
-  WriteMembership(*files, *membership);
-  WriteHistoryFile(*files, membership->history, /*is_restored_copy=*/false);
-}
-
 class Supervisor {
  public:
   Supervisor(const LocalClusterOptions& options, const ClusterIdentity& identity)
@@ -242,10 +201,7 @@ class Supervisor {
     }
     // The name must be durable before any node records it.
     if (!ReadClusterFile(directory_)) WriteClusterFile(directory_, identity_, {});
-    // An external node would connect the history of a copy with that of its original.
-    const bool accepts_copies = !HasExternalNode(GetPeerAddresses(identity_), nodes_);
     for (LocalNode& node : nodes_) {
-      if (accepts_copies) AcceptRestoredCopy(node.data_directory);
       node.pid = processes_.emplace_back(node.command, node.log_path).pid();
     }
     WriteClusterFile(directory_, identity_, nodes_);
@@ -351,8 +307,9 @@ void RunLocalCluster(const LocalClusterOptions& options) {
   // A reader that closes the pipe after the "ready" line must not end the cluster.
   std::signal(SIGPIPE, SIG_IGN);
   const FileDescriptor lock = LockDirectory(options.directory, kLockTimeout);
-  const ClusterIdentity identity = ChooseIdentity(options);
+  ClusterIdentity identity = ChooseIdentity(options);
   CheckPorts(options.base_port, 2 * identity.nodes.size());
+  RecoverCopiedCluster(options.directory, options.base_port, identity);
 
   Supervisor supervisor(options, identity);
   if (!supervisor.WaitUntilReady(signals)) return;

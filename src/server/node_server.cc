@@ -12,6 +12,7 @@
 #include "net/memory_usage.h"
 #include "net/reactor.h"
 #include "server/data_directory.h"
+#include "server/directory_recovery.h"
 
 namespace spantree {
 namespace {
@@ -54,6 +55,7 @@ FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
   VerifyIdentity(
       options.runtime.data_directory,
       {options.identity.cluster_name(), FormatAddress(options.identity.node().address())});
+  FinishInterruptedRecovery(options.runtime.data_directory);
   return lock;
 }
 
@@ -110,8 +112,7 @@ Membership CompleteMembership(Membership membership, const NodeServerOptions& op
 size_t ChooseHttpThreadCount() { return std::min(GetCoreCount(), kMaxHttpThreadCount); }
 
 HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
-                                 const NodeCredentials& credentials, NodeId node,
-                                 uint64_t cluster_id) {
+                                 const NodeCredentials& credentials, NodeId node) {
   std::vector<std::string> allowed_hosts = options.security.allowed_hosts;
   allowed_hosts.push_back(options.identity.node().address().host());
   return {.listen_address = options.runtime.listen_address,
@@ -119,17 +120,29 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .thread_count =
               options.http_thread_count > 0 ? options.http_thread_count : ChooseHttpThreadCount(),
           .node = node,
-          .cluster_id = cluster_id,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
           .allowed_hosts = std::move(allowed_hosts),
           .url_replacements = options.url_replacements};
 }
 
+HttpServerOptions GetMemberHttpOptions(const NodeServerOptions& options,
+                                       const NodeCredentials& credentials,
+                                       const Membership& membership, const Witness& witness) {
+  HttpServerOptions http_options = GetHttpOptions(options, credentials, membership.node);
+  http_options.cluster_id = membership.placement.cluster_id();
+  http_options.get_generation_id = [&witness] { return witness.generation_id(); };
+  http_options.continues_generation = [&witness](uint64_t generation_id) {
+    return generation_id == 0 || generation_id == witness.generation_id() ||
+           std::ranges::count(witness.GetHistory().timelines(), generation_id,
+                              &wire::Timeline::id) > 0;
+  };
+  return http_options;
+}
+
 HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,
                                         const NodeCredentials& credentials) {
-  HttpServerOptions http_options =
-      GetHttpOptions(options, credentials, kFirstTemporaryId, /*cluster_id=*/0);
+  HttpServerOptions http_options = GetHttpOptions(options, credentials, kFirstTemporaryId);
   http_options.thread_count = 1;
   if (const char* token = std::getenv(kInitTokenVariable); token != nullptr && credentials.tokens) {
     http_options.tokens = Reloadable(std::make_shared<TokenTable>(
@@ -153,9 +166,7 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
       runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
                [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-          GetHttpOptions(options, credentials_, membership_.node,
-                         membership_.placement.cluster_id()),
-          WaitForApi(),
+          GetMemberHttpOptions(options, credentials_, membership_, node_.witness()), WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());

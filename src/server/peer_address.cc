@@ -20,6 +20,16 @@ void CheckName(std::string_view flag, const std::string& name) {
                                flag, QuoteValue(name), kMaxNameLength));
 }
 
+std::pair<std::string_view, std::string_view> SplitPair(std::string_view flag,
+                                                        std::string_view text,
+                                                        std::string_view syntax) {
+  const size_t index = text.find('=');
+  if (index == text.npos) {
+    throw InputError(fmt::format("{} {} is not {}", flag, QuoteValue(text), syntax));
+  }
+  return {text.substr(0, index), text.substr(index + 1)};
+}
+
 wire::PeerAddress ParseAddress(std::string_view flag, std::string_view text,
                                uint16_t default_port) {
   const size_t colon = text.ends_with(']') ? text.npos : text.rfind(':');

@@ -158,6 +158,16 @@ class Cluster:
         shutil.rmtree(self.nodes[node_id]["data_dir"])
         os.mkdir(self.nodes[node_id]["data_dir"])
 
+    def recover_nodes(self, node_ids: Sequence[int]) -> None:
+        """Starts these stopped nodes as a new generation."""
+        plan_path = self.directory / "recovery.plan"
+        directories = [self.nodes[node_id]["data_dir"] for node_id in node_ids]
+        for arguments in (["plan", "--output"], ["apply"]):
+            result = run_command("recover", *arguments, plan_path, *directories)
+            assert result.returncode == 0, result.stderr
+        for node_id in node_ids:
+            self.restart_node(node_id)
+
     def read_logs(self) -> str:
         return "".join(path.read_text() for path in sorted(self.directory.glob("node-*.log")))
 

@@ -32,6 +32,7 @@ class ArchivedCluster(VerifiedCluster):
         self.nodes = [
             {
                 "http": f"http://127.0.0.1:{self.base_port}",
+                "data_dir": directory / "data",
                 "log": directory / "node-0.log",
                 "command": [str(argument) for argument in command],
             }

@@ -290,7 +290,7 @@ def test_answers_and_rates_are_cleared_after_a_forced_recovery(start_cluster, br
     cluster.kill_node(0)
     shutil.rmtree(cluster.nodes[0]["data_dir"])
     shutil.copytree(tmp_path / "copy", cluster.nodes[0]["data_dir"])
-    cluster.restart_node(0, "--force-log-recovery")
+    cluster.recover_nodes([0])
     browser.wait_for_text("#total-cost", "2 sites")
     assert browser.read_texts("#answer") == [""]
     assert "added\t2" not in browser.read_texts("#change-rows")[0]

@@ -3,10 +3,9 @@
 import json
 import shutil
 
-from api_client import send_request
+from api_client import ApiClient, send_request
 from cluster_processes import Cluster
 from fault_cluster import make_put, poll_until
-from known_issues import check_promise, mark_known_issue
 
 
 def is_write_refused(cluster: Cluster) -> bool:
@@ -14,7 +13,6 @@ def is_write_refused(cluster: Cluster) -> bool:
     return send_request(cluster.endpoints[0], "/v1/updates", body).status == 503
 
 
-@mark_known_issue("the copy advertises the peer addresses of the original", is_strict=False)
 def test_node_that_joins_a_copy_stops_neither_cluster(start_cluster, nodes, tmp_path) -> None:
     original = start_cluster(3)
     assert not is_write_refused(original)
@@ -34,6 +32,14 @@ def test_node_that_joins_a_copy_stops_neither_cluster(start_cluster, nodes, tmp_
         nodes.start_node(0, [], "--cluster-name", cluster_name, seeds_text=seed)
         poll_until(is_any_write_refused, 10)
         # An election refuses writes only briefly.
-        check_promise(poll_until(lambda: not is_any_write_refused(), 4), "a cluster has stopped")
+        assert poll_until(lambda: not is_any_write_refused(), 4), "a cluster has stopped"
+
+        ApiClient([nodes.get_url(0)]).write_updates([make_put(2, 1, 2, 10)])
+        original.stop()
+        original.start()
+        original.client.write_updates([make_put(3, 1, 3, 100)])
+        for cluster, total_cost, node_count in ((original, "101", 3), (copy, "11", 4)):
+            assert cluster.run_json_command("total")["total_cost"] == total_cost
+            assert len(cluster.run_json_command("nodes", "list")["nodes"]) == node_count
     finally:
         copy.stop()

@@ -88,25 +88,29 @@ def test_node_that_missed_a_forced_recovery_follows_the_new_history(start_cluste
     directory = cluster.directory / "node-4"
     wait_until(lambda: len(list(directory.glob("*/*.checkpoint"))) == 3, "node 4 has checkpoints")
 
-    for node in (0, 1, 4):
+    for node in (0, 1, 3, 4):
         cluster.kill_node(node)
     cluster.empty_data_directory(1)
     cluster.restart_node(1)
-    cluster.restart_node(2, "--force-log-recovery")
+    cluster.recover_nodes([2, 3])
     version = put_link(cluster.endpoints[3], "7")
     assert version > 1
 
+    directory = cluster.directory / f"node-{returning_node}"
+    paths = [*directory.glob("*/*.checkpoint"), *directory.glob("log/segment-*")]
+    expected_contents = [path.read_bytes().rstrip(b"\0") for path in paths]
+    cluster.restart_node(returning_node)
+    assert_refuses_all_requests(cluster.endpoints[returning_node], "recovered as generation")
+    cluster.kill_node(returning_node)
+    assert [path.read_bytes().rstrip(b"\0") for path in paths] == expected_contents
+
+    cluster.empty_data_directory(returning_node)
     cluster.restart_node(returning_node)
     client = ApiClient([cluster.endpoints[returning_node]])
     client.fetch_json("/healthz")
     assert client.fetch_json(f"/v1/tree?min_version={version}")["total_cost"] == "7"
     assert client.send_with_retries("/v1/tree?min_version=1").status == 410
     assert client.fetch_json("/v1/links/1")["link"]["cost"] == "7"
-    assert len(list(directory.glob("*/*.diverged"))) == (3 if returning_node == 4 else 0)
-    diverged_segments = list(cluster.directory.glob("node-*/log/segment-*.diverged"))
-    assert [path.parent.parent.name for path in diverged_segments] == (
-        ["node-0"] if returning_node == 0 else []
-    )
 
 
 def test_new_node_joins_again_if_an_old_seed_gave_it_a_removed_id(nodes):

@@ -207,11 +207,11 @@ def test_running_replicas_discard_the_updates_that_a_forced_recovery_loses(start
     ApiClient(cluster.endpoints).write_updates([lost_update])
     assert cluster.client.fetch_json("/v1/tree/links/1")["in_tree"]
 
-    cluster.kill_node(0)
-    cluster.kill_node(1)
+    for node_id in (0, 1, 3, 4):
+        cluster.kill_node(node_id)
     cluster.empty_data_directory(1)
     cluster.restart_node(1)
-    cluster.restart_node(2, "--force-log-recovery")
+    cluster.recover_nodes([2, 3, 4])
     cluster.model.version = cluster.client.fetch_json("/v1/tree")["version"]
     assert cluster.model.version > 1
     cluster.write_random_updates()

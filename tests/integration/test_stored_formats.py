@@ -59,6 +59,18 @@ def test_data_directory_opens_with_its_graph_sessions_and_jobs(archived_cluster,
     archived_cluster.verify_state()
 
 
+def test_data_directory_is_recovered_before_its_first_start(expected, tmp_path):
+    cluster = ArchivedCluster(tmp_path)
+    try:
+        cluster.recover_nodes([0])
+        version = cluster.client.fetch_json("/healthz")["version"]
+        assert version > expected["version"]
+        verify_graph(cluster, expected, version)
+    finally:
+        cluster.stop()
+        print(cluster.read_logs())
+
+
 def test_backup_restores(start_cluster, expected, tmp_path):
     cluster = start_cluster(1)
     version = cluster.run_json_command("restore", tmp_path / "backup")["version"]

@@ -13,7 +13,7 @@ import sys
 import time
 from pathlib import Path
 
-from cluster_processes import TIMEOUT_S
+from cluster_processes import TIMEOUT_S, run_command
 from fault_proxy import get_route_host
 
 NOT_SENT = -1  # The connection failed before the request was sent.
@@ -92,6 +92,7 @@ class FaultCluster:
         self.environments = {}
         self.command_prefixes = {}
         self.is_founded = False
+        self.plan_path = self.directory / "recovery.plan"
         self.processes = {}
         self.paused_nodes = set()
         self.modes = {}
@@ -238,6 +239,47 @@ class FaultCluster:
             **{name: str(value) for name, value in variables.items()},
         }
 
+    # Offline recovery
+
+    def plan_recovery(self, survivors, *flags):
+        """Kills `survivors`, and replaces the file `plan_path`."""
+        self.kill_nodes(survivors)
+        self.plan_path.unlink(missing_ok=True)
+        directories = map(self.get_data_directory, survivors)
+        return run_command("recover", "plan", *directories, "--output", self.plan_path, *flags)
+
+    def apply_plan(self, node):
+        return run_command("recover", "apply", self.plan_path, self.get_data_directory(node))
+
+    def recover_nodes(self, survivors, *flags, waits=True):
+        """Restarts `survivors` as a new generation. Returns the report of `recover plan`."""
+        plan = self.plan_recovery(survivors, *flags)
+        for result in (plan, *map(self.apply_plan, survivors)):
+            assert result.returncode == 0, result.stderr
+        (self.start_and_wait if waits else self.start_nodes)(survivors)
+        return plan.stdout
+
+    def rejoin_node(self, node):
+        """The remedy for a node that has missed a recovery."""
+        self.replace_disk(node)
+        self.start_and_wait([node])
+
+    def wait_for_recovery_refusal(self, node):
+        """`node` has missed a recovery, and its generation has no leader."""
+
+        def is_refused():
+            status, body = self.send_request(node, "/v1/tree")
+            assert status != 200, f"node {node} answers a linearizable read: {body}"
+            return "has been recovered as generation" in str(body)
+
+        wait_for_result(is_refused, f"node {node} reports the recovery")
+
+    def wait_for_generation_contact(self, nodes):
+        wait_for_result(
+            lambda: any("this node is of generation" in self.read_log(node) for node in nodes),
+            f"one of the nodes {nodes} has heard of another generation",
+        )
+
     # Single attempts
 
     def send_request(self, node, target, body=None, timeout_s=7.0, **options):
@@ -284,6 +326,26 @@ class FaultCluster:
         """Puts a link from site `link_id` to `link_id` + 1. A repetition takes another version."""
         update = make_put(link_id, link_id, link_id + 1, cost)
         return self.fetch_json(node, "/v1/updates", {"updates": [update]})["version"]
+
+    def put_link_at_all_nodes(self, link_id):
+        """Returns once the log of every member has the link. The log must not be truncated."""
+        version = self.put_link(min(self.processes), link_id)
+        # A member appends entries in order, and a session id occurs in no earlier one.
+        session = int(self.fetch_json(min(self.processes), "/v1/sessions", {})["session"])
+        for node in wait_for_result(self.get_log_members, "a node lists the members"):
+            directory = self.get_data_directory(node)
+            wait_for_result(
+                lambda: any(
+                    session.to_bytes(8, "little") in path.read_bytes()
+                    for path in directory.glob("log/segment-*")
+                ),
+                f"node {node} has stored link {link_id}",
+            )
+        return version
+
+    def list_link_ids(self, node, link_ids):
+        """Returns those of `link_ids` that a linearizable read finds."""
+        return [each for each in link_ids if self.fetch_json(node, f"/v1/links/{each}")["link"]]
 
     def find_leader(self, node):
         """Returns the index of the log leader that `node` reports."""

@@ -21,7 +21,7 @@ static int has_path_part(int descriptor, const char* part) {
   return strstr(path, part) != NULL;
 }
 
-/* KILL_AFTER_RENAME_COUNT: SIGKILL after that many renames to log/NAME.diverged.
+/* KILL_AFTER_RENAME_COUNT: SIGKILL after that many renames.
    KILL_AT_CHECKPOINT_FLAG_FILE: SIGKILL before the rename of a checkpoint while that file exists.
  */
 int renameat(int source_directory, const char* source, int directory, const char* destination) {
@@ -32,9 +32,7 @@ int renameat(int source_directory, const char* source, int directory, const char
   int result = ((int (*)(int, const char*, int, const char*))dlsym(RTLD_NEXT, "renameat"))(
       source_directory, source, directory, destination);
   const char* limit = getenv("KILL_AFTER_RENAME_COUNT");
-  if (limit && has_path_part(directory, "/log") && strstr(destination, ".diverged") &&
-      ++rename_count == atoi(limit))
-    raise(SIGKILL);
+  if (limit && ++rename_count == atoi(limit)) raise(SIGKILL);
   return result;
 }
 

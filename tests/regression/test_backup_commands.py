@@ -177,7 +177,7 @@ def test_unfinished_restore_resumes_after_a_forced_recovery(make_cluster, tmp_pa
             wait_for_result(lambda: len(set(first_bodies)) > 1, "the second write is sent")
             restore.kill()
     target.replace_disk(0, target.copy_disk(0, "copy"))
-    target.start_nodes([0], ["--force-log-recovery"])
+    target.recover_nodes([0], waits=False)
 
     result = target.run_command("restore", tmp_path / "backup")
     assert result.returncode == 0, result.stderr
@@ -191,10 +191,9 @@ def test_version_gap_is_refused_to_an_earlier_release(make_cluster, tmp_path):
     cluster.start_and_wait([0, 1, 2])
     cluster.put_link(0, 1, 5)
     assert cluster.run_command("backup", tmp_path / "before").returncode == 0
-    # The replicas of node 2 keep the gap from being truncated.
+    cluster.flags += ["--checkpoint-interval", 600]  # So the gap is not truncated.
     cluster.kill_nodes([0, 1, 2])
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.start_nodes([1])
+    cluster.recover_nodes([0, 1])
     cluster.put_link(0, 2, 7)
 
     with run_proxy(

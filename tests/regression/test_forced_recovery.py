@@ -1,6 +1,5 @@
-"""What a forced recovery loses."""
+"""What an offline recovery loses, and what it leaves to the former generation."""
 
-import shutil
 import subprocess
 import time
 
@@ -10,7 +9,6 @@ import fault_cluster
 from cluster_processes import copy_as_disk_image, restore_disk_image
 from fault_cluster import make_put, poll_until, wait_for_result
 from fault_proxy import get_route_host
-from known_issues import check_promise, mark_known_issue
 
 
 def test_lost_version_is_refused_also_after_a_backup_and_restore(make_cluster, tmp_path):
@@ -24,7 +22,7 @@ def test_lost_version_is_refused_also_after_a_backup_and_restore(make_cluster, t
     cluster.kill_nodes([2])
     cluster.replace_disk(1)
     cluster.start_nodes([1])
-    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.recover_nodes([0])
 
     version = cluster.put_link(0, 3, cost=7)
     assert version > lost_version + 1_000_000_000
@@ -42,7 +40,7 @@ def test_lost_version_is_refused_also_after_a_backup_and_restore(make_cluster, t
             assert tree["total_cost"] == "8"
 
     check_versions(cluster)
-    # Node 2 is down, so the log still holds the gap.
+    # No checkpoint is due, so the log still holds the gap.
     backup = cluster.run_command("backup", tmp_path / "backup", nodes=[0])
     assert backup.returncode == 0, backup.stderr
     restored_cluster = make_cluster(1, uses_proxy=False)
@@ -57,7 +55,6 @@ def fail_if_link_is_lost(cluster, node, link_id):
         pytest.fail(f"the acknowledged link {link_id} is absent")
 
 
-@mark_known_issue("a forced recovery cannot know that the majority is only cut off")
 def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
     cluster = make_cluster(3)
     cluster.seeds, cluster.founding_flags = [0], ["--founding-delay", "0.001"]
@@ -71,14 +68,16 @@ def test_write_of_a_forced_minority_survives_the_partition(make_cluster):
 
     cluster.replace_disk(0, old_disk)
     cluster.add_partition([0], [1, 2])
-    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.recover_nodes([0])
     cluster.put_link(0, 3)
     cluster.set_modes({})
-    wait_for_result(
-        lambda: "is superseded" in str(cluster.send_request(0, "/v1/tree")), "node 0 is superseded"
-    )
-    assert cluster.fetch_json(1, "/v1/links/2")["link"] is not None
-    check_promise(cluster.fetch_json(1, "/v1/links/3")["link"], "the acknowledged link 3 is absent")
+    cluster.wait_for_generation_contact([1, 2])
+    cluster.put_link(1, 4)
+    cluster.put_link(0, 5)
+    assert cluster.list_link_ids(0, range(6)) == [1, 3, 5]
+    assert cluster.list_link_ids(1, range(6)) == [1, 2, 4]
+    generation_ids = [cluster.fetch_json(node, "/v1/status")["generation_id"] for node in range(3)]
+    assert generation_ids[0] != generation_ids[1] == generation_ids[2]
 
 
 def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
@@ -93,7 +92,7 @@ def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
     cluster.pause_node(leader)
     cluster.kill_nodes([emptied])
     cluster.replace_disk(emptied)
-    cluster.start_nodes([forced], ["--force-log-recovery"])
+    cluster.recover_nodes([forced])
     cluster.start_and_wait(followers)
     cluster.put_link(forced, 3)
 
@@ -105,10 +104,11 @@ def test_resumed_leader_does_not_supersede_the_recovery(make_cluster):
         cluster.resume_node(node)
     time.sleep(3)
     assert poll_until(lambda: cluster.are_nodes_ready(followers), 5)
+    cluster.wait_for_recovery_refusal(leader)
+    cluster.rejoin_node(leader)
     fail_if_link_is_lost(cluster, leader, 3)
 
 
-@mark_known_issue("the files equal those of a log that has continued after the forced recovery")
 def test_member_whose_clock_was_ahead_does_not_supersede_the_recovery(make_cluster):
     cluster = make_cluster(3, uses_proxy=False)
     for node in range(3):
@@ -121,26 +121,38 @@ def test_member_whose_clock_was_ahead_does_not_supersede_the_recovery(make_clust
     cluster.kill_nodes([1, 2])
     cluster.environments.clear()  # The clocks are corrected.
     cluster.replace_disk(1)
-    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.recover_nodes([0])
     cluster.start_and_wait([0, 1])
     cluster.put_link(0, 3)
     cluster.start_nodes([2])
-    wait_for_history_exchange(cluster)
-    check_promise("is superseded" not in cluster.read_log(0), "the recovered history has stopped")
+    cluster.wait_for_recovery_refusal(2)
+    cluster.put_link(0, 4)
+    assert cluster.list_link_ids(1, [2, 3, 4]) == [3, 4]
+    assert "is superseded" not in cluster.read_log(0)
 
 
-def has_stored_force_flag(cluster, node):
-    """Looks for the encoding of NodeInfo.has_force_flag in the stored cluster map."""
-    return b"\xa0\x01\x01" in (cluster.get_data_directory(node) / "gateway/membership").read_bytes()
+def check_plan_has_no_effect_after_a_rollback(cluster, old_disk, roll_back_node_1=lambda: None):
+    """A start script still applies the last plan. Node 0 returns to `old_disk`, from before it."""
+    cluster.kill_nodes([2])  # So the log of node 1 has the recovery.
+    cluster.put_link(0, 4)
+    cluster.start_and_wait(range(3))
+    cluster.kill_nodes([1])
+    version = cluster.put_link(0, 2)
 
+    cluster.kill_nodes([2])
+    cluster.replace_disk(0, old_disk)
+    roll_back_node_1()
+    assert "has changed" in cluster.apply_plan(0).stderr
+    assert cluster.apply_plan(1).returncode == 0
+    cluster.start_nodes([0, 1])
+    cluster.wait_for_recovery_refusal(0)
+    cluster.replace_disk(0)
+    cluster.start_nodes([0])
+    assert not poll_until(lambda: cluster.send_request(1, "/v1/tree")[0] == 200, 6)
 
-def check_flag_has_no_effect(cluster, node):
-    def get_final_status():
-        status, body = cluster.send_request(node, "/v1/tree")
-        return (status == 200 or "has no effect" in str(body)) and status
-
-    status = wait_for_result(get_final_status, "the flag is reported, or the log has a leader")
-    check_promise(status == 503, "the flag has forced a recovery")
+    cluster.start_and_wait(range(3))
+    assert cluster.put_link(0, 3) < version + 1_000_000
+    fail_if_link_is_lost(cluster, 2, 2)
 
 
 @pytest.mark.parametrize(
@@ -148,77 +160,36 @@ def check_flag_has_no_effect(cluster, node):
     [
         pytest.param([], id="log_has_the_record"),
         pytest.param(["log"], id="only_the_map_has_the_record"),
-        pytest.param(
-            ["log", "gateway", "forest", "shard"],
-            id="no_running_node_has_the_record",
-            marks=mark_known_issue("the inputs equal those of a first forced recovery"),
-        ),
+        pytest.param(["log", "gateway", "forest", "shard"], id="no_running_node_has_the_record"),
     ],
 )
 def test_flag_that_stays_set_does_not_force_after_a_rollback(make_cluster, old_directories):
-    """In `old_directories`, node 1 has missed the use of the flag."""
+    """In `old_directories`, node 1 has missed the recovery."""
     cluster = make_cluster(3, ["--checkpoint-interval", 600], uses_proxy=False)
     cluster.start_and_wait(range(3))
-    cluster.put_link(0, 1)
-    cluster.kill_nodes([0])
+    cluster.put_link_at_all_nodes(1)
+    cluster.kill_nodes(range(3))
     old_disk = cluster.copy_disk(0, "copy")
-    cluster.pause_node(1)
     image = cluster.copy_disk(1, "image", copy_as_disk_image)
-    cluster.resume_node(1)
-    cluster.node_flags[0] = ["--force-log-recovery"]
-    cluster.start_and_wait(range(3))
-    wait_for_result(lambda: has_stored_force_flag(cluster, 1), "node 1 has stored the flag")
-    cluster.kill_nodes([2])  # So the log of node 1 has that map.
-    cluster.put_link(0, 4)
-    cluster.start_and_wait(range(3))
-    cluster.kill_nodes([1])
-    cluster.put_link(0, 2)
+    cluster.recover_nodes(range(3))
 
-    cluster.kill_nodes([2])
-    cluster.replace_disk(0, old_disk)
-    for name in old_directories:
-        restore_disk_image(image / name, cluster.get_data_directory(1) / name)
-    cluster.start_nodes([0, 1])
+    def roll_back_node_1():
+        for name in old_directories:
+            restore_disk_image(image / name, cluster.get_data_directory(1) / name)
 
-    check_flag_has_no_effect(cluster, 1)
-    cluster.start_and_wait(range(3))
-    cluster.put_link(0, 3)
-    fail_if_link_is_lost(cluster, 2, 2)
+    check_plan_has_no_effect_after_a_rollback(cluster, old_disk, roll_back_node_1)
 
 
 def test_second_start_with_the_flag_does_not_force_after_a_rollback(make_cluster):
-    """The map still shows the first start with the flag, and the second forces no recovery."""
+    """The old disk is from between two recoveries."""
     cluster = make_cluster(3, ["--checkpoint-interval", 600], uses_proxy=False)
     cluster.start_and_wait(range(3))
-    cluster.put_link(0, 1)
-    cluster.kill_nodes([0])
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.start_and_wait(range(3))
-    wait_for_result(lambda: has_stored_force_flag(cluster, 0), "node 0 has stored the flag")
-    cluster.wait_until_settled()
-    first_revision = cluster.fetch_json(1, "/v1/admin/nodes")["revision"]
+    cluster.put_link_at_all_nodes(1)
+    cluster.recover_nodes(range(3))
     cluster.kill_nodes(range(3))
-    cluster.start_nodes([0, 1])
-    time.sleep(3)  # Node 0 records a start without the flag and without a leader.
-    cluster.kill_nodes([0])
     old_disk = cluster.copy_disk(0, "copy")
-
-    cluster.node_flags[0] = ["--force-log-recovery"]
-    cluster.start_and_wait(range(3))
-    poll_until(lambda: cluster.fetch_json(1, "/v1/admin/nodes")["revision"] > first_revision, 10)
-    cluster.kill_nodes([2])  # So the log of node 1 has that map.
-    cluster.put_link(0, 4)
-    cluster.start_and_wait(range(3))
-    cluster.kill_nodes([1])
-    cluster.put_link(0, 2)
-    cluster.kill_nodes([0, 2])
-    cluster.replace_disk(0, old_disk)
-    cluster.start_nodes([0, 1])
-
-    check_flag_has_no_effect(cluster, 1)
-    cluster.start_and_wait(range(3))
-    cluster.put_link(0, 3)
-    fail_if_link_is_lost(cluster, 2, 2)
+    cluster.recover_nodes(range(3))
+    check_plan_has_no_effect_after_a_rollback(cluster, old_disk)
 
 
 def resolve_shared_address(monkeypatch, destination):
@@ -233,7 +204,7 @@ def resolve_shared_address(monkeypatch, destination):
 def force_beside_running_majority(
     make_cluster, monkeypatch, hides_commit_time=False, write=lambda cluster: cluster.put_link(2, 3)
 ):
-    """Node 0 forces a recovery with node 3, an empty node with the advertised address of node 1.
+    """Node 0 is recovered, and node 3 joins it with the advertised address of node 1.
 
     Nodes 1 and 2 are cut off from both, and acknowledge link 2 before and `write` after that.
     With `hides_commit_time` they then crash, as if before their next store of gateway/history.
@@ -250,9 +221,8 @@ def force_beside_running_majority(
     cluster.put_link(2, 2)
     image = cluster.copy_disk(2, "image", copy_as_disk_image) if hides_commit_time else None
     resolve_shared_address(monkeypatch, 3)
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.start_nodes([3])
-    cluster.fetch_json(0)
+    cluster.recover_nodes([0])
+    cluster.start_and_wait([3])
     write(cluster)
     if image:
         cluster.kill_nodes([1, 2])
@@ -260,23 +230,27 @@ def force_beside_running_majority(
     return cluster
 
 
-def wait_for_history_exchange(cluster):
-    """Returns once node 0 is superseded, or node 2 has taken the history of node 0."""
-    wait_for_result(
-        lambda: "is superseded" in cluster.read_log(0)
-        or "history has been replaced" in cluster.read_log(2),
-        "nodes 0 and 2 have exchanged their histories",
-    )
+def restart_old_generation(cluster, monkeypatch):
+    """The stopped node 2 first meets the new generation, which then stops for good."""
+    cluster.set_modes({})
+    resolve_shared_address(monkeypatch, 1)
+    cluster.start_nodes([2])
+    cluster.wait_for_recovery_refusal(2)
+    assert not list(cluster.get_data_directory(2).rglob("*.diverged"))
+    cluster.put_link(0, 9)
+    cluster.kill_nodes([0, 2, 3])
+    cluster.replace_disk(0)
+    cluster.start_nodes(range(3))
 
 
 def test_empty_replacement_of_a_running_voter_does_not_replace_the_log(make_cluster, monkeypatch):
     cluster = force_beside_running_majority(make_cluster, monkeypatch)
     cluster.set_modes({})
-    wait_for_history_exchange(cluster)
+    cluster.wait_for_generation_contact([1, 2])
     cluster.put_link(2, 4)
-    for link_id in (1, 2, 3, 4):
-        fail_if_link_is_lost(cluster, 2, link_id)
-    assert "is superseded" in str(cluster.send_request(0, "/v1/tree"))
+    cluster.put_link(3, 5)
+    assert cluster.list_link_ids(2, range(6)) == [1, 2, 3, 4]
+    assert cluster.list_link_ids(0, range(2, 6)) == [5]
 
 
 def test_write_after_the_force_survives_if_its_log_has_stopped(make_cluster, monkeypatch):
@@ -288,27 +262,16 @@ def test_write_after_the_force_survives_if_its_log_has_stopped(make_cluster, mon
         cluster.put_link(2, link_id)
         wait_for_result(lambda: history_file.read_bytes() != stored_bytes, "node 2 has stored")
     cluster.kill_nodes([1, 2])
-    cluster.set_modes({})
-    cluster.start_nodes([2])
-    wait_for_history_exchange(cluster)
-    assert "history has been replaced" not in cluster.read_log(2)
-    assert not list(cluster.get_data_directory(2).rglob("*.diverged"))
+    restart_old_generation(cluster, monkeypatch)
+    assert cluster.list_link_ids(2, range(10)) == list(range(1, 8))
 
 
 def test_only_write_after_the_force_survives_a_crash_of_its_log(make_cluster, monkeypatch):
     cluster = force_beside_running_majority(make_cluster, monkeypatch, hides_commit_time=True)
-    cluster.set_modes({})
-    resolve_shared_address(monkeypatch, 1)
-    cluster.start_nodes([2])
-    wait_for_history_exchange(cluster)
-    assert "history has been replaced" not in cluster.read_log(2)
-    cluster.kill_nodes([0, 3])
-    cluster.replace_disk(0)
-    cluster.start_nodes([0, 1])
+    restart_old_generation(cluster, monkeypatch)
     fail_if_link_is_lost(cluster, 2, 3)
 
 
-@mark_known_issue("the files equal those of a log that has stopped before the forced recovery")
 def test_write_after_the_force_survives_if_its_leaders_clock_is_behind(make_cluster, monkeypatch):
     def make_skewed_cluster(*arguments, **options):
         cluster = make_cluster(*arguments, **options)
@@ -319,11 +282,8 @@ def test_write_after_the_force_survives_if_its_leaders_clock_is_behind(make_clus
     cluster = force_beside_running_majority(make_skewed_cluster, monkeypatch)
     cluster.kill_nodes([1, 2])
     cluster.environments.clear()  # The clock is corrected during the restart.
-    cluster.set_modes({})
-    cluster.start_nodes([2])
-    wait_for_history_exchange(cluster)
-    is_replaced = "history has been replaced" in cluster.read_log(2)
-    check_promise(not is_replaced, "the history with the acknowledged link 3 has been replaced")
+    restart_old_generation(cluster, monkeypatch)
+    fail_if_link_is_lost(cluster, 2, 3)
 
 
 @pytest.mark.parametrize(
@@ -343,10 +303,11 @@ def test_write_without_an_epoch_survives_a_crash_of_its_log(
     cluster = force_beside_running_majority(
         make_cluster, monkeypatch, hides_commit_time=True, write=send_write
     )
-    cluster.set_modes({})
-    cluster.start_nodes([2])
-    wait_for_history_exchange(cluster)
-    assert "history has been replaced" not in cluster.read_log(2)
+    restart_old_generation(cluster, monkeypatch)
+    if "sites" in body:
+        assert [site["name"] for site in cluster.fetch_json(2, "/v1/sites")["sites"]] == ["Oslo"]
+    else:
+        wait_for_result(lambda: cluster.list_link_ids(2, [3]), "the bulk run is applied")
 
 
 @pytest.mark.parametrize("is_checkpoint_in_both_histories", [False, True])
@@ -382,9 +343,13 @@ def test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints(
         wait_for_truncation(2, version)
     image = cluster.copy_disk(4, "image", copy_as_disk_image)
     resolve_shared_address(monkeypatch, 3)
-    cluster.start_nodes([0], ["--force-log-recovery"])
+    if is_checkpoint_in_both_histories:
+        assert "for slots 0" in cluster.plan_recovery([0]).stderr
+        # The plan lists node 4, which never applies it.
+        cluster.recover_nodes([0], cluster.copy_disk(4, "copy"), waits=False)
+    else:
+        cluster.recover_nodes([0])
     cluster.start_nodes([3])
-    cluster.fetch_json(0, "/v1/sessions", {})
     cluster.put_link(2, 3)
     # As if they had crashed before node 4 stored anything of link 3.
     cluster.kill_nodes([1, 2, 4])
@@ -393,17 +358,14 @@ def test_replicas_that_took_a_superseded_recovery_return_with_their_checkpoints(
     cluster.set_modes({})
     resolve_shared_address(monkeypatch, 1)
     cluster.start_nodes([4])
-    directory = cluster.get_data_directory(4)
-    wait_for_result(lambda: list(directory.glob("shard/*.diverged")), "node 4 has renamed a slot")
+    cluster.wait_for_recovery_refusal(4)
     cluster.start_nodes([1, 2])
-    wait_for_result(lambda: "is superseded" in cluster.read_log(4), "node 4 is superseded")
+    cluster.wait_for_recovery_refusal(2)
+    assert not list(cluster.get_data_directory(4).rglob("*.diverged"))
 
-    cluster.kill_nodes([0, 3, 4])
-    former_directory = directory.rename(directory.with_name("superseded"))
-    for name in ("forest", "shard"):
-        shutil.copytree(former_directory / name, directory / name)
+    cluster.kill_nodes(range(5))
     cluster.replace_disk(0)
-    cluster.start_nodes([0, 4])
+    cluster.start_nodes(cluster.members)
     assert poll_until(lambda: cluster.are_nodes_ready([4]), 30)
     for link_id in (1, 2, 3):
         fail_if_link_is_lost(cluster, 4, link_id)
@@ -413,8 +375,7 @@ def move_directories(cluster):
     cluster.kill_nodes(cluster.members)
     for node in cluster.members:
         cluster.replace_disk(node, cluster.copy_disk(node, f"copy-{node}"))
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.start_and_wait(cluster.members)
+    cluster.recover_nodes(cluster.members)
 
 
 def test_job_does_not_count_the_version_gap_as_other_updates(make_cluster):
@@ -446,10 +407,12 @@ def test_version_of_a_retry_after_a_forced_recovery_is_readable(make_cluster):
     wait_for_result(lambda: cluster.send_request(0, *request)[0] == 504, "the write times out")
     move_directories(cluster)
 
-    reply = cluster.fetch_json(0, *request)
-    assert cluster.fetch_json(0, f"/v1/links/1?min_version={reply['version']}")["link"] is not None
-    assert cluster.fetch_json(0, *request) == reply
-    assert cluster.put_link(0, 2) == reply["version"] + 1
+    # The recovery has ended the session, so the retry cannot apply the write again.
+    version = cluster.fetch_json(0)["version"]
+    status, reply = cluster.send_request(0, *request)
+    assert (status, reply["error"]["code"]) == (410, "session_expired")
+    assert cluster.fetch_json(0, f"/v1/links/1?min_version={version}")["link"] is not None
+    assert cluster.put_link(0, 2) == version + 1
 
 
 def test_cluster_without_writes_accepts_a_restore_after_a_forced_recovery(make_cluster, tmp_path):
@@ -487,7 +450,7 @@ def test_import_does_not_call_rows_stored_that_a_forced_recovery_has_lost(make_c
         wait_for_result(lambda: cluster.fetch_json(0)["version"], "the first rows are stored")
         cluster.kill_nodes([0])
         cluster.replace_disk(0, old_disk)
-        cluster.start_nodes([0], ["--force-log-recovery"])
+        cluster.recover_nodes([0])
         _, error = process.communicate(timeout=60)
     assert process.returncode != 0
     assert "may have been lost" in error and "continue with" not in error, error

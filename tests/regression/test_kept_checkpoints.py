@@ -1,4 +1,4 @@
-"""The last checkpoints from before a forced recovery, which the former history may still need."""
+"""A node that misses a recovery keeps its checkpoints, which its generation may still need."""
 
 import tarfile
 
@@ -12,21 +12,21 @@ from first_release_cluster import (
 )
 
 
-def read_slot_files(cluster: FaultCluster, node: int, suffix: str) -> dict[str, bytes]:
-    paths = cluster.get_data_directory(node).glob(f"shard/*{suffix}")
-    return {path.name.removesuffix(suffix): path.read_bytes() for path in paths}
+def read_slot_files(cluster: FaultCluster, node: int) -> dict[str, bytes]:
+    paths = cluster.get_data_directory(node).glob("shard/*.checkpoint")
+    return {path.name: path.read_bytes() for path in paths}
 
 
 def check_recovery_keeps_checkpoints(cluster: FaultCluster, shard_node: int) -> None:
-    """Forces a recovery without node 2, and waits until every checkpoint has been replaced."""
+    """Recovers without `shard_node`, which runs until the others have new checkpoints."""
     cluster.kill_nodes(cluster.members)
-    expected_files = read_slot_files(cluster, shard_node, ".checkpoint")
+    expected_files = read_slot_files(cluster, shard_node)
     assert expected_files
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.start_and_wait(cluster.members - {2})
-    cluster.start_and_wait(cluster.members)
+    cluster.recover_nodes(cluster.members - {shard_node})
+    cluster.start_nodes([shard_node])
+    cluster.wait_for_recovery_refusal(shard_node)
     wait_until_truncated(cluster, cluster.put_link(0, 2))
-    assert read_slot_files(cluster, shard_node, ".checkpoint.diverged") == expected_files
+    assert read_slot_files(cluster, shard_node) == expected_files
 
 
 def start_checkpointed_cluster(make_cluster) -> FaultCluster:
@@ -49,11 +49,11 @@ def test_checkpoints_of_the_first_release_are_kept(tmp_path) -> None:
 
 def test_downloaded_checkpoints_are_kept(make_cluster) -> None:
     cluster = start_checkpointed_cluster(make_cluster)
-    slot_names = read_slot_files(cluster, 1, ".checkpoint").keys()
+    slot_names = read_slot_files(cluster, 1).keys()
     cluster.replace_disk(1)
     cluster.start_and_wait(cluster.members)
     wait_for_result(
-        lambda: read_slot_files(cluster, 1, ".checkpoint").keys() == slot_names,
+        lambda: read_slot_files(cluster, 1).keys() == slot_names,
         "node 1 has downloaded its slots",
     )
     check_recovery_keeps_checkpoints(cluster, 1)

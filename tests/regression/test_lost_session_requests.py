@@ -1,9 +1,9 @@
-"""Writes fail once a forced recovery has lost acknowledged requests of their session."""
+"""Writes fail once a recovery has lost acknowledged requests of their session."""
 
+import re
 import subprocess
 
 from fault_cluster import make_put, wait_for_result
-from known_issues import check_promise, mark_known_issue
 
 
 def format_rows(link_ids):
@@ -35,16 +35,15 @@ def test_import_reports_its_lost_requests(make_cluster):
             store_rows(range(250_000, 500_000))
             cluster.kill_nodes([0])
             cluster.replace_disk(0, old_disk)
-            cluster.start_nodes([0], ["--force-log-recovery"])
+            cluster.recover_nodes([0])
             error_text = process.communicate(format_rows(range(500_000, 500_010)), timeout=30)[1]
         finally:
             process.kill()
     print(error_text)
     assert process.returncode == 1
-    assert "may include updates that were lost" in error_text
+    assert re.search(r"rows 1 to \d+ .*lost", error_text)
 
 
-@mark_known_issue("the log cannot distinguish a lost sequence from a delayed one")
 def test_http_write_after_a_lost_sequence_gets_a_final_error(make_cluster):
     cluster = make_cluster(1, uses_proxy=False)
     cluster.start_and_wait([0])
@@ -56,7 +55,7 @@ def test_http_write_after_a_lost_sequence_gets_a_final_error(make_cluster):
     cluster.fetch_json(0, "/v1/updates", {**body, "sequence": 1})
     cluster.kill_nodes([0])
     cluster.replace_disk(0, old_disk)
-    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.recover_nodes([0])
     cluster.put_link(0, 3)
     status, response = cluster.send_request(0, "/v1/updates", {**body, "sequence": 2})
-    check_promise(status == 410, response)
+    assert status == 410, response

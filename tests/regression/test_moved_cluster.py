@@ -1,11 +1,10 @@
-"""Clusters whose data directories have all been copied, and whose log has then been forced."""
+"""Clusters whose data directories have all been copied, and then recovered."""
 
 import shutil
 import signal
 
 import pytest
 from fault_cluster import FaultCluster, poll_until, wait_for_result
-from known_issues import check_promise, mark_known_issue
 
 
 def start_cluster_with_one_link(make_cluster, node_count: int = 3) -> FaultCluster:
@@ -23,19 +22,14 @@ def replace_directories_by_copies(cluster: FaultCluster) -> None:
         shutil.rmtree(copy_directory)
 
 
-def start_with_forced_recovery(cluster: FaultCluster, forced_node: int = 0) -> None:
-    cluster.start_nodes(cluster.members - {forced_node})
-    cluster.start_nodes([forced_node], ["--force-log-recovery"])
-
-
 def is_read_answered(cluster: FaultCluster, timeout_s: float) -> bool:
     return bool(poll_until(lambda: cluster.send_request(0, "/v1/tree")[0] == 200, timeout_s))
 
 
-def wait_until_error_names_the_flag(cluster: FaultCluster, node: int = 0) -> None:
+def wait_until_error_names_the_command(cluster: FaultCluster, node: int = 0) -> None:
     wait_for_result(
-        lambda: "--force-log-recovery" in str(cluster.send_request(node, "/v1/tree")),
-        f"the error of node {node} names --force-log-recovery",
+        lambda: "spantree recover" in str(cluster.send_request(node, "/v1/tree")),
+        f"the error of node {node} names spantree recover",
     )
 
 
@@ -43,12 +37,12 @@ def test_copies_that_ran_before_a_forced_recovery_do_not_restart_the_log(make_cl
     cluster = start_cluster_with_one_link(make_cluster)
     replace_directories_by_copies(cluster)
     cluster.start_nodes(cluster.members)
-    wait_until_error_names_the_flag(cluster)
+    wait_until_error_names_the_command(cluster)
     cluster.kill_nodes(cluster.members, signal.SIGTERM)
     for node in (1, 2):
         directory = cluster.get_data_directory(node)
         shutil.copytree(directory.rename(cluster.directory / f"started-{node}"), directory)
-    start_with_forced_recovery(cluster)
+    cluster.recover_nodes(cluster.members)
     cluster.put_link(0, 2)
     later_copy = cluster.copy_disk(0, "later-copy")
     cluster.put_link(0, 3)
@@ -60,36 +54,45 @@ def test_copies_that_ran_before_a_forced_recovery_do_not_restart_the_log(make_cl
         (cluster.directory / f"started-{node}").rename(cluster.get_data_directory(node))
     cluster.start_nodes(cluster.members)
     assert not is_read_answered(cluster, timeout_s=6), "the log has restarted without link 3"
-    wait_until_error_names_the_flag(cluster)
+    for node in (1, 2):
+        cluster.wait_for_recovery_refusal(node)
 
 
-@mark_known_issue("a leader confirms the copies only after its first commit", is_strict=False)
-@pytest.mark.parametrize("node_count, keeps_flag", [(1, False), (3, False), (3, True), (5, False)])
+@pytest.mark.parametrize(
+    "node_count, repeats_apply", [(1, False), (3, False), (3, True), (5, False)]
+)
 def test_forced_recovery_of_a_moved_cluster_survives_a_crash(
-    make_cluster, node_count: int, keeps_flag: bool
+    make_cluster, node_count: int, repeats_apply: bool
 ) -> None:
     cluster = start_cluster_with_one_link(make_cluster, node_count)
-    table = cluster.wait_until_settled()
-    forced_node = min(node for node, entry in table.items() if entry["log_member"])
+    cluster.wait_until_settled()
     cluster.kill_nodes(cluster.members)
     replace_directories_by_copies(cluster)
-    start_with_forced_recovery(cluster, forced_node)
-    version = cluster.put_link(forced_node, 2)
+    cluster.recover_nodes(cluster.members, waits=False)
+    version = cluster.put_link(0, 2)
     cluster.kill_nodes(cluster.members)
 
-    cluster.start_nodes([forced_node], ["--force-log-recovery"] if keeps_flag else [])
+    for node in cluster.members if repeats_apply else ():
+        assert cluster.apply_plan(node).returncode == 0
     cluster.start_nodes(cluster.members)
-    has_restarted = is_read_answered(cluster, timeout_s=6)
-    if not has_restarted:
-        wait_until_error_names_the_flag(cluster)
-        if keeps_flag:  # Only a start without the used flag makes it effective again.
-            cluster.kill_nodes([forced_node], signal.SIGTERM)
-            cluster.start_nodes([forced_node])
-            wait_until_error_names_the_flag(cluster, forced_node)
-        cluster.kill_nodes([forced_node], signal.SIGTERM)
-        start_with_forced_recovery(cluster, forced_node)
+    assert is_read_answered(cluster, timeout_s=6), "the log needs a second recovery"
     assert cluster.fetch_json(0, f"/v1/tree?min_version={version}")["link_count"] == 2
-    next_version = cluster.put_link(0, 3)
-    assert next_version > version
-    check_promise(has_restarted, "the log has needed a second forced recovery")
-    assert next_version < version + 1_000_000, "a second recovery has skipped versions"
+    assert version < cluster.put_link(0, 3) < version + 1_000_000
+
+
+def test_cluster_moves_to_other_addresses(make_cluster) -> None:
+    original, moved = start_cluster_with_one_link(make_cluster), make_cluster(3, uses_proxy=False)
+    version = original.put_link(0, 2)
+    original.kill_nodes(original.members)
+    flags = []
+    for node in original.members:
+        moved.replace_disk(node, original.get_data_directory(node))
+        flags += ["--new-address", f"{original.get_address(node)}={moved.get_address(node)}"]
+    moved.is_founded = True
+    assert "show no loss" in moved.recover_nodes(moved.members, *flags)
+    assert moved.fetch_json(2, f"/v1/tree?min_version={version}")["link_count"] == 2
+    moved.wait_until_settled()
+    moved.rejoin_node(1)
+    moved.kill_nodes([0])
+    moved.put_link(1, 3)
+    assert moved.fetch_json(2)["link_count"] == 3

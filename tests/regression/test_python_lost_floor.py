@@ -1,4 +1,4 @@
-"""The Python client reports a version floor that a forced recovery has lost."""
+"""The Python client reports a version floor that a recovery has lost."""
 
 import itertools
 
@@ -42,7 +42,7 @@ def test_client_reports_its_lost_floor_and_keeps_a_covered_one(make_cluster):
 def lose_later_writes(cluster, old_disk):
     cluster.kill_nodes([0])
     cluster.replace_disk(0, old_disk)
-    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.recover_nodes([0])
     cluster.put_link(0, 3)
 
 

@@ -69,8 +69,7 @@ def test_moved_one_node_cluster_needs_one_forced_recovery(make_cluster):
     cluster.start_nodes([0])
     wait_until_copy_is_refused(cluster, 0)
 
-    cluster.kill_nodes([0])
-    cluster.start_nodes([0], ["--force-log-recovery"])
+    cluster.recover_nodes([0], waits=False)
     assert cluster.fetch_json(0, f"/v1/tree?min_version={version}")["link_count"] == 1
     cluster.put_link(0, 2)
     wait_for_result(lambda: cluster.are_nodes_ready([0]), "the directory is confirmed")
@@ -80,23 +79,18 @@ def test_moved_one_node_cluster_needs_one_forced_recovery(make_cluster):
 
 
 def test_second_move_names_the_start_that_rearms_the_flag(make_cluster):
+    """The plan of the first move has no effect, and the error asks for a new one."""
     cluster = make_cluster(1)
     cluster.start_and_wait([0])
     cluster.put_link(0, 1)
     cluster.replace_disk(0, cluster.copy_disk(0, "first"))
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    wait_for_result(lambda: cluster.are_nodes_ready([0]), "the first move is complete")
+    cluster.recover_nodes([0])
 
     cluster.replace_disk(0, cluster.copy_disk(0, "second"))
-    term_file = cluster.get_data_directory(0) / "log/term"
-    used_flag_bytes = term_file.read_bytes()
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    wait_until_copy_is_refused(cluster, 0, "first start it without")
-    cluster.kill_nodes([0])
+    assert "already belongs" in cluster.apply_plan(0).stdout
     cluster.start_nodes([0])
-    wait_for_result(lambda: term_file.read_bytes() != used_flag_bytes, "the flag is rearmed")
-    cluster.kill_nodes([0])
-    cluster.start_nodes([0], ["--force-log-recovery"])
+    wait_until_copy_is_refused(cluster, 0, "spantree recover")
+    cluster.recover_nodes([0])
     assert cluster.fetch_json(0)["link_count"] == 1
 
 

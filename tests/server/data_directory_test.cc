@@ -48,8 +48,8 @@ TEST_F(DataDirectoryTest, AcceptsOnlyTheFirstIdentity) {
 
 TEST_F(DataDirectoryTest, RefusesAnotherFormatVersion) {
   WriteCheckpoint(*OpenPosixFileSystem(directory.path()), "identity", {},
-                  [](const BlockSink& sink) { sink("format version 3"); });
-  ExpectRefusal(identity, "has format version 3, but this process has format version 2");
+                  [](const BlockSink& sink) { sink("format version 4"); });
+  ExpectRefusal(identity, "has format version 4, but this process has format version 3");
 }
 
 // The releases accept only "format version 1" as the first block.
@@ -64,7 +64,7 @@ TEST_F(DataDirectoryTest, UpgradeRaisesTheFormatVersionUnlessItIsRefused) {
   ExpectRefusal({"east", "host2:7000"}, "has address host1:7000");
   EXPECT_EQ(read_format(), "format version 1");
   VerifyIdentity(directory.path(), identity);
-  EXPECT_EQ(read_format(), "format version 2");
+  EXPECT_EQ(read_format(), "format version 3");
 }
 
 TEST_F(DataDirectoryTest, RefusesAndKeepsAnIdentityInALaterCheckpointFormat) {

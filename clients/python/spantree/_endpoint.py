@@ -92,7 +92,12 @@ class Endpoint:
 
     @contextmanager
     def open_response(
-        self, method: str, target: str, body: bytes | None, handle_wait: WaitHandler
+        self,
+        method: str,
+        target: str,
+        body: bytes | None,
+        handle_wait: WaitHandler,
+        min_generation: str = "",
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt. Raises SpantreeError for any status but 200 and 202."""
         authorization = self._credentials.headers if self._receives_token else {}
@@ -100,6 +105,8 @@ class Endpoint:
         socket, is_reusable = connection.sock, False
         try:
             headers = {"Content-Type": "application/json", **authorization}
+            if min_generation:
+                headers["Spantree-Min-Generation"] = min_generation
             connection.request(method, target, body, headers)
             with connection.getresponse() as response:
                 # http.client accepts the end of file as the end of the header.

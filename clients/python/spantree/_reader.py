@@ -97,8 +97,9 @@ class Reader:
     def raise_floor(self, version: int) -> None:
         with self._floor_lock.get_value():
             floor = self.version_floor or 0
-            if floor and version >= floor + _MIN_VERSION_GAP:
-                self._unverified_floors.add(floor)
+            # Another thread may have raised the floor beyond the gap first.
+            if min(floor, version) and abs(version - floor) >= _MIN_VERSION_GAP:
+                self._unverified_floors.add(min(floor, version))
             self.version_floor = max(version, floor)
 
     def record_version_gaps(self, version_ranges: list[range]) -> bool:

@@ -5,6 +5,7 @@ import http.client
 import json
 import random
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -77,6 +78,9 @@ class Transport:
             functools.partial(NodeSelector, urls, credentials, self._discovery)
         )
         self._has_connected = False
+        # The value of Spantree-Min-Generation. Empty for generation 0, which all others continue.
+        self._generation = ""
+        self._generation_lock = ProcessLocal(threading.RLock)
 
     def close_connections(self) -> None:
         self._selector.get_value().close_connections()
@@ -139,7 +143,9 @@ class Transport:
         try:
             self._discovery.refresh_if_due(node, handle_wait)
             is_sent, start_time = True, time.monotonic()
-            with node.open_response(method, target, body, handle_wait) as response:
+            generation = self._generation
+            with node.open_response(method, target, body, handle_wait, generation) as response:
+                self._record_generation(response.headers, generation)
                 self._has_connected, response_time = True, time.monotonic()
                 selector.record_response(node, start_time, is_confirmation=not may_be_stale)
                 yield response
@@ -168,6 +174,23 @@ class Transport:
             download_s = time.monotonic() - max(response_time, state.start_time) - expired_wait_s
             state.start_time += download_s
         raise failure
+
+    def _record_generation(self, headers: Any, sent_generation: str) -> None:
+        """Raises RetryableError if `headers` may be from a generation that the client has left."""
+        if (generation_id := headers["Spantree-Generation-Id"]) is None:
+            return
+        cluster_id = headers["Spantree-Cluster-Id"]
+        generation = "" if generation_id == "0" else f"{cluster_id}/{generation_id}"
+        if generation == self._generation:
+            return
+        with self._generation_lock.get_value():
+            # The node has only checked that its generation continues `sent_generation`.
+            if self._generation not in (sent_generation, generation):
+                message = (
+                    f"generation {generation_id} has answered, but the client now uses another"
+                )
+                raise RetryableError("outcome_unknown", message)
+            self._generation = generation
 
     def wait_before_retry(self, state: RetryState, failure: RetryableError) -> None:
         """Raises a SpantreeError once the timeout has expired."""

@@ -100,8 +100,12 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
 }  // namespace
 
 void Gateway::CallBackup(const wire::BackupRequest& request, Callback<wire::BackupReply> callback) {
-  callback = [callback, cluster_id = witness().cluster_id()](Result<wire::BackupReply> reply) {
-    if (reply) reply->set_cluster_id(cluster_id);
+  callback = [callback, cluster_id = witness().cluster_id(),
+              generation_id = witness().generation_id()](Result<wire::BackupReply> reply) {
+    if (reply) {
+      reply->set_cluster_id(cluster_id);
+      reply->set_generation_id(generation_id);
+    }
     callback(std::move(reply));
   };
   switch (request.body_case()) {

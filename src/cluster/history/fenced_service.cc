@@ -74,6 +74,13 @@ void FencedService::HandleExchange(Address sender, const wire::HistoryExchange& 
   const uint64_t previous_reset_count = witness_.reset_count();
   const bool had_successor = witness_.has_successor();
   witness_.RecordPeerHistory(exchange.history(), GetTime());
+  const uint64_t generation_id = GetGenerationId(exchange.history());
+  if (generation_id != witness_.generation_id() &&
+      !std::exchange(has_met_other_generation_, true)) {
+    WriteLogLine(Severity::kWarning, GetAddress(),
+                 fmt::format("ignoring node {} of generation {}; this node is of generation {}",
+                             sender.node, generation_id, witness_.generation_id()));
+  }
   if (exchange.needs_reply()) SendHistory(sender, /*needs_reply=*/false);
   const bool has_new_successor = !had_successor && witness_.has_successor();
   if (witness_.reset_count() == previous_reset_count && !has_new_successor) return;

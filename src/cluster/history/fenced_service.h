@@ -63,6 +63,7 @@ class FencedService : public Service, private Runtime {
   const bool holds_replicas_;
   const Factory create_service_;
   uint64_t reset_count_ = 0;
+  bool has_met_other_generation_ = false;
   Lifetime lifetime_;  // Of `service_`.
   std::unique_ptr<Service> service_;
 };

@@ -1,0 +1,147 @@
+#include "cli/recovery_text.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/json.hpp>
+
+#include "cluster/topology/node_table.h"
+#include "format/file_streams.h"
+#include "io/checksum.h"
+
+namespace spantree {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kFormatVersion = 1;
+constexpr std::string_view kSummaryType = "directory summary";
+constexpr std::string_view kPlanType = "recovery plan";
+
+std::string FormatChecksum(std::string_view bytes) {
+  return fmt::format("{:016x}", ComputeChecksum(bytes));
+}
+
+std::string EncodeLine(std::string_view type, const std::string& bytes) {
+  return json::serialize(json::object{{"type", type},
+                                      {"format_version", kFormatVersion},
+                                      {"checksum", FormatChecksum(bytes)},
+                                      {"data", boost::algorithm::hex_lower(bytes)}}) +
+         '\n';
+}
+
+std::string DecodeLine(std::string_view type, const std::string& line) try {
+  const json::value record = json::parse(line);
+  if (const std::string_view actual_type = record.at("type").as_string(); actual_type != type) {
+    throw InputError(fmt::format("it is a {}", actual_type));
+  }
+  if (const json::value& version = record.at("format_version"); version != kFormatVersion) {
+    throw InputError(fmt::format("it has format version {}, but this program reads version {}",
+                                 json::serialize(version), kFormatVersion));
+  }
+  std::string bytes = boost::algorithm::unhex(json::value_to<std::string>(record.at("data")));
+  if (record.at("checksum").as_string() != FormatChecksum(bytes)) {
+    throw InputError("it is damaged, as its checksum shows");
+  }
+  return bytes;
+} catch (const InputError&) {
+  throw;
+} catch (const std::exception&) {
+  throw InputError("it is damaged, or was not written by `spantree recover`");
+}
+
+template <class Message>
+std::vector<Message> ReadMessages(std::string_view type, const std::filesystem::path& path) {
+  std::ifstream input = OpenInputFile(path);
+  try {
+    std::vector<Message> messages;
+    for (std::string line; std::getline(input >> std::ws, line);) {
+      if (!messages.emplace_back().ParseFromString(DecodeLine(type, line))) {
+        throw InputError("its data is malformed");
+      }
+    }
+    if (messages.empty()) throw InputError(input.bad() ? std::strerror(errno) : "it is empty");
+    return messages;
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("cannot read {} as a {}: {}", path.native(), type, error.what()));
+  }
+}
+
+std::string FormatNode(const wire::NodeInfo& node) {
+  return fmt::format("node {} ({})", node.id(), FormatAddress(node.address()));
+}
+
+std::string DescribeSurvivor(const wire::RecoveryPlan& plan,
+                             const wire::RecoveryPlan::Survivor& survivor) {
+  const wire::NodeInfo& node = *FindNode(plan.placement(), survivor.node());
+  std::string text = "  " + FormatNode(node);
+  if (node.id() == plan.source_node()) text += "; the cluster continues its log";
+  if (survivor.has_corrupt_log()) text += "; its log is damaged, and is read up to the damage";
+  if (survivor.renames_log()) text += "; its log files are renamed to *.diverged";
+  if (survivor.has_new_roles()) text += "; its roles become " + FormatRoles(GetRoles(node));
+  return text + '\n';
+}
+
+std::string DescribeLoss(const wire::RecoveryPlan& plan) {
+  if (plan.max_seen_version() > plan.kept_version()) {
+    return fmt::format(
+        "WRITES WILL BE LOST: a survivor has seen version {}. Every write after version {} is "
+        "lost, even if it was acknowledged.",
+        plan.max_seen_version(), plan.kept_version());
+  }
+  const auto describe_possible_loss = [&](std::string_view cause) {
+    return fmt::format(
+        "WRITES MAY BE LOST: {}. Any write after version {} is lost, even if it was "
+        "acknowledged.",
+        cause, plan.kept_version());
+  };
+  if (std::ranges::any_of(plan.survivors(), &wire::RecoveryPlan::Survivor::has_seen_lost_entries)) {
+    return describe_possible_loss("a survivor has seen log entries that the continued log lacks");
+  }
+  if (2 * static_cast<uint32_t>(plan.lost_voters_size()) > plan.previous_voter_count()) {
+    return describe_possible_loss(fmt::format(
+        "{} of the {} log members (node ids {}) have no intact log among the survivors",
+        plan.lost_voters_size(), plan.previous_voter_count(), fmt::join(plan.lost_voters(), ", ")));
+  }
+  return "The survivors show no loss. Later writes can exist only if a directory is an outdated "
+         "copy, or if the log has moved to other nodes; such writes are lost.";
+}
+
+}  // namespace
+
+std::string EncodeSummary(const wire::DirectorySummary& summary) {
+  return EncodeLine(kSummaryType, summary.SerializeAsString());
+}
+
+std::string EncodePlan(const wire::RecoveryPlan& plan) {
+  return EncodeLine(kPlanType, plan.SerializeAsString());
+}
+
+std::vector<wire::DirectorySummary> ReadSummaryFile(const std::filesystem::path& path) {
+  return ReadMessages<wire::DirectorySummary>(kSummaryType, path);
+}
+
+wire::RecoveryPlan ReadPlanFile(const std::filesystem::path& path) {
+  const auto plans = ReadMessages<wire::RecoveryPlan>(kPlanType, path);
+  if (plans.size() == 1) return plans.front();
+  throw InputError(
+      fmt::format("{} has {} recovery plans; expected 1", path.native(), plans.size()));
+}
+
+std::string DescribePlan(const wire::RecoveryPlan& plan) {
+  std::string text = fmt::format("Cluster {} continues as generation {}, with these nodes:\n",
+                                 plan.history().cluster_id(), plan.generation_id());
+  for (const auto& survivor : plan.survivors()) text += DescribeSurvivor(plan, survivor);
+  if (!plan.removed_nodes().empty()) {
+    text +=
+        "These nodes are removed. Keep them stopped; they can join again with empty data "
+        "directories:\n";
+  }
+  for (const wire::NodeInfo& node : plan.removed_nodes()) text += "  " + FormatNode(node) + '\n';
+  return text + fmt::format(
+                    "\nThe writes through version {} are kept.\n{}\n"
+                    "All sessions end, and the versions skip to {}.\n",
+                    plan.kept_version(), DescribeLoss(plan), plan.first_version());
+}
+
+}  // namespace spantree
