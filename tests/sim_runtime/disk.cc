@@ -34,7 +34,9 @@ class Disk::OpenInode final : public File {
   uint64_t GetSize() override { return inode_->content().size(); }
 
   // Only the comparison of a file with its own earlier identity is modelled.
-  FileIdentity GetIdentity() override { return {.file = {inode_->is_copy() ? 2U : 1U}}; }
+  FileIdentity GetIdentity() override {
+    return {.file = {inode_->is_copy() ? 2U : 1U}, .directory = {disk_.copy_count_ + 1}};
+  }
 
   void Sync() override {
     disk_.BeginOperation(generation_);
@@ -138,6 +140,7 @@ DiskImage Disk::TakeSnapshot() const {
 }
 
 void Disk::Restore(const DiskImage& image, RestoreMode mode) {
+  copy_count_ = mode == RestoreMode::kFileCopy ? copy_count_ + 1 : 0;
   directories_.clear();
   for (const auto& [service, files] : image) {
     directories_[service] = std::make_shared<Directory>(files, mode == RestoreMode::kFileCopy);

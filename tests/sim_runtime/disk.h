@@ -90,6 +90,7 @@ class Disk {
   DiskOptions options_;
   std::map<ServiceKind, std::shared_ptr<Directory>> directories_;
   uint64_t generation_ = 0;  // Handles of earlier generations are detached.
+  uint64_t copy_count_ = 0;  // Consecutive file copies. It determines the directories' identity.
   uint64_t operation_count_ = 0;
   uint64_t power_loss_count_ = 0;
   Duration busy_time_{};

@@ -13,18 +13,20 @@ class Machine::ServiceRuntime final : public Runtime {
   ServiceRuntime(Machine& machine, ServiceKind kind)
       : machine_(machine), kind_(kind), file_system_(machine.disk_.OpenDirectory(kind)) {}
 
-  Address GetAddress() const override { return {machine_.id_, kind_}; }
+  Address GetAddress() const override { return {machine_.network_.GetNodeId(machine_.id_), kind_}; }
   TimePoint GetTime() const override { return machine_.GetTime() + GetBusyDuration(); }
-  int64_t GetUnixTimeMs() const override {
-    constexpr int64_t kStartUnixTimeMs = 1'800'000'000'000;
-    return kStartUnixTimeMs + machine_.events_.now() / std::chrono::milliseconds(1);
-  }
+  int64_t GetUnixTimeMs() const override { return machine_.GetUnixTimeMs(); }
   uint64_t GetRandom() override { return machine_.random_.DrawBits(); }
 
   void Send(Address destination, wire::Message message) override {
     if (machine_.HasLostPower()) return;
-    if (destination.node >= kFirstAliasId) destination.node = aliases_.at(destination.node);
-    Envelope envelope{GetAddress(), destination, std::move(message)};
+    const bool is_alias = destination.node >= kFirstAliasId;
+    const NodeId machine_index = is_alias ? aliases_.at(destination.node)
+                                          : machine_.network_.GetMachineIndex(destination.node);
+    // The handshake fails if another node now has that address.
+    if (!is_alias && machine_.network_.GetNodeId(machine_index) != destination.node) return;
+    Envelope envelope{
+        {machine_.id_, kind_}, {machine_index, destination.service}, std::move(message)};
     if (GetBusyDuration() == Duration::zero()) return machine_.network_.Send(std::move(envelope));
     machine_.ExecuteAfter(GetBusyDuration(),
                           [this, envelope] { machine_.network_.Send(envelope); });
@@ -223,6 +225,7 @@ void Machine::Deliver(Envelope& envelope) {
   }
   Service* service = FindService(envelope.destination.service);
   if (service == nullptr) return;
+  envelope.sender.node = network_.GetNodeId(envelope.sender.node);
   ServiceRuntime& runtime = *runtimes_.at(envelope.destination.service);
   RunCallback([&] {
     runtime.RunWhenIdle([service, envelope = std::move(envelope)]() mutable {
@@ -239,6 +242,11 @@ Service* Machine::FindService(ServiceKind kind) const {
 TimePoint Machine::GetTime() const {
   const Duration elapsed = events_.now() - clock_base_time_;
   return clock_base_ + std::chrono::duration_cast<Duration>(elapsed * clock_rate_);
+}
+
+int64_t Machine::GetUnixTimeMs() const {
+  constexpr int64_t kStartUnixTimeMs = 1'800'000'000'000;
+  return kStartUnixTimeMs + events_.now() / std::chrono::milliseconds(1);
 }
 
 void Machine::SetClockRate(double rate) {

@@ -53,6 +53,7 @@ class Machine {
 
   Disk& disk() { return disk_; }
   TimePoint GetTime() const;
+  int64_t GetUnixTimeMs() const;
   // The clock advances `rate` times as fast as the true time. Pending timers are not moved.
   void SetClockRate(double rate);
   void AdvanceClock(Duration offset) { clock_base_ += offset; }

@@ -29,6 +29,21 @@ void Network::Send(Envelope envelope) {
   DeliverInOrder(std::move(envelope));
 }
 
+void Network::AssignNodeId(NodeId machine_index, NodeId node_id) {
+  node_ids_[machine_index] = node_id;
+  machine_indexes_[node_id] = machine_index;
+}
+
+NodeId Network::GetNodeId(NodeId machine_index) const {
+  const auto entry = node_ids_.find(machine_index);
+  return entry == node_ids_.end() ? machine_index : entry->second;
+}
+
+NodeId Network::GetMachineIndex(NodeId node_id) const {
+  const auto entry = machine_indexes_.find(node_id);
+  return entry == machine_indexes_.end() ? node_id : entry->second;
+}
+
 void Network::Partition(std::span<const NodeId> left, std::span<const NodeId> right) {
   for (const NodeId left_node : left) {
     for (const NodeId right_node : right) {

@@ -42,6 +42,13 @@ class Network {
 
   void Send(Envelope envelope);
 
+  // Envelopes and faults name a node by the index of its machine. Its services see the same id,
+  // unless the machine has been assigned another.
+  void AssignNodeId(NodeId machine_index, NodeId node_id);
+  NodeId GetNodeId(NodeId machine_index) const;
+  // Also for an id that the machine no longer has.
+  NodeId GetMachineIndex(NodeId node_id) const;
+
   // Drops what `sender` sends to `destination` from now on, but not the reverse.
   void Block(NodeId sender, NodeId destination) { blocked_.emplace(sender, destination); }
   // Blocks both directions between each node of `left` and each node of `right`.
@@ -67,6 +74,8 @@ class Network {
   std::function<void(Envelope&)> deliver_;
   NetworkOptions options_;
   MessageFilter filter_;
+  boost::unordered_flat_map<NodeId, NodeId> node_ids_;         // By machine index.
+  boost::unordered_flat_map<NodeId, NodeId> machine_indexes_;  // By node id.
   std::set<NodePair> blocked_;
   boost::unordered_flat_map<uint64_t, Duration> last_arrival_times_;  // By pair of addresses.
   std::vector<Envelope> held_;

@@ -1,4 +1,4 @@
-spantree_add_library(simulator DEPENDS spantree_cluster spantree_sim_runtime)
+spantree_add_library(simulator DEPENDS spantree_cluster spantree_recovery spantree_sim_runtime)
 spantree_add_test(simulator DEPENDS spantree_simulator)
 
 add_executable(spantree_simulate main.cc)

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/topology/sizing.h"
+#include "simulator/offline_recovery.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -77,8 +78,10 @@ TEST(BulkRunTest, OpenRunEndsAtTheVersionGapOfAForcedRecovery) {
   const Version version = scenario.StoreNewLinks(20);
   scenario.world().RunFor(1s);
   for (const NodeId node : {0, 1, 2}) scenario.GetMachine(node).CutPower();
-  scenario.GetMachine(1).Start();
-  scenario.cluster().StartWithForcedRecovery(0);
+  std::set<NodeId> survivors;
+  for (NodeId node = 0; node < scenario.cluster().GetNodeCount(); ++node) survivors.insert(node);
+  survivors.erase(2);
+  RecoverNodes(scenario.cluster(), survivors);
   EXPECT_GT(scenario.ReadTree().version, version);
   scenario.CommitRandomRequests(2);
   scenario.CheckAllLinks();

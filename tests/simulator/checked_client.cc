@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxStaleness = std::chrono::seconds(2);
 // The timeout of a slot query and the pause after it.
 constexpr Duration kMaxSlotQueryDelay = std::chrono::milliseconds(1500);
+// No run has so many updates between two responses.
+constexpr uint64_t kMinVersionGap = 1'000'000;
 
 void InsertLinks(std::span<const Link> links, LinkMap& output) {
   for (const Link& link : links) {
@@ -302,7 +304,15 @@ void CheckedClient::CheckSuccess(const Invocation& invocation, Version version) 
     SPANTREE_CHECK(!needs_majority, "{} succeeded at node={} in a minority", operation, node);
     ++cluster_.counters()["check.minority_answered_locally"];
   }
+  if (version > floor_ + kMinVersionGap) floor_gaps_.push_back({floor_, version});
   floor_ = std::max(floor_, version);
+}
+
+Version CheckedClient::ClampToContinuedVersion(Version version) const {
+  for (const VersionRange& gap : floor_gaps_) {
+    if (gap.first < version && version < gap.last) return gap.first;
+  }
+  return version;
 }
 
 void CheckedClient::CheckError(const Invocation& invocation, const Error& error) {

@@ -38,6 +38,9 @@ class CheckedClient {
   WriteHistory& history() { return history_; }
   // The highest version in any response so far.
   Version floor() const { return floor_; }
+  // A recovery may declare lost the versions between the last one that a client has seen before it
+  // and the first one after it. For those it returns the former, and otherwise `version`.
+  Version ClampToContinuedVersion(Version version) const;
 
   void CreateSession(NodeId node, Callback<SessionId> callback);
   // Makes one attempt.
@@ -56,6 +59,9 @@ class CheckedClient {
 
   // There are no more faults: from now on reads must succeed, and be at most 2 s stale.
   void ExpectHealthyCluster() { healthy_since_ = cluster_.world().GetTime(); }
+  // A recovery ends the sessions that exist now.
+  void ExpectSessionsToEnd() { last_recovery_time_ = cluster_.world().GetTime(); }
+  Duration last_recovery_time() const { return last_recovery_time_; }
   // Separates `nodes` from the others. A side without a majority of the log must then refuse new
   // requests and linearizable reads, until HealNetwork.
   void Isolate(const std::vector<NodeId>& nodes);
@@ -87,10 +93,12 @@ class CheckedClient {
   SimulatedCluster& cluster_;
   WriteHistory history_;
   Version floor_;
+  std::vector<VersionRange> floor_gaps_;  // The floor before and after each recovery.
   bool has_sent_bulk_request_ = false;
   VersionTimeline acknowledged_versions_;
   VersionTimeline read_versions_;
   std::optional<Duration> healthy_since_;
+  Duration last_recovery_time_ = Duration::min();
   std::map<NodeId, Duration> minority_since_;
   uint64_t minority_revision_ = 1;  // Of the log's member list that minority_since_ is valid for.
   Task acknowledgement_task_;

@@ -37,10 +37,7 @@ class DivergedCheckpointTest : public testing::Test {
   void ReplaceAfterForcedRecovery(uint64_t version) {
     wire::History history = MakeHistory(1);
     history.mutable_timelines(0)->set_forced_count(1);
-    const auto keep_file = [&](const BlockSink&) {
-      KeepCheckpointBeforeForcedRecovery(*files, kName, history);
-    };
-    WriteCheckpoint(*files, kName, {.version = Version(version)}, keep_file, history);
+    WriteFile(kName, version, history);
   }
 
   Disk disk{1};
@@ -90,12 +87,9 @@ TEST_F(DivergedCheckpointTest, PowerLossDuringAReplacementLeavesACheckpoint) {
     disk.LosePowerAfter(operation_count);
     ReplaceAfterForcedRecovery(8);
     files = disk.OpenDirectory();
-    ASSERT_NE(CheckpointReader::Open(*files, kName), nullptr);
-
-    ReplaceAfterForcedRecovery(9);
-    const std::shared_ptr<File> kept_file = files->OpenFile(GetDivergedName(kName, 1));
-    ASSERT_NE(kept_file, nullptr);
-    EXPECT_EQ(CheckpointReader(kept_file, kName).header().version, Version(7));
+    const auto reader = CheckpointReader::Open(*files, kName);
+    ASSERT_NE(reader, nullptr);
+    EXPECT_THAT(reader->header().version, testing::AnyOf(Version(7), Version(8)));
   }
 }
 
@@ -106,8 +100,8 @@ TEST_F(DivergedCheckpointTest, FailedReplacementsKeepTheCheckpointOnce) {
     disk.FailNextSync();
     EXPECT_THROW(ReplaceAfterForcedRecovery(8), IoError);
   }
-  EXPECT_THAT(files->ListFiles(),
-              UnorderedElementsAre(kName, GetDivergedName(kName, 1), GetDivergedName(kName, 2)));
+  EXPECT_THAT(files->ListFiles(), UnorderedElementsAre(kName, GetDivergedName(kName, 1)));
+  EXPECT_EQ(CheckpointReader::Open(*files, kName)->header().version, Version(7));
 }
 
 TEST_F(DivergedCheckpointTest, TruncationRemovesNoFileOfAnotherHistory) {

@@ -1,60 +1,12 @@
 // Two histories grow on the sides of a partition, which no protocol can prevent, and then meet. The
 // model follows the one that must prevail.
-#include "log/segment_format.h"
-#include "log/segment_replay.h"
+#include "simulator/offline_recovery.h"
 #include "simulator/old_disk_simulation.h"
 
 namespace spantree::sim {
-namespace {
 
 using std::chrono_literals::operator""ms;
 using Request = wire::AdminRequest;
-
-// From the end of a partition until every node has stored the other side's evidence.
-constexpr Duration kMaxDetectionDelay = 3000ms;
-
-struct MembersRevisions {
-  uint64_t committed = 0;  // As far as the node knows after a restart.
-  uint64_t last = 0;
-};
-
-MembersRevisions ReadMembersRevisions(const DiskImage& image) {
-  Disk disk(/*seed=*/0);
-  disk.Restore(image);
-  Membership membership = ReadMembership(*disk.OpenDirectory(ServiceKind::kGateway)).value();
-  for (const ServiceKind kind :
-       {ServiceKind::kGateway, ServiceKind::kForest, ServiceKind::kShard}) {
-    MergeStoredHistories(*disk.OpenDirectory(kind), membership);
-  }
-  StoredLog stored =
-      ReplayLog(*disk.OpenDirectory(ServiceKind::kLog), kSnapshotFileName, /*owner=*/std::nullopt)
-          .log;
-  const RaftLog log(std::move(stored.snapshot), std::move(stored.entries));
-  const wire::LogMembers& last = log.GetMembers(log.GetLastIndex());
-  LogIndex commit_index = std::max(last.commit_index(), log.recorded_commit_index());
-  // An epoch covers only committed updates.
-  for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
-    const EntryHeader& header = log.GetHeader(index);
-    if (header.kind == EntryKind::kUpdates && header.version <= log.GetLastHeader().epoch_version) {
-      commit_index = std::max(commit_index, index);
-    }
-  }
-  const uint64_t committed =
-      std::max(membership.history.members_revision(), log.GetMembers(commit_index).revision());
-  return {committed, std::max(committed, last.revision())};
-}
-
-MembersRevisions ReadMaxMembersRevisions(SimulatedCluster& cluster, const std::set<NodeId>& nodes) {
-  MembersRevisions result;
-  for (const NodeId node : nodes) {
-    const auto [committed, last] =
-        ReadMembersRevisions(cluster.GetMachine(node).disk().TakeSnapshot());
-    result = {std::max(result.committed, committed), std::max(result.last, last)};
-  }
-  return result;
-}
-
-}  // namespace
 
 // The first nodes hand their roles to new ones, and then all restart from their first copies.
 void OldDiskSimulation::RunFork() {
@@ -94,10 +46,10 @@ void OldDiskSimulation::RunFork() {
     StopNodes(old_nodes);
     StartInRandomOrder(old_nodes);
   }
-  for (const NodeId node : old_nodes) CheckRefusalAsSuperseded(node);
+  for (const NodeId node : old_nodes) CheckRefusal(node, "superseded");
   if (random_.DrawBool(0.2)) {
     StopNodes(new_nodes);
-    return ForceSupersededHistory(old_nodes);
+    return RecoverSupersededHistory(old_nodes);
   }
   bed_.client().HealNetwork();
 
@@ -125,120 +77,11 @@ void OldDiskSimulation::CheckFileCopiesWait(const NodeSet& nodes) {
 }
 
 // The remedy if the other history has no log left.
-void OldDiskSimulation::ForceSupersededHistory(const NodeSet& nodes) {
+void OldDiskSimulation::RecoverSupersededHistory(const NodeSet& nodes) {
   BeginIncident("fork.forced");
   is_checked_history_replaced_ = true;
-  StopNodes(nodes);
-  for (const NodeId node : nodes) cluster_.StartWithForcedRecovery(node);
+  RecoverNodes(cluster_, nodes);
   WaitUntilUncheckedWriteSucceeds(nodes);
-}
-
-// A minority of the voters forces a recovery, together with emptied ones. The other nodes have
-// continued the former history, and return with it.
-void OldDiskSimulation::RunForcedRecovery() {
-  const NodeSet running_nodes = GetRunningNodes();
-  NodeSet absent_voters = GetVoters();
-  const size_t quorum_size = absent_voters.size() / 2 + 1;
-  std::erase_if(absent_voters, [&](NodeId node) { return !running_nodes.contains(node); });
-  NodeSet surviving_nodes = DrawSlotHolders();
-  const auto survives = [&](NodeId node) { return surviving_nodes.contains(node); };
-  if (std::ranges::none_of(absent_voters, survives)) {
-    surviving_nodes.insert(random_.DrawElement(absent_voters));
-  }
-  const NodeId forcing_node = *std::ranges::find_if(absent_voters, survives);
-  size_t present_voter_count = std::erase_if(absent_voters, survives);
-  if (present_voter_count >= quorum_size) return RunOutage();
-  NodeSet absent_nodes = running_nodes;
-  std::erase_if(absent_nodes, survives);
-
-  BeginIncident("forced_recovery");
-  const uint64_t members_revision = cluster_.GetPlacement().log_members().revision();
-  world_.RunFor(700ms);
-  IsolateUncheckedNodes(absent_nodes);
-  ExtendUncheckedHistory(absent_nodes);
-  NodeSet emptied_voters;
-  for (; present_voter_count < quorum_size; ++present_voter_count) {
-    const NodeId voter = absent_voters.extract(random_.DrawElement(absent_voters)).value();
-    ReplaceDisk(voter, {});
-    emptied_voters.insert(absent_nodes.extract(voter));
-  }
-  const NodeSet stopped_nodes = DrawSubset(absent_nodes, random_.DrawElement({0.0, 0.5, 1.0}));
-  StopNodes(stopped_nodes);
-  std::erase_if(absent_nodes, [&](NodeId node) { return stopped_nodes.contains(node); });
-  bed_.client().HealNetwork();
-  IsolateUncheckedNodes(absent_nodes);
-  world_.RunFor(world_.network().options().max_delay + 10ms);
-  StartInRandomOrder(emptied_voters);
-  StopNodes({forcing_node});
-  cluster_.StartWithForcedRecovery(forcing_node);
-  CommitRandomRequests();
-
-  workload_.Start();
-  world_.RunFor(random_.DrawDuration({}, 6000ms));
-  NodeSet former_nodes = absent_nodes;
-  former_nodes.insert(stopped_nodes.begin(), stopped_nodes.end());
-  world_.RunFor(700ms);
-  if (ReadMaxMembersRevisions(cluster_, former_nodes).last > members_revision) {
-    ForceAgainstLaterList(former_nodes, members_revision);
-  } else {
-    bed_.client().HealNetwork();
-    RunWithPowerLosses(absent_nodes, kMaxDetectionDelay);
-  }
-  cluster_.SetUncheckedNodes({});
-  StartInRandomOrder(GetListedNodes());
-}
-
-// Some of `nodes` lose power while they rename their files.
-void OldDiskSimulation::RunWithPowerLosses(const NodeSet& nodes, Duration duration) {
-  for (const NodeId node : DrawSubset(nodes, 0.3)) {
-    cluster_.GetMachine(node).disk().LosePowerAfter(random_.DrawBelow(40));
-  }
-  world_.RunFor(duration);
-  for (const NodeId node : nodes) cluster_.GetMachine(node).disk().CancelScheduledFaults();
-}
-
-// The `former_nodes` have a later member list than `members_revision`, so their log may be running.
-// If one knows that it is committed, their history stops the forced one, until that is forced
-// again. Otherwise the forced one replaces it.
-void OldDiskSimulation::ForceAgainstLaterList(const NodeSet& former_nodes,
-                                              uint64_t members_revision) {
-  BeginIncident("forced_recovery.later_list");
-  NodeSet forced_voters = GetVoters();
-  const NodeSet running_nodes = GetRunningNodes();
-  std::erase_if(forced_voters, [&](NodeId node) {
-    return former_nodes.contains(node) || !running_nodes.contains(node);
-  });
-  const NodeId forcing_node = random_.DrawElement(forced_voters);
-  // Without a leader, their history does not grow beyond what the forcing node hears.
-  const auto separate_former_nodes = [&] {
-    for (const NodeId sender : former_nodes) {
-      for (const NodeId destination : former_nodes) {
-        if (sender != destination) world_.network().Block(sender, destination);
-      }
-    }
-  };
-  separate_former_nodes();
-  world_.RunFor(kMaxDetectionDelay);
-  const bool is_list_committed =
-      ReadMaxMembersRevisions(cluster_, former_nodes).committed > members_revision;
-  bed_.client().HealNetwork();
-  cluster_.SetUncheckedNodes(former_nodes);
-  separate_former_nodes();
-  StartInRandomOrder(former_nodes);
-  if (is_list_committed) {
-    world_.RunFor(3 * kMaxDetectionDelay);
-    CheckRefusalAsSuperseded(forcing_node);
-    StopNodes({forcing_node});
-    StartInRandomOrder({forcing_node});
-    world_.RunFor(1000ms);
-    StopNodes({forcing_node});
-    cluster_.StartWithForcedRecovery(forcing_node);
-  }
-  RunWithPowerLosses(former_nodes, 3 * kMaxDetectionDelay);
-  StartInRandomOrder(former_nodes);
-  world_.RunFor(kMaxDetectionDelay);
-  CommitRandomRequests();
-  bed_.client().HealNetwork();
 }
 
 void OldDiskSimulation::IsolateUncheckedNodes(const NodeSet& nodes) {
@@ -295,15 +138,15 @@ void OldDiskSimulation::RaiseUncheckedMapRevision(NodeId node) {
   }
 }
 
-void OldDiskSimulation::CheckRefusalAsSuperseded(NodeId node) {
+void OldDiskSimulation::CheckRefusal(NodeId node, std::string_view cause) {
   const Result<VersionRange> write = WriteUnchecked(node);
-  SPANTREE_CHECK(!write && write.error().message.find("superseded") != std::string::npos,
-                 "node={} of a superseded history answers a write with: {}", node,
+  SPANTREE_CHECK(!write && write.error().message.find(cause) != std::string::npos,
+                 "node={} of a former history answers a write with: {}", node,
                  write ? "success" : write.error().message);
   const Result<QueryResults> read = bed_.Await<QueryResults>([&](auto callback) {
     bed_.client().AnswerQueries(node, {TotalQuery()}, Version(0), std::move(callback));
   });
-  SPANTREE_CHECK(!read, "node={} of a superseded history answers a read", node);
+  SPANTREE_CHECK(!read, "node={} of a former history answers a read", node);
 }
 
 }  // namespace spantree::sim

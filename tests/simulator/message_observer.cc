@@ -2,6 +2,7 @@
 
 #include "graph/check.h"
 #include "log/entry.h"
+#include "log/members.h"
 #include "log/packed_updates.h"
 
 namespace spantree::sim {
@@ -61,13 +62,25 @@ void MessageObserver::ObservePlacement(const wire::Placement& placement) {
   has_had_sole_voter_ |= placement.log_members().voters_size() == 1;
   if (placement.revision() > placement_revision_ ||
       (min_replica_count_ == 0 && placement.slots_size() > 0)) {
+    // An offline recovery may leave a slot with one replica, but no later map reduces one to that.
+    if (placement.revision() >> kRevisionBitsPerRecovery !=
+        placement_revision_ >> kRevisionBitsPerRecovery) {
+      for (int slot = 0; slot < placement.slots_size(); ++slot) {
+        if (placement.slots(slot).nodes_size() == 1) unreplicated_slots_.insert(slot);
+      }
+    }
     placement_revision_ = placement.revision();
     min_replica_count_ = SIZE_MAX;
-    for (const wire::ReplicaSet& replicas : placement.slots()) {
+    for (int slot = 0; slot < placement.slots_size(); ++slot) {
+      const wire::ReplicaSet& replicas = placement.slots(slot);
+      if (std::min(replicas.nodes_size(), replicas.home_nodes_size()) > 1)
+        unreplicated_slots_.erase(slot);
       // There is one slot per shard node.
-      SPANTREE_CHECK(replicas.nodes_size() >= std::min(2, placement.slots_size()),
-                     "a slot has replica_count={} at revision={}", replicas.nodes_size(),
-                     placement.revision());
+      SPANTREE_CHECK(
+          replicas.nodes_size() >=
+              (unreplicated_slots_.contains(slot) ? 1 : std::min(2, placement.slots_size())),
+          "a slot has replica_count={} at revision={}", replicas.nodes_size(),
+          placement.revision());
       min_replica_count_ = std::min<size_t>(min_replica_count_, replicas.nodes_size());
     }
   }

@@ -42,6 +42,7 @@ class MessageObserver {
   wire::LogMembers committed_log_members_;
   bool has_had_sole_voter_ = false;
   std::set<SessionId> evicted_sessions_;
+  std::set<Slot> unreplicated_slots_;  // They have had one replica since the last recovery.
   uint64_t placement_revision_ = 0;
   size_t min_replica_count_ = 0;             // In the newest placement; 0 before the first.
   std::map<size_t, Version> last_versions_;  // By the values that min_replica_count_ has had.

@@ -48,7 +48,7 @@ class Model {
     return std::prev(boundaries_.upper_bound(version))->first;
   }
   void AppendRequest(std::span<const Update> updates);
-  // The graph stays the same up to `version`, as after a forced recovery.
+  // The graph stays the same up to `version`, as after an offline recovery.
   void SkipVersions(Version version);
   // Throws InvariantViolation unless `version` is 0 or the last version of a request.
   const ModelForest& GetForest(Version version);

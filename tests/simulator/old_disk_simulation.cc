@@ -32,6 +32,10 @@ void OldDiskSimulation::RunPhases() try {
   if (is_checked_history_replaced_) return;
   network.duplication_probability = 0;
   bed_.WaitUntilSettled();
+  if (random_.DrawBool(0.25)) {
+    RunLosslessRecovery();
+    bed_.WaitUntilSettled();
+  }
   bed_.CheckRecovery(workload_);
 } catch (const InvariantViolation& violation) {
   throw InvariantViolation(fmt::format("{}: {}", incident_name_, violation.what()));
@@ -126,14 +130,21 @@ void OldDiskSimulation::CommitRandomRequests() {
   }
 }
 
+OldDiskSimulation::NodeSet OldDiskSimulation::GetMachineIndexes(
+    const google::protobuf::RepeatedField<NodeId>& node_ids) {
+  NodeSet nodes;
+  for (const NodeId node_id : node_ids) nodes.insert(world_.network().GetMachineIndex(node_id));
+  return nodes;
+}
+
 OldDiskSimulation::NodeSet OldDiskSimulation::GetVoters() {
-  const auto& voters = cluster_.GetPlacement().log_members().voters();
-  return {voters.begin(), voters.end()};
+  return GetMachineIndexes(cluster_.GetPlacement().log_members().voters());
 }
 
 OldDiskSimulation::NodeSet OldDiskSimulation::GetListedNodes() {
   NodeSet nodes;
-  for (const wire::NodeInfo& node : cluster_.GetPlacement().nodes()) nodes.insert(node.id());
+  for (const wire::NodeInfo& node : cluster_.GetPlacement().nodes())
+    nodes.insert(node.address().port());
   return nodes;
 }
 
@@ -153,7 +164,7 @@ OldDiskSimulation::NodeSet OldDiskSimulation::DrawSlotHolders(const NodeSet& avo
   const NodeSet running_nodes = GetRunningNodes();
   NodeSet holders;
   for (const wire::ReplicaSet& slot : cluster_.GetPlacement().slots()) {
-    NodeSet replicas(slot.nodes().begin(), slot.nodes().end());
+    NodeSet replicas = GetMachineIndexes(slot.nodes());
     if (std::ranges::any_of(replicas, [&](NodeId node) { return holders.contains(node); }))
       continue;
     std::erase_if(replicas, [&](NodeId node) { return !running_nodes.contains(node); });

@@ -3,11 +3,13 @@
 //
 // It first replaces, adds and removes nodes, and copies all disks between those steps. One of three
 // incidents follows. Each ends with the documented remedy, if one is needed, and a full recovery.
+// Some runs then add an offline recovery under load.
 #pragma once
 
 #include <set>
 
 #include "simulator/test_bed.h"
+#include "wire/recovery.pb.h"
 
 namespace spantree::sim {
 
@@ -21,6 +23,9 @@ class OldDiskSimulation {
  private:
   using NodeSet = std::set<NodeId>;
   using DiskImages = std::map<NodeId, DiskImage>;
+
+  // From the end of a partition until every node has stored the other side's evidence.
+  static constexpr Duration kMaxDetectionDelay = std::chrono::seconds(3);
 
   struct ClusterCopy {
     wire::Placement placement;
@@ -37,6 +42,7 @@ class OldDiskSimulation {
   // Afterwards no replica is moving, and each running one has a checkpoint that the log continues.
   void WaitUntilMapIsStable();
   void CommitRandomRequests();
+  NodeSet GetMachineIndexes(const google::protobuf::RepeatedField<NodeId>& node_ids);
   NodeSet GetVoters();
   NodeSet GetListedNodes();
   NodeSet GetRunningNodes();  // Without those that have been removed.
@@ -59,17 +65,25 @@ class OldDiskSimulation {
   // fork_incidents.cc
   void RunFork();
   void CheckFileCopiesWait(const NodeSet& nodes);
-  void ForceSupersededHistory(const NodeSet& nodes);
-  void RunForcedRecovery();
-  void RunWithPowerLosses(const NodeSet& nodes, Duration duration);
-  void ForceAgainstLaterList(const NodeSet& former_nodes, uint64_t members_revision);
+  void RecoverSupersededHistory(const NodeSet& nodes);
   void IsolateUncheckedNodes(const NodeSet& nodes);
   // These bypass the model.
   Result<VersionRange> WriteUnchecked(NodeId node);
   void ExtendUncheckedHistory(const NodeSet& nodes);
   void WaitUntilUncheckedWriteSucceeds(const NodeSet& nodes);
   void RaiseUncheckedMapRevision(NodeId node);
-  void CheckRefusalAsSuperseded(NodeId node);
+  // `node` must refuse a local read, and a write with an error that contains `cause`.
+  void CheckRefusal(NodeId node, std::string_view cause);
+
+  // recovery_incidents.cc
+  void RunForcedRecovery();
+  void RunLosslessRecovery();
+  void RecoverWithFaults(const NodeSet& survivors);
+  bool TryApplyWithFaults(const wire::RecoveryPlan& plan, const NodeSet& survivors);
+  bool TryCompetingRecovery(const NodeSet& nodes);
+  void ReturnFormerNodes(const NodeSet& nodes, bool expects_writes);
+  void CheckLeaderlessNodesRefuse(const NodeSet& former_nodes);
+  void RejoinNodes(const NodeSet& nodes);
 
   TestBed& bed_;
   SimulatedCluster& cluster_;

@@ -144,7 +144,7 @@ void OldDiskSimulation::RestoreDisksIfLogWaits(NodeId informed_node,
   const Result<TreeSnapshot> tree = bed_.Export(informed_node);
   if (tree) return;
   CheckNoDivergedLog(cluster_);
-  SPANTREE_CHECK(tree.error().message.find("--force-log-recovery") != std::string::npos,
+  SPANTREE_CHECK(tree.error().message.find("spantree recover") != std::string::npos,
                  "the error at node={} names no remedy: {}", informed_node, tree.error().message);
   ++cluster_.counters()["incident.outage_beyond_model.refused"];
   NodeSet restored_nodes;

@@ -188,7 +188,7 @@ TEST(RecoveryTest, PeerCheckpointAheadOfTheLogIsNotLoaded) {
   const Version lost_version = scenario.CommitRandomRequests(5);
   scenario.WaitUntilTruncated(lost_version);
 
-  // The log loses its end, as in a forced recovery, and node 2 still offers its checkpoint.
+  // The log loses its end, as in an offline recovery, and node 2 still offers its checkpoint.
   log_machine.Crash();
   log_machine.disk().Restore(old_image);
   log_machine.Start();

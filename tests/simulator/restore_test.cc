@@ -1,6 +1,7 @@
 // A restore while nodes crash or are cut off, so that some replicas learn of it late.
 #include "io/logging.h"
 #include "log/seeds.h"
+#include "simulator/offline_recovery.h"
 #include "simulator/simulated_cluster.h"
 
 namespace spantree::sim {
@@ -24,7 +25,7 @@ class RestoreSimulation {
   void Run() {
     cluster_.StartAllNodes();
     cluster_.world().RunFor(1s);
-    if (follows_forced_recovery_) ForceRecovery();
+    if (follows_forced_recovery_) RecoverWithoutNodeTwo();
     session_ = CallUntilSuccess<SessionId>(&Api::CreateSession);
     wire::BackupRequest request;
     request.mutable_restore()->set_base_version(kBaseVersion);
@@ -58,9 +59,10 @@ class RestoreSimulation {
   }
 
  private:
-  void ForceRecovery() {
-    for (const NodeId node : {0, 2}) cluster_.GetMachine(node).CutPower();
-    cluster_.StartWithForcedRecovery(0);
+  void RecoverWithoutNodeTwo() {
+    cluster_.GetMachine(2).CutPower();
+    RecoverNodes(cluster_, {0, 1});
+    cluster_.StartRejoining(2);
     Version version;
     while (version == Version(0)) {
       ReadTotal(0, Version(0),

@@ -2,21 +2,13 @@
 #include <gmock/gmock.h>
 
 #include "log/members.h"
-#include "simulator/scenario.h"
+#include "simulator/offline_recovery.h"
+#include "simulator/returning_disk_scenario.h"
 
 namespace spantree::sim {
 namespace {
 
-using std::chrono_literals::operator""s;
 using testing::HasSubstr;
-using NodeList = std::vector<NodeId>;
-
-ClusterConfig MakeAutomaticConfig(size_t node_count) {
-  ClusterConfig config = MakeScenarioConfig(ChooseRoles(node_count));
-  config.has_fixed_roles = false;
-  config.options.replacement_timeout = 3s;
-  return config;
-}
 
 class CopyScenario : public Scenario {
  public:
@@ -32,13 +24,15 @@ class CopyScenario : public Scenario {
   void CutPowerOfAllNodes() {
     for (NodeId node = 0; node < cluster().GetNodeCount(); ++node) GetMachine(node).CutPower();
   }
-  // Returns after the first write of the forced timeline.
+  // Returns after the first write of the new generation.
   void MoveAllNodes() {
     CutPowerOfAllNodes();
-    for (NodeId node = 0; node < cluster().GetNodeCount(); ++node)
+    std::set<NodeId> nodes;
+    for (NodeId node = 0; node < cluster().GetNodeCount(); ++node) {
       RestoreCopy(node, CopyDisk(node));
-    cluster().StartWithForcedRecovery(0);
-    cluster().StartAllNodes();
+      nodes.insert(node);
+    }
+    RecoverNodes(cluster(), nodes);
     CommitRandomRequests(1);
   }
   void GrowTo(NodeId node_count) {
@@ -58,7 +52,7 @@ class CopyScenario : public Scenario {
       for (const NodeId node : nodes) {
         const Result<VersionRange> write = WriteOnce(node, generator().DrawUpdates());
         ASSERT_EQ(GetErrorCode(write), wire::UNAVAILABLE);
-        EXPECT_THAT(write.error().message, HasSubstr("--force-log-recovery"));
+        EXPECT_THAT(write.error().message, HasSubstr("spantree recover"));
         EXPECT_EQ(GetErrorCode(Export(node)), wire::UNAVAILABLE);
       }
     }
@@ -148,7 +142,6 @@ TEST(RestoredCopyTest, ForcedRecoveryAfterAMoveSurvivesAPowerLoss) {
     CopyScenario scenario(node_count);
     scenario.CommitRandomRequests(2);
     scenario.MoveAllNodes();
-    scenario.world().RunFor(2s);  // The leader confirms the copies, and they store that.
     scenario.CutPowerOfAllNodes();
     scenario.cluster().StartAllNodes();
     scenario.CheckFinalState();

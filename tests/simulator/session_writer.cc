@@ -41,7 +41,7 @@ void SessionWriter::ReuseSequence(std::vector<Update> updates) {
 
 void SessionWriter::CreateSession() {
   if (std::exchange(is_creating_session_, true)) return;
-  last_use_time_ = cluster_.world().GetTime();
+  creation_time_ = last_use_time_ = cluster_.world().GetTime();
   client_.CreateSession(cluster_.DrawNode(), [this](const Result<SessionId>& session) {
     is_creating_session_ = false;
     if (session) session_ = *session;
@@ -87,7 +87,8 @@ void SessionWriter::HandleExpiry() {
   const bool can_be_evicted =
       options.max_session_table_bytes < LogOptions().max_session_table_bytes &&
       cluster_.observer().MayBeEvicted(*session_);
-  SPANTREE_CHECK(can_be_evicted || idle_time * kMaxClockRate >= options.session_timeout,
+  SPANTREE_CHECK(can_be_evicted || creation_time_ <= client_.last_recovery_time() ||
+                     idle_time * kMaxClockRate >= options.session_timeout,
                  "session={} expired after idle_time_us={}", *session_, idle_time.count());
   session_.reset();
   last_sequence_ = 0;

@@ -37,6 +37,7 @@ class SessionWriter {
   std::optional<SessionId> session_;
   uint64_t last_sequence_ = 0;
   Duration last_use_time_{};                        // A lower bound.
+  Duration creation_time_{};                        // When the request for the session was sent.
   std::map<RequestId, Duration> first_send_times_;  // Of the requests in flight.
   std::deque<RequestId> acknowledged_ids_;          // The latest of this session.
 };

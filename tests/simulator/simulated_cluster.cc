@@ -1,7 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
 #include "cluster/control/joiner.h"
-#include "log/history.h"
+#include "simulator/offline_recovery.h"
 
 namespace spantree::sim {
 namespace {
@@ -26,7 +26,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
 NodeId SimulatedCluster::DrawNode() {
   while (true) {
     const auto node = static_cast<NodeId>(random().DrawBelow(GetNodeCount()));
-    if (FindNode(placement_, node) && !unchecked_nodes_.contains(node)) return node;
+    if (IsListed(node) && !unchecked_nodes_.contains(node)) return node;
   }
 }
 
@@ -42,6 +42,8 @@ const wire::Placement& SimulatedCluster::GetPlacement() {
 NodeId SimulatedCluster::StartNewNode(std::optional<NodeRoles> fixed_roles) {
   const NodeId node = GetNodeCount();
   SPANTREE_CHECK(!IsNodeJoining(), "node={} is still joining", node);
+  SPANTREE_CHECK(world_.network().GetMachineIndex(node) == node, "another machine has node_id={}",
+                 node);
   const auto create_service = [=, this](Runtime& runtime) -> std::unique_ptr<Service> {
     if (node < GetNodeCount()) return CreateService(runtime);
     return CreateJoiner(runtime, CreateIdentity(node, fixed_roles, node - 1));
@@ -50,13 +52,24 @@ NodeId SimulatedCluster::StartNewNode(std::optional<NodeRoles> fixed_roles) {
   return node;
 }
 
+void SimulatedCluster::StartRejoining(NodeId node) {
+  Trace("node {} starts with an empty disk, as a new node", node);
+  GetMachine(node).CutPower();
+  GetMachine(node).disk().Erase();
+  nodes_[node].reset();
+  unchecked_nodes_.erase(node);
+  rejoining_nodes_.insert(node);
+  GetMachine(node).Start();
+}
+
 void SimulatedCluster::StopRemovedNodes() {
   world_.Schedule(kCallPollInterval, [this] { StopRemovedNodes(); });
   if (std::cmp_equal(GetPlacement().nodes_size(), placement_.next_node_id())) return;
   for (NodeId node = 0; node < GetNodeCount(); ++node) {
     if (!GetMachine(node).IsUp()) continue;
-    const bool is_listed = nodes_[node] ? FindNode(*nodes_[node]->map().GetPlacement(), node)
-                                        : FindNode(placement_, node);
+    const bool is_listed =
+        nodes_[node] ? FindNode(*nodes_[node]->map().GetPlacement(), GetNodeId(node)) != nullptr
+                     : IsListed(node) || rejoining_nodes_.contains(node);
     if (is_listed) continue;
     exit_deadlines_.try_emplace(node, world_.GetTime() + kExitTimeout);
     GetMachine(node).Execute([this, node] {
@@ -74,47 +87,19 @@ void SimulatedCluster::SetUncheckedNodes(std::set<NodeId> nodes) {
   for (const NodeId node : std::exchange(unchecked_nodes_, std::move(nodes))) {
     if (!GetMachine(node).IsUp()) nodes_[node].reset();
   }
-  unchecked_forced_count_ = 0;
-  for (const NodeId node : unchecked_nodes_) {
-    if (!nodes_[node]) continue;
-    const wire::History history = nodes_[node]->witness().GetHistory();
-    unchecked_forced_count_ =
-        std::max(unchecked_forced_count_, GetLastTimeline(history).forced_count());
-  }
-}
-
-bool SimulatedCluster::IsObserved(NodeId node) const {
-  if (!unchecked_nodes_.contains(node)) return true;
-  if (!nodes_[node]) return false;
-  const wire::History history = nodes_[node]->witness().GetHistory();
-  if (GetLastTimeline(history).forced_count() <= unchecked_forced_count_) return false;
-  for (NodeId other_node = 0; other_node < GetNodeCount(); ++other_node) {
-    if (!nodes_[other_node] || unchecked_nodes_.contains(other_node)) continue;
-    const wire::History checked_history = nodes_[other_node]->witness().GetHistory();
-    const wire::Timeline& timeline = GetLastTimeline(checked_history);
-    if (timeline.forced_count() == GetLastTimeline(history).forced_count() &&
-        std::ranges::count(history.timelines(), timeline.id(), &wire::Timeline::id) > 0) {
-      return true;
-    }
-  }
-  return false;
-}
-
-void SimulatedCluster::StartWithForcedRecovery(NodeId node) {
-  config_.options.log.force_recovery = true;
-  GetMachine(node).Start();
-  config_.options.log.force_recovery = false;
 }
 
 std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
-  const auto [node, kind] = runtime.GetAddress();
+  const auto [node_id, kind] = runtime.GetAddress();
+  const NodeId node = world_.network().GetMachineIndex(node_id);
   const NodeId last_seed = std::min<NodeId>(GetNodeCount(), kMaxSeedCount) - 1;
   const wire::JoinRequest identity = CreateIdentity(node, {}, last_seed);
   if (kind == *kServiceKinds.begin()) {
     GetPlacement();  // The previous boot may have had the only copy of the newest map.
     nodes_[node].reset();
     std::optional<Membership> membership = LoadMembership(node);
-    if (!FindNode(membership ? membership->placement : placement_, node)) {
+    if (!FindNode(membership ? membership->placement : placement_, node_id) &&
+        !rejoining_nodes_.contains(node)) {
       throw IoError(kRemovalReason);
     }
     if (membership) {
@@ -127,31 +112,36 @@ std::unique_ptr<Service> SimulatedCluster::CreateService(Runtime& runtime) {
 std::unique_ptr<Service> SimulatedCluster::CreateJoiner(Runtime& runtime,
                                                         wire::JoinRequest identity) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) return nullptr;
-  const NodeId node = runtime.GetAddress().node;
+  const NodeId node = world_.network().GetMachineIndex(runtime.GetAddress().node);
   const uint64_t incarnation = GetMachine(node).incarnation();
   const auto handle_result = [this, node, incarnation](const Result<Membership>& membership) {
-    SPANTREE_CHECK(membership && membership->node == node, "node={} got no id or another", node);
+    SPANTREE_CHECK(
+        membership && (rejoining_nodes_.contains(node) ? membership->node >= GetNodeCount()
+                                                       : membership->node == GetNodeId(node)),
+        "node={} got no id or another", node);
     world_.Schedule({}, [this, node, incarnation, membership] {
-      if (GetMachine(node).incarnation() == incarnation) RestartAsMember(*membership);
+      if (GetMachine(node).incarnation() == incarnation) RestartAsMember(node, *membership);
     });
   };
   return std::make_unique<Joiner>(runtime, std::move(identity), Duration(), handle_result);
 }
 
-void SimulatedCluster::RestartAsMember(const Membership& membership) {
-  Trace("node {} has the map of revision={} from a seed", membership.node,
+void SimulatedCluster::RestartAsMember(NodeId node, const Membership& membership) {
+  Trace("node {} has node_id={} and the map of revision={} from a seed", node, membership.node,
         membership.placement.revision());
-  GetMachine(membership.node).Crash();
-  if (membership.node == GetNodeCount()) {
+  GetMachine(node).Crash();
+  if (node == GetNodeCount()) {
     config_.nodes.push_back(GetRoles(*FindNode(membership.placement, membership.node)));
     nodes_.emplace_back();
   }
+  if (rejoining_nodes_.erase(node) > 0) world_.network().AssignNodeId(node, membership.node);
   join_result_ = membership;
-  GetMachine(membership.node).Start();
+  GetMachine(node).Start();
 }
 
 std::optional<Membership> SimulatedCluster::LoadMembership(NodeId node) {
   Disk& disk = GetMachine(node).disk();
+  FinishDiskRecovery(disk);
   const std::unique_ptr<FileSystem> directory = disk.OpenDirectory(ServiceKind::kGateway);
   std::optional<Membership> membership = std::exchange(join_result_, std::nullopt);
   if (GetMachine(node).incarnation() == 0) {
@@ -167,17 +157,18 @@ std::optional<Membership> SimulatedCluster::LoadMembership(NodeId node) {
   return membership;
 }
 
-// An id is the index of its machine, so a removed machine cannot join again.
+// A removed machine joins again only by StartRejoining.
 bool SimulatedCluster::IsJoinOfRemovedNode(const wire::Message& message) {
   const wire::MembershipMessage& body = message.cluster().membership();
   if (!body.has_join_request() || body.join_request().has_cluster_id()) return false;
   const NodeId node = body.join_request().node().address().port();
-  return node < GetPlacement().next_node_id() && !FindNode(placement_, node);
+  return node < GetPlacement().next_node_id() && !IsListed(node) &&
+         !rejoining_nodes_.contains(node);
 }
 
 Verdict SimulatedCluster::InspectMessage(const Envelope& envelope) {
   if (IsJoinOfRemovedNode(envelope.message)) return Verdict::kDrop;
-  if (!IsObserved(envelope.sender.node)) return Verdict::kDeliver;
+  if (unchecked_nodes_.contains(envelope.sender.node)) return Verdict::kDeliver;
   if (envelope.message.cluster().has_label_request()) last_slot_load_time_ = world().GetTime();
   if (const NodeId sender = envelope.sender.node; sender < nodes_.size() && nodes_[sender]) {
     observer_.ObservePlacement(*nodes_[sender]->map().GetPlacement());

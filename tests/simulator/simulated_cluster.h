@@ -1,4 +1,5 @@
 // The production services of a whole cluster on simulated machines, and calls to their Api.
+// A parameter `node` is the index of a machine. That is also its node id, until StartRejoining.
 #pragma once
 
 #include <map>
@@ -34,14 +35,13 @@ class SimulatedCluster {
   Duration last_slot_load_time() const { return last_slot_load_time_; }
   Machine& GetMachine(NodeId node) { return world_.GetMachine(node); }
   NodeId GetNodeCount() const { return static_cast<NodeId>(nodes_.size()); }
+  NodeId GetNodeId(NodeId node) { return world_.network().GetNodeId(node); }
+  // True if the last result of GetPlacement lists the node.
+  bool IsListed(NodeId node) { return FindNode(placement_, GetNodeId(node)) != nullptr; }
   // Never a node that has been removed, or is unchecked.
   NodeId DrawNode();
   void StartAllNodes();
-  // As with --force-log-recovery, for one start. `node` must be down.
-  void StartWithForcedRecovery(NodeId node);
   // For nodes that run another history than the model: their maps and messages are not observed.
-  // The messages of such a node are observed again once it has taken a later forced history of the
-  // other nodes, since it may then be the only one that delivers a commit to a forest replica.
   void SetUncheckedNodes(std::set<NodeId> nodes);
 
   // The newest map that any node has had.
@@ -49,7 +49,12 @@ class SimulatedCluster {
   // Starts a machine that joins through the production protocol, with automatic roles for nullopt.
   // GetNodeCount includes it once it has joined. One at a time, so that its id is its index.
   NodeId StartNewNode(std::optional<NodeRoles> fixed_roles);
-  bool IsNodeJoining() const { return world_.GetMachineCount() > nodes_.size(); }
+  // Empties the disk of a node that a recovery has omitted, and starts it. It gets a new id, and is
+  // checked again. StartNewNode is not possible afterwards.
+  void StartRejoining(NodeId node);
+  bool IsNodeJoining() const {
+    return world_.GetMachineCount() > nodes_.size() || !rejoining_nodes_.empty();
+  }
 
   // `handler` sees each request that the log delivers to a forest replica: in order, with repeats.
   void SetCommitHandler(std::function<void(const UpdateRecord&)> handler) {
@@ -87,13 +92,12 @@ class SimulatedCluster {
 
   std::unique_ptr<Service> CreateService(Runtime& runtime);
   std::unique_ptr<Service> CreateJoiner(Runtime& runtime, wire::JoinRequest identity);
-  void RestartAsMember(const Membership& membership);
+  void RestartAsMember(NodeId node, const Membership& membership);
   // As the server's LoadMembership. Returns nullopt if the node must ask its seeds.
   std::optional<Membership> LoadMembership(NodeId node);
   // Like the server process, a node stores and confirms its removal, and then exits.
   void StopRemovedNodes();
   bool IsJoinOfRemovedNode(const wire::Message& message);
-  bool IsObserved(NodeId node) const;
   Verdict InspectMessage(const Envelope& envelope);
   void CompleteCall(PendingCall& call, Task notify_caller);
   void MonitorCall(std::shared_ptr<PendingCall> call);
@@ -105,7 +109,7 @@ class SimulatedCluster {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::optional<Membership> join_result_;  // During RestartAsMember.
   std::set<NodeId> unchecked_nodes_;
-  uint64_t unchecked_forced_count_ = 0;  // The highest of their histories at SetUncheckedNodes.
+  std::set<NodeId> rejoining_nodes_;
   std::map<NodeId, Duration> exit_deadlines_;  // Of the removed nodes.
   World world_;
   Counters counters_;

@@ -69,6 +69,11 @@ NodeId TestBed::AddNode(std::optional<NodeRoles> fixed_roles) {
   return node;
 }
 
+void TestBed::RejoinNode(NodeId node) {
+  cluster_.StartRejoining(node);
+  WaitUntil("the emptied node has joined", [&] { return !cluster_.IsNodeJoining(); });
+}
+
 NodeId TestBed::DrawUnpausedNode() {
   while (true) {
     const NodeId node = cluster_.DrawNode();
@@ -123,7 +128,7 @@ void TestBed::CheckRecovery(Workload& workload) {
   workload.Stop();
   WaitUntil("all requests with a session have an outcome", [&] { return workload.IsIdle(); });
   for (NodeId node = 0; node < cluster_.GetNodeCount(); ++node) {
-    if (!FindNode(cluster_.GetPlacement(), node)) continue;
+    if (!FindNode(cluster_.GetPlacement(), cluster_.GetNodeId(node))) continue;
     // Any error but the limit on concurrent exports is a violation, and is not retried.
     RetryUntilSuccess<TreeSnapshot>([&] { return Export(node); });
     RetryUntilSuccess<Version>([&] {

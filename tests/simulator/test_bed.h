@@ -41,8 +41,9 @@ class TestBed {
   Result<TreeSnapshot> Export(NodeId node, std::optional<Version> min_version = {});
   Result<wire::NodeList> Administer(const wire::AdminRequest& request,
                                     std::optional<NodeId> gateway = {});
-  // Waits until the node has joined.
+  // These wait until the node has joined.
   NodeId AddNode(std::optional<NodeRoles> fixed_roles = {});
+  void RejoinNode(NodeId node);
   // These retry at random nodes until they succeed. `updates` must be idempotent.
   Version CommitUpdates(const std::vector<Update>& updates);
   TreeSnapshot ReadTree();

@@ -104,10 +104,7 @@ void Workload::SendAnalysisQuery() {
 std::optional<Version> Workload::DrawMinVersion() {
   if (random_.DrawBool()) return std::nullopt;
   if (random_.DrawBool()) return client_.floor();
-  const Version version(random_.DrawBetween(0, client_.floor().value));
-  // No client has seen a version in the gap of a forced recovery.
-  const Version previous = client_.history().model().FindPreviousBoundary(version);
-  return version - previous > kMaxUpdatesPerRequest ? previous : version;
+  return client_.ClampToContinuedVersion(Version(random_.DrawBetween(0, client_.floor().value)));
 }
 
 }  // namespace spantree::sim
