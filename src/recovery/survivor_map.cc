@@ -60,12 +60,19 @@ void AssignMissingRoles(wire::Placement& placement) {
 
 void RemoveLostReplicas(wire::ReplicaSet& replicas, const Survivors& survivors,
                         NodeId fallback_node) {
+  const int home_count = std::max(replicas.home_nodes_size(), 1);
   for (auto* nodes : {replicas.mutable_nodes(), replicas.mutable_home_nodes()}) {
     const auto is_lost = [&](NodeId node) { return !survivors.contains(node); };
     nodes->erase(std::ranges::remove_if(*nodes, is_lost).begin(), nodes->end());
   }
   if (replicas.nodes().empty()) replicas.add_nodes(fallback_node);
-  if (replicas.home_nodes().empty()) replicas.add_home_nodes(replicas.nodes(0));
+  // The planner keeps one replica per home node, so a substitute takes the position of a lost one.
+  for (const NodeId node : replicas.nodes()) {
+    if (replicas.home_nodes_size() < home_count &&
+        std::ranges::count(replicas.home_nodes(), node) == 0) {
+      replicas.add_home_nodes(node);
+    }
+  }
 }
 
 }  // namespace

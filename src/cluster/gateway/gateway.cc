@@ -166,6 +166,7 @@ void Gateway::FoundCluster(uint32_t request_id, Callback<uint64_t> callback) {
 
 void Gateway::AdministerNodes(const wire::AdminRequest& request,
                               Callback<wire::NodeList> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   wire::Message message;
   *AddMembership(message).mutable_admin_request() = request;
   log().CallLeader(std::move(message),
@@ -175,11 +176,13 @@ void Gateway::AdministerNodes(const wire::AdminRequest& request,
 }
 
 void Gateway::CreateSession(Callback<SessionId> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   RecordClientCall();
   log().CreateSession(std::move(callback));
 }
 
 void Gateway::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
+  if (const auto refusal = witness().GetRefusal()) return callback(*refusal);
   if (request.has_find_site_names())
     return site_names_.FindNames(request.find_site_names(), std::move(callback));
   log().CallCatalog(std::move(request), std::move(callback));
