@@ -49,11 +49,14 @@ def test_lagging_member_catches_up_after_the_upgrade(cluster, expected):
 
 
 @pytest.mark.parametrize(
-    "cluster, nodes", [("missed", range(2)), ("returned", range(3))], indirect=["cluster"]
+    "cluster, absent_nodes", [("missed", [2]), ("returned", [])], indirect=["cluster"]
 )
-def test_forced_recovery_survives_the_upgrade(cluster, nodes, expected):
+def test_forced_recovery_survives_the_upgrade(cluster, absent_nodes, expected):
     cluster.start_nodes(range(3))
-    cluster.start_and_wait(nodes)
+    for node in absent_nodes:
+        cluster.wait_for_recovery_refusal(node)
+        cluster.rejoin_node(node)
+    cluster.start_and_wait(range(3))
     check_recovered_versions(cluster, expected)
     assert cluster.fetch_json(0, f"/v1/sessions/renew?session={expected['session']}", {})
     assert [site["name"] for site in cluster.fetch_json(0, "/v1/sites")["sites"]] == ["Oslo"]

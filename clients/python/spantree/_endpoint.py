@@ -128,7 +128,8 @@ class Endpoint:
 
     def _take_connection(self, handle_wait: WaitHandler) -> _Connection:
         for connection, idle_s in self._idle_connections.take_items():
-            if idle_s < _MAX_CONNECTION_IDLE_S:
+            # A write on a closed connection has an unknown outcome if its session has ended too.
+            if idle_s < _MAX_CONNECTION_IDLE_S and connection.sock.is_reusable():
                 connection.sock.handle_wait = handle_wait
                 return connection
             connection.sock.close_descriptor()

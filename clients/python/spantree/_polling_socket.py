@@ -42,6 +42,17 @@ class PollingSocket:
         self.is_at_end_of_file = byte_count == 0
         return byte_count
 
+    def is_reusable(self) -> bool:
+        """False if the peer has closed this idle connection, or has sent data on it."""
+        self._socket.setblocking(False)
+        try:
+            self._socket.recv(1)
+        except OSError as error:
+            return isinstance(error, (BlockingIOError, ssl.SSLWantReadError))
+        finally:
+            self._socket.settimeout(POLL_INTERVAL_S)
+        return False
+
     def makefile(self, mode: str) -> io.BufferedReader:
         return io.BufferedReader(_ResponseStream(self), 1 << 16)
 
