@@ -86,7 +86,7 @@ class BackupAttempt {
       sink(client_.Call(request).catalog().site_names());
     });
     if (FetchLayout(client_).forced_recovery_count() != layout_.forced_recovery_count()) {
-      throw CallError({wire::HISTORY_TRUNCATED, "a forced log recovery overlapped the backup"});
+      throw CallError({wire::HISTORY_TRUNCATED, "a recovery overlapped the backup"});
     }
     for (const char* name : {kBackupUpdatesName, kBackupSiteNamesName}) {
       checksums_.push_back(ScanBlocks(OpenBackupFile(directory_ / name)));

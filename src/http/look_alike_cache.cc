@@ -23,7 +23,7 @@ std::optional<SiteResolver::Variants> LookAlikeCache::FindVariants(
   return variants;
 }
 
-// Concurrent requests get overlapping pages. Only a forced recovery removes stored names.
+// Concurrent requests get overlapping pages. Only a recovery removes stored names.
 bool LookAlikeCache::AddPage(const wire::SiteIds& request, const wire::CatalogReply& page) {
   const std::string_view indexed_lines = index_.lines();
   const std::string_view lines = page.site_names();

@@ -10,7 +10,7 @@ const POLL_INTERVAL_MS = 1000;
 const MAX_FRESH_POLL_MS = 2000;
 // Bounds the log leader's work: the services of 1,000 nodes are read every 5 s.
 const NODE_POLL_INTERVAL_MS_PER_SERVICE = 5;
-// A forced recovery skips 4 million versions per second since the previous one.
+// A recovery skips 4 million versions per second since the previous one.
 const MIN_VERSION_GAP = 1000000;
 
 const costChart = new Chart("total-cost", { startsAtZero: false });
@@ -40,7 +40,7 @@ function setHealth(textContent, tone) {
   Object.assign(getElement("health"), { textContent, className: `badge ${tone}` });
 }
 
-// A forced recovery keeps the cluster's id, but skips versions. The rates are then wrong, and the
+// A recovery keeps the cluster's id, but skips versions. The rates are then wrong, and the
 // listed changes and the answer may be lost. A restore, which starts at version 0, loses neither.
 async function reloadIfVersionsWereSkipped(version) {
   const fromVersion = previousTreeVersion;
