@@ -66,6 +66,7 @@ paths:
         - {name: sequence, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: bulk, in: query, schema: {enum: ["false", "true", last, stage, stage_last]}}
         - {name: job_checksum, in: query, description: Stored in the session's job, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: offset, in: query, description: Stored in the session's source, schema: {$ref: "#/components/schemas/Offset"}}
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
         - {name: check_appended_names, in: query, description: Refuses suspect names among those of name_bytes, schema: {type: boolean}}
         - {name: columns, in: query, description: Only for a CSV body, schema: {type: string}}
@@ -75,6 +76,7 @@ paths:
         - {name: encoding, in: query, description: Only for a CSV body, schema: {type: string}}
         - {name: cost, in: query, description: Only for a CSV body, schema: {type: string}}
         - {name: round_costs, in: query, description: Only for a CSV body, schema: {type: boolean}}
+        - {name: row_names, in: query, description: Only for a CSV body, schema: {type: boolean}}
         - {name: ignore_extra_columns, in: query, description: Only for a CSV body, schema: {type: boolean}}
         - {name: literal_names, in: query, schema: {type: boolean}}
       requestBody:
@@ -90,7 +92,7 @@ paths:
                 sequence: {type: integer, format: int64, minimum: 1}
                 updates:
                   type: array
-                  minItems: 1
+                  description: Empty only with an offset
                   maxItems: 100000
                   items: {$ref: "#/components/schemas/Update"}
             example:
@@ -106,12 +108,11 @@ paths:
             schema: {type: string, format: binary, description: The binary encoding in api.md}
       responses:
         "200":
-          description: The updates are durable on a majority, and their epoch is committed
+          description: The updates are durable on a majority, and their epoch is committed. Only a request without updates has no versions.
           content:
             application/json:
               schema:
                 type: object
-                required: [first_version, version]
                 properties:
                   first_version: {$ref: "#/components/schemas/Count"}
                   version: {$ref: "#/components/schemas/Count"}
@@ -132,6 +133,7 @@ paths:
       summary: The total cost and size of the tree
       parameters:
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: The summary
@@ -146,6 +148,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/LinkId"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: False for an unknown link
@@ -162,6 +165,7 @@ paths:
         - $ref: "#/components/parameters/SiteA"
         - $ref: "#/components/parameters/SiteB"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: The link is null for disconnected, unknown or equal sites
@@ -176,6 +180,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       requestBody:
         required: true
         content:
@@ -186,6 +191,7 @@ paths:
               additionalProperties: false
               properties:
                 min_version: {$ref: "#/components/schemas/Count"}
+                consistency: {$ref: "#/components/schemas/Consistency"}
                 queries:
                   type: array
                   maxItems: 100000
@@ -223,6 +229,7 @@ paths:
         - $ref: "#/components/parameters/SiteA"
         - $ref: "#/components/parameters/SiteB"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: No links for disconnected, unknown or equal sites
@@ -238,6 +245,7 @@ paths:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/LinkId"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: The link is null if it is absent
@@ -253,6 +261,7 @@ paths:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/LinkId"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: The swap fields are null unless the kind is tree or non_tree
@@ -268,6 +277,7 @@ paths:
         - $ref: "#/components/parameters/Names"
         - {name: tolerance, in: query, schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       requestBody:
         required: true
         content:
@@ -315,6 +325,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Names"
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
       responses:
         "200":
           description: graph.csv; a failed export ends without the final chunk
@@ -333,9 +344,10 @@ paths:
         - $ref: "#/components/parameters/Names"
         - name: from_version
           in: query
-          description: By default the current version, read with min_version if that is given
+          description: By default the current version, read with consistency and min_version
           schema: {$ref: "#/components/schemas/Count"}
         - $ref: "#/components/parameters/MinVersion"
+        - $ref: "#/components/parameters/Consistency"
         - name: heartbeat
           in: query
           description: Send empty lines while idle
@@ -431,6 +443,62 @@ paths:
       responses:
         "200":
           description: The session has ended, and has no job
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources:
+    get:
+      operationId: listSources
+      summary: All sources and their offsets
+      responses:
+        "200":
+          description: In the order of their names
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sources]
+                properties:
+                  sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}:
+    post:
+      operationId: openSource
+      summary: Make a session the only writer of a source, which is created if absent
+      security: [{token: [write]}, {}]
+      parameters:
+        - $ref: "#/components/parameters/SourceName"
+        - {name: session, in: query, required: true, description: A new session, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: No request of an earlier writer can apply any more
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Source"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getSource
+      summary: The offset of a source, without fencing its writer
+      parameters:
+        - $ref: "#/components/parameters/SourceName"
+      responses:
+        "200":
+          description: The source
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Source"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSource
+      summary: Fence the writer of a source, and remove its offset
+      security: [{token: [write]}, {}]
+      parameters:
+        - $ref: "#/components/parameters/SourceName"
+        - {name: session, in: query, required: true, description: A new session, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: The source is deleted, and the session has ended
           content:
             application/json:
               schema: {type: object}
@@ -693,6 +761,12 @@ components:
       in: query
       description: Sites in the body of an update, and in a response, may be names. An explicit false drops a site's leading zeros in a CSV body
       schema: {type: boolean}
+    SourceName:
+      name: name
+      in: path
+      required: true
+      example: prices
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
     LinkId:
       name: link_id
       in: path
@@ -711,10 +785,15 @@ components:
       required: true
       example: "12"
       schema: {$ref: "#/components/schemas/Site"}
+    Consistency:
+      name: consistency
+      in: query
+      description: With local, one replica answers, also in a partition; its answer may be stale
+      schema: {$ref: "#/components/schemas/Consistency"}
     MinVersion:
       name: min_version
       in: query
-      description: Answer at this version or later from any replica; if absent, linearizably
+      description: Answer at this version or later, with either consistency
       schema: {$ref: "#/components/schemas/Count"}
   responses:
     Nodes:
@@ -782,6 +861,10 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
   schemas:
+    Consistency:
+      type: string
+      enum: [linearizable, local]
+      default: linearizable
     Count: {type: integer, format: int64, minimum: 0}
     Id: {type: string, pattern: "^[0-9]{1,20}$", description: An unsigned 64-bit integer}
     IdInput:
@@ -802,6 +885,15 @@ components:
         site_a: {$ref: "#/components/schemas/Site"}
         site_b: {$ref: "#/components/schemas/Site"}
         cost: {$ref: "#/components/schemas/Decimal"}
+    Offset: {type: string, minLength: 1, maxLength: 1024, description: "Up to 1,024 bytes of UTF-8"}
+    Source:
+      type: object
+      required: [name, offset, updates_after_offset, session]
+      properties:
+        name: {type: string}
+        offset: {oneOf: [{$ref: "#/components/schemas/Offset"}, {type: "null"}]}
+        updates_after_offset: {$ref: "#/components/schemas/Count"}
+        session: {oneOf: [{$ref: "#/components/schemas/Id"}, {type: "null"}]}
     OptionalLink:
       oneOf:
         - $ref: "#/components/schemas/Link"
@@ -925,6 +1017,7 @@ components:
         leader: {$ref: "#/components/schemas/Count"}
         coordinator: {type: [integer, "null"], format: int64}
         available: {type: boolean, description: "A majority of the log can store entries, and a forest replica and every slot are serving"}
+        outage_cause: {type: string, description: "Why the cluster is not available. Absent if it is."}
         healthy: {type: boolean, description: "Every role has all its replicas, and they serve now"}
         version: {$ref: "#/components/schemas/Count"}
         visible_version: {$ref: "#/components/schemas/Count"}

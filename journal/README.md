@@ -62,10 +62,13 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [large-clusters](large-clusters.md): Few peers per node, up to 1,000 nodes
 - [recovery-and-placement](recovery-and-placement.md): Recovery, truncation and replacement of replicas
 - [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
+- [source-offsets](source-offsets.md): The position of a feed, stored with its updates
 - [backup](backup.md): Backup and restore without reusing a version
+- [read-consistency](read-consistency.md): Only `consistency=local` selects a local read
 - [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
+- [comparing-old-files](comparing-old-files.md): Comparing the files of earlier releases instead of voting
 - [competing-histories](competing-histories.md): Competing histories
 - [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 - [stall-detection](stall-detection.md): Telling a stalled replica from a slow one
@@ -86,6 +89,8 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 - [parsing](parsing.md): Parsing CSV and JSON exactly
 - [file-checks](file-checks.md): Refusing damaged files; the times of the planner's interfaces
+- [ambiguous-layouts](ambiguous-layouts.md): Row names and titles between spaces need an option instead of a guess
+- [extra-column-table](extra-column-table.md): One table of titles decides which extra columns are checked
 - [misread-inputs](misread-inputs.md): Suspect names, separators, extra columns and gzip members
 - [site-names](site-names.md): Names as hashed ids
 - [resuming-imports](resuming-imports.md): Resuming without applying a row twice
@@ -194,11 +199,14 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-export-merges-normal-forms](bug-export-merges-normal-forms.md): Importing an export merged two sites whose names are equal in NFC
 - [bug-literal-quote-after-tab](bug-literal-quote-after-tab.md): Two valid files with a quote after a tab were refused
 - [bug-mistyped-site-titles-of-edges](bug-mistyped-site-titles-of-edges.md): Python stored the nodes of edges whose site titles were mistyped
+- [bug-ordinary-files-refused](bug-ordinary-files-refused.md): Comments and the name `Nan` were refused, and two errors named the wrong option
 - [bug-removal-wait-loses-endpoint](bug-removal-wait-loses-endpoint.md): `nodes remove --wait` failed after it had removed its endpoint
 - [bug-restart-postpones-bulk-checkpoint](bug-restart-postpones-bulk-checkpoint.md): An import waited between two bulk runs for checkpoints that were no longer due
 - [bug-serial-name-lookups](bug-serial-name-lookups.md): Commands sent one request per 150 site names
+- [bug-shifted-row](bug-shifted-row.md): A row with one extra field was stored if its last field was empty
 - [bug-tab-before-quote](bug-tab-before-quote.md): Quotes after a tab became part of a name
 - [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
+- [bug-truncated-pipe](bug-truncated-pipe.md): A pipe that ended inside its last cost stored the first digits
 - [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
 - [bug-export-mixed-line-ends](bug-export-mixed-line-ends.md): PostgreSQL refused an HTTP export
 - [bug-commands-need-majority-for-names](bug-commands-need-majority-for-names.md): Commands could not print site names without a log majority
@@ -264,6 +272,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-node-above-limit-proves-capacity](bug-node-above-limit-proves-capacity.md): A node above its memory limit counted as proven capacity
 - [bug-node-list-ignores-stalled-shard](bug-node-list-ignores-stalled-shard.md): The node list shows a node with a stalled shard service as healthy
 - [bug-old-backup-command-skips-gap](bug-old-backup-command-skips-gap.md): The `backup` of d7e3101 lost updates after a version gap
+- [bug-btrfs-snapshot-is-no-copy](bug-btrfs-snapshot-is-no-copy.md): A node served an old version from a btrfs snapshot
 - [bug-old-copy-starts-second-history](bug-old-copy-starts-second-history.md): A copy from before the growth started a second history
 - [bug-old-disk-during-member-change](bug-old-disk-during-member-change.md): One old disk during a member change lost a write
 - [bug-open-seeds](bug-open-seeds.md): Simulator seeds in which the cluster did not recover from a second forced recovery
@@ -394,6 +403,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-upgrade-soon-after-force](bug-upgrade-soon-after-force.md): An upgrade directly after a forced recovery left no usable checkpoint
 - [bug-upgrade-revives-discarded-log](bug-upgrade-revives-discarded-log.md): After an upgrade, a log that a forced recovery had discarded replaced the real one
 - [bug-url-replacement-outlives-node](bug-url-replacement-outlives-node.md): A URL replacement applied to another node after a drain
+- [bug-url-becomes-local-directory](bug-url-becomes-local-directory.md): A backup to a URL wrote a local directory
 - [bug-version-decrease-without-floor](bug-version-decrease-without-floor.md): A client that passed a low `min_version` saw an older version
 - [bug-version-gap-covers-applied-writes](bug-version-gap-covers-applied-writes.md): The version gap of a forced recovery is mistaken for writes
 - [bug-watch-joins-two-clusters](bug-watch-joins-two-clusters.md): A watch continued in another cluster at the same address

@@ -37,9 +37,6 @@ class ClientCommand {
   Version AwaitStoredVersion();
   // The version of any forest replica, or nullopt if none answers promptly.
   std::optional<Version> FindReplicaVersion() const;
-  // True if a node promptly reports that a restore or a forced recovery may have lost `version`,
-  // or belongs to another cluster than before.
-  bool IsVersionLost(Version version) const;
   boost::json::value SendRequest(const std::string& method, const std::string& target,
                                  const std::string& body = "");
 
@@ -49,12 +46,6 @@ class ClientCommand {
   bool is_json() const { return is_json_; }
 
  private:
-  struct TotalReply {
-    Result<QueryResults> results;
-    std::optional<uint64_t> cluster_id;
-  };
-
-  TotalReply TryReadTotal(Version min_version) const;
   [[noreturn]] void ThrowError(const Error& error) const;
 
   boost::asio::io_context io_context_{1};
@@ -67,8 +58,10 @@ class ClientCommand {
 CLI::App* AddClientCommand(CLI::App& app, const std::string& name, const std::string& description,
                            std::chrono::seconds default_timeout,
                            std::function<void(ClientCommand&)> run_command);
-// Adds --min-version to such a subcommand.
-void AddMinVersionOption(CLI::App& command);
+// Adds --consistency to such a subcommand.
+void AddConsistencyOption(CLI::App& command);
+// Adds --consistency and --min-version.
+void AddReadOptions(CLI::App& command);
 
 // One "name: value" line per field of a JSON object, or the object itself for --json.
 void PrintObject(const ClientCommand& command, std::string_view json);

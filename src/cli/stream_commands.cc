@@ -12,7 +12,7 @@ namespace {
 struct ExportFlags {
   std::string format;
   std::string sites_path;
-  std::string column_mapping;
+  CsvLayout sites_layout;
   std::string encoding;
   bool drops_leading_zeros = false;
   bool prints_site_ids = false;
@@ -30,8 +30,9 @@ class TreeFormatter {
     text_ = is_json_ ? R"({"links":[)" : kGraphCsvHeader;
     if (flags.sites_path.empty()) return;
     try {
-      geojson_writer_.emplace(InputFile(flags.sites_path).stream(), flags.column_mapping,
-                              flags.encoding, flags.drops_leading_zeros);
+      InputFile input(flags.sites_path);
+      geojson_writer_.emplace(input.stream(), flags.sites_layout, flags.encoding,
+                              flags.drops_leading_zeros, /*is_pipe=*/!input.is_seekable());
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", flags.sites_path, error.what()));
     }
@@ -87,7 +88,7 @@ void ExportTree(ClientCommand& command, const ExportFlags& flags) {
     std::vector<SiteId> named_sites;
     if (!flags.prints_site_ids) named_sites = FindNamedSites(links);
     // Names are stored before their links, so one fetch after the export's start has them all.
-    if (!named_sites.empty() && !command.options().min_version) {
+    if (!named_sites.empty() && command.options().consistency != Consistency::kLocal) {
       names.FetchAllNamesOnce();
     } else if (!named_sites.empty() && !has_all_names) {
       has_all_names = names.TryFetchAllNames();
@@ -126,6 +127,7 @@ void AwaitFromVersion(const ClientCommand& command, Version from_version) {
              *version);
   ClientOptions options = command.options();
   options.min_version = from_version;
+  options.consistency = Consistency::kLocal;
   ClientCommand(options).AnswerQuery(TotalQuery{});
 }
 
@@ -150,13 +152,30 @@ void AddExportCommand(CLI::App& app) {
   CLI::App& command = *AddClientCommand(
       app, "export", "Print the tree as graph.csv or GeoJSON", std::chrono::seconds(10),
       [flags](ClientCommand& client) { ExportTree(client, *flags); });
-  AddMinVersionOption(command);
+  AddReadOptions(command);
   command.add_option("--format", flags->format, "By default csv, or geojson with --sites")
       ->check(CLI::IsMember({"csv", "geojson"}));
-  command.add_option("--sites", flags->sites_path,
-                     "A CSV file with site_id or name, longitude and latitude");
-  command.add_option("--columns", flags->column_mapping, "The titles in the sites file")
+  command
+      .add_option("--sites", flags->sites_path,
+                  "A CSV file with site_id or name, longitude and latitude")
+      ->type_name("FILE|-");
+  command
+      .add_option("--columns", flags->sites_layout.column_mapping, "The titles in the sites file")
       ->type_name("FIELD=TITLE,...")
+      ->needs("--sites");
+  command
+      .add_option_function<std::string>(
+          "--delimiter",
+          [flags](const std::string& text) {
+            flags->sites_layout.delimiter = ParseDelimiter(text);
+          },
+          "The delimiter of the sites file; by default it is detected")
+      ->needs("--sites");
+  command
+      .add_flag_function(
+          "--row-names,!--no-row-names",
+          [flags](int64_t count) { flags->sites_layout.has_row_names = count > 0; },
+          "Each row of the sites file starts with a row name that has no title")
       ->needs("--sites");
   command.add_option("--encoding", flags->encoding, "The encoding of the sites file")
       ->needs("--sites");
@@ -173,6 +192,7 @@ void AddWatchCommand(CLI::App& app) {
       app, "watch", "Print every change of the tree, across node failures",
       std::chrono::seconds(60), [flags](ClientCommand& client) { WatchTree(client, *flags); });
   command.add_flag("--site-ids", flags->prints_site_ids, kSiteIdsDescription);
+  AddConsistencyOption(command);
   command.add_option("--from-version", flags->from_version,
                      "Start after this version; by default the current one");
   command.add_option("--until-version", flags->until_version,

@@ -20,6 +20,10 @@ void AddFormatOptions(CLI::App& command, ImportOptions& options) {
       "--delimiter",
       [&](const std::string& text) { options.csv.layout.delimiter = ParseDelimiter(text); },
       "A character, tab, or space for any run of spaces and tabs; by default it is detected");
+  command.add_flag_function(
+      "--row-names,!--no-row-names",
+      [&](int64_t count) { options.csv.layout.has_row_names = count > 0; },
+      "Each row starts with a row name that has no title, as in R's write.table");
   command.add_option("--encoding", options.csv.encoding,
                      "The input's encoding, such as windows-1252 or utf-16; by default UTF-8");
   command.add_flag("--ignore-extra-columns", options.csv.ignores_extra_columns,
@@ -57,8 +61,9 @@ void AddTransferOptions(CLI::App& command, ImportOptions& options) {
   command.add_flag("--restart", options.restarts_job,
                    "Do not resume an interrupted run: apply its rows again");
   command
-      .add_flag("--resume", options.resumes_after_other_updates,
-                "Resume an interrupted run even if other updates were stored since its first row")
+      .add_flag("--resume", options.confirms_resumption,
+                "Resume an interrupted run even if other updates were stored since its first row, "
+                "or its rows cannot be verified")
       ->excludes("--restart");
   command.add_option("--skip-rows", options.skipped_row_count, "Skip this many rows");
   command
@@ -76,6 +81,7 @@ void AddUpdateCommand(CLI::App& app, const std::string& name, const std::string&
       *AddClientCommand(app, name, description, kDefaultTimeout,
                         [options](ClientCommand& command) { ImportFile(command, *options); });
   command.add_option("file", options->path, "The CSV file, plain or gzip, or - for standard input")
+      ->type_name("FILE|-")
       ->required();
   AddFormatOptions(command, *options);
   AddTransferOptions(command, *options);

@@ -41,15 +41,16 @@ void LoadRecords(const VerifyOptions& options, verify::History& history,
   Version version;
   for (const path& file : options.csv_files) {
     ReadRecordFile(file, [&](std::istream& input) {
-      version = verify::ReadConsecutiveUpdates(input, version, history);
+      version = verify::ReadConsecutiveUpdates(input, version, history, !is_regular_file(file));
     });
   }
   for (const path& directory : options.run_directories) {
     run_reader.ReadRun(directory, history, observations);
   }
   for (const path& file : options.extra_update_files) {
-    ReadRecordFile(file,
-                   [&](std::istream& input) { verify::ReadVersionedUpdates(input, history); });
+    ReadRecordFile(file, [&](std::istream& input) {
+      verify::ReadVersionedUpdates(input, history, !is_regular_file(file));
+    });
   }
 }
 
@@ -146,6 +147,7 @@ void AddVerifyCommand(CLI::App& app) {
       .add_option("files", options->csv_files,
                   "graph.csv and any updates.csv, in the order applied from version 1; the default "
                   "is the generated graph of the first --run")
+      ->type_name("FILE")
       ->check(CLI::ExistingFile);
   command.add_option("--run", options->run_directories, "Output directories of `bench`")
       ->check(CLI::ExistingDirectory);
@@ -165,6 +167,7 @@ void AddVerifyCommand(CLI::App& app) {
   command
       .add_option("--save-state", options->state_output_file,
                   "Only write the tree's checksum and some answers to this file, for --state")
+      ->type_name("FILE")
       ->excludes("files", "--run", "--extra-updates", "--state");
   AddCacheOption(command, options->cache_directory);
   AddThreadCountOption(command, options->verifier.thread_count);

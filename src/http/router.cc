@@ -1,5 +1,7 @@
 #include "http/router.h"
 
+#include <fmt/ranges.h>
+
 #include "format/fields.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
@@ -12,30 +14,38 @@ struct Route {
   std::string_view path;  // One segment may be a {placeholder}.
   Access access;
   HandlerResult (*handle)(Connection&, Request&);
-  std::array<std::string_view, 16> parameter_names;
+  std::array<std::string_view, 20> parameter_names;
 };
 
 constexpr auto kRoutes = std::to_array<Route>({
-    {"GET", "/v1/tree/links/{link_id}", Access::kRead, HandleInTree, {"min_version"}},
+    {"GET",
+     "/v1/tree/links/{link_id}",
+     Access::kRead,
+     HandleInTree,
+     {"consistency", "min_version"}},
     {"GET",
      "/v1/tree/path-max",
      Access::kRead,
      HandlePathMax,
-     {"site_a", "site_b", "min_version", "names"}},
-    {"GET", "/v1/tree", Access::kRead, HandleTotal, {"min_version"}},
-    {"POST", "/v1/queries", Access::kRead, HandleQueries, {"min_version", "names"}},
+     {"site_a", "site_b", "consistency", "min_version", "names"}},
+    {"GET", "/v1/tree", Access::kRead, HandleTotal, {"consistency", "min_version"}},
+    {"POST", "/v1/queries", Access::kRead, HandleQueries, {"consistency", "min_version", "names"}},
     {"POST",
      "/v1/updates",
      Access::kWrite,
      HandleUpdates,
      {"session", "sequence", "decimal_separator", "bulk", "names", "name_bytes", "literal_names",
       "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns",
-      "job_checksum", "check_appended_names"}},
+      "row_names", "job_checksum", "check_appended_names", "offset"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
     {"POST", "/v1/sessions/renew", Access::kWrite, HandleRenewSession, {"session"}},
     {"DELETE", "/v1/sessions/{session}", Access::kWrite, HandleCloseSession},
     {"POST", "/v1/jobs", Access::kWrite, HandleStartJob, {"key", "session", "restart"}},
     {"POST", "/v1/jobs/finish", Access::kWrite, HandleFinishJob, {"session"}},
+    {"GET", "/v1/sources", Access::kRead, HandleListSources},
+    {"GET", "/v1/sources/{name}", Access::kRead, HandleGetSource},
+    {"POST", "/v1/sources/{name}", Access::kWrite, HandleOpenSource, {"session"}},
+    {"DELETE", "/v1/sources/{name}", Access::kWrite, HandleDeleteSource, {"session"}},
     {"POST",
      "/v1/link-ids/guard",
      Access::kWrite,
@@ -43,28 +53,32 @@ constexpr auto kRoutes = std::to_array<Route>({
      {"session", "first_link_id"}},
     {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids"}},
     {"POST", "/v1/sites/add", Access::kWrite, HandleAddSites, {"dry_run", "literal_names"}},
-    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version", "names"}},
+    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"consistency", "min_version", "names"}},
     {"GET",
      "/v1/watch",
      Access::kRead,
      HandleWatch,
-     {"from_version", "min_version", "heartbeat", "max_links", "names"}},
+     {"from_version", "consistency", "min_version", "heartbeat", "max_links", "names"}},
     {"GET",
      "/v1/tree/path",
      Access::kRead,
      HandlePath,
-     {"site_a", "site_b", "min_version", "names"}},
-    {"GET", "/v1/links/{link_id}", Access::kRead, HandleLink, {"min_version", "names"}},
+     {"site_a", "site_b", "consistency", "min_version", "names"}},
+    {"GET",
+     "/v1/links/{link_id}",
+     Access::kRead,
+     HandleLink,
+     {"consistency", "min_version", "names"}},
     {"GET",
      "/v1/links/{link_id}/tolerance",
      Access::kRead,
      HandleTolerance,
-     {"min_version", "names"}},
+     {"consistency", "min_version", "names"}},
     {"POST",
      "/v1/link-queries",
      Access::kRead,
      HandleLinkQueries,
-     {"tolerance", "min_version", "names"}},
+     {"tolerance", "consistency", "min_version", "names"}},
     {"GET", "/v1/no-ops", Access::kRead, HandleNoOps, {"first_version", "version"}},
     {"POST", "/v1/admin/backup", Access::kAdmin, HandleBackup},
     {"GET", "/v1/status", Access::kRead, HandleStatus, {"detail"}},
@@ -129,11 +143,15 @@ Response DescribeUnknownPath(std::string_view path) {
 }
 
 Response DescribeWrongMethod(const Route& route, std::string_view method) {
+  std::vector<std::string_view> methods;
+  for (const Route& other : kRoutes) {
+    if (other.path == route.path) methods.push_back(other.method);
+  }
   Response response = MakeErrorResponse(
-      {wire::INVALID_ARGUMENT,
-       fmt::format("{} needs method {}, not {}", route.path, route.method, QuoteValue(method))});
+      {wire::INVALID_ARGUMENT, fmt::format("{} needs method {}, not {}", route.path,
+                                           fmt::join(methods, " or "), QuoteValue(method))});
   response.status = 405;
-  response.extra_headers = fmt::format("Allow: {}\r\n", route.method);
+  response.extra_headers = fmt::format("Allow: {}\r\n", fmt::join(methods, ", "));
   return response;
 }
 

@@ -18,7 +18,7 @@ std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& o
                                     {"state", service.state},
                                     {"metrics", json::value_from(service.metrics)}});
   }
-  const json::object document = {
+  json::object document = {
       {"node", options.node},
       {"generation_id", std::to_string(options.get_generation_id())},
       {"leader", status.leader},
@@ -30,6 +30,7 @@ std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& o
       {"epoch", status.bounds.last_epoch.value},
       {"truncated_version", status.bounds.truncated_version.value},
       {"services", std::move(services)}};
+  if (!status.is_available) document["outage_cause"] = status.outage_cause;
   return json::serialize(document) + '\n';
 }
 

@@ -13,7 +13,9 @@ enum class LogValidity : uint8_t {
   kDiverged,    // Entries that may be committed belong to a history that the node has left.
 };
 
-uint64_t CountFirstReleaseRecoveries(const RaftLog& log);
+// An epoch covers only committed updates, so a delta proves their commit even if it is uncommitted
+// itself. That includes every acknowledged write, whose other evidence a crash can lose.
+LogIndex FindLastIndexInEpoch(const RaftLog& log);
 // Returns the last index that `log` itself shows to be committed.
 LogIndex FindProvenCommitIndex(const RaftLog& log);
 // Throws IoError if `placement`, the last map in a log, is of another cluster.
@@ -36,8 +38,6 @@ class HistoryGuard {
 
  private:
   bool MayBeDiscarded(const RaftLog& log) const;
-  bool HasReplacementLog(const RaftLog& log, const wire::History& witnessed) const;
-  std::string DescribeMembersToForce(const Raft& raft) const;
   std::optional<std::string> FindNewerMembers(const wire::LogMembers& members) const;
 
   const Runtime& runtime_;
@@ -47,7 +47,6 @@ class HistoryGuard {
   std::optional<std::string> obstacle_;  // Of the last PermitsRecovery.
   bool has_had_leader_ = false;
   std::optional<uint64_t> first_release_recovery_count_;  // Of the log at its start.
-  std::optional<uint64_t> first_timeline_id_;             // Of the log at its start.
 };
 
 }  // namespace spantree

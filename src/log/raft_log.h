@@ -35,6 +35,7 @@ struct StoredLog {
   std::shared_ptr<const Snapshot> snapshot = std::make_shared<const Snapshot>();
   std::deque<Entry> entries;
   std::string corruption;  // Names the file and offset at which replay failed. Empty if none.
+  bool has_records_without_origin = false;  // An earlier release wrote them.
 
   const EntryHeader& GetLastHeader() const {
     return entries.empty() ? snapshot->last_header : entries.back().header;
@@ -96,8 +97,7 @@ class RaftLog {
   }
   // Returns the highest index at which this log can equal a log that contains `position`.
   LogIndex FindLastPossibleMatch(LogPosition position) const;
-  // Returns consecutive entries from `first_index` on: at least one, and about `max_bytes`. They
-  // end only after all entries of a write, so no member stores its site names without its updates.
+  // Returns consecutive entries from `first_index` on: at least one, and about `max_bytes`.
   std::vector<Entry> CopyEntries(LogIndex first_index, size_t max_bytes) const;
 
   // Replaces the entries from entry.header.index on.

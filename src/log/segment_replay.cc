@@ -11,7 +11,7 @@ bool ReplayEntry(Entry entry, StoredLog& log) {
   const LogIndex index = entry.header.index;
   if (index > snapshot_index + log.entries.size() + 1) return false;
   log.entries.resize(index > snapshot_index ? index - snapshot_index - 1 : 0);
-  if (entry.header.kind != EntryKind::kCommand) entry.payload.reset();
+  entry.ReleasePayload();
   if (index > snapshot_index) log.entries.push_back(std::move(entry));
   return true;
 }
@@ -29,6 +29,8 @@ uint64_t ReplaySegment(std::string_view bytes, EntryLocation start, ReplayedLog&
     if (record->header.kind != EntryKind::kSyncMarker) {
       if (!ReplayEntry(*record, replayed.log)) break;
       segment.max_index = std::max(segment.max_index, record->header.index);
+    } else if (!DecodeSegmentOrigin(record->header)) {
+      replayed.log.has_records_without_origin = true;
     }
     segment.byte_count += kRecordHeaderBytes + record->header.payload_bytes;
   }

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <mutex>
 #include <optional>
 
@@ -54,12 +53,6 @@ class Witness {
     if (!had_timeline_) own_recovery_count_ = std::max(own_recovery_count(), count);
   }
 
-  // Call it at each start of the node's log.
-  void RecordLogAncestry(const wire::LogAncestry& ancestry);
-  void RecordPeerAncestry(NodeId sender, const wire::HistoryStamp& stamp);
-  // Empty unless `node` has reported a log with a forced recovery of release 0.1.0.
-  wire::LogAncestry GetPeerAncestry(NodeId node) const;
-
   wire::History GetHistory() const;
   void FillStamp(wire::HistoryStamp& stamp) const;
   // As ContainsState. Files of release 0.1.0 have an empty `origin`.
@@ -101,8 +94,6 @@ class Witness {
   std::atomic<uint64_t> generation_id_;  // Written under the lock.
   std::optional<ForeignClaim> foreign_claim_;
   std::atomic<uint64_t> reset_count_ = 0;  // Written under the lock.
-  wire::LogAncestry log_ancestry_;
-  std::map<NodeId, wire::LogAncestry> peer_ancestries_;
   std::atomic<bool> is_confirmed_;
   std::atomic<uint64_t> own_recovery_count_ = 0;
   std::atomic<uint64_t> successor_id_ = 0;  // Written under the lock.

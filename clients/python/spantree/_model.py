@@ -3,12 +3,13 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 # An id or a name. A string of decimal digits without a leading zero is an id.
 Site = int | str
 # A float stands for its shortest decimal form: 0.1 is exactly 0.1.
 CostLike = Decimal | int | float | str
+Consistency = Literal["linearizable", "local"]
 
 
 class Link(NamedTuple):
@@ -47,6 +48,14 @@ class WriteResult:
     def version(self) -> int:
         """Of the last update; 0 if there was none."""
         return self.version_ranges[-1][-1] if self.version_ranges else 0
+
+
+class Source(NamedTuple):
+    """A named feed. `offset` is the last one that was stored with its updates, if any."""
+
+    name: str
+    offset: str | None
+    updates_after_offset: int
 
 
 class TotalQuery(NamedTuple):

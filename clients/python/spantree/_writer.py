@@ -3,14 +3,16 @@
 import functools
 import json
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from typing import Any
+from urllib.parse import quote
 
 from . import _model as model
 from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
-from ._reader import Reader
+from ._reader import Reader, make_local_total_request
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
-from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
+from ._transport import MAX_BODY_BYTES, RetryState, Transport
 from ._updates import EncodedUpdates
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
 
@@ -19,15 +21,6 @@ _MAX_LINKS_PER_QUERY = 10_000
 _MIN_BULK_ROW_COUNT = 1_000_000
 # Requests fail while the forest is rebuilt after a bulk run.
 _BULK_TIMEOUT_S = 600.0
-
-
-@contextmanager
-def _raise_as_write_error(stored_count: int) -> Iterator[None]:
-    """For the reads before and after the requests of a write."""
-    try:
-        yield
-    except SpantreeError as error:
-        raise WriteError(error.code, error.message, stored_count) from None
 
 
 class Writer:
@@ -48,33 +41,67 @@ class Writer:
     def release_resources(self) -> None:
         self._sessions.get_value().release_resources()
 
+    def open_source(self, path: str) -> AbstractContextManager[tuple[Session, Any]]:
+        return self._sessions.get_value().open_dedicated_session(path, RetryState(self._timeout_s))
+
+    def delete_source(self, path: str) -> None:
+        self._sessions.get_value().delete_source(path, RetryState(self._timeout_s))
+
+    def make_error(
+        self, cause: SpantreeError, stored_count: int, version: int, unknown_count: int = 0
+    ) -> WriteError:
+        """`version` is that of the last of the `stored_count` acknowledged updates."""
+        if stored_count == 0 or cause.code == "history_truncated":
+            return WriteError(cause.code, cause.message, stored_count, unknown_count)
+        retention = self._reader.check_retention(version)
+        if retention == "lost":
+            message = (
+                f"version {version} may have been lost by a restore, a recovery or a new cluster"
+            )
+            cause = SpantreeError("history_truncated", f"{message}; the write failed with {cause}")
+        return WriteError(cause.code, cause.message, stored_count, unknown_count, retention)
+
+    @contextmanager
+    def _raise_as_write_error(self, stored_count: int = 0, version: int = 0) -> Iterator[None]:
+        """For the reads before and after the requests of a write."""
+        try:
+            yield
+        except SpantreeError as error:
+            raise self.make_error(error, stored_count, version) from None
+
     def write_graph(self, updates: EncodedUpdates, unused_ids: range) -> model.WriteResult:
         """`unused_ids` is empty, or has the ids of all rows, none of which may replace a link."""
         if not unused_ids:
-            return self._write_graph(updates, None)
+            return self.write_puts(updates, None)
         pool, state = self._sessions.get_value(), RetryState(self._timeout_s)
         with ExitStack() as stack:
-            with _raise_as_write_error(0):
-                guard = pool.open_guarded_session(unused_ids.start, state)
-                session, version = stack.enter_context(guard)
-                if version > 0:
-                    self._check_unused_ids(unused_ids, session, version)
-            result = self._write_graph(updates, session)
+            with self._raise_as_write_error():
+                session, guard = stack.enter_context(
+                    pool.open_dedicated_session(
+                        "/v1/link-ids/guard", state, first_link_id=unused_ids.start
+                    )
+                )
+                # The guard covers only the puts of other clients after its version.
+                if guard["version"] > 0:
+                    self._check_unused_ids(unused_ids, session, guard["version"])
+            result = self.write_puts(updates, session)
         return result
 
-    def _write_graph(self, updates: EncodedUpdates, session: Session | None) -> model.WriteResult:
+    def write_puts(
+        self, updates: EncodedUpdates, session: Session | None, offset: str | None = None
+    ) -> model.WriteResult:
         """A graph that is large relative to the tree is sent as a bulk run."""
         row_count = len(updates.objects)
-        with _raise_as_write_error(0):
+        with self._raise_as_write_error():
             is_bulk = (
                 row_count >= _MIN_BULK_ROW_COUNT
                 and row_count >= self._reader.read_json("/v1/tree")["site_count"]
             )
-        result = self.write_rows(updates.objects, updates.site_texts, is_bulk, session)
+        result = self.write_rows(updates.objects, updates.site_texts, is_bulk, session, offset)
         if is_bulk:
-            request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
+            request = make_local_total_request(result.version)
             try:
-                with _raise_as_write_error(row_count):
+                with self._raise_as_write_error(row_count, result.version):
                     self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
             finally:
                 self._reader.record_version_gaps(result.version_ranges)
@@ -85,7 +112,7 @@ class Writer:
     def _check_version_gaps(self, result: model.WriteResult, row_count: int) -> None:
         """Raises history_truncated if a restore or forced recovery may have lost some rows."""
         if self._reader.record_version_gaps(result.version_ranges):
-            with _raise_as_write_error(row_count):
+            with self._raise_as_write_error(row_count, result.version):
                 self._reader.check_version_gap()
 
     def _check_unused_ids(self, link_ids: range, session: Session, version: int) -> None:
@@ -94,7 +121,9 @@ class Writer:
                 self._sessions.get_value().renew_session(session, RetryState(self._timeout_s))
             queries = [{"link_id": link_id} for link_id in link_ids[start:][:_MAX_LINKS_PER_QUERY]]
             response = self._reader.fetch_json(
-                f"/v1/link-queries?min_version={version}", {"links": queries}, may_be_stale=True
+                f"/v1/link-queries?consistency=local&min_version={version}",
+                {"links": queries},
+                may_be_stale=True,
             )
             if links := [result["link"] for result in response["results"] if result["link"]]:
                 raise ValueError(
@@ -108,6 +137,7 @@ class Writer:
         site_texts: Iterable[str] = (),
         is_bulk: bool = False,
         session: Session | None = None,
+        offset: str | None = None,
     ) -> model.WriteResult:
         """After a successful bulk run, the caller raises the version floor and checks for gaps."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
@@ -124,10 +154,14 @@ class Writer:
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
                 self._validate_site_names(site_texts)
+            offset_parameter = "" if offset is None else f"&offset={quote(offset, safe='')}"
+            if offset_parameter and not all_rows:
+                send_write(f"bulk=false{offset_parameter}", self._encode_body([])[0], state)
             while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
                 is_last = stored_count + len(rows) == len(all_rows)
                 bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
                 body, parameters = self._encode_body(rows)
+                parameters += offset_parameter if is_last else ""
                 state.restart_timeout()
                 versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
                 result.version_ranges.append(versions)
@@ -143,7 +177,8 @@ class Writer:
                 isinstance(error, LostVersionError) and state.may_be_applied
             )
             unknown_count = len(rows) if is_unknown else 0
-            raise WriteError(error.code, error.message, stored_count, unknown_count) from None
+            version = result.version if stored_count else 0
+            raise self.make_error(error, stored_count, version, unknown_count) from None
         if not is_bulk:
             self._check_version_gaps(result, stored_count)
         return result
