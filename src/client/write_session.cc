@@ -69,7 +69,6 @@ void WriteSession::UseOnlySession(SessionId session) {
   SPANTREE_CHECK(writes_.empty(), "pending_write_count={}", writes_.size());
   last_session_ = session_ = session;
   first_sequence_ = 1;
-  last_acknowledgement_ = {};
   renews_session_ = false;
 }
 
@@ -157,19 +156,16 @@ void WriteSession::StartAttempt(PendingWrite& write, uint64_t sequence) {
         if (range) {
           write.state = State::kAcknowledged;
           retry_state_ = {};
-          if (write.has_updates) RecordAcknowledgement(sequence, range->last);
+          if (write.has_updates) {
+            transport_->RaiseVersionFloor(range->last);
+            has_written_ = true;
+          }
           std::exchange(write.callback, nullptr)(range);
         } else {
           HandleAttemptError(write, sequence, range.error());
         }
         Advance();
       });
-}
-
-void WriteSession::RecordAcknowledgement(uint64_t sequence, Version version) {
-  transport_->RaiseVersionFloor(version);
-  has_written_ = true;
-  if (sequence > last_acknowledgement_.sequence) last_acknowledgement_ = {sequence, version};
 }
 
 boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrite& write,
@@ -187,18 +183,9 @@ boost::asio::awaitable<Result<VersionRange>> WriteSession::SendWrite(PendingWrit
                                                      transport_->options().max_attempt_timeout));
   }
   const auto start_time = std::chrono::steady_clock::now();
-  const bool were_predecessors_acknowledged = sequence == first_sequence_;
   const auto response = co_await transport_->SendAttempt(request, routing, write.timeout);
   const auto latency = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - start_time);
   AdjustWindow(write.body.size(), latency, response.has_value());
-  // An acknowledged sequence is never resent, so no retry succeeds if a forced recovery lost it.
-  if (!response && were_predecessors_acknowledged &&
-      response.error().message.find("awaits an earlier sequence") != std::string::npos) {
-    const HttpRequest read{.target = FormatLocalTotalTarget(last_acknowledgement_.version)};
-    Duration timeout = transport_->GetAttemptTimeout(0);
-    const auto tree = co_await transport_->SendAttempt(read, routing, timeout);
-    if (!tree && tree.error().code == wire::HISTORY_TRUNCATED) co_return tree.error();
-  }
   if (response && !write.has_updates) co_return VersionRange();
   co_return ParseResponse(response, ParseVersionRange);
 }
@@ -240,7 +227,6 @@ void WriteSession::ResolveFailure() {
       error.code == wire::SESSION_EXPIRED && first_sequence_ > 1 && !writes_.front().may_be_applied;
   session_.reset();
   first_sequence_ = 1;
-  last_acknowledgement_ = {};
   retry_state_ = {};
   if (has_expired_while_idle && renews_session_) {
     for (PendingWrite& write : writes_) write.may_be_applied = false;

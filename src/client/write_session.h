@@ -44,18 +44,12 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     Error error;
   };
 
-  struct Acknowledgement {
-    uint64_t sequence = 0;
-    Version version;
-  };
-
   // Starts whatever the current state allows.
   void Advance();
   boost::asio::awaitable<Result<SessionId>> ReplaceSession();
   void OpenSession();
   void StartAttempt(PendingWrite& write, uint64_t sequence);
   boost::asio::awaitable<Result<VersionRange>> SendWrite(PendingWrite& write, uint64_t sequence);
-  void RecordAcknowledgement(uint64_t sequence, Version version);
   void AdjustWindow(size_t body_bytes, Duration latency, bool has_succeeded);
   void HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error);
   void ResolveFailure();
@@ -67,7 +61,6 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   bool renews_session_ = true;
   bool has_written_ = false;
   uint64_t first_sequence_ = 1;           // Of writes_.front().
-  Acknowledgement last_acknowledgement_;  // With the highest sequence of session_.
   size_t running_call_count_ = 0;
   std::optional<Failure> failure_;
   // Limits the bodies of the pipelined writes, but never excludes the first.

@@ -10,8 +10,7 @@ namespace spantree {
 namespace {
 
 LogIndex FindKnownCommitIndex(const RaftLog& log) {
-  return std::min(std::max(FindLastIndexInEpoch(log), log.recorded_commit_index()),
-                  log.GetLastIndex());
+  return std::min(FindProvenCommitIndex(log), log.GetLastIndex());
 }
 
 wire::LogSummary SummarizeLog(const RaftLog& log, LogIndex index) {

@@ -236,7 +236,6 @@ void Sequencer::RefuseExpiredEarlyWrites() {
     const auto position = next++;
     if (position->second.deadline > now || queued_keys.contains(position->first)) continue;
     const auto [session, sequence] = position->first;
-    // The clients match "awaits an earlier sequence", and then check for lost writes.
     rpc_.ReplyWithError(
         TakeEarlyWrite(position).caller,
         {wire::UNAVAILABLE,

@@ -5,6 +5,7 @@
 #include "io/slot_checkpoint.h"
 #include "log/diverged_log.h"
 #include "log/history_guard.h"
+#include "log/log_comparison.h"
 #include "log/log_state.h"
 #include "log/segment_store.h"
 #include "recovery/recovery.h"

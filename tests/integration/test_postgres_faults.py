@@ -189,7 +189,7 @@ def test_recovery_that_loses_writes_causes_a_new_copy(sync, tmp_path):
     sync.cluster.kill_node(0)
     shutil.rmtree(data_directory)
     (tmp_path / "image").rename(data_directory)
-    sync.cluster.restart_node(0, "--force-log-recovery")
+    sync.cluster.recover_nodes([0])
     connector.wait_for_log("behind the replication slot")
     sync.verify_state()
 

@@ -119,12 +119,10 @@ def test_discarded_log_is_renamed(cluster):
 
 @pytest.mark.parametrize("is_disk_lost", [False, True], ids=["intact", "emptied"])
 def test_discarded_log_does_not_win_a_forced_recovery(cluster, is_disk_lost):
-    cluster.node_flags[0] = ["--force-log-recovery"]
-    cluster.start_nodes([0, 2])
-    cluster.fetch_json(0, "/v1/sessions", {})  # Nodes 0 and 2 have elected a leader.
     if is_disk_lost:
-        wait_for_log_line(cluster, 0, "empty data directory")
         cluster.replace_disk(1)
+    report = cluster.recover_nodes([0, 2] if is_disk_lost else range(3), waits=False)
+    assert re.search(f"{describe_nodes(0)}; the cluster continues its log", report), report
     check_recovered_graph(cluster)
 
 
@@ -140,24 +138,32 @@ def test_empty_checkpoint_of_another_slot_is_not_used_at_the_replacement_timeout
     shard_directory = cluster.get_data_directory(0) / "shard"
     shutil.copy(shard_directory / "slot-0.checkpoint", shard_directory / "slot-2.checkpoint")
     cluster.flags += ["--replacement-timeout", 3]
-    cluster.node_flags[0] = ["--force-log-recovery"]
-    cluster.start_nodes([0, 2])
+    # Node 1 only votes, and serves no file of slot 2 before its restart.
+    cluster.set_library_faults(1, HANG_READ_PATH="slot-2")
+    cluster.recover_nodes(range(3), waits=False)
+    cluster.fetch_json(0, "/v1/sessions", {})
+    cluster.kill_nodes([1])
+    cluster.environments.clear()
     check_slot_keeps_waiting(cluster, node=0, slot=2)
     cluster.start_nodes([1])
     wait_for_log_line(cluster, 0, describe_slot_conflict([0], [1]))
     cluster.kill_nodes([0])
     shard_directory.rename(shard_directory.with_suffix(".saved"))
-    cluster.node_flags[0] = []
     check_recovered_graph(cluster)
 
 
 def test_discarded_log_is_renamed_if_it_returns_after_the_upgrade(cluster):
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    cluster.start_nodes([1])
+    segments = read_files(cluster, "log/segment-*")
+    cluster.recover_nodes([0, 1])
     session = cluster.fetch_json(0, "/v1/sessions", {})["session"]
+    cluster.start_nodes([2])
+    cluster.wait_for_recovery_refusal(2)
+    directory = cluster.get_data_directory(2) / "log"
+    expected = {data.rstrip(b"\0") for path, data in segments.items() if path.parent == directory}
+    assert expected <= {path.read_bytes().rstrip(b"\0") for path in directory.glob("segment-*")}
+    restart_without_directory(cluster, 2)
     check_recovered_graph(cluster)
     renew_session(cluster, session)
-    assert list(cluster.get_data_directory(2).glob("log/*.diverged"))
 
 
 @pytest.mark.parametrize("cluster", ["replaced"], indirect=True)
@@ -250,6 +256,14 @@ def test_lagging_log_does_not_replace_a_log_with_discarded_entries(cluster):
     start_with_log_conflict(cluster, wrong_node=2)
     restart_without_directory(cluster, 2)
     wait_for_error(cluster, 0, "accept the loss of acknowledged writes")
+
+
+@pytest.mark.parametrize("cluster", ["lagging"], indirect=True)
+def test_recovery_does_not_choose_between_differing_logs(cluster):
+    shutil.rmtree(cluster.get_data_directory(1) / "log")
+    assert "--source-node" in cluster.plan_recovery(range(3)).stderr
+    cluster.recover_nodes(range(3), "--source-node", 0)
+    check_graph_of_equal_terms(cluster)
 
 
 @pytest.mark.parametrize("cluster", ["lagging"], indirect=True)

@@ -10,7 +10,6 @@ from http.client import HTTPConnection
 import pytest
 import spantree
 from cluster_processes import TIMEOUT_S
-from fault_cluster import wait_for_result
 
 GRAPH = "link_id,site_a,site_b,cost\n1,1,2,5\n2,2,3,6\n3,3,4,7\n"
 RETENTIONS = ["retained", "lost", "unknown"]
@@ -18,8 +17,7 @@ RETENTIONS = ["retained", "lost", "unknown"]
 
 def recover_from_old_disk(cluster, old_disk):
     cluster.replace_disk(0, old_disk)
-    cluster.start_nodes([0], ["--force-log-recovery"])
-    wait_for_result(lambda: cluster.are_nodes_ready([0]), "the node has recovered")
+    cluster.recover_nodes([0])
 
 
 class ProxyHandler(http.server.BaseHTTPRequestHandler):

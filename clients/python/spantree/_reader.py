@@ -29,7 +29,7 @@ EncodedQuery = dict[str, Any]
 # Converts the headers and the body of a response to the headers, its version and its content.
 ParseResponse = Callable[[Any, bytes], tuple[Any, int, Any]]
 
-# A forced recovery skips 4 million versions per second since the previous one.
+# A recovery skips 4 million versions per second since the previous one.
 _MIN_VERSION_GAP = 1_000_000
 _RETENTION_TIMEOUT_S = 2.0
 
@@ -106,7 +106,7 @@ class Reader:
         self._floor_lock = ProcessLocal(threading.RLock)
         # Of the last cluster that is known to have every update up to the floor.
         self._floor_cluster_id: str | None = None
-        # The floor before each jump that may be the gap of a forced recovery.
+        # The floor before each jump that may be the gap of a recovery.
         self._unverified_floors: set[int] = set()
         self._transport = transport
         self._timeout_s = timeout_s

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlencode
 
-from ._errors import LostVersionError, RetryableError, SpantreeError
+from ._errors import LostVersionError, SpantreeError
 from ._idle_pool import IdlePool
 from ._process import get_process_key
 from ._transport import Request, RetryState, Transport
@@ -155,17 +155,10 @@ class SessionPool:
         request = Request("POST", f"/v1/updates?{position}&{parameters}", body)
         state.may_be_applied = False
 
-        def check_failure(error: RetryableError) -> None:
-            # Every earlier sequence was acknowledged: it is lost, or the leader is outdated.
-            if "awaits an earlier sequence" in error.message:
-                self._check_lost_version(session.last_version, 0)
-
         try:
             versions = self._unacknowledged.run_request(
                 session.session_id,
-                lambda: self._transport.fetch_response(
-                    request, state, _parse_versions, check_failure
-                ),
+                lambda: self._transport.fetch_response(request, state, _parse_versions),
             )
         except LostVersionError:
             raise

@@ -94,7 +94,6 @@ class Transport:
         request: Request,
         state: RetryState,
         parse_response: Callable[[Any, bytes], Content],
-        check_failure: Callable[[RetryableError], None] | None = None,
     ) -> Content:
         """Repeats the request until `parse_response` accepts the headers and the body."""
         if (byte_count := len(request.body or b"")) > MAX_BODY_BYTES:
@@ -110,8 +109,6 @@ class Transport:
                         message = f"status 200 with the body {body[:200]!r}"
                         raise http.client.HTTPException(message) from None
             except RetryableError as error:
-                if check_failure:
-                    check_failure(error)
                 self.wait_before_retry(state, error)
 
     @contextmanager

@@ -110,7 +110,7 @@ class Writer:
         return result
 
     def _check_version_gaps(self, result: model.WriteResult, row_count: int) -> None:
-        """Raises history_truncated if a restore or forced recovery may have lost some rows."""
+        """Raises history_truncated if a restore or recovery may have lost some rows."""
         if self._reader.record_version_gaps(result.version_ranges):
             with self._raise_as_write_error(row_count, result.version):
                 self._reader.check_version_gap()
