@@ -141,6 +141,27 @@ TEST(OfflineRecoveryTest, EmptiedNodeJoinsTheSuccessorOfARunningGeneration) {
   scenario.WriteUnchecked(0);
 }
 
+// Node 1 has a write that the plan gives up, in its log and in its checkpoints.
+TEST(OfflineRecoveryTest, SurvivorUsesNoFileWithALostWrite) {
+  ClusterConfig config = MakeAutomaticConfig(3);
+  config.options.replacement_timeout = 600s;
+  RecoveryScenario scenario(config);
+  scenario.CommitWriteThatNodeZeroLacks();
+  const DirectoryImage former_log = scenario.CopyDisk(1).at(ServiceKind::kLog);
+  scenario.cluster().SetUncheckedNodes({2});
+  const wire::RecoveryPlan plan =
+      CreateRecoveryPlan(scenario.cluster(), {0, 1}, {.source_node = 0});
+  for (const NodeId node : {0, 1}) scenario.ApplyPlan(node, plan);
+  DiskImage image = scenario.CopyDisk(1);
+  image[ServiceKind::kLog] = former_log;
+  scenario.ReplaceDisk(1, image);
+  scenario.StartNodes({0, 1});
+  scenario.WaitUntilHealthy();
+  EXPECT_TRUE(scenario.CopyDisk(1)[ServiceKind::kLog].contains("term.diverged"));
+  EXPECT_TRUE(scenario.CopyDisk(1)[ServiceKind::kShard].contains("slot-0.checkpoint.diverged"));
+  scenario.CheckFinalState();
+}
+
 TEST(OfflineRecoveryTest, SlotWithoutACheckpointIsRefused) {
   RecoveryScenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
   scenario.WaitUntilTruncated(scenario.CommitRandomRequests(2));

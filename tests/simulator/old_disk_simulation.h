@@ -78,8 +78,9 @@ class OldDiskSimulation {
   // recovery_incidents.cc
   void RunForcedRecovery();
   void RunLosslessRecovery();
-  void RecoverWithFaults(const NodeSet& survivors);
-  bool TryApplyWithFaults(const wire::RecoveryPlan& plan, const NodeSet& survivors);
+  void RecoverWithFaults(NodeSet survivors, const NodeSet& diverged_survivors = {});
+  bool TryApplyWithFaults(const wire::RecoveryPlan& plan, const NodeSet& survivors,
+                          const NodeSet& startable_nodes);
   bool TryCompetingRecovery(const NodeSet& nodes);
   void ReturnFormerNodes(const NodeSet& nodes, bool expects_writes);
   void CheckLeaderlessNodesRefuse(const NodeSet& former_nodes);

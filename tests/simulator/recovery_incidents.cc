@@ -72,18 +72,21 @@ void OldDiskSimulation::RunForcedRecovery() {
   StopNodes(emptied_voters);
   StopNodes(stopped_nodes);
   former_nodes = SubtractNodes(former_nodes, emptied_voters);
+  const NodeSet diverged_survivors = DrawSubset(former_nodes, random_.DrawElement({0.0, 0.0, 0.5}));
+  former_nodes = SubtractNodes(former_nodes, diverged_survivors);
+  StopNodes(diverged_survivors);
   bed_.client().HealNetwork();
-  world_.Isolate({former_nodes.begin(), former_nodes.end()});
-  RecoverWithFaults(survivors);
+  IsolateUncheckedNodes(former_nodes);
+  RecoverWithFaults(survivors, diverged_survivors);
   RejoinNodes(emptied_voters);
   CommitRandomRequests();
 
   workload_.Start();
   world_.RunFor(random_.DrawDuration({}, 6000ms));
   const bool has_competing_plan = random_.DrawBool(0.2) && TryCompetingRecovery(former_nodes);
-  ReturnFormerNodes(former_nodes,
-                    has_competing_plan || (unchecked_write_count_ > 0 && emptied_voters.empty() &&
-                                           stopped_nodes.empty()));
+  const bool has_former_majority = unchecked_write_count_ > 0 && emptied_voters.empty() &&
+                                   stopped_nodes.empty() && diverged_survivors.empty();
+  ReturnFormerNodes(former_nodes, has_competing_plan || has_former_majority);
   if (has_competing_plan) {
     StopNodes(former_nodes);  // An emptied node could join either generation.
   } else if (random_.DrawBool()) {
@@ -120,7 +123,10 @@ void OldDiskSimulation::RunLosslessRecovery() {
   RejoinNodes(former_nodes);
 }
 
-void OldDiskSimulation::RecoverWithFaults(const NodeSet& survivors) {
+// The `diverged_survivors` may have writes that the model lacks, which the operator gives up.
+void OldDiskSimulation::RecoverWithFaults(NodeSet survivors, const NodeSet& diverged_survivors) {
+  const NodeSet checked_survivors = survivors;
+  survivors.insert(diverged_survivors.begin(), diverged_survivors.end());
   bed_.client().ExpectSessionsToEnd();
   // Their summaries then include unsynced data.
   for (const NodeId node : survivors) cluster_.GetMachine(node).Crash();
@@ -131,17 +137,22 @@ void OldDiskSimulation::RecoverWithFaults(const NodeSet& survivors) {
   // The operator's clock is right, or shows 1970 or 2033.
   RecoveryOptions options{.unix_time_ms =
                               random_.DrawElement<int64_t>({0, 0, 1, 2'000'000'000'000})};
-  while (!TryApplyWithFaults(CreateRecoveryPlan(cluster_, survivors, options), survivors)) {
+  if (!diverged_survivors.empty()) {
+    ++cluster_.counters()["recovery.diverged_survivors"];
+    options.source_node = FindSourceNode(cluster_, checked_survivors);
+  }
+  while (!TryApplyWithFaults(CreateRecoveryPlan(cluster_, survivors, options), survivors,
+                             checked_survivors)) {
     ++cluster_.counters()["recovery.repeated_plan"];
     bed_.client().ExpectSessionsToEnd();
-    options.source_node = FindSourceNode(cluster_, survivors);
+    options.source_node = FindSourceNode(cluster_, checked_survivors);
   }
   StartInRandomOrder(survivors);
 }
 
 // Returns false if a fault has changed a directory before `plan` was applied to it.
-bool OldDiskSimulation::TryApplyWithFaults(const wire::RecoveryPlan& plan,
-                                           const NodeSet& survivors) {
+bool OldDiskSimulation::TryApplyWithFaults(const wire::RecoveryPlan& plan, const NodeSet& survivors,
+                                           const NodeSet& startable_nodes) {
   const double fault_probability = random_.DrawElement({0.0, 0.3, 0.6});
   NodeSet unchanged_nodes = survivors;
   for (NodeSet pending_nodes = survivors; !pending_nodes.empty();) {
@@ -169,7 +180,7 @@ bool OldDiskSimulation::TryApplyWithFaults(const wire::RecoveryPlan& plan,
     }
     if (!pending_nodes.empty() && random_.DrawBool(fault_probability / 3)) {
       ++cluster_.counters()["recovery.start_after_partial_apply"];
-      const NodeSet started_nodes = DrawSubset(survivors, 0.8);
+      const NodeSet started_nodes = DrawSubset(startable_nodes, 0.8);
       StartInRandomOrder(started_nodes);
       world_.RunFor(random_.DrawDuration({}, 5000ms));
       StopNodes(started_nodes);
