@@ -21,7 +21,7 @@ void AppendCommand(Entries& entries, Term term, const wire::LogCommand& command)
 wire::LogCommand MakeCommitRecord(LogIndex commit_index, int64_t content = 0) {
   wire::LogCommand command;
   command.mutable_commit_record()->set_commit_index(commit_index);
-  command.mutable_commit_record()->set_majority_unix_time_ms(content);
+  if (content != 0) command.mutable_members()->set_revision(content);
   return command;
 }
 
