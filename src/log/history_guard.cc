@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::string_view kSilentMembersRemedy =
     "start them, with an empty data directory if the disk is lost. If they run, check the network "
-    "and their /healthz. Only if they are gone for good, see `spantree recover`; after that command, "
+    "and their /healthz. Only if they are gone for good, see `spantree recover`; after that "
+    "command, "
     "each of them must have applied the same plan";
 
 std::optional<std::string> FindMissingEntries(const RaftLog& log, const wire::History& evidence) {
@@ -212,6 +213,16 @@ void HistoryGuard::CompleteTimeline(const RaftLog& log, wire::Timeline& timeline
 
 std::string HistoryGuard::DescribeWait(const Raft& raft) const {
   if (const std::optional<Error> refusal = witness_.GetRefusal()) return refusal->message;
+  const RaftLog& log = raft.log();
+  if (log.GetLastIndex() > 0 &&
+      GetGenerationId(log.GetHistory(log.GetLastIndex())) != witness_.generation_id()) {
+    return fmt::format(
+        "generation {} waits for the log that its recovery plan continues: run `spantree recover "
+        "apply` with that plan for each of {}, and start them. If one of them is lost, make a new "
+        "plan",
+        witness_.generation_id(),
+        authority_.DescribeNodes(ListLogMembers(authority_.GetKnownMembers())));
+  }
   const auto describe_obstacle = [&](std::string_view obstacle) {
     return fmt::format("the log on {} cannot restart, because {}",
                        authority_.DescribeNodes(ListLogMembers(raft.GetMembers())), obstacle);

@@ -32,6 +32,8 @@ struct LogStatus {
   bool is_between_bulk_runs = false;  // On the leader: the next run awaits a truncation.
   uint64_t site_name_bytes = 0;
   uint64_t entry_header_bytes = 0;  // The memory that the entries take without their payloads.
+  // On the leader: a majority has answered heartbeats that were sent after this time.
+  TimePoint majority_time = TimePoint::min();
 };
 
 class LogService {

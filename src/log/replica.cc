@@ -101,6 +101,7 @@ LogStatus Replica::GetStatus() const {
     status.is_quorum_stalled = raft_.IsQuorumStalled();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
     status.is_between_bulk_runs = sequencer_ && sequencer_->IsBetweenBulkRuns();
+    status.majority_time = majority_time_;
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {
@@ -132,6 +133,7 @@ void Replica::HandleTick() {
   raft_.HandleTick();
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();
+  UpdateMajorityTime();
   if (++tick_count_ % kRejoiningWarningIntervalTicks == 0 && raft_.is_rejoining() &&
       !raft_.leader() && IsVoter(raft_.GetMembers(), runtime_.GetAddress().node)) {
     LogWarning(runtime_, "the log has no leader; {}", DescribeWait());
@@ -140,6 +142,13 @@ void Replica::HandleTick() {
   // A snapshot would start the repair and end the reports, which only a leader may cause.
   if (corruption_.empty() || raft_.leader()) CompactLog();
   Flush();
+}
+
+// The round shares the heartbeats of this tick.
+void Replica::UpdateMajorityTime() {
+  if (!raft_.IsLeader() || raft_.GetConfirmedRound() < next_majority_round_) return;
+  majority_time_ = std::exchange(next_majority_time_, runtime_.GetTime());
+  next_majority_round_ = raft_.StartConfirmationRound();
 }
 
 void Replica::UpdateStorageState() {

@@ -48,6 +48,7 @@ class Replica {
  private:
   RaftConfig MakeRaftConfig();
   void HandleTick();
+  void UpdateMajorityTime();
   void UpdateStorageState();
   void ReportCorruption() const;
   // Why the log has no leader, or an empty text if this member does not know.
@@ -79,6 +80,10 @@ class Replica {
   ReplayFilter replay_filter_;
   std::optional<Sequencer> sequencer_;  // Present while raft_ leads.
   std::optional<Term> first_led_term_;
+  TimePoint majority_time_ = TimePoint::min();  // As in LogStatus.
+  // The confirmation round that will advance it.
+  uint64_t next_majority_round_ = 0;
+  TimePoint next_majority_time_ = TimePoint::min();
   bool has_caught_up_ = false;
   bool is_compacting_ = false;
   bool is_flush_scheduled_ = false;

@@ -71,7 +71,7 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
   ReplyAfterConfirmation(caller, round, /*request_bytes=*/0, [this](const LogState& committed) {
     wire::Message message;
     wire::LogBounds& bounds = *message.mutable_log()->mutable_bounds() = committed.GetBounds();
-    // The epoch of a bulk run that precedes a forced recovery ends at a lost version.
+    // The epoch of a bulk run that precedes a recovery ends at a lost version.
     const Version gap_end = GetGapEnd(bounds.lost_versions());
     bounds.set_observable_version(
         std::max({inherited_version_, GetAcknowledgedVersion(committed), gap_end}).value);

@@ -5,7 +5,7 @@
 namespace spantree {
 namespace {
 
-// True if the log has no update and no restore. A forced recovery then loses all versions between
+// True if the log has no update and no restore. A recovery then loses all versions between
 // the end of the previous gap and that of its own.
 bool IsUnused(const LogState& state) {
   const auto& ranges = state.restore().lost_versions().ranges();
@@ -21,7 +21,7 @@ bool IsUnused(const LogState& state) {
   return state.last_header().version.value == gap_end;
 }
 
-// A forced recovery may have skipped beyond the requested base version.
+// A recovery may have skipped beyond the requested base version.
 void RaiseBaseVersion(wire::Restore& restore, Version min_version) {
   if (restore.base_version() >= min_version.value) return;
   if (restore.has_lost_versions()) {

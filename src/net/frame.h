@@ -20,8 +20,8 @@ class ProtocolError : public std::runtime_error {
 struct Handshake {
   static constexpr size_t kEncodedBytes = 56;
 
-  uint64_t cluster_id = 0;
-  uint64_t boot_id = 0;  // Of the source; different after every restart.
+  uint64_t cluster_id = 0;  // On a connection, XORed with the generation id.
+  uint64_t boot_id = 0;     // Of the source; different after every restart.
   Address source;
   Address destination;
 

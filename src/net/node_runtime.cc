@@ -36,9 +36,11 @@ void NodeRuntime::HandleConnection(AcceptedConnection connection) {
   const bool is_to_alias = handshake.source.node >= kFirstTemporaryId &&
                            handshake.destination.service == ServiceKind::kGateway;
   if (!is_to_alias && options_.node >= kFirstTemporaryId) return;  // This node is still joining.
-  if (!is_to_alias && handshake.cluster_id != options_.cluster_id) {
+  // Two generations can use one node id, and a connection replaces the previous one of that id.
+  if (!is_to_alias &&
+      handshake.cluster_id != (options_.cluster_id ^ options_.get_generation_id())) {
     throw ProtocolError(
-        fmt::format("its node {} belongs to another cluster", handshake.source.node));
+        fmt::format("its node {} belongs to another cluster or generation", handshake.source.node));
   }
   const auto entry = services_.find(handshake.destination.service);
   if ((!is_to_alias && handshake.destination.node != options_.node) || entry == services_.end()) {

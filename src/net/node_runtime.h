@@ -30,6 +30,8 @@ struct NodeRuntimeOptions {
   std::shared_ptr<RecentPeers> recent_peers = std::make_shared<RecentPeers>();
   uint64_t memory_limit_bytes = 0;  // 0 stands for the limit of the machine or control group.
   TlsContext tls;                   // From LoadPeerTlsContext, or null for plaintext connections.
+  // Thread-safe. Its result is compared like cluster_id.
+  std::function<uint64_t()> get_generation_id = [] { return 0; };
 };
 
 using ServiceFactory = std::function<std::unique_ptr<Service>(Runtime&)>;

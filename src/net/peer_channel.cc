@@ -135,7 +135,9 @@ void PeerChannel::HandleConnected(SocketStream stream) {
   CloseConnection(initiated_.get());
   initiated_ = StartConnection(std::move(stream));
   error_code error;
-  const std::string handshake = EncodeHandshake(handshake_);
+  Handshake current = handshake_;
+  current.cluster_id ^= local_.get_generation_id();
+  const std::string handshake = EncodeHandshake(current);
   boost::asio::const_buffer buffer = boost::asio::buffer(handshake);
   if (initiated_->stream().WriteSome({&buffer, 1}, error) != handshake.size() ||
       initiated_->stream().HasUnsentBytes()) {

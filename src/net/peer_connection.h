@@ -21,6 +21,7 @@ namespace spantree {
 struct LocalEndpoint {
   Address address;
   TlsContext tls;  // Null for plaintext connections.
+  std::function<uint64_t()> get_generation_id;
   std::unique_ptr<Service> service;
   NetworkCounters counters;
 };

@@ -36,7 +36,7 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
              CreateLane(kind, "query", /*is_background=*/true),
              CreateLane(kind, "index"),
              CreateLane(kind, "path", /*is_background=*/true)},
-      local_{{options.node, kind}, options.tls} {
+      local_{{options.node, kind}, options.tls, options.get_generation_id} {
   reactor_.Post([this, create_service] {
     local_.service = create_service(*this);
     CloseIdleConnections();

@@ -72,13 +72,20 @@ wire::JoinRequest CompleteIdentity(const NodeServerOptions& options,
 }
 
 NodeRuntimeOptions GetRuntimeOptions(const NodeServerOptions& options,
-                                     const NodeCredentials& credentials,
-                                     const Membership& membership = {}) {
+                                     const NodeCredentials& credentials) {
   NodeRuntimeOptions runtime = options.runtime;
   runtime.tls = credentials.peer_tls;
-  runtime.node = membership.node;
   runtime.temporary_id = GetTemporaryId(options.identity.node().address());
+  return runtime;
+}
+
+NodeRuntimeOptions GetMemberRuntimeOptions(const NodeServerOptions& options,
+                                           const NodeCredentials& credentials,
+                                           const Membership& membership, const Witness& witness) {
+  NodeRuntimeOptions runtime = GetRuntimeOptions(options, credentials);
+  runtime.node = membership.node;
   runtime.cluster_id = membership.placement.cluster_id();
+  runtime.get_generation_id = std::bind_front(&Witness::generation_id, &witness);
   for (const wire::NodeInfo& node : membership.placement.nodes()) {
     runtime.peers->AddAddress(node.id(), ToHostPort(node.address()));
   }
@@ -163,8 +170,8 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
                                  GetJoiningHttpOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
       node_(options.cluster, identity_, CompleteMembership(membership_, options)),
-      runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
-               [this](Runtime& runtime) { return node_.CreateService(runtime); }),
+      runtime_(GetMemberRuntimeOptions(options, credentials_, membership_, node_.witness()),
+               kServiceKinds, [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
           GetMemberHttpOptions(options, credentials_, membership_, node_.witness()), WaitForApi(),
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },

@@ -23,6 +23,19 @@ TEST_F(NodeRuntimeTest, RefusesAnotherClusterAndAMisaddressedConnection) {
   EXPECT_THAT(receiver.WaitForId(2), ElementsAre(2));
 }
 
+TEST_F(NodeRuntimeTest, RefusesANodeWhileItIsOfAnotherGeneration) {
+  TestNode receiver(GetOptions(1));
+  std::atomic<uint64_t> generation_id = 5;
+  NodeRuntimeOptions options = GetOptions(0);
+  options.get_generation_id = [&] { return generation_id.load(); };
+  TestNode sender(options);
+  sender.Send({1}, 1);
+  EXPECT_THAT(receiver.WaitForId(1, milliseconds(100)), IsEmpty());
+  generation_id = 0;
+  std::vector<uint64_t> received_ids;
+  EXPECT_TRUE(SendUntilReceived(sender, receiver, 2, received_ids));
+}
+
 TEST_F(NodeRuntimeTest, TlsRefusesAnotherAuthorityAndPlaintextInBothDirections) {
   TestNode node(GetTlsOptions(1));
   for (const NodeRuntimeOptions& options : {GetTlsOptions(0, "other"), GetOptions(0)}) {

@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kMemoryPerRetainedByte = 32;
 // A leader with outages sends a notice in every report interval.
 constexpr int kMaxIntervalsWithoutNotice = 8;
+// Above the round trip and the silence after which a running leader steps down.
+constexpr Duration kMaxMajorityAge = std::chrono::seconds(1);
 // Until a node has received the map, freed a dropped replica and reported its memory.
 constexpr int kIntervalsToReleaseReplica = 6;
 
@@ -103,6 +105,7 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   reply.set_is_log_full(status.is_full);
   if (status.is_between_bulk_runs) reply.set_required_checkpoint_version(bounds.last_version.value);
   reply.set_site_name_bytes(status.site_name_bytes);
+  reply.set_has_recent_majority(status.majority_time > rpc_.runtime().GetTime() - kMaxMajorityAge);
   for (const NodeId node : reports_.placement().forest().nodes()) {
     const Address forest{node, ServiceKind::kForest};
     // A new leader must not send all shards to the first cells that report to it.

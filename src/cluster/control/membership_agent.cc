@@ -56,9 +56,10 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
   member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
 }
 
-void MembershipAgent::RecordReportReply() {
+void MembershipAgent::RecordReportReply(const wire::ReportReply& reply) {
   map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
   store_.ConfirmWitness();
+  if (!reply.has_recent_majority()) return;
   // The relays delay a report by less than this. A later reply may have waited for a paused
   // process.
   const Duration timeout = 3 * GetReportInterval(member_.placement());

@@ -15,7 +15,7 @@ class MembershipAgent {
   MembershipAgent(Member& member, NodeContext& context);
 
   void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
-  void RecordReportReply();
+  void RecordReportReply(const wire::ReportReply& reply);
   MembershipStore& store() { return store_; }
 
  private:

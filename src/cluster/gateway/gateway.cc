@@ -148,7 +148,7 @@ void Gateway::FillReport(wire::ServiceReport& report) {
 }
 
 void Gateway::HandleReportReply(const wire::ReportReply& reply) {
-  membership_.RecordReportReply();
+  membership_.RecordReportReply(reply);
   // The leader of a large cluster cannot send up to 8 MiB to every node.
   if (!layout().is_large() || FindReplica(placement().forest(), node()))
     site_names_.PrefetchNames(reply.site_name_bytes());
