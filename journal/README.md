@@ -67,6 +67,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
 - [competing-histories](competing-histories.md): Competing histories
+- [offline-recovery](offline-recovery.md): Recovery from stopped directories, as a new generation
 - [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 - [stall-detection](stall-detection.md): Telling a stalled replica from a slow one
 - [suspected-bugs](suspected-bugs.md): Suspected bugs that are none
