@@ -331,7 +331,7 @@ void CommitOnNodesOneAndTwo(RecoveryScenario& scenario) {
 void ExpectWaitForNodesOneAndTwo(RecoveryScenario& scenario) {
   scenario.StartNodes({3, 4});
   scenario.ExpectRefusals(
-      {4}, testing::AnyOf(HasSubstr("waits for its members"), HasSubstr("list is obsolete")));
+      {4}, testing::AnyOf(HasSubstr("waits for its members"), HasSubstr("waits for the log that")));
   scenario.StartNodes({1, 2});
   scenario.CheckFinalState();
 }
