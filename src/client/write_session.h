@@ -60,7 +60,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
   std::optional<SessionId> last_session_;  // Outlasts a failure, which resets session_.
   bool renews_session_ = true;
   bool has_written_ = false;
-  uint64_t first_sequence_ = 1;           // Of writes_.front().
+  uint64_t first_sequence_ = 1;  // Of writes_.front().
   size_t running_call_count_ = 0;
   std::optional<Failure> failure_;
   // Limits the bodies of the pipelined writes, but never excludes the first.

@@ -55,8 +55,9 @@ void CheckSourceIsUnambiguous(const wire::DirectorySummary& source, const Surviv
                       GetGenerationId(summary->history())));
     }
     const wire::History& committed = summary->log().committed_history();
-    const bool is_discarded =
-        committed.timelines().empty() && HasMissedRecovery(committed, source.log().history());
+    // A log with a timeline may have acknowledged entries beyond its proven commit index.
+    const bool is_discarded = summary->log().history().timelines().empty() &&
+                              HasMissedRecovery(committed, source.log().history());
     if (!is_discarded && !IsPrefixOfSource(committed, source.log().history())) {
       throw InputError(fmt::format(
           "the logs of node {} (version {}) and node {} (version {}) have different committed "
