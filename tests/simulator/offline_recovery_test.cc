@@ -162,6 +162,28 @@ TEST(OfflineRecoveryTest, SurvivorUsesNoFileWithALostWrite) {
   scenario.CheckFinalState();
 }
 
+// Shard node 5 starts when the new generation has passed the epoch and version of its checkpoints.
+TEST(OfflineRecoveryTest, LateSurvivorLoadsNoCheckpointWithALostWrite) {
+  RecoveryScenario scenario(MakeScenarioConfig(MakeSeparateRoles(3, 1, 2)));
+  scenario.world().RunFor(1s);
+  scenario.StopNodes({0, 4});
+  scenario.cluster().SetUncheckedNodes({1, 2, 3, 5});
+  scenario.WriteUnchecked(1);
+  scenario.world().RunFor(2s);
+  scenario.StopNodes({1, 2, 3, 5});
+  scenario.cluster().SetUncheckedNodes({1, 2});
+  const wire::RecoveryPlan plan = scenario.CreatePlan({0, 3, 4, 5});
+  EXPECT_GT(plan.max_seen_version(), plan.kept_version());
+  scenario.ApplyPlanAndStart({0, 3, 4}, plan);
+  scenario.CommitRandomRequests(5);
+
+  scenario.ApplyPlanAndStart({5}, plan);
+  scenario.WaitUntilHealthy();
+  EXPECT_TRUE(scenario.CopyDisk(5)[ServiceKind::kShard].contains("slot-0.checkpoint.diverged"));
+  scenario.StopNodes({4});
+  scenario.CheckAllLinks();
+}
+
 TEST(OfflineRecoveryTest, SlotWithoutACheckpointIsRefused) {
   RecoveryScenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
   scenario.WaitUntilTruncated(scenario.CommitRandomRequests(2));

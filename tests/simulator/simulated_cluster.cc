@@ -166,8 +166,19 @@ bool SimulatedCluster::IsJoinOfRemovedNode(const wire::Message& message) {
          !rejoining_nodes_.contains(node);
 }
 
+// The handshake refuses another generation, except on a connection to an alias. Only the messages
+// to an alias have a cluster id in their stamp, and the HistoryExchange that answers them has no
+// stamp.
+bool SimulatedCluster::IsRefusedByHandshake(const Envelope& envelope) const {
+  const NodeId node = envelope.destination.node;
+  const wire::HistoryStamp& stamp = envelope.message.stamp();
+  return envelope.message.has_stamp() && !stamp.has_cluster_id() && node < nodes_.size() &&
+         nodes_[node] && stamp.generation_id() != nodes_[node]->witness().generation_id();
+}
+
 Verdict SimulatedCluster::InspectMessage(const Envelope& envelope) {
-  if (IsJoinOfRemovedNode(envelope.message)) return Verdict::kDrop;
+  if (IsJoinOfRemovedNode(envelope.message) || IsRefusedByHandshake(envelope))
+    return Verdict::kDrop;
   if (unchecked_nodes_.contains(envelope.sender.node)) return Verdict::kDeliver;
   if (envelope.message.cluster().has_label_request()) last_slot_load_time_ = world().GetTime();
   if (const NodeId sender = envelope.sender.node; sender < nodes_.size() && nodes_[sender]) {

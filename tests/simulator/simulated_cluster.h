@@ -98,6 +98,7 @@ class SimulatedCluster {
   // Like the server process, a node stores and confirms its removal, and then exits.
   void StopRemovedNodes();
   bool IsJoinOfRemovedNode(const wire::Message& message);
+  bool IsRefusedByHandshake(const Envelope& envelope) const;
   Verdict InspectMessage(const Envelope& envelope);
   void CompleteCall(PendingCall& call, Task notify_caller);
   void MonitorCall(std::shared_ptr<PendingCall> call);
