@@ -11,8 +11,9 @@ namespace spantree {
 namespace {
 
 // As for scp and rclone, a path is remote if its first component has a colon. The colon of a time,
-// as in backup-2030-01-31T23:59, does not count.
+// as in backup-2030-01-31T23:59, does not count. A leading backslash names a Windows share.
 bool IsRemotePath(const std::string& path) {
+  if (path.starts_with('\\')) return true;
   const size_t colon_index = path.find(':');
   if (colon_index >= path.find('/')) return false;
   if (colon_index < 2 || path.find('@') < colon_index) return true;

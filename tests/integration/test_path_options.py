@@ -48,7 +48,17 @@ def test_every_directory_must_be_local(tmp_path, arguments):
 
 
 @pytest.mark.parametrize(
-    "path", ["s3:/a", "remote:", ":s3:a", "user@nas01:12/a", "10.0.0.12:2030", "[::1]:a", "C:\\a"]
+    "path",
+    [
+        "s3:/a",
+        "remote:",
+        ":s3:a",
+        "user@nas01:12/a",
+        "10.0.0.12:2030",
+        "[::1]:a",
+        "C:\\a",
+        r"\\nas\a",
+    ],
 )
 def test_remote_paths_of_other_programs_are_refused(tmp_path, path):
     assert_refused(tmp_path, f"security init --dir={path}", "is a remote path")
