@@ -26,7 +26,7 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         with suppress(OSError):
             if self.server.should_refuse(self.path):
                 return self.send_error(403)
-            port = self.server.cluster.get_http_port(0)
+            port = self.server.select_cluster(self.path).get_http_port(0)
             with closing(HTTPConnection("127.0.0.1", port)) as connection:
                 connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()
@@ -53,6 +53,7 @@ class FailingProxy(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.endpoint = f"127.0.0.1:{self.server_port}"
         self.cluster = cluster
+        self.select_cluster = lambda target: cluster
         self.old_disk = cluster.copy_disk(0, "old")
         self.failing_target = "/v1/tree"
         self.retention = "lost"
@@ -111,6 +112,16 @@ def test_failed_final_read_of_apply(proxy, retention):
     errors = proxy.run_failing_command("apply", "-")
     assert ("all 3 rows were stored" in errors) == (retention == "retained"), errors
     assert_retention(errors, retention)
+
+
+def test_status_of_a_leftover_node_does_not_confirm_rows_for_a_new_cluster(make_cluster, proxy):
+    new_cluster = make_cluster(1, uses_proxy=False)
+    new_cluster.start_and_wait([0])
+    proxy.retention = "retained"
+    proxy.select_cluster = lambda target: (
+        new_cluster if proxy.has_failed and "/v1/status" not in target else proxy.cluster
+    )
+    assert_retention(proxy.run_failing_command("apply", "-"), "lost")
 
 
 def test_incomplete_import_does_not_call_unconfirmed_rows_stored(proxy):
