@@ -29,4 +29,16 @@ offsets from before the read are too old, and it would repeat them.
 
 The sources travel in the restore's first command, so no writer can open one and find it empty after the last update.
 
-**Tests.** `SourceTest`, `ClientTest.SourceWriter*` and `tests/integration/test_source_offsets.py`.
+**Faults that an independent tester (a model) found.**
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| With 375,000 retained entries, a backup failed with "reading the sources for another backup", and the leader's peak memory grew by 100 MB. The retries of its own query collided with its replay. | The query has an id, by which a retry joins its replay or gets the result. The replay copies 32,768 entries at a time. With 434,000 entries, a backup then took 0.7 s and 5 MB. | A result per version: later offsets can have the same version. |
+| In 548 of 1,403 trials, a linearizable read lacked the updates of an offset that had just been read. They were committed, but had no epoch yet. | Returning an offset raises the version that linearizable reads wait for. | Withholding the offset until the epoch: no source could be read while the forest is down. |
+| The `backup` command of 5f70cec succeeded without the offsets. | The nodes refuse it if a source exists. | |
+| The memory limit of a log that cannot be truncated counted no offsets. | It counts all write effects. | |
+
+**Open.** Between two checkpoints, only the request rate limits the memory of the retained entries. Eight writers that stored only offsets of 1,024 bytes,
+6,700 per second in all, took a node with `--memory-limit 256MiB` to 372 MiB in 40 s. The log would have to request a checkpoint by its size.
+
+**Tests.** `SourceTest`, `SourceFaultTest`, `ClientTest.SourceWriter*` and `tests/integration/test_source_offsets.py`.

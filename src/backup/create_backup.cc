@@ -33,6 +33,7 @@ class SourceError : public std::runtime_error {
 Layout FetchLayout(BackupClient& client) {
   wire::BackupRequest request;
   request.mutable_layout();
+  request.set_accepts_sources(true);
   return client.Call(request).layout();
 }
 
@@ -130,6 +131,8 @@ class BackupAttempt {
     // A query with at_version makes the leader replay its log.
     if (client_.Call(request).catalog().sources().empty()) return {};
     query.set_at_version(version.value);
+    std::random_device random;
+    query.set_query_id(std::uniform_int_distribution<uint64_t>()(random));
     std::vector<SourceState> sources = DecodeSources(client_.Call(request).catalog());
     for (SourceState& source : sources) source.session.reset();
     return sources;

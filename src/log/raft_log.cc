@@ -21,6 +21,7 @@ RaftLog::RaftLog(std::shared_ptr<const Snapshot> snapshot, std::deque<Entry> dur
 }
 
 void RaftLog::RecordEntry(const Entry& entry) {
+  write_effects_bytes_ += GetWriteEffectsBytes(entry.header);
   if (entry.header.kind != EntryKind::kCommand) return;
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
@@ -102,6 +103,7 @@ void RaftLog::RemoveLastEntry() {
   } else if (index > evicted_index_) {
     cached_bytes_ -= entries_.back().GetByteCount();
   }
+  write_effects_bytes_ -= GetWriteEffectsBytes(entries_.back().header);
   entries_.pop_back();
   member_lists_.erase(index);
   timelines_.erase(index);
@@ -115,7 +117,9 @@ void RaftLog::Compact(std::shared_ptr<const Snapshot> snapshot) {
                  "index={} snapshot_index={} durable_index={}", index, GetSnapshotIndex(),
                  durable_index_);
   while (evicted_index_ < index) cached_bytes_ -= GetEntry(++evicted_index_).GetByteCount();
-  entries_.erase(entries_.begin(), entries_.begin() + (index - GetSnapshotIndex()));
+  for (; !entries_.empty() && entries_.front().header.index <= index; entries_.pop_front()) {
+    write_effects_bytes_ -= GetWriteEffectsBytes(entries_.front().header);
+  }
   member_lists_.erase(member_lists_.begin(), member_lists_.upper_bound(index));
   timelines_.erase(timelines_.begin(), timelines_.upper_bound(index));
   snapshot_ = std::move(snapshot);
@@ -128,7 +132,7 @@ void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   timelines_.clear();
   durable_index_ = 0;
   evicted_index_ = GetSnapshotIndex();
-  undurable_bytes_ = cached_bytes_ = 0;
+  undurable_bytes_ = cached_bytes_ = write_effects_bytes_ = 0;
 }
 
 void RaftLog::EvictPayloads(uint64_t max_bytes, LogIndex max_index) {

@@ -64,6 +64,8 @@ class RaftLog {
 
   const Snapshot& snapshot() const { return *snapshot_; }
   LogIndex durable_index() const { return durable_index_; }
+  // Those of all entries. Unlike the updates, they stay in memory.
+  uint64_t write_effects_bytes() const { return write_effects_bytes_; }
   uint64_t undurable_bytes() const { return undurable_bytes_; }
   // The highest of any CommitRecord that this log has had, committed or not.
   LogIndex recorded_commit_index() const { return recorded_commit_index_; }
@@ -128,6 +130,7 @@ class RaftLog {
   std::map<LogIndex, wire::Timeline> timelines_;       // The same.
   LogIndex durable_index_;  // 0 while an installed snapshot is not durable.
   LogIndex evicted_index_;
+  uint64_t write_effects_bytes_ = 0;
   uint64_t undurable_bytes_ = 0;  // Of the entries after durable_index_.
   uint64_t cached_bytes_ = 0;     // Of the entries in (evicted_index_, durable_index_].
   LogIndex recorded_commit_index_ = 0;

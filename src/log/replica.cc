@@ -96,7 +96,8 @@ LogStatus Replica::GetStatus() const {
                    committed_.sessions().size()};
   status.epoch_lag = epoch_lag_;
   status.entry_header_bytes =
-      (raft_.log().GetLastIndex() - raft_.log().GetSnapshotIndex()) * sizeof(Entry);
+      (raft_.log().GetLastIndex() - raft_.log().GetSnapshotIndex()) * sizeof(Entry) +
+      raft_.log().write_effects_bytes();
   status.min_slot_version = committed_.min_slot_version();
   status.site_name_bytes = committed_.catalog().CountSiteNameBytes();
   if (raft_.IsLeader()) {

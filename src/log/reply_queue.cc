@@ -74,7 +74,7 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
     // The epoch of a bulk run that precedes a recovery ends at a lost version.
     const Version gap_end = GetGapEnd(bounds.lost_versions());
     bounds.set_observable_version(
-        std::max({inherited_version_, GetAcknowledgedVersion(committed), gap_end}).value);
+        std::max({min_observable_version_, GetAcknowledgedVersion(committed), gap_end}).value);
     return message;
   });
 }

@@ -18,7 +18,7 @@ class ReplyQueue {
   // No earlier leader has acknowledged a version above `inherited_version`. One that ran release
   // 0.1.0 may have acknowledged writes that no epoch covers.
   ReplyQueue(Rpc& rpc, const Raft& raft, const LogOptions& options, Version inherited_version)
-      : rpc_(rpc), raft_(raft), options_(options), inherited_version_(inherited_version) {}
+      : rpc_(rpc), raft_(raft), options_(options), min_observable_version_(inherited_version) {}
 
   bool IsFull() const;
   // Sends `reply` once the last entry of the log is committed. It must be small, since only the
@@ -41,6 +41,11 @@ class ReplyQueue {
   void ReplyWithBounds(const Caller& caller, uint64_t round);
   // Sends an empty reply once `round` is complete, even if no entry of this term can commit.
   void ConfirmMajority(const Caller& caller, uint64_t round);
+
+  // Later linearizable reads wait for `version`, even if it is not acknowledged yet.
+  void RaiseObservableVersion(Version version) {
+    min_observable_version_ = std::max(min_observable_version_, version);
+  }
 
   void SendFinalReplies(const LogState& committed);
   // Forgets the writes and reads whose clients have stopped waiting.
@@ -73,7 +78,7 @@ class ReplyQueue {
   Rpc& rpc_;
   const Raft& raft_;
   const LogOptions& options_;
-  const Version inherited_version_;
+  Version min_observable_version_;
   std::deque<PendingReply> replies_;
   std::deque<PendingReply> unrecorded_replies_;
   std::multimap<Version, PendingWrite> writes_;  // By last version.

@@ -90,7 +90,7 @@ void Sequencer::HandleTick() {
   if (raft_.IsTransferringLeadership() || raft_.MustYieldToFollowers()) RefuseQueuedWrites();
   HandleQueuedWrites();
   RefuseExpiredEarlyWrites();
-  FinishSourceReplay();
+  AdvanceSourceReplay();
   if (bulk_admission_.backoff_end_time() > tail.catalog().next_bulk_run_time()) {
     wire::CatalogRequest request;
     request.set_next_bulk_run_time_us(bulk_admission_.backoff_end_time().count());
@@ -119,8 +119,8 @@ void Sequencer::RecordLogTime() {
 void Sequencer::RedirectAll(const wire::LeaderHint& hint) {
   replies_.RedirectAll(hint, committed_);
   RefuseQueuedWrites();
-  if (source_replay_) {
-    rpc_.Reply(source_replay_->caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
+  if (source_replay_ && source_replay_->caller) {
+    rpc_.Reply(*source_replay_->caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));
   }
   for (const auto& [key, early_write] : early_writes_) {
     rpc_.Reply(early_write.caller, MakeRedirect(hint, /*is_outcome_unknown=*/false));

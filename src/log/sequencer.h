@@ -66,9 +66,13 @@ class Sequencer {
   };
   // A query for the sources at an earlier version, for which another thread replays the log.
   struct SourceReplay {
-    Caller caller;
-    wire::Message reply;
-    bool is_complete = false;
+    wire::SourceQuery query;
+    std::optional<Caller> caller;  // That of the latest retry, until it is answered.
+    LogIndex last_index = 0;
+    LogIndex next_index = 0;
+    bool is_running = false;  // While it is set, the other thread owns the fields below.
+    std::optional<LogState> state;
+    std::optional<wire::Message> reply;
   };
   using EarlyWrites = std::multimap<std::pair<SessionId, uint64_t>, EarlyWrite>;
 
@@ -106,7 +110,7 @@ class Sequencer {
   // sequencer_sources.cc
   void HandleSourceQuery(const Caller& caller, const wire::SourceQuery& query);
   void StartSourceReplay(const Caller& caller, const wire::SourceQuery& query);
-  void FinishSourceReplay();
+  void AdvanceSourceReplay();
 
   // sequencer_restore.cc
   void StartRestore(const Caller& caller, const wire::Restore& restore);

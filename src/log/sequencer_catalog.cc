@@ -171,6 +171,7 @@ Result<wire::CatalogReply> Sequencer::StartJob(const wire::CatalogRequest& reque
   const wire::Job& job = *table.FindJobOfSession(session);
   wire::CatalogReply reply;
   if (IsSource(job)) {
+    replies_.RaiseObservableVersion(bulk_admission_.GetAcknowledgementBound());
     *reply.add_sources() = job;
     return reply;
   }

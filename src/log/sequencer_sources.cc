@@ -4,6 +4,9 @@
 namespace spantree {
 namespace {
 
+// Each step copies its entries on the log's thread, about 140 bytes each.
+constexpr LogIndex kMaxEntriesPerReplayStep = 32'768;
+
 wire::Message FindSources(const wire::SourceQuery& query, const LogState& state) {
   if (const auto error = CheckRestoreIsComplete(state)) return MakeErrorMessage(*error);
   wire::Message message;
@@ -20,44 +23,70 @@ wire::Message FindSources(const wire::SourceQuery& query, const LogState& state)
 
 void Sequencer::HandleSourceQuery(const Caller& caller, const wire::SourceQuery& query) {
   if (query.has_at_version()) return StartSourceReplay(caller, query);
+  const auto build_reply = [this, query](const LogState& committed) {
+    // An offset is committed before the epoch of its updates, which a later read must include.
+    replies_.RaiseObservableVersion(
+        std::min(committed.last_header().version, bulk_admission_.GetAcknowledgementBound()));
+    return FindSources(query, committed);
+  };
   replies_.ReplyAfterConfirmation(caller, raft_.StartConfirmationRound(),
-                                  query.source_name().size(), std::bind_front(FindSources, query));
+                                  query.source_name().size(), build_reply);
 }
 
-// Like a compaction, it applies the retained entries to the snapshot on another thread.
+// A long replay outlasts the timeout of a call, so a retry continues it or gets its result.
 void Sequencer::StartSourceReplay(const Caller& caller, const wire::SourceQuery& query) {
-  if (source_replay_) {
+  if (source_replay_ && source_replay_->query.query_id() == query.query_id()) {
+    source_replay_->caller = caller;
+    return;
+  }
+  if (source_replay_ && source_replay_->caller) {
     return rpc_.ReplyWithError(
         caller, {wire::OVERLOADED, "the log leader is reading the sources for another backup"});
   }
-  const RaftLog& log = raft_.log();
-  const Version version(query.at_version());
-  const LogIndex last_index =
-      std::max(log.FindFirstIndexAfter(version) - 1, log.GetSnapshotIndex());
-  if (log.GetHeader(last_index).version != version) {
-    return RefuseFinally(caller,
-                         {wire::HISTORY_TRUNCATED,
-                          fmt::format("no retained log entry ends at version {}", version)});
-  }
-  std::vector<Entry> entries = log.CopyEntries(log.GetSnapshotIndex() + 1, SIZE_MAX);
-  entries.resize(last_index - log.GetSnapshotIndex());
-  source_replay_ = std::make_shared<SourceReplay>(SourceReplay{caller});
-  rpc_.runtime().RunInBackground(
-      Lane::kIndex,
-      [replay = source_replay_, query, snapshot = log.snapshot(), entries = std::move(entries)] {
-        LogState state(snapshot);
-        for (const Entry& entry : entries) state.Apply(entry);
-        replay->reply = FindSources(query, state);
-      },
-      [replay = source_replay_] { replay->is_complete = true; });
+  const LogIndex last_index = raft_.log().FindFirstIndexAfter(Version(query.at_version())) - 1;
+  source_replay_ = std::make_shared<SourceReplay>(SourceReplay{query, caller, last_index});
+  AdvanceSourceReplay();
 }
 
-// The commit of a new entry proves that the replayed ones are committed, and that none is missing.
-void Sequencer::FinishSourceReplay() {
-  if (!source_replay_ || !source_replay_->is_complete || raft_.IsTransferringLeadership()) return;
-  AppendCommand({});
-  replies_.ReplyAfterCommit(source_replay_->caller, std::move(source_replay_->reply));
-  source_replay_.reset();
+// Like a compaction, it applies the retained entries to the snapshot on another thread.
+void Sequencer::AdvanceSourceReplay() {
+  if (!source_replay_ || raft_.IsTransferringLeadership()) return;
+  SourceReplay& replay = *source_replay_;
+  if (replay.is_running || !replay.caller) return;
+  if (replay.reply) {
+    // The commit of a new entry proves that the replayed ones are committed, and none is missing.
+    AppendCommand({});
+    replies_.ReplyAfterCommit(*replay.caller, *replay.reply);
+    return replay.caller.reset();
+  }
+  const RaftLog& log = raft_.log();
+  const Version version(replay.query.at_version());
+  replay.last_index = std::max(replay.last_index, log.GetSnapshotIndex());
+  if (log.GetHeader(replay.last_index).version != version) {
+    RefuseFinally(*replay.caller,
+                  {wire::HISTORY_TRUNCATED,
+                   fmt::format("no retained log entry ends at version {}", version)});
+    return source_replay_.reset();
+  }
+  std::optional<Snapshot> snapshot;
+  if (replay.next_index <= log.GetSnapshotIndex()) {
+    snapshot = log.snapshot();
+    replay.next_index = log.GetSnapshotIndex() + 1;
+  }
+  std::vector<Entry> entries(
+      std::min(kMaxEntriesPerReplayStep, replay.last_index + 1 - replay.next_index));
+  for (Entry& entry : entries) entry = log.GetEntry(replay.next_index++);
+  replay.is_running = true;
+  rpc_.runtime().RunInBackground(
+      Lane::kIndex,
+      [task = source_replay_, snapshot = std::move(snapshot), entries = std::move(entries)] {
+        LogState& state = snapshot ? task->state.emplace(*snapshot) : task->state.value();
+        for (const Entry& entry : entries) state.Apply(entry);
+        if (state.last_header().index < task->last_index) return;
+        task->reply = FindSources(task->query, state);
+        task->state.reset();
+      },
+      [task = source_replay_] { task->is_running = false; });
 }
 
 }  // namespace spantree

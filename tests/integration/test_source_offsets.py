@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from contextlib import contextmanager
+from urllib.request import urlopen
 
 import pytest
 import spantree
@@ -105,6 +106,17 @@ def test_backup_under_writes_has_the_offset_of_its_version(start_cluster, tmp_pa
         check_graph_matches_offset(client, source)
 
 
+def test_backup_command_of_an_earlier_release_cannot_omit_the_offsets(start_cluster):
+    cluster = start_cluster(1)
+    # The first BackupRequest of those commands: only the field `layout`.
+    target, body = "/v1/admin/backup", "\x0a\x00"
+    urlopen(cluster.endpoints[0] + target, body.encode(), TIMEOUT_S).close()
+    with spantree.Client(cluster.endpoints) as client:
+        client.open_source("feed").close()
+    response = ApiClient(cluster.endpoints).send_with_retries(target, body)
+    assert response.status == 400 and "has source offsets" in response.text
+
+
 def test_offsets_of_a_bulk_run_take_no_versions(start_cluster):
     cluster = start_cluster(1)
     api = ApiClient(cluster.endpoints)
@@ -173,6 +185,8 @@ def test_python_writer_and_commands(start_cluster):
         assert (
             "does not exist" in cluster.run_client_command("sources", "delete", "db:links").stderr
         )
+        with pytest.raises(ValueError, match="has a slash"):
+            client.open_source("db/links")
         client.open_source("other").close()
         client.delete_source("other")
         assert client.list_sources() == []

@@ -36,6 +36,7 @@ class SourceTest : public CatalogTest {
     wire::CatalogRequest request;
     wire::SourceQuery& query = *request.mutable_find_sources();
     if (version) query.set_at_version(*version);
+    query.set_query_id(++query_count);
     return CallCatalog(request);
   }
   // Each element is "name=offset+updates_after_offset".
@@ -56,6 +57,8 @@ class SourceTest : public CatalogTest {
     request.source_offset = std::move(offset);
     return request;
   }
+
+  uint64_t query_count = 0;
 };
 
 TEST_F(SourceTest, WriteWithNamesConflictChecksumAndOffsetIsOneEntry) {
@@ -184,6 +187,66 @@ TEST_F(SourceTest, QueryAtAVersionReturnsTheLastOffsetAtThatVersion) {
   for (const uint64_t version : {0, 3, 6}) {
     EXPECT_EQ(GetErrorCode(FindSources(version)), wire::HISTORY_TRUNCATED) << version;
   }
+}
+
+TEST_F(SourceTest, RetryOfAQueryAtAVersionGetsTheResultOfASlowReplay) {
+  OpenSource();
+  ASSERT_TRUE(cluster.Write(MakeSourceWrite(1, 2, "a")));
+  cluster.WaitUntilSettled();
+  // For the caller, a lost reply equals one that follows its timeout.
+  cluster.network().SetFilter([](const sim::Envelope& envelope) {
+    return envelope.message.log().has_catalog_reply() ? sim::Verdict::kDrop
+                                                      : sim::Verdict::kDeliver;
+  });
+  EXPECT_FALSE(FindSources(2));
+  cluster.network().SetFilter(nullptr);
+  ASSERT_TRUE(cluster.Write(MakeSourceWrite(2, 0, "b")));
+  --query_count;
+  EXPECT_THAT(DescribeSources(2), ElementsAre("feed=a+0"));
+  EXPECT_THAT(DescribeSources(2), ElementsAre("feed=b+0"));
+}
+
+TEST_F(SourceTest, ReplayOfManyEntriesAppliesEachOnce) {
+  constexpr uint64_t kWriteCount = 33'000;  // More than one step of the replay.
+  OpenSource();
+  for (uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
+    const auto write = cluster.StartWrite(MakeSourceWrite(sequence, 1, std::nullopt));
+    if (sequence % 25 == 0) {
+      ASSERT_TRUE(cluster.WaitForResult(write));
+    }
+  }
+  EXPECT_THAT(DescribeSources(kWriteCount - 1), ElementsAre("feed=+32999"));
+}
+
+TEST_F(SourceTest, OffsetsCountAsMemoryOfTheLogUntilTheirTruncation) {
+  const auto get_byte_count = [&] {
+    return cluster.GetService(cluster.WaitUntilSettled()).GetStatus().entry_header_bytes;
+  };
+  OpenSource();
+  for (uint64_t sequence = 1; sequence <= 50; ++sequence) {
+    ASSERT_TRUE(cluster.Write(MakeSourceWrite(sequence, 1, std::string(1000, 'a'))));
+  }
+  EXPECT_GT(get_byte_count(), 50'000);
+  cluster.RestartAll();
+  EXPECT_GT(get_byte_count(), 50'000);
+  cluster.TruncateAll();
+  EXPECT_LT(get_byte_count(), 2000);
+}
+
+TEST_F(SourceTest, LinearizableReadsIncludeTheUpdatesOfAReturnedOffset) {
+  cluster.options().acknowledges_before_epoch = false;
+  cluster.RestartAll();
+  cluster.WaitUntilSettled();
+  OpenSource();
+  cluster.StartWrite(MakeSourceWrite(1, 2, "a"));
+  cluster.world().RunFor(std::chrono::milliseconds(100));
+  EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(0));
+  ASSERT_THAT(DescribeSources(), ElementsAre("feed=a+0"));
+  EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(2));
+  cluster.StartWrite(MakeSourceWrite(2, 3, "b"));
+  cluster.world().RunFor(std::chrono::milliseconds(100));
+  ASSERT_EQ(OpenSource().offset, "b");
+  EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(5));
 }
 
 TEST_F(SourceTest, DeposedLeaderReportsNoOffset) {

@@ -20,6 +20,10 @@ _MAX_OFFSET_BYTES = 1024
 def format_source_path(name: str) -> str:
     if not isinstance(name, str):
         raise ValueError(f"the source name {name!r} is not a str")
+    if "/" in name:  # A node would report an unknown route instead of an invalid name.
+        raise ValueError(
+            f"the source name {name!r} has a slash; separate its parts with . _ : or -"
+        )
     return f"/v1/sources/{quote(name, safe='')}"
 
 

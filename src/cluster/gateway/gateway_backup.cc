@@ -31,6 +31,20 @@ void ReadLayout(Member& member, Callback<wire::BackupReply> callback) {
   member.log().ReadBounds(FillReply<LogBounds>(std::move(callback), fill));
 }
 
+// After the restore of a backup that lacks its offset, a feed would repeat all its records.
+void ReadLayoutWithoutSources(Member& member, Callback<wire::BackupReply> callback) {
+  wire::CatalogRequest request;
+  request.mutable_find_sources();
+  member.log().CallCatalog(
+      request, [&member, callback = std::move(callback)](const Result<wire::CatalogReply>& reply) {
+        if (!reply) return callback(reply.error());
+        if (reply->sources().empty()) return ReadLayout(member, callback);
+        callback(Error{wire::INVALID_ARGUMENT,
+                       "the cluster has source offsets, which this client cannot store; take the "
+                       "backup with the program of the nodes"});
+      });
+}
+
 Callback<wire::BackupReply> RefuseVersionGap(Version after_version,
                                              Callback<wire::BackupReply> callback) {
   return [after_version, callback = std::move(callback)](Result<wire::BackupReply> reply) {
@@ -110,6 +124,7 @@ void Gateway::CallBackup(const wire::BackupRequest& request, Callback<wire::Back
   };
   switch (request.body_case()) {
     case wire::BackupRequest::kLayout:
+      if (!request.accepts_sources()) return ReadLayoutWithoutSources(*this, std::move(callback));
       return ReadLayout(*this, std::move(callback));
     case wire::BackupRequest::kUpdatesAfterVersion:
       return ReadUpdates(*this, request, std::move(callback));
