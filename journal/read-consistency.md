@@ -18,8 +18,15 @@ So the HTTP layer composes the read from the gateway's two kinds: an empty linea
 versions. The second step waits for a future version and refuses a lost one, as a local read does. Without a majority the first step fails, so a lost version then gets 503.
 Local reads and reads without parameters take the same steps as before.
 
-**Clients.** `--min-version` and Python's `min_version=` had the same two meanings. `spantree total --min-version 0` could miss the preceding `import`, since a command
-has no floor. Both are now only constraints, beside `--consistency` and `consistency=`. So is the initial floor of the C++ client. Reads at a floor that the client
-has observed itself, those of `Client(linearizable=False)`, the checks for lost versions and the load generator's queries stay local.
+**Cost.** `GET /v1/tree` from Python's `http.client`, with six nodes on one loaded machine; one run of 3,000 alternating requests of each kind, as median / p99 in µs:
+
+| Node | Local | Linearizable | Linearizable with `min_version` |
+|---|---|---|---|
+| With a forest replica | 155 / 574 | 285 / 2,565 | 316 / 3,065 |
+| Without one | 278 / 1,681 | 443 / 2,927 | 586 / 3,698 |
+
+**Clients.** `spantree total --min-version 0` could miss the preceding `import`, since a command has no floor. That flag is now only a constraint, beside `--consistency`.
+Python's `min_version=` and the initial floor of the C++ client still select a local read, unless `consistency` is set. Making them linearizable was tried and reverted:
+it broke programs in a partition, and a client's floor already covers its own writes. The checks for lost versions and the load generator's queries are local too.
 
 **Tests.** `ConsistencyTest`, `test_local_reads.py`, `test_version_does_not_decrease_for_a_client_that_passes_no_floor`, and the history checker's `linearizable_with_min_version`.

@@ -36,7 +36,7 @@ struct ClientOptions {
   UpdateEncoding update_encoding = UpdateEncoding::kBinary;
   // The initial version floor.
   std::optional<Version> min_version;
-  // By default, reads are linearizable until a response has named a version, and then local.
+  // By default, reads are linearizable until there is a version floor, and then local.
   std::optional<Consistency> consistency;
 
   // A small request moves to another endpoint after this long without a response. The timeout grows

@@ -297,11 +297,11 @@ asio::awaitable<Result<HttpResponse>> Transport::SendWithRetries(
 }
 
 ReadOptions Transport::GetReadOptions() const {
-  return {floor_, options_.consistency.value_or(default_consistency_)};
+  return {floor_,
+          options_.consistency.value_or(floor_ ? Consistency::kLocal : Consistency::kLinearizable)};
 }
 
 void Transport::RaiseVersionFloor(Version version) {
-  default_consistency_ = Consistency::kLocal;
   // A restore or a recovery skips 4 million versions per second, and takes seconds.
   constexpr uint64_t kMinVersionGap = 1'000'000;
   if (floor_ && version >= *floor_ + kMinVersionGap) unverified_floors_.insert(*floor_);

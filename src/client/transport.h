@@ -118,7 +118,6 @@ class Transport : public std::enable_shared_from_this<Transport> {
   std::deque<Task> waiting_reads_;
   size_t running_read_count_ = 0;
   std::optional<Version> floor_;
-  Consistency default_consistency_ = Consistency::kLinearizable;
   std::set<Version> unverified_floors_;  // The floor before each large jump.
   std::optional<uint64_t> first_cluster_id_;
   // The value of Spantree-Min-Generation. Empty for generation 0, which all others continue.

@@ -96,6 +96,19 @@ TEST_F(ClientTest, PipelinedWritesApplyExactlyOnceInOrderThroughFaults) {
   EXPECT_TRUE(api.GetState().updates == updates);
 }
 
+TEST_F(ClientTest, InitialFloorSelectsLocalReadsByDefault) {
+  const auto read_total = [&] {
+    GetValue(RunUntilComplete<QueryResults>(io_context, [&](auto callback) {
+      client->AnswerQueries({TotalQuery{}}, std::move(callback));
+    }));
+    return api.GetState().last_min_version;
+  };
+  // A linearizable read with min_version would make a second call.
+  api.FailCalls("AnswerQueries", wire::INVALID_ARGUMENT, /*success_count=*/1, /*failure_count=*/1);
+  StartClient({.min_version = Version(0)});
+  EXPECT_EQ(read_total(), Version(0));
+}
+
 TEST_F(ClientTest, SourceWriterSendsOffsetsInOrder) {
   for (const auto encoding :
        {UpdateEncoding::kBinary, UpdateEncoding::kJson, UpdateEncoding::kCsv}) {

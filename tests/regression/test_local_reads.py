@@ -1,4 +1,4 @@
-"""In the shipped clients, only the consistency selects a local read, and min_version does not."""
+"""min_version selects a local read only in a client whose floor covers its own writes."""
 
 import pytest
 import spantree
@@ -24,16 +24,18 @@ def test_min_version_alone_gives_no_stale_answer(make_cluster):
     assert client.export_tree(consistency="local").version == 0
     with pytest.raises(ValueError, match="consistency 'stale'"):
         client.get_total(consistency="stale")
-    for is_linearizable, consistency in (True, None), (False, "linearizable"):
-        client = spantree.Client(
-            endpoint,
-            discover_nodes=False,
-            timeout_s=0.5,
-            linearizable=is_linearizable,
-            min_version=0,
-        )
-        with pytest.raises(spantree.SpantreeError, match="unavailable"):
-            client.get_total(min_version=0, consistency=consistency)
+    assert client.get_total(min_version=0).version == 0
+    for is_linearizable in True, False:
+        for floor, consistency in (0, "linearizable"), (1, None):
+            client = spantree.Client(
+                endpoint,
+                discover_nodes=False,
+                timeout_s=0.5,
+                linearizable=is_linearizable,
+                min_version=floor,
+            )
+            with pytest.raises(spantree.SpantreeError, match="unavailable"):
+                client.get_total(min_version=0, consistency=consistency)
 
 
 def test_python_falls_back_to_a_local_read_while_the_discovered_nodes_are_silent(make_cluster):
@@ -56,4 +58,4 @@ def test_python_falls_back_to_a_local_read_while_the_discovered_nodes_are_silent
         with pytest.raises(spantree.SpantreeError):
             client.get_total()
         assert cluster.send_request(live_node, target)[0] == 200
-        assert client.get_total(min_version=version, consistency="local").version == version
+        assert client.get_total(min_version=version).version == version

@@ -26,6 +26,7 @@ class Client:
 
     A read's answer is at its `min_version` or later, and at the version floor or later. With
     consistency="local" one replica answers, also in a partition, and may omit others' writes.
+    That is the default for a read with `min_version`.
 
     Args:
         endpoints: URLs of nodes, as a sequence or comma-separated. Default: $SPANTREE_ENDPOINTS,
@@ -33,7 +34,7 @@ class Client:
         token: The bearer token. Default: the content of `token_file`, else $SPANTREE_TOKEN.
         ca_file: The certificate authority of https endpoints. Default: $SPANTREE_CA_FILE.
         linearizable: Every read includes all acknowledged writes of other clients. Otherwise reads
-            are local by default, once there is a version floor or a `min_version`.
+            are local by default, once there is a version floor.
         min_version: The initial version floor, such as another process's `version_floor`.
         discover_nodes: Also use the cluster's other nodes, unless the endpoints are proxies.
         site_names: Answers have the names of named sites instead of their ids.

@@ -283,9 +283,10 @@ class Reader:
             # The node must see the caller's value, which may be lost although the floor is not.
             parameters["min_version"] = min_version = convert_id("min_version", options.min_version)
             floor = max(min_version, floor or 0)
-        is_local = options.consistency == "local" or (
-            options.consistency is None and floor is not None and not self._is_linearizable
-        )
+        if options.consistency is not None:
+            is_local = options.consistency == "local"
+        else:
+            is_local = (options.min_version if self._is_linearizable else floor) is not None
         state = RetryState(self._timeout_s)
         while True:
             if is_local:
