@@ -19,7 +19,7 @@ man-pages 6.03; headers and generated code are those of protobuf 3.21.12 and xxH
 | The result of `close` can be ignored, and it is not retried | `FileDescriptor` | close(2) | Holds, since a sync precedes it. `OutputFile` (`generate`, `bench`, `verify`) checks each write, but neither syncs nor checks `close`; its files can be made again. |
 | A failed write to standard output is reported | `export` and the queries | `export`, `total` and `status` into `/dev/full` | Holds: status 1 with the cause. There are no resume files; jobs are in the log. |
 | `flock` ends with the process and is not inherited | `LockDirectory` | flock(2) | It would survive `execve`, but the descriptor has `O_CLOEXEC`. |
-| `POSIX_FADV_DONTNEED` keeps dirty pages | `DropCache` | posix_fadvise(2) | Holds |
+| `POSIX_FADV_DONTNEED` keeps dirty pages | `EvictPages` | posix_fadvise(2) | Holds |
 | Free space is `f_bavail * f_frsize` | `GetFreeBytes` | statvfs(3) | Holds. `ENOSPC` after that check terminates the node. |
 | `directory_iterator` has no order | `ListFiles` | readdir(3) | The names are sorted, and segment numbers have a fixed width. |
 | Destructors between a call and the use of `errno` keep it | `LockDirectory` | free(3) | Holds |

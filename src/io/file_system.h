@@ -62,8 +62,6 @@ class File {
   virtual FileIdentity GetIdentity() = 0;
   // After a failure the unsynced data may be gone, even if a later call succeeds.
   virtual void Sync() = 0;
-  // A hint that the synced contents will not be read soon.
-  virtual void DropCache() {}
 };
 
 // Of the calls to one FileSystem and its files. A slow disk is busy, and a hung one is stalled.

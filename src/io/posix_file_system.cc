@@ -11,6 +11,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "io/disk_call_timer.h"
 #include "io/file_descriptor.h"
@@ -85,6 +86,10 @@ uint64_t GetSubvolumeId(int descriptor, const path& file_path) {
   return arguments.treeid;
 }
 
+// Files are written and read sequentially, and their users cache what they need again. So the pages
+// behind the last access leave the page cache, and the kernel reuses the same few. Otherwise
+// removing a file would free them all at once, which stalls a virtual machine that returns free
+// pages to its host (journal/early-stall.md).
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, path file_path, std::shared_ptr<DiskCallTimer> timer,
@@ -106,11 +111,13 @@ class PosixFile final : public File {
       total_bytes += read_bytes;
     }
     bytes.resize(total_bytes);
+    EvictPages(offset, offset + total_bytes);
     return bytes;
   }
 
   void Write(uint64_t offset, std::string_view bytes) override {
     const DiskCallTimer::Call call(*timer_);
+    write_offset_ = offset;
     while (!bytes.empty()) {
       const ssize_t written_bytes =
           TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset));
@@ -122,6 +129,7 @@ class PosixFile final : public File {
   void Truncate(uint64_t byte_count) override {
     const DiskCallTimer::Call call(*timer_);
     CheckResult(TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), byte_count)), "truncate", path_);
+    write_offset_ = INT64_MAX;  // The file is usually complete, so Sync evicts all of it.
   }
 
   uint64_t GetSize() override {
@@ -140,16 +148,25 @@ class PosixFile final : public File {
   void Sync() override {
     const DiskCallTimer::Call call(*timer_);
     CheckResult(fdatasync(descriptor_.get()), "sync", path_);
+    EvictPages(synced_offset_.exchange(write_offset_), write_offset_);
   }
 
-  // A length of 0 extends to the end of the file. Failure only leaves the pages cached.
-  void DropCache() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
-
  private:
+  static constexpr uint64_t kEvictionBytes = 256 << 10;
+
+  // Evicts the clean pages before `offset`, once per kEvictionBytes. A failure leaves them cached.
+  void EvictPages(uint64_t previous_offset, uint64_t offset) {
+    const uint64_t end_offset = offset - offset % kEvictionBytes;
+    if (end_offset <= previous_offset) return;
+    posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_offset), POSIX_FADV_DONTNEED);
+  }
+
   FileDescriptor descriptor_;
   path path_;
   std::shared_ptr<DiskCallTimer> timer_;
   InodeIdentity directory_identity_;
+  std::atomic<uint64_t> write_offset_ = 0;   // Where the last write began.
+  std::atomic<uint64_t> synced_offset_ = 0;  // `write_offset_` at the last Sync.
 };
 
 class PosixFileSystem final : public FileSystem {

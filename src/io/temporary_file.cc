@@ -21,7 +21,6 @@ void TemporaryFile::Write(uint64_t offset, std::string_view bytes) {
     if (unsynced_bytes_ == kSyncIntervalBytes) {
       unsynced_bytes_ = 0;
       file_->Sync();
-      file_->DropCache();
     }
   }
 }

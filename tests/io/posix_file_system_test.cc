@@ -1,7 +1,12 @@
 #include "io/posix_file_system.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
 
+#include "io/file_descriptor.h"
 #include "io/temporary_directory.h"
 
 namespace spantree {
@@ -47,13 +52,38 @@ TEST_F(PosixFileSystemTest, RenamesRemovesAndListsInOrder) {
   EXPECT_GT(file_system->GetFreeBytes(), 0);
 }
 
-TEST_F(PosixFileSystemTest, DropCacheKeepsSyncedAndUnsyncedContents) {
+size_t CountCachedBytes(const std::filesystem::path& path) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const size_t byte_count = std::filesystem::file_size(path);
+  const size_t page_bytes = sysconf(_SC_PAGESIZE);
+  void* mapping = mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, descriptor.get(), 0);
+  std::vector<uint8_t> pages((byte_count + page_bytes - 1) / page_bytes);
+  EXPECT_EQ(mincore(mapping, byte_count, pages.data()), 0);
+  munmap(mapping, byte_count);
+  return page_bytes * std::ranges::count_if(pages, [](uint8_t flags) { return flags % 2 == 1; });
+}
+
+TEST_F(PosixFileSystemTest, EvictsSyncedAndReadPagesAndKeepsUnsyncedContents) {
+  struct statfs status = {};
+  ASSERT_EQ(statfs(directory.path().c_str(), &status), 0);
+  if (status.f_type == TMPFS_MAGIC) GTEST_SKIP() << "tmpfs stores files in the page cache";
+  constexpr size_t kBlockBytes = 700'001;
+  constexpr size_t kBlockCount = 32;
+  const std::filesystem::path path = directory.path() / "a/b/file";
+  const auto make_block = [](size_t index) { return std::string(kBlockBytes, 'A' + index); };
   const std::shared_ptr<File> file = file_system->CreateFile("file");
-  file->Write(0, "synced ");
-  file->Sync();
-  file->Write(7, "unsynced");
-  file->DropCache();
-  EXPECT_EQ(file->Read(0, 100), "synced unsynced");
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    file->Write(index * kBlockBytes, make_block(index));
+    file->Sync();
+  }
+  EXPECT_LT(CountCachedBytes(path), kBlockCount * kBlockBytes / 4);
+
+  file->Write(0, "unsynced");
+  for (size_t index = 1; index < kBlockCount; ++index) {
+    ASSERT_EQ(file->Read(index * kBlockBytes, kBlockBytes), make_block(index));
+  }
+  EXPECT_LT(CountCachedBytes(path), kBlockCount * kBlockBytes / 4);
+  EXPECT_EQ(file->Read(0, 9), "unsyncedA");
 }
 
 TEST_F(PosixFileSystemTest, ErrorsNameThePathAndTheCause) {
