@@ -9,6 +9,8 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [epoch-protocol](epoch-protocol.md): The messages between coordinator, cells and shards
 - [epoch-pipeline](epoch-pipeline.md): Overlapping and shortening the stages
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
+- [epoch-roofline](epoch-roofline.md): The roofline of an epoch
+- [early-stall](early-stall.md): The stall in the first seconds of load
 - [large-epochs](large-epochs.md): The rate at which a backlog drains
 - [shard-exchange](shard-exchange.md): Broadcasts and Borůvka steps among the shards
 - [bursts](bursts.md): Classification, the order of a shard's work, and the epoch limit
@@ -98,6 +100,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [bulk-import](bulk-import.md): A large import in one epoch
 - [import-phases](import-phases.md): The time of a bulk import before and after it stores rows
 - [full-size-import](full-size-import.md): Importing and verifying 400M links
+- [import-pipeline](import-pipeline.md): One sort per slot load, shared labels, and merges on all cores
 
 ## Operation
 

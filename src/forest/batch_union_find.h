@@ -1,11 +1,16 @@
 // Disjoint sets that are too large for the cache, with union by size. The roots of a batch of
 // elements are found level by level and without branches, so that their cache misses overlap.
+//
+// One thread may call Unite while any number call FindRoots. The former writes only to roots. The
+// latter write only to other elements, and only an ancestor, which stays one.
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <span>
+#include <utility>
 
-#include "graph/large_vector.h"
+#include "graph/parallel_algorithms.h"
 
 namespace spantree {
 
@@ -13,50 +18,69 @@ class BatchUnionFind {
  public:
   static constexpr size_t kMaxBatchSize = 256;
 
-  explicit BatchUnionFind(size_t element_count) : parents_(element_count, -1) {}
+  explicit BatchUnionFind(size_t element_count)
+      : parents_(GenerateValues(element_count, [](size_t) { return int32_t{-1}; })) {}
 
-  // Replaces each of at most kMaxBatchSize elements by its root.
+  // Replaces each of at most kMaxBatchSize elements by an element that was its root during the
+  // call.
   void FindRoots(std::span<int32_t> elements) {
     std::array<int32_t, kMaxBatchSize> origins;
     std::array<uint16_t, kMaxBatchSize> pending;
     for (size_t index = 0; index < elements.size(); ++index) {
-      __builtin_prefetch(&parents_[elements[index]]);
+      Prefetch(elements[index]);
       origins[index] = elements[index];
       pending[index] = index;
     }
-    for (size_t count = elements.size(); count > 0;) {
-      for (const uint16_t index : std::span(pending).first(std::exchange(count, 0))) {
-        const int32_t parent = parents_[elements[index]];
+    size_t pending_count = elements.size();
+    const auto ascend_level = [&] {
+      for (const uint16_t index : std::span(pending).first(std::exchange(pending_count, 0))) {
+        const int32_t parent = GetParent(elements[index]);
         const auto has_parent = static_cast<int32_t>(parent >= 0);
         elements[index] += (parent - elements[index]) & -has_parent;
-        __builtin_prefetch(&parents_[elements[index]]);
-        pending[count] = index;
-        count += has_parent;
+        Prefetch(elements[index]);
+        pending[pending_count] = index;
+        pending_count += has_parent;
       }
+    };
+    ascend_level();
+    ascend_level();
+    // Compressing a shorter path would only take its cache line from the other threads.
+    const std::array<uint16_t, kMaxBatchSize> deep_indexes = pending;
+    const size_t deep_count = pending_count;
+    while (pending_count > 0) ascend_level();
+    for (const uint16_t index : std::span(deep_indexes).first(deep_count)) {
+      SetParent(origins[index], elements[index]);
     }
-    for (size_t index = 0; index < elements.size(); ++index) {
-      int32_t& parent = parents_[origins[index]];
-      parent += (elements[index] - parent) & -static_cast<int32_t>(parent >= 0);
-    }
+  }
+
+  // Without the attribute, GCC removes the call as having no effect.
+  [[gnu::always_inline]] void Prefetch(int32_t element) const {
+    __builtin_prefetch(&parents_[element]);
   }
 
   // Returns false if both elements were already in one set. It is fast for recent roots.
   bool Unite(int32_t left, int32_t right) {
-    while (parents_[left] >= 0) left = parents_[left];
-    while (parents_[right] >= 0) right = parents_[right];
+    int32_t left_parent = GetParent(left);
+    int32_t right_parent = GetParent(right);
+    while (left_parent >= 0) left_parent = GetParent(left = left_parent);
+    while (right_parent >= 0) right_parent = GetParent(right = right_parent);
+    if (left == right) return false;
     const int32_t exchange_bits =
-        (left ^ right) & -static_cast<int32_t>(parents_[left] > parents_[right]);
-    const int32_t larger = left ^ exchange_bits;
-    const int32_t smaller = right ^ exchange_bits;
-    const int32_t added_size = parents_[smaller] & -static_cast<int32_t>(left != right);
-    const int32_t size = parents_[larger] + added_size;
-    parents_[smaller] = larger;
-    parents_[larger] = size;
-    return left != right;
+        (left ^ right) & -static_cast<int32_t>(left_parent > right_parent);
+    SetParent(right ^ exchange_bits, left ^ exchange_bits);
+    SetParent(left ^ exchange_bits, left_parent + right_parent);
+    return true;
   }
 
  private:
-  LargeVector<int32_t> parents_;  // A root has its negated size.
+  int32_t GetParent(int32_t element) {
+    return std::atomic_ref(parents_[element]).load(std::memory_order_relaxed);
+  }
+  void SetParent(int32_t element, int32_t parent) {
+    std::atomic_ref(parents_[element]).store(parent, std::memory_order_relaxed);
+  }
+
+  UninitializedVector<int32_t> parents_;  // A root has its negated size.
 };
 
 }  // namespace spantree

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "graph/ids.h"
-#include "graph/large_vector.h"
+#include "graph/parallel_algorithms.h"
 
 namespace spantree {
 
@@ -17,14 +17,8 @@ class IdMap {
 
   size_t size() const { return size_; }
 
-  // Makes room for `id_count` ids in all.
-  void Reserve(size_t id_count) {
-    if (id_count <= buckets_.size() * kMaxMeanLoad) return;
-    size_ = 0;
-    for (const Bucket& old : std::exchange(buckets_, LargeVector<Bucket>(id_count * 2 / 5 + 1))) {
-      for (uint32_t slot = 0; slot < old.size; ++slot) Insert(old.ids[slot], old.indexes[slot]);
-    }
-  }
+  // Makes room for `id_count` ids in all, on the compute threads.
+  void Reserve(size_t id_count);
 
   // Without the attribute, GCC removes the call as having no effect.
   [[gnu::always_inline]] void Prefetch(uint64_t id) const {
@@ -37,19 +31,19 @@ class IdMap {
   uint32_t Insert(uint64_t id, uint32_t index) {
     Bucket& bucket = buckets_[FindBucket(id)];
     if (const uint32_t found = bucket.FindIndex(id); found != kNotFound) return found;
-    bucket.ids[bucket.size] = id;
-    bucket.indexes[bucket.size++] = index;
+    bucket.AddEntry(id, index);
     ++size_;
     return index;
   }
 
   // Returns the ids by index. Requires that the indexes are 0 to size() - 1.
-  LargeVector<uint64_t> ListIds() const {
-    LargeVector<uint64_t> ids(size_);
-    for (const Bucket& bucket : buckets_) {
+  UninitializedVector<uint64_t> ListIds() const {
+    UninitializedVector<uint64_t> ids(size_);
+    ForEachIndex(buckets_.size(), [&](size_t index) {
+      const Bucket& bucket = buckets_[index];
       for (uint32_t slot = 0; slot < bucket.size; ++slot)
         ids[bucket.indexes[slot]] = bucket.ids[slot];
-    }
+    });
     return ids;
   }
 
@@ -63,6 +57,11 @@ class IdMap {
                                                  kNotFound};
     uint32_t size = 0;
 
+    void AddEntry(uint64_t id, uint32_t index) {
+      ids[size] = id;
+      indexes[size++] = index;
+    }
+
     uint32_t FindIndex(uint64_t id) const {
       uint32_t index = kNotFound;
 #pragma GCC unroll kBucketSize
@@ -73,7 +72,7 @@ class IdMap {
     }
   };
 
-  // Independent of GetSlot's hash, because a restore sends the links slot by slot.
+  // Independent of GetSlotIndex's hash, because a restore sends the links slot by slot.
   size_t GetHomeBucket(uint64_t id) const { return ((MixBits(~id) >> 32) * buckets_.size()) >> 32; }
 
   // Returns the bucket that has `id`, or else the first with room for it.
@@ -85,7 +84,7 @@ class IdMap {
     return bucket;
   }
 
-  LargeVector<Bucket> buckets_ = LargeVector<Bucket>(1);
+  UninitializedVector<Bucket> buckets_ = {Bucket()};
   size_t size_ = 0;
 };
 

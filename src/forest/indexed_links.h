@@ -8,15 +8,16 @@ namespace spantree {
 
 struct IndexedLink {
   LinkKey key;
-  uint32_t site_a : 31 = 0;
-  uint32_t is_selected : 1 = 0;  // Both flags have a meaning only during a merge.
+  uint32_t site_a = 0;
   uint32_t site_b : 31 = 0;
-  uint32_t is_replaced : 1 = 0;
+  uint32_t is_replaced : 1 = 0;  // Has a meaning only during a merge.
 };
 
+using IndexedLinks = UninitializedVector<IndexedLink>;
+
 struct IndexedForest {
-  LargeVector<IndexedLink> links;  // In key order, with distinct ids and no cycle.
-  LargeVector<uint64_t> site_ids;  // By index. A site may have no link.
+  IndexedLinks links;                      // In key order, with distinct ids and no cycle.
+  UninitializedVector<uint64_t> site_ids;  // By index. A site may have no link.
 
   Link GetLink(size_t index) const {
     const IndexedLink& link = links[index];

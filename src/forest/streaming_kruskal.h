@@ -19,6 +19,7 @@ class StreamingKruskal {
   size_t site_count() const { return site_indexes_.size(); }
   size_t batch_size() const { return batch_.size(); }
 
+  void ReserveSites(size_t site_count) { site_indexes_.Reserve(site_count); }
   void ReserveBatch(size_t put_count) { batch_.reserve(put_count); }
   // Adds puts to the batch.
   void AddLinks(std::span<const Link> links);
@@ -33,13 +34,10 @@ class StreamingKruskal {
 
  private:
   void MarkReplacedLinks();
-  // Returns false if it selects a replaced link.
-  bool MarkSelectedLinks();
-  void KeepSelectedLinks();
 
   IdMap site_indexes_;
-  LargeVector<IndexedLink> forest_;
-  LargeVector<IndexedLink> batch_;
+  IndexedLinks forest_;
+  IndexedLinks batch_;
 };
 
 }  // namespace spantree

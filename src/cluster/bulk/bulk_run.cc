@@ -37,7 +37,8 @@ struct BulkRun::Tree {
 
   void StartKruskal(const ForestView& view) {
     kruskal.emplace();
-    kruskal->ReserveBatch(view.GetSummary().site_count * 33 / 32);
+    kruskal->ReserveSites(view.GetSummary().site_count);
+    kruskal->ReserveBatch(view.GetSummary().site_count);
     for (std::optional<uint64_t> cursor = 0; cursor;) {
       std::vector<Link> links;
       cursor = view.ReadLinks(*cursor, kLinksPerRead, links);
