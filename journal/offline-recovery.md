@@ -44,6 +44,11 @@ directly after a crash would otherwise split the cluster.
 - **The time of a leader's majority served only forced recoveries.** It also kept a resumed leader from counting as a live one, which a simulator test showed
   after its removal. It is back, on the monotonic clock and outside `Raft`.
 - **A source needs a readable entry.** The flag could restart a sole member whose first record was damaged, and an existing test required that.
+- **Only `apply` has to detect a copy.** The Spin model started one generation twice from a copy that was made between the commit of a plan and its
+  completion. Such a copy now stays unconfirmed.
+- **Removing the lost nodes from a replica set suffices.** The planner keeps one replica per home node, so it then dropped a surviving substitute and left the slot
+  with one copy. The seeded simulator found that; substitutes now become home nodes.
+- **Refusing writes and queries is refusing requests.** A gateway of the former generation still served lost site names from its cache.
 
 ## Costs and limits
 
@@ -56,3 +61,8 @@ directly after a crash would otherwise split the cluster.
 
 `tests/recovery` cuts the power before each disk operation of an apply, and again during the next start, for intact, corrupt and renamed logs.
 Its first form combined each such step with every second step of the restart and passed in 64 s. It now takes two restart steps for each, and 2 s.
+
+The Spin model has up to three nodes, two plans and two disk faults, though not all in one search, and a counterexample without each of its 12 rules.
+The simulator's incidents `forced_recovery` and `lossless_recovery` are described in [docs/testing.md](../docs/testing.md#old-disks).
+Two planted bugs, `replicas_survive_forced_recovery` and `reused_term_keeps_old_leader`, needed a running node that changes its history. 150 seeds no longer caught
+them, so they were deleted. The code that they changed remains, for superseded histories and for forced recoveries of earlier releases.

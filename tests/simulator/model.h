@@ -44,9 +44,6 @@ class Model {
   Model() { boundaries_[Version(0)]; }
 
   Version GetLastVersion() const { return boundaries_.rbegin()->first; }
-  Version FindPreviousBoundary(Version version) const {
-    return std::prev(boundaries_.upper_bound(version))->first;
-  }
   void AppendRequest(std::span<const Update> updates);
   // The graph stays the same up to `version`, as after an offline recovery.
   void SkipVersions(Version version);
