@@ -64,6 +64,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [large-clusters](large-clusters.md): Few peers per node, up to 1,000 nodes
 - [recovery-and-placement](recovery-and-placement.md): Recovery, truncation and replacement of replicas
 - [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
+- [postgres-connector](postgres-connector.md): The link registry, the outbox and hashed keys of `spantree sync postgres`
 - [source-offsets](source-offsets.md): The position of a feed, stored with its updates
 - [backup](backup.md): Backup and restore without reusing a version
 - [read-consistency](read-consistency.md): Only `consistency=local` selects a local read

@@ -1,0 +1,63 @@
+# The PostgreSQL connector
+
+A hand-written bridge from PostGIS ran below 50,000 rows/s, resurrected a deleted link when it replayed its slot after a crash,
+and could not use UUID keys. [Source offsets](source-offsets.md) end the replay. This entry records the other decisions.
+The rejected options were rejected by reasoning and by PostgreSQL's source (`proto.c`, `pgoutput.c`, `logical.c`); none was built or timed.
+
+## What replication does not say
+
+A `TRUNCATE` message has no keys. After a lost slot, nothing names the rows that were deleted meanwhile. An update omits a
+value that is stored out of line, which happens even to a key of 96 bytes if a geometry fills the row.
+
+| Option | Verdict |
+|---|---|
+| Delete all links of the service | Also deletes those of other writers, such as built fibre |
+| Require `REPLICA IDENTITY FULL` | Logs each geometry at each reprice, and does not solve `TRUNCATE` |
+| Read an omitted site from the table | Returns a later value when the connector lags |
+| Read it from the service | A row with a NULL cost is not there |
+| **A registry of link ids in PostgreSQL**, with the partition, and the sites if they are text | Exact. Costs one row per key, and a lookup per update if sites are text |
+
+The registry keeps deleted ids, because a restored service may hold them again. It therefore grows with every key that has ever existed.
+If PostgreSQL itself loses transactions, the registry loses their ids too. The connector detects that and stops, but cannot repair it.
+
+## Two stores that must agree
+
+If the registry commits before the service stores a request, a replay reads a registry that is ahead of the stream. If it commits
+afterwards, a lost slot leaves links that it does not know. So the updates commit to an outbox together with the registry, and are sent from there.
+
+The outbox replaced three other planned mechanisms: a position inside a transaction, a temporary file to validate a large
+transaction before its first request, and a resumable copy. Its chunk number in the offset also shows which side has lost data.
+A direct path for batches that leave the registry unchanged was dropped for that reason. The price is one commit per batch and 33 bytes per
+update. A copy is also not sent until it has been read completely, and does not use the bulk path: for 1.5 million UUID links,
+PostgreSQL took 20 s and the service 3 s.
+
+## Keys
+
+Ids from a sequence need a lookup of three keys for each update, and a second index. A hash needs neither: the mapping is only written for a new key,
+and its primary key detects a collision. With 61 bits, 408 million keys have a 4% chance of one collision, so colliding keys are hashed again.
+
+## The publication
+
+It has no column list, although that would omit geometries: PostgreSQL refuses the user's own updates once a column list
+does not cover the replica identity. It does not publish through the partition root, which suppresses the `TRUNCATE` of a partition.
+
+`ALTER TYPE ... USING`, `ATTACH`, `DETACH` and `DROP` of a partition change rows without a message. Event triggers would need a superuser. So each commit
+compares a hash of the relevant catalog rows, with their `xmin`, and a difference causes a copy. So does, needlessly, a new empty partition.
+
+## libpq
+
+A second executable would have to be installed, found and given the same flags. `dlopen` takes about 30 lines, and keeps one binary.
+
+## Measurements
+
+[postgres.md](../docs/postgres.md#performance) has the rates. The machine was shared, and the decoder's own rate varied by up to 70% between runs.
+
+The first run gave 65,000 UUID reprices/s against the decoder's 150,000, with 1 million links. The benchmark was wrong: the connector's slot still
+had to read the log of the preceding copy, and the decoder's new slot did not. With equal starting points the rates were 164,000 and 134,000.
+
+New UUID keys are limited by two inserts per row: 5.9 µs for the mapping and 4.7 µs for the registry, with 1 million links. They already run
+on separate connections. With 3 million links, inserts reach 74,000 to 89,000 rows/s and miss the goal. Several connections for the mapping were not tried;
+the registry cannot have them, since it shares the outbox's transaction.
+
+Ten mutations of the connector, such as resuming at the slot's LSN or skipping the deletes of a new copy, each failed a test.
+The process-level tests passed with PostgreSQL 15 and 18.
