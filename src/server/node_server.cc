@@ -183,6 +183,10 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
 }
 
 NodeRoles NodeServer::GetCurrentRoles() const {
+  // A seed that has missed a recovery can answer an empty node before any survivor does.
+  if (HasProvisionalId() && node_.witness().has_successor()) {
+    throw RemovedError(fmt::format("a recovery has removed node {} from the cluster", GetNodeId()));
+  }
   return GetMemberRoles(*node_.map().GetPlacement(), GetNodeId());
 }
 

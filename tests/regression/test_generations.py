@@ -86,6 +86,20 @@ def test_first_write_survives_crashes_beside_the_member_that_missed_the_recovery
     assert cluster.fetch_json(2, "/v1/tree/links/100")["in_tree"]
 
 
+def test_empty_node_leaves_the_generation_of_a_seed_that_missed_the_recovery(make_cluster):
+    cluster = start_cluster_with_lagging_node(make_cluster)
+    cluster.kill_nodes([1, 2])
+    cluster.recover_nodes([0])
+    cluster.put_link(0, 100)
+    cluster.kill_nodes([0])
+    cluster.replace_disk(1)
+    log_length = len(cluster.read_log(1))
+    cluster.start_nodes([1, 2])
+    wait_for_result(lambda: "running as" in cluster.read_log(1)[log_length:], "node 1 has an id")
+    cluster.start_and_wait([0, 1])
+    assert cluster.list_link_ids(1, [1, 100, UNIQUE_LINK_ID]) == [1, 100]
+
+
 @pytest.mark.parametrize("is_replaced", [False, True], ids=["current_member", "replaced_members"])
 def test_recovery_in_a_partition_does_not_override_the_majority(make_cluster, is_replaced):
     cluster = make_cluster(5, ["--replacement-timeout", 3, "--log-members", 3])
