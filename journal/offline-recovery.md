@@ -43,6 +43,9 @@ directly after a crash would otherwise split the cluster.
   A separate field worked too, but changed the size that frame-level fault proxies rely on.
 - **The time of a leader's majority served only forced recoveries.** It also kept a resumed leader from counting as a live one, which a simulator test showed
   after its removal. It is back, on the monotonic clock and outside `Raft`.
+- **A successor is never the node's own generation.** After a forced recovery by 5f70cec, a kill and an upgrade, log members heard of the forced history before they had
+  read it from their own logs, and refused requests for good. The refusal now ends when the generation changes. In that run the shard nodes had stored lost entries
+  but not the recovery. Their files equal those of a former history that continues, so they wait for the operator.
 - **A source needs a readable entry.** The flag could restart a sole member whose first record was damaged, and an existing test required that.
 - **Only `apply` has to detect a copy.** The Spin model started one generation twice from a copy that was made between the commit of a plan and its
   completion. Such a copy now stays unconfirmed.

@@ -117,7 +117,8 @@ void Witness::SetHistory(wire::History history) {
   };
   if (get_state(history) != get_state(history_)) ++reset_count_;
   history_ = std::move(history);
-  generation_id_ = GetGenerationId(history_);
+  const uint64_t generation_id = GetGenerationId(history_);
+  if (generation_id_.exchange(generation_id) != generation_id) successor_id_ = 0;
 }
 
 void Witness::RecordHistory(const wire::History& other) {

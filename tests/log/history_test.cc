@@ -263,6 +263,16 @@ TEST(HistoryTest, ForcedRecoveryOfAnEarlierReleaseExtendsOnlyAPrefixOrTheNodesOw
   EXPECT_EQ(longer.SerializeAsString(), restarted.SerializeAsString());
 }
 
+TEST(WitnessTest, RefusalEndsOnceTheNodesOwnLogShowsTheSuccessor) {
+  const ExplicitLog common = StartTimeline({});
+  const ExplicitLog forced = ForceWithEarlierRelease(common);
+  Witness witness(AppendEntry(common).history, /*is_confirmed=*/true);
+  witness.RecordPeerHistory(forced.history, TimePoint());
+  EXPECT_TRUE(witness.GetRefusal());
+  witness.RecordHistory(forced.history);
+  EXPECT_FALSE(witness.GetRefusal());
+}
+
 TEST(WitnessTest, GenerationThatAnEarlierReleaseHasSupersededStaysStoppedAndStopsNoOther) {
   const ExplicitLog common = StartTimeline({});
   const ExplicitLog forced = ForceWithEarlierRelease(common);
