@@ -100,7 +100,7 @@ TEST_F(PlanTest, RefusesInconsistentSummariesAndOptions) {
   options.source_node = 1;
   EXPECT_THAT(make_plan, IsRefusedWith("--source-node 1 is not a survivor with a readable log"));
   summaries[1].mutable_history()->set_cluster_id(5);
-  EXPECT_THAT(make_plan, IsRefusedWith("is of cluster 0000000000000005"));
+  EXPECT_THAT(make_plan, IsRefusedWith("is of cluster 5;"));
 }
 
 TEST_F(PlanTest, OperatorChoosesBetweenLogsWithDifferentCommittedEntries) {
