@@ -44,6 +44,21 @@ does not cover the replica identity. It does not publish through the partition r
 `ALTER TYPE ... USING`, `ATTACH`, `DETACH` and `DROP` of a partition change rows without a message. Event triggers would need a superuser. So each commit
 compares a hash of the relevant catalog rows, with their `xmin`, and a difference causes a copy. So does, needlessly, a new empty partition.
 
+## Migrations
+
+`tests/integration/test_postgres_migrations.py` showed five wrong assumptions, each of which let the service differ from the table without an error:
+
+| Assumption | Counterexample | Correction |
+|---|---|---|
+| An equal catalog hash means equal partitions | A partition is created, filled and dropped between two checks, and its links stay | The publication lists the partitions instead of their root |
+| A published table is logged | A partition is set `UNLOGGED`, filled, and set `LOGGED` | The same: PostgreSQL refuses this only for a listed table |
+| A unique index stays | With the primary key dropped, `SET link_id = link_id + 1` lost 49 of 50 links | The hash includes the index |
+| The publication has no other tables | `ADD TABLES IN SCHEMA` stored their rows as links | The stream ignores other relations |
+| The stream can start at the service's offset | A restored database reuses the LSNs that an idle offset has passed, so its changes were skipped | It starts at the later of the outbox's last transaction and the slot's position |
+
+Validating each row change also stopped the connector at valid transactions, such as a swap of keys. Invalid and duplicate rows now wait in
+memory until the commit. A hash of the replica identity's values tells which of two rows with one key a later change refers to.
+
 ## libpq
 
 A second executable would have to be installed, found and given the same flags. `dlopen` takes about 30 lines, and keeps one binary.

@@ -17,12 +17,15 @@ constexpr int kMinServerVersion = 15'00'00;  // For MERGE.
 
 // Overrides defaults of the role or the database that would round costs, hide rows or interrupt a
 // copy. Commits do not wait for a synchronous standby, which could be the connector itself.
+// A SQL_ASCII database holds arbitrary bytes, whose validation would fail in any column.
 // All joins look up a batch in a primary key, and the statistics lag behind a growing table.
 constexpr const char* kSessionSettings = R"(
     SET extra_float_digits = 3; SET row_security = off; SET client_min_messages = error;
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
-    SET idle_in_transaction_session_timeout = 0;
+    SET idle_in_transaction_session_timeout = 0; SET array_nulls = on;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';
+    SELECT set_config('client_encoding', 'SQL_ASCII', false)
+      WHERE current_setting('server_encoding') = 'SQL_ASCII';
     SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
     SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off)";
 

@@ -3,8 +3,15 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace spantree::postgres {
+namespace {
+
+// Bounds the memory of a duplicate row, whose key only appears in an error message.
+constexpr size_t kMaxReportedKeyBytes = 128;
+
+}  // namespace
 
 void LinkRegistry::ApplyChanges(std::span<const RowChange> changes) {
   for (auto next = changes.begin(); next != changes.end();) {
@@ -13,27 +20,48 @@ void LinkRegistry::ApplyChanges(std::span<const RowChange> changes) {
     ApplyRowChanges({first, next});
     std::vector<RelationId> relations;
     for (; next != changes.end() && next->is_truncate; ++next) relations.push_back(next->relation);
-    if (!relations.empty()) DeleteLinks(fmt::format("relation IN ({})", fmt::join(relations, ",")));
+    if (!relations.empty()) TruncateRelations(relations);
   }
 }
 
-void LinkRegistry::FinishCopy() { DeleteLinks(fmt::format("copy_number <> {}", copy_number_)); }
-
-void LinkRegistry::ApplyRowChanges(std::span<const RowChange> changes) {
-  LoadRows(changes);
-  for (const RowChange& change : changes) ApplyRowChange(change);
-  if (!rows_.empty()) StoreRows();
-  rows_.clear();
+void LinkRegistry::TruncateRelations(std::span<const RelationId> relations) {
+  DeleteLinks(fmt::format("relation IN ({})", fmt::join(relations, ",")));
+  SqlArray ids;
+  for (const NewRow& duplicate : std::views::values(duplicate_rows_)) ids.AddId(duplicate.key.id);
+  LoadRows(std::move(ids));
+  for (auto& [identity, duplicate] : std::exchange(duplicate_rows_, {})) {
+    if (std::ranges::count(relations, duplicate.row.relation) > 0) continue;
+    InsertRow(std::move(duplicate), identity.second);
+  }
+  StoreRows();
 }
 
-void LinkRegistry::LoadRows(std::span<const RowChange> changes) {
+void LinkRegistry::RejectDuplicateKeys() const {
+  if (duplicate_rows_.empty()) return;
+  RejectRow(table_.format, duplicate_rows_.begin()->second.key, "another row has the same key");
+}
+
+void LinkRegistry::FinishCopy() {
+  RejectDuplicateKeys();
+  DeleteLinks(fmt::format("copy_number <> {}", copy_number_));
+}
+
+void LinkRegistry::ApplyRowChanges(std::span<const RowChange> changes) {
   SqlArray ids;
   for (const RowChange& change : changes) {
     if (!change.new_key) continue;
     const bool omits_site = std::ranges::any_of(change.sites, &RowChange::Site::is_unchanged);
     if (omits_site && change.old_key) ids.AddId(change.old_key->id);
-    if (change.keeps_key ? omits_site : !table_.has_unique_key) ids.AddId(change.new_key->id);
+    const uint64_t id = change.new_key->id;
+    if (change.keeps_key ? omits_site || HasDuplicateRow(id) : !table_.has_unique_key)
+      ids.AddId(id);
   }
+  LoadRows(std::move(ids));
+  for (const RowChange& change : changes) ApplyRowChange(change);
+  StoreRows();
+}
+
+void LinkRegistry::LoadRows(SqlArray ids) {
   if (ids.IsEmpty()) return;
   const SqlRows rows =
       connection_.Execute(fmt::format("SELECT site_a, site_b, id, relation FROM {} "
@@ -50,21 +78,25 @@ void LinkRegistry::LoadRows(std::span<const RowChange> changes) {
 }
 
 void LinkRegistry::ApplyRowChange(const RowChange& change) {
-  Row old_row;
-  if (change.old_key) {
-    old_row = std::exchange(rows_[change.old_key->id], {});
-    outbox_.AddUpdate(Update::MakeDelete(LinkId(change.old_key->id)));
+  // After ALTER TABLE, the identities of earlier duplicate rows would not match.
+  const uint64_t layout = change.identity_layout;
+  if (std::exchange(identity_layouts_[change.relation], layout) != layout) {
+    for (const NewRow& duplicate : std::views::values(duplicate_rows_)) {
+      if (duplicate.row.relation == change.relation) RejectDuplicateKeys();
+    }
   }
+  Row old_row;
+  if (change.old_key) old_row = RemoveRow(change.old_key->id, change.old_identity);
   if (!change.new_key) return;
   const RowKey& key = *change.new_key;
   const RowFormat& format = table_.format;
-  if (const auto entry = rows_.find(key.id); entry != rows_.end() && entry->second.relation != 0) {
-    if (!change.keeps_key) RejectRow(format, key, "another row has the same key");
-    old_row = entry->second;
+  const bool is_insertion = !change.keeps_key || HasDuplicateRow(key.id);
+  if (change.keeps_key && rows_.contains(key.id)) {
+    old_row = is_insertion ? RemoveRow(key.id, change.old_identity) : rows_[key.id];
   }
 
   Row row{change.relation};
-  bool is_row_modified = !change.keeps_key;
+  bool is_row_modified = false;
   std::array<SiteId, 2> sites;
   for (const int side : {0, 1}) {
     const RowChange::Site& site = change.sites[side];
@@ -79,14 +111,45 @@ void LinkRegistry::ApplyRowChange(const RowChange& change) {
       is_row_modified = true;
     }
   }
-  if (is_row_modified) rows_[key.id] = row;
   const LinkId id(key.id);
-  outbox_.AddUpdate(change.cost ? Update::MakePut({id, sites[0], sites[1], *change.cost})
-                                : Update::MakeDelete(id));
+  const Update update = change.cost ? Update::MakePut({id, sites[0], sites[1], *change.cost})
+                                    : Update::MakeDelete(id);
+  if (is_insertion) return InsertRow({key, row, update}, change.new_identity);
+  if (is_row_modified) rows_[key.id] = row;
+  outbox_.AddUpdate(update);
+}
+
+void LinkRegistry::InsertRow(NewRow new_row, uint64_t identity) {
+  const uint64_t id = new_row.key.id;
+  if (Row& row = rows_[id]; row.relation == 0) {
+    row = new_row.row;
+    return outbox_.AddUpdate(new_row.update);
+  }
+  if (duplicate_rows_.size() == kMaxUnresolvedRowCount) RejectDuplicateKeys();
+  new_row.key.text = new_row.key.text.substr(0, kMaxReportedKeyBytes);
+  duplicate_rows_.emplace(std::pair(id, identity), std::move(new_row));
+}
+
+LinkRegistry::Row LinkRegistry::RemoveRow(uint64_t id, uint64_t identity) {
+  if (const auto duplicate = duplicate_rows_.extract({id, identity})) return duplicate.mapped().row;
+  const Row row = std::exchange(rows_[id], {});
+  outbox_.AddUpdate(Update::MakeDelete(LinkId(id)));
+  if (HasDuplicateRow(id)) {
+    const auto successor = duplicate_rows_.extract(duplicate_rows_.lower_bound({id, 0}));
+    InsertRow(std::move(successor.mapped()), successor.key().second);
+  }
+  return row;
+}
+
+bool LinkRegistry::HasDuplicateRow(uint64_t id) const {
+  const auto entry = duplicate_rows_.lower_bound({id, 0});
+  return entry != duplicate_rows_.end() && entry->first.first == id;
 }
 
 void LinkRegistry::StoreRows() {
+  if (rows_.empty()) return;
   std::vector<std::pair<uint64_t, Row>> rows(rows_.begin(), rows_.end());
+  rows_.clear();
   std::ranges::sort(rows, {}, &std::pair<uint64_t, Row>::first);  // In the order of the index.
   std::array<SqlArray, 4> columns;
   for (const auto& [id, row] : rows) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "postgres/outbox.h"
 #include "postgres/source_table.h"
@@ -25,6 +26,8 @@ class LinkRegistry {
 
   // The keys must have their ids.
   void ApplyChanges(std::span<const RowChange> changes);
+  // Throws as RejectRow does if two rows have one key. Only an open transaction may have such rows.
+  void RejectDuplicateKeys() const;
   // Deletes the links of earlier copies that this one has not inserted.
   void FinishCopy();
 
@@ -34,9 +37,19 @@ class LinkRegistry {
     std::array<std::optional<uint64_t>, 2> site_ids;  // Only of toastable columns.
   };
 
+  struct NewRow {
+    RowKey key;
+    Row row;
+    Update update;
+  };
+
   void ApplyRowChanges(std::span<const RowChange> changes);
-  void LoadRows(std::span<const RowChange> changes);
+  void TruncateRelations(std::span<const RelationId> relations);
+  void LoadRows(SqlArray ids);
   void ApplyRowChange(const RowChange& change);
+  void InsertRow(NewRow new_row, uint64_t identity);
+  Row RemoveRow(uint64_t id, uint64_t identity);
+  bool HasDuplicateRow(uint64_t id) const;
   void StoreRows();
   void DeleteLinks(std::string_view condition);
 
@@ -46,6 +59,11 @@ class LinkRegistry {
   uint64_t copy_number_;
   Outbox& outbox_;
   boost::unordered_flat_map<uint64_t, Row> rows_;  // Those that the current changes affect.
+  // Rows whose key belongs to another row, by link id and RowChange::new_identity. One of them
+  // becomes the link when that row is removed.
+  std::multimap<std::pair<uint64_t, uint64_t>, NewRow> duplicate_rows_;
+  // The last RowChange::identity_layout of each relation.
+  std::map<RelationId, uint64_t> identity_layouts_;
 };
 
 }  // namespace spantree::postgres

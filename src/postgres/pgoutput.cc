@@ -82,7 +82,7 @@ RelationMessage ReadRelation(MessageReader& reader) {
   for (RelationMessage::Column& column : message.columns) {
     column.is_in_replica_identity = (reader.ReadByte() & 1) != 0;
     column.name = reader.ReadString();
-    reader.ReadBytes(4 + 4);  // The type and its modifier.
+    column.type = reader.ReadInteger<uint64_t>();
   }
   return message;
 }

@@ -43,6 +43,7 @@ struct RelationMessage {
   struct Column {
     std::string_view name;
     bool is_in_replica_identity = false;
+    uint64_t type = 0;  // Its object id and its modifier.
   };
 
   RelationId relation = 0;

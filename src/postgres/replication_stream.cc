@@ -1,5 +1,7 @@
 #include "postgres/replication_stream.h"
 
+#include <xxhash.h>
+
 #include "format/fields.h"
 #include "graph/check.h"
 
@@ -11,12 +13,23 @@ constexpr auto kPollTimeout = std::chrono::milliseconds(20);
 // The server closes a connection that sends nothing for wal_sender_timeout.
 constexpr auto kStatusInterval = std::chrono::milliseconds(500);
 
+// `tuple` may omit values that it shares with `old_tuple`.
+uint64_t HashColumns(const Tuple& tuple, const std::optional<Tuple>& old_tuple,
+                     std::span<const size_t> indices, uint64_t hash) {
+  for (const size_t index : indices) {
+    ColumnValue value = tuple.at(index);
+    if (value.kind == ColumnValue::Kind::kUnchanged && old_tuple) value = old_tuple->at(index);
+    hash = XXH64(value.text.data(), value.text.size(), hash + static_cast<uint64_t>(value.kind));
+  }
+  return hash;
+}
+
 }  // namespace
 
-ReplicationStream::ReplicationStream(const SyncOptions& options, RowFormat format,
+ReplicationStream::ReplicationStream(const SyncOptions& options, SourceTable table,
                                      const std::atomic<Lsn>& durable_lsn)
     : connection_(options.database, Connection::Mode::kReplication),
-      format_(std::move(format)),
+      table_(std::move(table)),
       durable_lsn_(durable_lsn),
       queue_(durable_lsn, options.max_request_update_count) {
   connection_.Execute(fmt::format(
@@ -49,15 +62,26 @@ void ReplicationStream::HandleMessage(const BeginMessage& /*message*/) {
 }
 
 void ReplicationStream::HandleMessage(const CommitMessage& message) {
+  if (!row_errors_.empty()) throw InputError(row_errors_.begin()->second.message);
   is_in_transaction_ = false;
   batch_.end_lsn = message.end_lsn;
   PushBatch();
 }
 
 void ReplicationStream::HandleMessage(const RelationMessage& message) {
+  // Other tables may have been added to the publication.
+  if (!table_.relation_names.contains(message.relation)) return;
   RelationLayout& layout = layouts_[message.relation];
+  layout = {.identity_layout = message.relation};
+  for (size_t index = 0; index < message.columns.size(); ++index) {
+    const RelationMessage::Column& column = message.columns[index];
+    if (!column.is_in_replica_identity) continue;
+    layout.identity_indices.push_back(index);
+    layout.identity_layout =
+        XXH64(column.name.data(), column.name.size(), layout.identity_layout + column.type);
+  }
   for (size_t field = 0; field < kLinkFieldCount; ++field) {
-    const std::string_view name = format_.columns[field];
+    const std::string_view name = table_.format.columns[field];
     const auto column = std::ranges::find(message.columns, name, &RelationMessage::Column::name);
     if (column == message.columns.end()) {
       throw InputError(
@@ -70,6 +94,7 @@ void ReplicationStream::HandleMessage(const RelationMessage& message) {
 }
 
 void ReplicationStream::HandleMessage(const RowMessage& message) {
+  if (!table_.relation_names.contains(message.relation)) return;
   const RelationLayout& layout = layouts_.at(message.relation);
   const auto select_columns = [&](const std::optional<Tuple>& tuple) -> std::optional<RowValues> {
     if (!tuple) return std::nullopt;
@@ -85,14 +110,37 @@ void ReplicationStream::HandleMessage(const RowMessage& message) {
     throw InputError(
         fmt::format("a row was changed while the replica identity did not include column {}; "
                     "restore the replica identity, then run this command once with --recopy",
-                    QuoteValue(format_.columns[kLinkKey])));
+                    QuoteValue(table_.format.columns[kLinkKey])));
   }
-  batch_.AddChange(ParseRowChange(format_, message.relation, old_row, new_row));
+  const auto hash_identity = [&](const Tuple& tuple) {
+    return HashColumns(tuple, message.old_tuple, layout.identity_indices, layout.identity_layout);
+  };
+  const uint64_t new_identity = message.new_tuple ? hash_identity(*message.new_tuple) : 0;
+  const uint64_t old_identity =
+      message.old_tuple ? hash_identity(*message.old_tuple) : new_identity;
+  if (old_row) row_errors_.extract(old_identity);
+
+  RowChange change;
+  try {
+    change = ParseRowChange(table_.format, message.relation, old_row, new_row);
+  } catch (const InputError& error) {
+    if (row_errors_.size() == kMaxUnresolvedRowCount) throw;
+    row_errors_.emplace(new_identity, RowError{message.relation, error.what()});
+    RowValues row_without_cost = *new_row;
+    row_without_cost[kCost] = {};
+    change = ParseRowChange(table_.format, message.relation, old_row, row_without_cost);
+  }
+  change.identity_layout = layout.identity_layout;
+  change.old_identity = old_identity;
+  change.new_identity = new_identity;
+  batch_.AddChange(std::move(change));
   if (batch_.IsFull()) PushBatch();
 }
 
 void ReplicationStream::HandleMessage(const TruncateMessage& message) {
   for (const RelationId relation : message.relations) {
+    std::erase_if(row_errors_,
+                  [&](const auto& entry) { return entry.second.relation == relation; });
     batch_.AddChange({.relation = relation, .is_truncate = true});
   }
   if (batch_.IsFull()) PushBatch();

@@ -6,14 +6,14 @@
 #include <unordered_map>
 
 #include "postgres/change_queue.h"
-#include "postgres/connection.h"
+#include "postgres/source_table.h"
 
 namespace spantree::postgres {
 
 class ReplicationStream {
  public:
   // Starts at `durable_lsn`, and confirms its later values to the server.
-  ReplicationStream(const SyncOptions& options, RowFormat format,
+  ReplicationStream(const SyncOptions& options, SourceTable table,
                     const std::atomic<Lsn>& durable_lsn);
 
   // See ChangeQueue::Pop.
@@ -22,7 +22,14 @@ class ReplicationStream {
  private:
   struct RelationLayout {
     std::array<size_t, kLinkFieldCount> column_indices{};
+    std::vector<size_t> identity_indices;
+    uint64_t identity_layout = 0;  // See RowChange.
     bool is_key_in_replica_identity = false;
+  };
+
+  struct RowError {
+    RelationId relation = 0;
+    std::string message;
   };
 
   void ReceiveMessages(const std::stop_token& stop_token);
@@ -37,7 +44,7 @@ class ReplicationStream {
   void SendStatusIfDue();
 
   Connection connection_;
-  RowFormat format_;
+  SourceTable table_;
   const std::atomic<Lsn>& durable_lsn_;
   ChangeQueue queue_;
 
@@ -45,6 +52,8 @@ class ReplicationStream {
   std::stop_token stop_token_;
   std::unordered_map<RelationId, RelationLayout> layouts_;
   bool is_in_transaction_ = false;
+  // The errors of rows that the open transaction may still correct, by RowChange::new_identity.
+  std::unordered_multimap<uint64_t, RowError> row_errors_;
   ChangeBatch batch_;
   Lsn confirmed_lsn_;
   std::chrono::steady_clock::time_point next_status_time_;

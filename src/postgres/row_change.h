@@ -17,6 +17,8 @@ constexpr bool IsToastable(KeyType type) { return type >= KeyType::kText; }
 struct RowFormat {
   ColumnNames columns;
   std::array<KeyType, kCost> key_types{};  // Indexed by LinkField.
+
+  friend bool operator==(const RowFormat&, const RowFormat&) = default;
 };
 
 struct RowKey {
@@ -40,7 +42,16 @@ struct RowChange {
   std::optional<RowKey> new_key;  // Of the row that the following fields describe.
   std::array<Site, 2> sites;
   std::optional<Cost> cost;
+
+  // Hashes of the replica identity's columns, and of its values before and after the change. They
+  // distinguish rows with equal keys. A copy has none.
+  uint64_t identity_layout = 0;
+  uint64_t old_identity = 0;
+  uint64_t new_identity = 0;
 };
+
+// Bounds the rows that are invalid, and those that repeat a key, within an open transaction.
+constexpr size_t kMaxUnresolvedRowCount = 1'000'000;
 
 // Whole transactions, or a part of a single one.
 struct ChangeBatch {

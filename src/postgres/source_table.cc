@@ -1,7 +1,5 @@
 #include "postgres/source_table.h"
 
-#include <map>
-
 #include "format/fields.h"
 #include "graph/check.h"
 
@@ -16,6 +14,16 @@ std::string AddRelationsClause(std::string_view query) {
         UNION SELECT inhrelid, pg_inherits.xmin::text FROM pg_inherits, relations
               WHERE inhparent = id) {})",
                      query);
+}
+
+// Selects the indexes that keep a column of the table $1 unique after each row change.
+std::string FormatUniqueIndexQuery(std::string_view column_parameter) {
+  return fmt::format(R"(
+      SELECT indexrelid FROM pg_index, pg_attribute
+      WHERE indrelid = to_regclass($1) AND indisunique AND indimmediate AND indisvalid
+        AND indpred IS NULL AND indnkeyatts = 1
+        AND attrelid = indrelid AND attnum = indkey[0] AND attname = {})",
+                     column_parameter);
 }
 
 // Returns the name of the column's type, or that of its domain's base type.
@@ -76,13 +84,15 @@ void ReadColumnTypes(Connection& connection, SourceTable& table) {
 }
 
 // Publishing a table without a replica identity would make its UPDATE and DELETE statements fail.
-void ValidateRelations(Connection& connection, const SourceTable& table) {
+// pg_get_replica_identity_index waits for ALTER TABLE, and may return an index after the snapshot.
+void ReadRelations(Connection& connection, SourceTable& table) {
   const std::string& key_column = table.format.columns[kLinkKey];
   const SqlRows rows = connection.Execute(AddRelationsClause(R"(
       SELECT id::regclass, relkind = 'r' AND relpersistence = 'p', relreplident = 'f' OR EXISTS (
         SELECT FROM pg_index, pg_attribute
-        WHERE indexrelid = pg_get_replica_identity_index(id) AND attrelid = id AND attname = $2
-          AND attnum = ANY (indkey[0:indnkeyatts - 1]))
+        WHERE indrelid = id AND indimmediate AND indisvalid
+          AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
+          AND attrelid = id AND attname = $2 AND attnum = ANY (indkey[0:indnkeyatts - 1])), id
       FROM relations, pg_class WHERE oid = id AND relkind <> 'p')"),
                                           {table.name, key_column});
   for (int row = 0; row < rows.GetRowCount(); ++row) {
@@ -92,25 +102,23 @@ void ValidateRelations(Connection& connection, const SourceTable& table) {
           rows.GetText(row, 0)));
     }
     if (!rows.GetBool(row, 2)) {
-      throw InputError(
-          fmt::format("the replica identity of {0} does not include column {1}; make that column "
-                      "the primary key, or run ALTER TABLE {0} REPLICA IDENTITY FULL",
-                      rows.GetText(row, 0), QuoteValue(key_column)));
+      throw InputError(fmt::format(
+          "the replica identity of {0} does not include column {1}; make that column "
+          "a primary key that is not deferrable, or run ALTER TABLE {0} REPLICA IDENTITY FULL",
+          rows.GetText(row, 0), QuoteValue(key_column)));
     }
+    table.relation_names.emplace(rows.GetInteger(row, 3), rows.GetText(row, 0));
   }
 }
 
 }  // namespace
 
 SourceTable DescribeTable(Connection& connection, const SyncOptions& options) {
-  const SqlRows rows = connection.Execute(R"(
+  const SqlRows rows = connection.Execute(fmt::format(R"(
       SELECT format('%s.%I', relnamespace::regnamespace, relname),
-        (relkind = 'p' OR NOT relhassubclass) AND EXISTS (
-          SELECT FROM pg_index, pg_attribute
-          WHERE indrelid = pg_class.oid AND indisunique AND indimmediate AND indisvalid
-            AND indpred IS NULL AND indnkeyatts = 1
-            AND attrelid = indrelid AND attnum = indkey[0] AND attname = $2)
+        (relkind = 'p' OR NOT relhassubclass) AND EXISTS ({})
       FROM pg_class WHERE oid = to_regclass($1))",
+                                                      FormatUniqueIndexQuery("$2")),
                                           {options.table, options.columns[kLinkKey]});
   if (rows.GetRowCount() == 0) {
     throw InputError(fmt::format(
@@ -119,24 +127,38 @@ SourceTable DescribeTable(Connection& connection, const SyncOptions& options) {
   }
   SourceTable table{std::string(rows.GetText(0, 0)), {options.columns}, rows.GetBool(0, 1)};
   ReadColumnTypes(connection, table);
-  ValidateRelations(connection, table);
+  ReadRelations(connection, table);
   return table;
 }
 
+bool IsTablePublished(Connection& connection, const SyncOptions& options) {
+  const SqlRows rows = connection.Execute(AddRelationsClause(R"(
+      SELECT FROM relations, pg_publication_rel, pg_publication
+      WHERE prrelid = id AND prpubid = pg_publication.oid AND pubname = $2)"),
+                                          {options.table, options.GetObjectName()});
+  return rows.GetRowCount() > 0;
+}
+
 // A catalog row's xmin also reveals a change that has been reverted, or that keeps the type.
+// REINDEX CONCURRENTLY replaces an index, but keeps its constraint.
 std::string ReadSchemaFingerprint(Connection& connection, const SyncOptions& options) {
   const ColumnNames& columns = options.columns;
   const SqlRows rows = connection.Execute(
-      AddRelationsClause(R"(
+      AddRelationsClause(fmt::format(R"(
       SELECT sha256(convert_to(string_agg(item, ';' ORDER BY item COLLATE "C"), 'UTF8')) FROM (
         SELECT concat_ws(' ', id, attachment, relpersistence, attnum, pg_attribute.xmin)
         FROM relations, pg_class, pg_attribute
         WHERE pg_class.oid = id AND attrelid = id AND attname IN ($3, $4, $5, $6)
         UNION ALL
+        SELECT min(coalesce(oid, indexrelid))::text FROM ({}) AS indexes
+        LEFT JOIN pg_constraint
+          ON conrelid = to_regclass($1) AND conindid = indexrelid AND contype <> 'f'
+        UNION ALL
         SELECT concat_ws(' ', publication.xmin, member.xmin)
         FROM pg_publication publication
         LEFT JOIN pg_publication_rel member ON prpubid = publication.oid
-        WHERE pubname = $2) AS items(item))"),
+        WHERE pubname = $2) AS items(item))",
+                                     FormatUniqueIndexQuery("$3"))),
       {options.table, options.GetObjectName(), columns[0], columns[1], columns[2], columns[3]});
   return std::string(rows.GetText(0, 0));
 }

@@ -1,6 +1,8 @@
 // The user's table of links, as the system catalogs describe it.
 #pragma once
 
+#include <map>
+
 #include "postgres/connection.h"
 #include "postgres/row_change.h"
 
@@ -10,14 +12,21 @@ struct SourceTable {
   std::string name;  // Quoted, with its schema.
   RowFormat format;
   bool has_unique_key = false;  // No two rows have one link key, even within a transaction.
+  // The quoted names of the tables and partitions that store its rows.
+  std::map<RelationId, std::string> relation_names;
+
+  friend bool operator==(const SourceTable&, const SourceTable&) = default;
 };
 
 // Throws InputError if the table cannot be replicated.
 SourceTable DescribeTable(Connection& connection, const SyncOptions& options);
 
+// False after the table has been dropped or replaced, until the next copy.
+bool IsTablePublished(Connection& connection, const SyncOptions& options);
+
 // Changes with every statement that can alter the links without a replication message, or suppress
-// such messages: a change of one of the four columns, of the set of partitions or of the
-// publication, and a replacement of the table.
+// such messages: a change of one of the four columns, of the key's unique index, of the set of
+// partitions or of the publication, and a replacement of the table.
 std::string ReadSchemaFingerprint(Connection& connection, const SyncOptions& options);
 
 // Changes with every statement that rewrites the table. An earlier snapshot may then see no rows.

@@ -26,17 +26,34 @@ Lsn CreateSlot(const SyncOptions& options, Connection& reader) {
   return ParseLsn(slot.GetText(0, 1));
 }
 
+void DropSlot(Connection& connection, const std::string& name) {
+  connection.Execute(
+      "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1",
+      {name});
+}
+
+// A program that replaces the table may take several transactions to drop it, create it, and add
+// its columns and its key. A connector that `is_running` waits for that.
+SourceTable DescribeFollowedTable(Connection& connection, const SyncOptions& options,
+                                  bool is_running) try {
+  return DescribeTable(connection, options);
+} catch (const std::runtime_error& error) {
+  if (!is_running || IsTablePublished(connection, options)) throw;
+  throw TransientError(fmt::format("waiting for the table's replacement: {}", error.what()));
+}
+
 }  // namespace
 
 TableFollower::TableFollower(SyncOptions& options, std::string& owner)
     : options_(options),
       schema_(options.GetObjectName()),
       connection_(options.database),
-      table_(DescribeTable(connection_, options)),
+      table_(DescribeFollowedTable(connection_, options, !owner.empty())),
       writer_(options) {
   ValidateServer();
   if (owner.empty()) {
-    // A process with wrong flags must not stop a running connector.
+    // A process with wrong flags or privileges must not stop a running connector.
+    const Connection replication_check(options.database, Connection::Mode::kReplication);
     state_ = FindState(connection_, schema_).value_or(SyncState());
     ValidateSource(state_, writer_.ReadStoredOffset());
     owner = TakeOwnership(connection_, schema_);
@@ -60,6 +77,7 @@ void TableFollower::Run() {
   const std::optional<std::string> copy_reason = TryResume();
   if (copy_reason && state_.copy_number > 0) LogRecovery(*copy_reason, "copying the table again");
   if (copy_reason) PrepareCopy();
+  registry_.emplace(connection_, schema_, table_, state_.copy_number, *outbox_);
   try {
     if (copy_reason) CopyTable();
     FollowChanges();
@@ -71,6 +89,8 @@ void TableFollower::Run() {
     writer_.AwaitWrite();
     connection_.Execute("ROLLBACK");
     CheckFingerprint();
+    // The slot of an incomplete copy would only retain the log.
+    if (ReadState(connection_, schema_).fingerprint.empty()) DropSlot(connection_, schema_);
     throw;
   }
 }
@@ -160,16 +180,25 @@ std::optional<std::string> TableFollower::FindSlotProblem(Lsn lsn) {
 
 // A column list would omit large columns, but makes the user's UPDATE statements fail once the
 // replica identity is FULL. Publishing through the root would omit the TRUNCATE of a partition.
+// The publication lists the partitions, so that PostgreSQL refuses to make one unlogged, and omits
+// the rows of one that is created and dropped between two checks of the fingerprint.
 void TableFollower::PrepareCopy() {
-  connection_.Execute(
-      fmt::format("UPDATE {0}.state SET fingerprint = ''; DROP PUBLICATION IF EXISTS {0}; "
-                  "CREATE PUBLICATION {0} FOR TABLE {1}",
-                  schema_, table_.name));
-  connection_.Execute(
-      "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1",
-      {schema_});
+  std::string sql = fmt::format(
+      "UPDATE {0}.state SET fingerprint = ''; DROP PUBLICATION IF EXISTS {0}; CREATE PUBLICATION "
+      "{0}",
+      schema_);
+  for (const std::string& name : std::views::values(table_.relation_names)) {
+    sql += fmt::format("; ALTER PUBLICATION {} ADD TABLE ONLY {}", schema_, name);
+  }
+  try {
+    connection_.Execute(sql);
+  } catch (const std::runtime_error&) {
+    CheckDescription();
+    throw;
+  }
+  DropSlot(connection_, schema_);
   state_.fingerprint = ReadSchemaFingerprint(connection_, options_);
-  table_ = DescribeTable(connection_, options_);
+  CheckDescription();
   ++state_.copy_number;
 }
 
@@ -190,7 +219,7 @@ void TableFollower::CopyTable() {
     throw TransientError("the table was truncated or rewritten after the snapshot of its copy");
   }
   reader.Execute("COMMIT");
-  LinkRegistry(connection_, schema_, table_, state_.copy_number, *outbox_).FinishCopy();
+  registry_->FinishCopy();
   CheckFingerprint();
   connection_.Execute(fmt::format("UPDATE {}.state SET database_id = $1, configuration = $2, "
                                   "fingerprint = $3, copy_number = {}",
@@ -204,8 +233,15 @@ void TableFollower::CopyTable() {
 
 void TableFollower::FollowChanges() {
   const Lsn lsn = SyncOffset::Parse(writer_.offset())->lsn;
-  writer_.durable_lsn() = lsn;
-  ReplicationStream stream(options_, table_.format, writer_.durable_lsn());
+  // The table had no changes between the outbox's last transaction and `lsn`. A database that has
+  // been restored to a point in that range may have new ones there.
+  const SqlRows start =
+      connection_.Execute(fmt::format("SELECT greatest(end_lsn, confirmed_flush_lsn) FROM {}.state "
+                                      "LEFT JOIN pg_replication_slots ON slot_name = $1",
+                                      schema_),
+                          {schema_});
+  writer_.durable_lsn() = ParseLsn(start.GetText(0, 0));
+  ReplicationStream stream(options_, table_, writer_.durable_lsn());
   // No other session can advance the slot from now on.
   if (const auto problem = FindSlotProblem(lsn)) throw TransientError(*problem);
   LogProgress("following {} from LSN {}", table_.name, FormatLsn(lsn));
@@ -227,9 +263,9 @@ void TableFollower::SubmitBatch(ChangeBatch batch) {
 
 void TableFollower::StoreBatch(const ChangeBatch& batch) {
   if (!batch.changes.empty()) outbox_->Begin();
-  LinkRegistry(connection_, schema_, table_, state_.copy_number, *outbox_)
-      .ApplyChanges(batch.changes);
+  registry_->ApplyChanges(batch.changes);
   if (!batch.end_lsn) return;
+  registry_->RejectDuplicateKeys();
   CheckFingerprint();
   if (outbox_->is_open()) return outbox_->Commit(*batch.end_lsn);
   SyncOffset offset = *SyncOffset::Parse(writer_.offset());
@@ -239,6 +275,11 @@ void TableFollower::StoreBatch(const ChangeBatch& batch) {
 
 void TableFollower::AwaitStoredBatch() {
   if (stored_batch_.valid()) stored_batch_.get();
+}
+
+void TableFollower::CheckDescription() {
+  if (DescribeFollowedTable(connection_, options_, /*is_running=*/true) == table_) return;
+  throw TransientError(fmt::format("{} was altered before its copy", table_.name));
 }
 
 void TableFollower::CheckFingerprint() {

@@ -31,6 +31,8 @@ class TableFollower {
   void SubmitBatch(ChangeBatch batch);
   void StoreBatch(const ChangeBatch& batch);
   void AwaitStoredBatch();
+  // Both throw TransientError if the table's definition has changed.
+  void CheckDescription();
   void CheckFingerprint();
   std::string FormatConfiguration() const;
 
@@ -41,6 +43,7 @@ class TableFollower {
   ServiceWriter writer_;
   SyncState state_;
   std::optional<Outbox> outbox_;
+  std::optional<LinkRegistry> registry_;
   std::optional<KeyMapping> link_mapping_;
   std::optional<KeyMapping> site_mapping_;
   // While it is valid, its thread uses the members above, except for the mappings.

@@ -12,6 +12,13 @@ namespace {
 // The epochs that arrive within this time share a transaction.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(100);
 
+// TableFollower decides whether an unsuitable table ends the process.
+RowFormat ReadRowFormat(Connection& connection, const SyncOptions& options) try {
+  return DescribeTable(connection, options).format;
+} catch (const std::runtime_error& error) {
+  throw TransientError(error.what());
+}
+
 // Also makes the client learn the cluster's id.
 bool IsInHistory(ServiceClient& service, const std::optional<TreeVersion>& tree) {
   const auto read_total = [&](std::optional<Version> min_version) {
@@ -73,7 +80,7 @@ void MirrorTree(const SyncOptions& options, const std::string& owner) {
   const uint64_t copy_number = ReadState(connection, schema).copy_number;
   const auto is_current = [&] { return ReadState(connection, schema).copy_number == copy_number; };
   TreeTable table(connection, options);
-  std::optional<TreeVersion> tree = table.Open(DescribeTable(connection, options).format);
+  std::optional<TreeVersion> tree = table.Open(ReadRowFormat(connection, options));
   for (;; tree.reset()) {
     // A new client has no version floor, which a recovery may have lost.
     ServiceClient service(options.client);

@@ -49,11 +49,12 @@ TreeTable::TreeTable(Connection& connection, const SyncOptions& options)
       FROM parse_ident($1) AS parts, cardinality(parts) AS part_count,
         LATERAL (SELECT coalesce(parts[part_count - 1], current_schema()), parts[part_count])
           AS names(schema, name)
-      WHERE part_count <= 2 AND octet_length(name || '_version') <= 63)",
+      WHERE part_count <= 2 AND schema IS NOT NULL AND octet_length(name || '_version') <= 63)",
                                            {options.tree_table});
   if (names.GetRowCount() == 0) {
     throw InputError(
-        fmt::format("--tree-table {} is not NAME or SCHEMA.NAME, with a name of at most 55 bytes",
+        fmt::format("--tree-table {} is not SCHEMA.NAME, or NAME with a schema in search_path, "
+                    "with a name of at most 55 bytes",
                     options.tree_table));
   }
   name_ = names.GetText(0, 0);

@@ -118,6 +118,22 @@ def test_documented_privileges_suffice_and_no_password_is_printed(sync):
     assert not any("secret" in connector.read_log() for connector in sync.connectors)
 
 
+def test_unusual_role_settings_work_or_are_named(sync):
+    sync.execute_sql(
+        f"""{INTEGER_TABLE} {format_insert(1, 50)} CREATE ROLE planner LOGIN IN ROLE postgres;
+        ALTER ROLE planner SET search_path = ''; ALTER ROLE planner SET array_nulls = off"""
+    )
+    sync.flags.update(
+        {"--database": sync.server.get_uri(user="planner"), "--table": "public.links"}
+    )
+    assert "search_path" in sync.start_connector().wait_for_error()
+    sync.flags["--tree-table"] = "public.tree"
+    assert "replication" in sync.start_connector().wait_for_error().lower()
+    sync.execute_sql("ALTER ROLE planner REPLICATION")
+    sync.start_connector()
+    sync.verify_state()
+
+
 def test_only_the_connector_needs_libpq(tmp_path):
     (tmp_path / "libpq.so.5").write_text("not a library")
     environment = {**os.environ, "LD_LIBRARY_PATH": str(tmp_path)}

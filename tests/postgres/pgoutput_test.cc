@@ -25,8 +25,9 @@ TEST(PgoutputTest, RelationMarksItsReplicaIdentity) {
       EncodeLogData('R', "\0\0\1\0public\0links\0d\0\2\1Id\0typemodi\0cost km\0typemodi"s);
   const auto message = DecodeAs<RelationMessage>(bytes);
   EXPECT_EQ(message.relation, 256);
-  EXPECT_THAT(message.columns, testing::ElementsAre(testing::FieldsAre("Id", true),
-                                                    testing::FieldsAre("cost km", false)));
+  constexpr uint64_t kType = 0x747970656d6f6469;  // "typemodi".
+  EXPECT_THAT(message.columns, testing::ElementsAre(testing::FieldsAre("Id", true, kType),
+                                                    testing::FieldsAre("cost km", false, kType)));
 }
 
 TEST(PgoutputTest, UpdateDistinguishesEmptyNullAndUnchangedValues) {
