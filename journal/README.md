@@ -74,6 +74,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [comparing-old-files](comparing-old-files.md): Comparing the files of earlier releases instead of voting
 - [competing-histories](competing-histories.md): Competing histories
 - [offline-recovery](offline-recovery.md): Recovery from stopped directories, as a new generation
+- [offline-recovery-independent-test](offline-recovery-independent-test.md): What an independent tester found in offline recovery, and what held
 - [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 - [stall-detection](stall-detection.md): Telling a stalled replica from a slow one
 - [suspected-bugs](suspected-bugs.md): Suspected bugs that are none

@@ -88,6 +88,10 @@ void RunPlan(const RecoverArguments& arguments) {
 void RunApply(const RecoverArguments& arguments) {
   const wire::RecoveryPlan plan = ReadPlanFile(arguments.plan_path);
   std::ranges::for_each(arguments.paths, CheckOwner);
+  // A refusal must not leave the directories in two generations.
+  for (const std::string& directory : std::span(arguments.paths).subspan(1)) {
+    CheckDataDirectory(directory, plan);
+  }
   for (const std::string& directory : arguments.paths) {
     const bool is_new = RecoverDataDirectory(directory, plan) == ApplyResult::kApplied;
     WriteOutput(fmt::format("{} {} belongs to generation {}\n", directory,

@@ -8,6 +8,7 @@
 #include "cluster/topology/node_table.h"
 #include "format/file_streams.h"
 #include "io/checksum.h"
+#include "recovery/recovery.h"
 
 namespace spantree {
 namespace {
@@ -77,34 +78,50 @@ std::string DescribeSurvivor(const wire::RecoveryPlan& plan,
   std::string text = "  " + FormatNode(node);
   if (node.id() == plan.source_node()) text += "; the cluster continues its log";
   if (survivor.has_corrupt_log()) text += "; its log is damaged, and is read up to the damage";
+  if (survivor.has_seen_lost_entries()) {
+    text +=
+        "; it has seen entries that the continued log lacks, and any writes in them are lost, "
+        "whatever their versions";
+  }
   if (survivor.renames_log()) text += "; its log files are renamed to *.diverged";
   if (survivor.has_new_roles()) text += "; its roles become " + FormatRoles(GetRoles(node));
   return text + '\n';
 }
 
-std::string DescribeLoss(const wire::RecoveryPlan& plan) {
+// Returns an empty string if nothing indicates a loss.
+std::string DescribeLossEvidence(const wire::RecoveryPlan& plan) {
   if (plan.max_seen_version() > plan.kept_version()) {
-    return fmt::format(
-        "WRITES WILL BE LOST: a survivor has seen version {}. Every write after version {} is "
-        "lost, even if it was acknowledged.",
-        plan.max_seen_version(), plan.kept_version());
+    return fmt::format("WRITES WILL BE LOST: a survivor has seen version {}",
+                       plan.max_seen_version());
   }
-  const auto describe_possible_loss = [&](std::string_view cause) {
-    return fmt::format(
-        "WRITES MAY BE LOST: {}. Any write after version {} is lost, even if it was "
-        "acknowledged.",
-        cause, plan.kept_version());
-  };
   if (std::ranges::any_of(plan.survivors(), &wire::RecoveryPlan::Survivor::has_seen_lost_entries)) {
-    return describe_possible_loss("a survivor has seen log entries that the continued log lacks");
+    return "WRITES MAY BE LOST: a survivor has seen log entries that the continued log lacks";
   }
-  if (2 * static_cast<uint32_t>(plan.lost_voters_size()) > plan.previous_voter_count()) {
-    return describe_possible_loss(fmt::format(
-        "{} of the {} log members (node ids {}) have no intact log among the survivors",
-        plan.lost_voters_size(), plan.previous_voter_count(), fmt::join(plan.lost_voters(), ", ")));
+  if (!HasLostLogMajority(plan)) return "";
+  return fmt::format(
+      "WRITES MAY BE LOST: {} of the {} log members (node ids {}) have no intact log among the "
+      "survivors",
+      plan.lost_voters_size(), plan.previous_voter_count(), fmt::join(plan.lost_voters(), ", "));
+}
+
+std::string DescribeKeptWrites(const wire::RecoveryPlan& plan) {
+  const std::string evidence = DescribeLossEvidence(plan);
+  if (evidence.empty()) {
+    return fmt::format(
+        "The writes through version {} are kept.\nThe survivors show no loss. Other writes can "
+        "exist only if a directory is an outdated copy, or if the log has moved to other nodes; "
+        "such writes are lost.",
+        plan.kept_version());
   }
-  return "The survivors show no loss. Later writes can exist only if a directory is an outdated "
-         "copy, or if the log has moved to other nodes; such writes are lost.";
+  std::string text = fmt::format(
+      "The continued log's writes through version {0} are kept.\n{1}. Treat every write after "
+      "version {0} as lost, even if it was acknowledged.",
+      plan.committed_version(), evidence);
+  if (plan.committed_version() == plan.kept_version()) return text;
+  return text + fmt::format(
+                    " That log's later entries, through version {}, are applied too, but other "
+                    "writes may have been acknowledged with their versions.",
+                    plan.kept_version());
 }
 
 }  // namespace
@@ -138,10 +155,8 @@ std::string DescribePlan(const wire::RecoveryPlan& plan) {
         "directories:\n";
   }
   for (const wire::NodeInfo& node : plan.removed_nodes()) text += "  " + FormatNode(node) + '\n';
-  return text + fmt::format(
-                    "\nThe writes through version {} are kept.\n{}\n"
-                    "All sessions end, and the versions skip to {}.\n",
-                    plan.kept_version(), DescribeLoss(plan), plan.first_version());
+  return text + fmt::format("\n{}\nAll sessions end, and the versions skip to {}.\n",
+                            DescribeKeptWrites(plan), plan.first_version());
 }
 
 }  // namespace spantree

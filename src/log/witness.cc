@@ -42,7 +42,9 @@ std::optional<Error> Witness::GetRefusal() const {
         wire::UNAVAILABLE,
         fmt::format("this node is of generation {}, which has no leader, and the cluster has "
                     "been recovered as generation {}. If the recovery plan lists this node, "
-                    "stop it and run `spantree recover apply`. Otherwise stop it, rename its data "
+                    "stop it and run `spantree recover apply`. If that generation is only a copy "
+                    "of this cluster, stop "
+                    "its nodes and restart this one. Otherwise stop this node, rename its data "
                     "directory, which may hold writes that the recovery has lost, and start it "
                     "with a new one and with --seeds of the recovered cluster",
                     generation_id(), successor_id_.load())};

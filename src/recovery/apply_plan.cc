@@ -69,18 +69,19 @@ void RenameLaterForestCheckpoint(FileSystem& files, const wire::History& history
   }
 }
 
+bool IsApplied(const wire::DirectorySummary& summary, const wire::RecoveryPlan& plan) {
+  return GetGenerationId(summary.history()) == plan.generation_id();
+}
+
 }  // namespace
 
-ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire::RecoveryPlan& plan,
-                              const Task& before_change) {
-  const wire::DirectorySummary summary = ReadDirectorySummary(directories);
+void CheckRecoveryPlan(const wire::DirectorySummary& summary, const wire::RecoveryPlan& plan) {
   const NodeId node = summary.node().id();
   if (summary.history().cluster_id() != plan.history().cluster_id()) {
     throw InputError(fmt::format("the plan is for cluster {}, but the directory is of cluster {}",
                                  plan.history().cluster_id(), summary.history().cluster_id()));
   }
-  if (GetGenerationId(summary.history()) == plan.generation_id())
-    return ApplyResult::kAlreadyApplied;
+  if (IsApplied(summary, plan)) return;
   const auto survivor =
       std::ranges::find(plan.survivors(), node, &wire::RecoveryPlan::Survivor::node);
   if (survivor == plan.survivors().end()) {
@@ -95,6 +96,14 @@ ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire:
         "one; keep the nodes stopped, and make a new plan from new summaries",
         node));
   }
+}
+
+ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire::RecoveryPlan& plan,
+                              const Task& before_change) {
+  const wire::DirectorySummary summary = ReadDirectorySummary(directories);
+  CheckRecoveryPlan(summary, plan);
+  if (IsApplied(summary, plan)) return ApplyResult::kAlreadyApplied;
+  const NodeId node = summary.node().id();
   if (before_change) before_change();
   // The summary may include records that a killed process has not synced.
   if (summary.has_log()) {
@@ -103,7 +112,8 @@ ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire:
   }
   wire::PendingRecovery recovery;
   *recovery.mutable_plan() = plan;
-  *recovery.mutable_survivor() = *survivor;
+  *recovery.mutable_survivor() =
+      *std::ranges::find(plan.survivors(), node, &wire::RecoveryPlan::Survivor::node);
   WriteCheckpoint(directories.gateway, kRecoveryFileName, {},
                   [&](const BlockSink& sink) { sink(recovery.SerializeAsString()); });
   FinishRecovery(directories);

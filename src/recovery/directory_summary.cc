@@ -1,3 +1,5 @@
+#include <bit>
+
 #include "cluster/control/membership_file.h"
 #include "cluster/member/checkpointer.h"
 #include "graph/check.h"
@@ -13,6 +15,8 @@
 namespace spantree {
 namespace {
 
+constexpr LogIndex kSamplesPerStride = 32;
+
 void RecordVersion(wire::DirectorySummary& summary, Version version) {
   summary.set_max_version(std::max(summary.max_version(), version.value));
 }
@@ -23,6 +27,19 @@ void RecordPlacement(wire::DirectorySummary& summary, const wire::Placement& pla
   summary.set_max_members_revision(
       std::max(summary.max_members_revision(), placement.log_members().revision()));
   summary.set_next_node_id(std::max(summary.next_node_id(), placement.next_node_id()));
+}
+
+// Logs of earlier releases can have different entries at one position. A header has the log time,
+// so all their later headers differ too. The stride doubles with the distance from the end, and
+// divides the index, so two logs of any lengths share a sample near the end of the shorter one.
+void SampleEntries(const RaftLog& log, wire::StoredLogSummary& summary) {
+  for (LogIndex index = log.GetLastIndex(); index > log.GetSnapshotIndex(); --index) {
+    const LogIndex stride = std::bit_floor((log.GetLastIndex() - index) / kSamplesPerStride + 1);
+    if (index % stride != 0) continue;
+    wire::StoredLogSummary::EntrySample& sample = *summary.add_entry_samples();
+    sample.set_index(index);
+    sample.set_header_checksum(ComputeChecksum(GetStructBytes(log.GetHeader(index))));
+  }
 }
 
 void SummarizeLog(FileSystem& files, const Membership& membership,
@@ -51,7 +68,10 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
   };
   wire::StoredLogSummary& result = *summary.mutable_log();
   *result.mutable_history() = get_history(last.index);
-  *result.mutable_committed_history() = get_history(FindProvenCommitIndex(log));
+  const LogIndex commit_index = FindProvenCommitIndex(log);
+  result.set_committed_version(log.GetHeader(commit_index).version.value);
+  *result.mutable_committed_history() = get_history(commit_index);
+  SampleEntries(log, result);
   result.set_last_version(last.version.value);
   result.set_last_epoch(last.epoch.value);
   result.set_last_epoch_version(last.epoch_version.value);
@@ -104,8 +124,9 @@ void SummarizeSlotCheckpoints(FileSystem& files, uint32_t slot_count,
 
 // `files` is not empty.
 uint64_t ReadDirectoryIdentity(FileSystem& files) {
-  const InodeIdentity identity = files.OpenFile(files.ListFiles().front())->GetIdentity().directory;
-  return MixBits(identity.birth_time_ns) + identity.inode_number;
+  const FileIdentity identity = files.OpenFile(files.ListFiles().front())->GetIdentity();
+  return MixBits(identity.directory.birth_time_ns + identity.subvolume_id) +
+         identity.directory.inode_number;
 }
 
 }  // namespace

@@ -43,6 +43,20 @@ bool IsPrefixOfSource(const wire::History& history, const wire::History& source)
   return ContainsHistory(source, history) && !HasMissedRecovery(history, source);
 }
 
+// True if `log` has another entry than `source` at a position that their histories share.
+bool HasConflictingEntry(const wire::StoredLogSummary& log, const wire::StoredLogSummary& source) {
+  const wire::History& prefix =
+      IsPrefixOfSource(log.history(), source.history()) ? log.history() : log.committed_history();
+  if (!IsPrefixOfSource(prefix, source.history())) return false;
+  return std::ranges::any_of(log.entry_samples(), [&](const auto& sample) {
+    const auto other = std::ranges::find(source.entry_samples(), sample.index(),
+                                         &wire::StoredLogSummary::EntrySample::index);
+    return sample.index() <= prefix.last_position().index() &&
+           other != source.entry_samples().end() &&
+           other->header_checksum() != sample.header_checksum();
+  });
+}
+
 // Only the operator can choose between logs that each have their own acknowledged writes.
 void CheckSourceIsUnambiguous(const wire::DirectorySummary& source, const Survivors& survivors) {
   for (const auto& [node, summary] : survivors) {
@@ -50,7 +64,8 @@ void CheckSourceIsUnambiguous(const wire::DirectorySummary& source, const Surviv
       throw InputError(
           fmt::format("node {} is of generation {}, but node {} is of generation {}; "
                       "apply the earlier plan on all its nodes, omit the nodes of one generation, "
-                      "or choose the log to continue with --source-node",
+                      "or choose the log to continue with --source-node. A plan changes no "
+                      "data, and its report shows what that choice would lose",
                       source.node().id(), GetGenerationId(source.history()), node,
                       GetGenerationId(summary->history())));
     }
@@ -58,7 +73,8 @@ void CheckSourceIsUnambiguous(const wire::DirectorySummary& source, const Surviv
     // A log with a timeline may have acknowledged entries beyond its proven commit index.
     const bool is_discarded = summary->log().history().timelines().empty() &&
                               HasMissedRecovery(committed, source.log().history());
-    if (!is_discarded && !IsPrefixOfSource(committed, source.log().history())) {
+    if ((!is_discarded && !IsPrefixOfSource(committed, source.log().history())) ||
+        HasConflictingEntry(summary->log(), source.log())) {
       throw InputError(fmt::format(
           "the logs of node {} (version {}) and node {} (version {}) have different committed "
           "entries; choose the one to continue with --source-node",
@@ -203,6 +219,7 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
   PlanMap(log.placement(), survivors, options, plan);
   RecordLostNodes(log.placement(), survivors, plan);
   plan.set_kept_version(log.last_version());
+  plan.set_committed_version(log.committed_version());
   plan.set_max_seen_version(FindMaximum(survivors, &wire::DirectorySummary::max_version));
   plan.set_first_version(
       ChooseGapEnd(Version(plan.max_seen_version()), options.unix_time_ms).value);
@@ -214,12 +231,18 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
         summary != &source && summary->has_log() &&
         (options.source_node || !IsPrefixOfSource(summary->log().history(), log.history())));
     survivor.set_has_corrupt_log(!summary->log_corruption().empty());
-    survivor.set_has_seen_lost_entries(!ContainsHistory(log.history(), summary->history()));
+    survivor.set_has_seen_lost_entries(!ContainsHistory(log.history(), summary->history()) ||
+                                       HasMissedRecovery(log.history(), summary->history()) ||
+                                       HasConflictingEntry(summary->log(), log));
     const wire::NodeInfo* previous = FindNode(log.placement(), node);
     survivor.set_has_new_roles(GetRoles(*FindNode(plan.placement(), node)) !=
                                GetRoles(previous != nullptr ? *previous : summary->node()));
   }
   return plan;
+}
+
+bool HasLostLogMajority(const wire::RecoveryPlan& plan) {
+  return 2 * static_cast<uint32_t>(plan.lost_voters_size()) > plan.previous_voter_count();
 }
 
 }  // namespace spantree

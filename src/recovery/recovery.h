@@ -44,10 +44,16 @@ wire::DirectorySummary ReadDirectorySummary(const ServiceDirectories& directorie
 wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summaries,
                                 const RecoveryOptions& options);
 
-// Commits by one rename, and then calls FinishRecovery. Refuses a directory that `plan` does not
-// list, or that has changed since its summary. A directory that is already of the plan's generation
-// stays unchanged, also if its node has run since. `before_change` runs once the checks have
-// passed.
+// True if an acknowledged write can be absent from every intact log of the survivors.
+bool HasLostLogMajority(const wire::RecoveryPlan& plan);
+
+// Refuses a directory that `plan` does not list, or that has changed since its summary, unless it
+// is already of the plan's generation. `summary` is its current one.
+void CheckRecoveryPlan(const wire::DirectorySummary& summary, const wire::RecoveryPlan& plan);
+
+// Calls CheckRecoveryPlan, commits by one rename, and then calls FinishRecovery. A directory that
+// is already of the plan's generation stays unchanged, also if its node has run since.
+// `before_change` runs once the checks have passed.
 ApplyResult ApplyRecoveryPlan(const ServiceDirectories& directories, const wire::RecoveryPlan& plan,
                               const Task& before_change = nullptr);
 

@@ -4,10 +4,12 @@
 #include <ranges>
 
 #include "cluster/topology/node_table.h"
+#include "graph/check.h"
 #include "io/checkpoint_file.h"
 #include "io/logging.h"
 #include "io/posix_file_system.h"
 #include "io/struct_codec.h"
+#include "log/history.h"
 #include "server/data_directory.h"
 #include "server/directory_recovery.h"
 #include "server/peer_address.h"
@@ -44,13 +46,21 @@ const wire::Placement& GetNewestPlacement(const Memberships& memberships) {
   return std::ranges::max_element(memberships, {}, get_revision)->second.placement;
 }
 
-// A node outside the directory may hold writes that the copy lacks, so the operator must decide.
-bool IsCompleteCopy(const Memberships& memberships, const ClusterIdentity& identity) {
+// A node outside the directory may hold writes that the others lack, so the operator must decide.
+bool HasOnlyLocalNodes(const Memberships& memberships, const ClusterIdentity& identity) {
   const std::vector<std::string> peers = GetPeerAddresses(identity);
-  return std::ranges::all_of(memberships | std::views::values, &Membership::is_restored_copy) &&
-         std::ranges::all_of(GetNewestPlacement(memberships).nodes(), [&](const auto& node) {
-           return std::ranges::count(peers, FormatAddress(node.address())) > 0;
-         });
+  return std::ranges::all_of(GetNewestPlacement(memberships).nodes(), [&](const auto& node) {
+    return std::ranges::count(peers, FormatAddress(node.address())) > 0;
+  });
+}
+
+// True if all nodes run on their own directories, and are of one generation after the first.
+bool IsRecoveredOriginal(const Memberships& memberships) {
+  const uint64_t generation_id = GetGenerationId(memberships.begin()->second.history);
+  return std::ranges::all_of(memberships | std::views::values, [&](const Membership& each) {
+    return !each.is_restored_copy && GetGenerationId(each.history) == generation_id &&
+           std::ranges::any_of(each.history.timelines(), &wire::Timeline::is_offline_recovery);
+  });
 }
 
 wire::RecoveryPlan PlanLocalRecovery(const path& directory, const Memberships& memberships,
@@ -84,23 +94,39 @@ void ApplyLocalRecovery(const path& directory, const wire::RecoveryPlan& plan,
   }
 }
 
-void StorePlanIfCopied(const path& directory, uint16_t base_port, ClusterIdentity identity) {
+// A node that joins contacts the advertised addresses. If an earlier generation runs there, such as
+// the original of a copy, it would hear of its successor and not restart its log. So a recovered
+// cluster advertises only the ports that it uses.
+void StorePlanIfNeeded(const path& directory, uint16_t base_port, ClusterIdentity identity) {
   const Memberships memberships = ReadMemberships(directory, identity.nodes.size());
-  if (memberships.empty() || !IsCompleteCopy(memberships, identity)) return;
+  if (memberships.empty() || !HasOnlyLocalNodes(memberships, identity)) return;
+  const bool is_copy =
+      std::ranges::all_of(memberships | std::views::values, &Membership::is_restored_copy);
+  if (!is_copy && (base_port == identity.first_base_port || !IsRecoveredOriginal(memberships))) {
+    return;
+  }
   identity.first_base_port = base_port;
   const wire::RecoveryPlan plan =
       PlanLocalRecovery(directory, memberships, GetPeerAddresses(identity));
+  // Only a copy of running nodes normally has evidence beyond the end of its logs.
+  const bool has_lost_entries =
+      !is_copy &&
+      std::ranges::any_of(plan.survivors(), &wire::RecoveryPlan::Survivor::has_seen_lost_entries);
+  if (has_lost_entries || HasLostLogMajority(plan)) {
+    throw InputError(fmt::format(
+        "{} {}, and its logs are damaged, outdated or absent, so its recovery could lose "
+        "acknowledged writes. "
+        "Restore the logs, or accept that loss with `spantree recover` on the directories node-*/",
+        directory.native(), is_copy ? "is a copy" : "has another base port"));
+  }
   WriteCheckpoint(*OpenPosixFileSystem(directory), kPlanFileName, {}, [&](const BlockSink& sink) {
     sink(plan.SerializeAsString());
     sink(GetStructBytes(base_port));
   });
 }
 
-}  // namespace
-
-void RecoverCopiedCluster(const path& directory, uint16_t base_port, ClusterIdentity& identity) {
+void ApplyStoredPlan(const path& directory, ClusterIdentity& identity) {
   const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(directory);
-  if (!files->OpenFile(kPlanFileName)) StorePlanIfCopied(directory, base_port, identity);
   const auto reader = CheckpointReader::Open(*files, kPlanFileName);
   if (!reader) return;
   wire::RecoveryPlan plan;
@@ -116,9 +142,18 @@ void RecoverCopiedCluster(const path& directory, uint16_t base_port, ClusterIden
   files->RemoveFile(kPlanFileName);
   files->SyncDirectory();
   std::cerr << fmt::format(
-      "{} is a copy. It continues as generation {}, independently of its original, and its "
+      "{} is a copy, or has another base port. It continues as generation {}, independently of any "
+      "original, and its "
       "versions skip from {} to {}\n",
       directory.native(), plan.generation_id(), plan.kept_version(), plan.first_version());
+}
+
+}  // namespace
+
+void RecoverCopiedCluster(const path& directory, uint16_t base_port, ClusterIdentity& identity) {
+  ApplyStoredPlan(directory, identity);  // Of an interrupted call, possibly for another base_port.
+  StorePlanIfNeeded(directory, base_port, identity);
+  ApplyStoredPlan(directory, identity);
 }
 
 }  // namespace spantree

@@ -6,6 +6,7 @@
 #include "graph/check.h"
 #include "io/logging.h"
 #include "io/posix_file_system.h"
+#include "io/temporary_file.h"
 #include "server/data_directory.h"
 
 namespace spantree {
@@ -39,6 +40,16 @@ FileDescriptor LockMemberDirectory(const path& directory) {
   return LockDirectory(directory, kLockTimeout);
 }
 
+// The log writes its segments in place, and `cp -al` shares them with another data directory.
+void CopyHardLinkedFiles(const path& directory) {
+  const std::unique_ptr<FileSystem> files = OpenPosixFileSystem(directory);
+  for (const std::string& name : files->ListFiles()) {
+    if (name.ends_with(TemporaryFile::kSuffix) || hard_link_count(directory / name) == 1) continue;
+    const std::shared_ptr<File> file = files->OpenFile(name);
+    ReplaceFile(*files, name, file->Read(0, file->GetSize()));
+  }
+}
+
 }  // namespace
 
 RecoveryOptions CreateRecoveryOptions() {
@@ -54,14 +65,20 @@ wire::DirectorySummary SummarizeDataDirectory(const path& directory) {
   return CallWithServiceDirectories(directory, ReadDirectorySummary);
 }
 
+void CheckDataDirectory(const path& directory, const wire::RecoveryPlan& plan) {
+  const wire::DirectorySummary summary = SummarizeDataDirectory(directory);
+  CallWithServiceDirectories(directory, [&](const auto&) { CheckRecoveryPlan(summary, plan); });
+}
+
 ApplyResult RecoverDataDirectory(const path& directory, const wire::RecoveryPlan& plan) {
   const FileDescriptor lock = LockMemberDirectory(directory);
-  // An earlier release would ignore an interrupted recovery.
-  const auto raise_format_version = [&] {
+  const auto prepare_directory = [&] {
+    // An earlier release would ignore an interrupted recovery.
     if (const auto identity = ReadIdentity(directory)) VerifyIdentity(directory, *identity);
+    CopyHardLinkedFiles(directory / GetServiceName(ServiceKind::kLog));
   };
   const ApplyResult result = CallWithServiceDirectories(directory, [&](const auto& directories) {
-    return ApplyRecoveryPlan(directories, plan, raise_format_version);
+    return ApplyRecoveryPlan(directories, plan, prepare_directory);
   });
   if (const std::optional<std::string> address = ReadStoredAddress(directory)) {
     ChangeAddress(directory, *address);

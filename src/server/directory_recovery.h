@@ -10,8 +10,9 @@ namespace spantree {
 // With a new generation id and the current time.
 RecoveryOptions CreateRecoveryOptions();
 
-// Both lock `directory`, and throw InputError or IoError with its path.
+// These lock `directory`, and throw InputError or IoError with its path.
 wire::DirectorySummary SummarizeDataDirectory(const std::filesystem::path& directory);
+void CheckDataDirectory(const std::filesystem::path& directory, const wire::RecoveryPlan& plan);
 // After an interruption, a second call completes the first.
 ApplyResult RecoverDataDirectory(const std::filesystem::path& directory,
                                  const wire::RecoveryPlan& plan);

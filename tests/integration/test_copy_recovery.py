@@ -7,7 +7,8 @@ import signal
 import subprocess
 
 import pytest
-from cluster_processes import BINARY, Cluster, is_process_running, wait_until
+from api_client import ApiClient
+from cluster_processes import BINARY, Cluster, is_process_running, run_command, wait_until
 from fault_cluster import build_fault_library, make_put
 
 
@@ -80,3 +81,37 @@ def test_copy_with_a_directory_that_is_no_survivor_starts(original, copy, state)
     shutil.copytree(original.directory, copy.directory)
     assert start_and_check(copy) != "0"
     assert copy.ready_line.count("http") == (4 if state == "emptied" else 3)
+
+
+def test_hard_linked_copy_does_not_change_its_original(original, copy):
+    original.stop()
+    shutil.copytree(original.directory, copy.directory, copy_function=os.link)
+    start_and_check(copy)
+    ApiClient(copy.endpoints).write_updates([make_put(2, 2, 3, 10)])
+    copy.stop()
+    assert start_and_check(original) == "0"
+
+
+def test_copy_with_a_damaged_log_is_refused_and_kept(start_cluster, tmp_path):
+    original = start_cluster(1)
+    link_id = 0x1122334455
+    for update in (make_put(link_id, 1, 2, 2), make_put(2, 2, 3, 3)):
+        original.client.write_updates([update])
+    original.stop()
+    copy = Cluster(shutil.copytree(original.directory, tmp_path / "copy"), 1)
+    (segment,) = copy.directory.glob("node-0/log/segment-*")
+    intact_bytes = segment.read_bytes()
+    damaged_bytes = intact_bytes.replace(link_id.to_bytes(5, "little"), bytes(5))
+    assert damaged_bytes != intact_bytes
+    segment.write_bytes(damaged_bytes)
+    result = run_command(
+        "cluster", "up", "--data-dir", copy.directory, "--base-port", copy.base_port
+    )
+    assert result.returncode == 1 and "could lose acknowledged writes" in result.stderr
+    assert segment.read_bytes() == damaged_bytes
+
+    segment.write_bytes(intact_bytes)
+    try:
+        start_and_check(copy)
+    finally:
+        copy.stop()

@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import pytest
 from api_client import ApiClient, send_request
 from cluster_processes import Cluster
 from fault_cluster import make_put, poll_until
@@ -13,11 +14,21 @@ def is_write_refused(cluster: Cluster) -> bool:
     return send_request(cluster.endpoints[0], "/v1/updates", body).status == 503
 
 
-def test_node_that_joins_a_copy_stops_neither_cluster(start_cluster, nodes, tmp_path) -> None:
+@pytest.mark.parametrize("has_run_at_original_port", [False, True])
+def test_node_that_joins_a_copy_stops_neither_cluster(
+    start_cluster, nodes, tmp_path, has_run_at_original_port
+) -> None:
     original = start_cluster(3)
     assert not is_write_refused(original)
     original.stop()
     copy_directory = shutil.copytree(original.directory, tmp_path / "copy")
+    if has_run_at_original_port:
+        copy = Cluster(copy_directory, 3)
+        copy.base_port = original.base_port
+        try:
+            copy.start()
+        finally:
+            copy.stop()
     original.start()
     copy = Cluster(copy_directory, 3)
 

@@ -61,6 +61,24 @@ def test_older_btrfs_snapshot_is_a_copy(make_cluster, tmp_path):
         assert cluster.fetch_json(0)["version"] == version
 
 
+def test_recovery_plan_of_a_btrfs_snapshot_is_refused_for_another(make_cluster, tmp_path):
+    cluster = make_cluster(1, uses_proxy=False)
+    image = create_image(tmp_path / "image", "btrfs")
+    with mount_file_system(cluster, tmp_path / "mount", "-o", "loop", image) as root:
+        run_tool("btrfs", "subvolume", "create", root / "data")
+        cluster.get_data_directory(0).symlink_to(root / "data")
+        restart_and_add_link(cluster, link_count=1)
+        cluster.kill_nodes([0])
+        (root / "data").rename(root / "original")
+        run_tool("btrfs", "subvolume", "snapshot", root / "original", root / "data")
+        cluster.recover_nodes([0])
+        cluster.put_link(0, 2)
+        cluster.kill_nodes([0])
+        (root / "data").rename(root / "recovered")
+        run_tool("btrfs", "subvolume", "snapshot", root / "original", root / "data")
+        assert "is a copy of the summarized one" in cluster.apply_plan(0).stderr
+
+
 def restart_and_add_link(cluster, link_count):
     cluster.start_and_wait([0])
     cluster.put_link(0, link_count)

@@ -544,12 +544,24 @@ def test_log_segment_of_another_member_with_equal_entries_is_used(cluster):
     check_merged_graph(cluster)
 
 
-@pytest.mark.parametrize("cluster", ["kept-fork"], indirect=True)
-def test_log_segment_of_another_member_is_refused(cluster):
+def copy_segment_of_other_fork(cluster):
     shutil.copy(
         cluster.directory.parent / "other-fork/node-1/log/segment-000000000001",
         cluster.get_data_directory(0) / "log",
     )
+
+
+@pytest.mark.parametrize("cluster", ["kept-fork"], indirect=True)
+def test_log_segment_of_another_member_is_refused(cluster):
+    copy_segment_of_other_fork(cluster)
     start_with_log_conflict(cluster, wrong_node=0)
     restart_without_directory(cluster, 0)
+    check_recovered_graph(cluster)
+
+
+@pytest.mark.parametrize("cluster", ["kept-fork"], indirect=True)
+def test_recovery_does_not_choose_the_segment_of_another_member(cluster):
+    copy_segment_of_other_fork(cluster)
+    assert "--source-node" in cluster.plan_recovery(range(3)).stderr
+    assert "BE LOST" in cluster.recover_nodes(range(3), "--source-node", 1)
     check_recovered_graph(cluster)

@@ -3,13 +3,14 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 
 import pytest
 from cluster_processes import BINARY, run_command
-from fault_cluster import build_fault_library
+from fault_cluster import build_fault_library, make_put, wait_for_result
 from first_release_cluster import (
     DISCARDED_LINK_IDS,
     KEPT_LINK_IDS,
@@ -192,3 +193,50 @@ def test_force_flag_is_refused_with_its_replacement(tmp_path, is_in_file):
     result = run_command("node", "--data-dir", tmp_path / "data", "--seeds", "127.0.0.1", *flags)
     assert result.returncode == 1 and "spantree recover plan" in result.stderr
     assert not (tmp_path / "data").exists()
+
+
+def test_apply_changes_no_directory_if_it_refuses_one(cluster):
+    assert cluster.plan_recovery([0, 1]).returncode == 0
+    directories = list(map(cluster.get_data_directory, range(3)))
+    check_refusal(directories[0], "does not list node 2", "apply", cluster.plan_path, *directories)
+
+
+def test_plan_reports_lost_writes_below_the_kept_version(cluster):
+    """Node 0 skips beyond version 22, without the writes 3 to 22."""
+    assert cluster.plan_recovery([0]).returncode == cluster.apply_plan(0).returncode == 0
+    report = cluster.plan_recovery([0, 1], "--source-node", 0).stdout
+    (line,) = [line for line in report.splitlines() if "whatever their versions" in line]
+    assert line.startswith("  node 1 "), report
+
+
+def test_plan_does_not_call_a_version_kept_that_a_later_leader_has_reassigned(make_cluster):
+    cluster = make_cluster(3)
+    cluster.start_and_wait(range(3))
+    link_ids = itertools.count(0x1122334455)
+
+    def append_only_to_leader():
+        """Returns [leader], or None if it has stepped down before the write."""
+        cluster.set_modes({})
+        cluster.put_link_at_all_nodes(1)
+        leader, link_id = cluster.find_leader(0), next(link_ids)
+        session = cluster.fetch_json(leader, "/v1/sessions", {})["session"]
+        updates = [make_put(link_id + (index << 40), 8, index + 9, 1) for index in range(5000)]
+        request = {"session": session, "sequence": 1, "updates": updates}
+        # The leader admits the write only while its heartbeats are answered.
+        cluster.add_partition([leader], range(3), mode="drop_large")
+        cluster.send_request(leader, "/v1/updates", request, timeout_s=1)
+        holders = [
+            path.parents[1]
+            for path in cluster.directory.glob("node-?/log/segment-*")
+            if link_id.to_bytes(5, "little") in path.read_bytes()
+        ]
+        return [leader] if holders == [cluster.get_data_directory(leader)] else None
+
+    (leader,) = wait_for_result(append_only_to_leader, "only the leader has a write")
+    cluster.kill_nodes([leader])
+    lost_version = cluster.put_link((leader + 1) % 3, 2)
+    cluster.kill_nodes(range(3))
+    report = cluster.recover_nodes([leader])
+    assert cluster.list_link_ids(leader, [1, 2]) == [1]
+    assert int(re.search(r"through version (\d+) are kept", report)[1]) < lost_version, report
+    assert "other writes may have been acknowledged" in report
