@@ -37,7 +37,9 @@ double GetUnixTime() {
 class LoadGenerator {
  public:
   LoadGenerator(const LoadOptions& options, std::ostream& progress)
-      : options_(options), progress_(progress), workload_(options.workload) {}
+      : options_(options), progress_(progress), workload_(options.workload) {
+    workload_.PrecomputeUpdates(std::llround(options.updates_per_s * options.duration_s));
+  }
 
   LoadResult Run() {
     const std::optional<ClusterProbe> probe = ProbeCluster(options_.endpoints);

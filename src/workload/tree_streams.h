@@ -1,4 +1,4 @@
-// The update streams that target links of the initial tree.
+// The update streams that target tree links.
 #pragma once
 
 #include "workload/partition_stream.h"
@@ -34,6 +34,32 @@ class TreeHitStream : public PartitionStream {
   std::vector<uint32_t> intact_links_;
   std::vector<uint32_t> modified_links_;
   const uint64_t max_modified_count_;
+};
+
+// Draws the partition's updates of each round.
+class TreeRaiseStream : public PartitionStream {
+ public:
+  TreeRaiseStream(const Workload& workload, RaiseRounds& rounds, Partition stream_partition)
+      : PartitionStream(workload, stream_partition), rounds_(rounds) {}
+
+  Update DrawUpdate() override {
+    while (true) {
+      if (visited_count_ == changes_.size()) {
+        changes_ = rounds_.GetRound(next_round_index_++);
+        visited_count_ = 0;
+      }
+      const auto [link_index, cost_units] = changes_[visited_count_++];
+      if (!partition().OwnsLink(link_index)) continue;
+      if (cost_units == RaiseRounds::kDeletedCostUnits) return MakeDelete(link_index);
+      return Update::MakeReprice(graph().GetLinkId(link_index), MakeCost(cost_units));
+    }
+  }
+
+ private:
+  RaiseRounds& rounds_;
+  size_t next_round_index_ = 0;
+  std::span<const RaiseRounds::LinkChange> changes_;  // Of the current round.
+  size_t visited_count_ = 0;
 };
 
 // One burst deletes or raises random links of the initial tree, and the next one restores them.

@@ -59,6 +59,7 @@ const std::map<std::string, WorkloadKind>& GetWorkloadNames() {
       {"ties", WorkloadKind::kTies},
       {"tree-burst", WorkloadKind::kTreeBurst},
       {"tree-deletes", WorkloadKind::kTreeDeletes},
+      {"tree-raises", WorkloadKind::kTreeRaises},
       {"single-cuts", WorkloadKind::kSingleCuts}};
   return names;
 }
@@ -102,6 +103,18 @@ Workload::Workload(const WorkloadOptions& options)
   if (kind_ == WorkloadKind::kSingleCuts) {
     middle_links_ = FindMostBalancedLinks(*graph_, initial_tree_, kMaxCountedCuts);
   }
+  if (kind_ == WorkloadKind::kTreeRaises) {
+    raise_rounds_ = std::make_unique<RaiseRounds>(*graph_, initial_tree_, options.thread_count);
+  }
+}
+
+void Workload::PrecomputeUpdates(uint64_t update_count) const {
+  if (!raise_rounds_) return;
+  // A partition that owns fewer links than the mean reaches the next round early.
+  update_count += update_count / 32;
+  for (uint64_t round_index = 0, computed_count = 0; computed_count < update_count; ++round_index) {
+    computed_count += raise_rounds_->GetRound(round_index).size();
+  }
 }
 
 std::unique_ptr<UpdateStream> Workload::CreateUpdateStream(Partition partition) const {
@@ -111,6 +124,7 @@ std::unique_ptr<UpdateStream> Workload::CreateUpdateStream(Partition partition) 
         *this, initial_tree_, /*delete_share=*/kind_ == WorkloadKind::kTreeDeletes ? 1 : 0.5,
         partition);
   }
+  if (raise_rounds_) return std::make_unique<TreeRaiseStream>(*this, *raise_rounds_, partition);
   if (kind_ == WorkloadKind::kPriceRegions) {
     return std::make_unique<TreeHitStream>(*this, SelectUpperTreeLinks(*this), /*delete_share=*/1,
                                            partition);

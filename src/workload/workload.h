@@ -1,8 +1,8 @@
 // The benchmark workloads: a seeded graph with endless streams of updates and queries.
 //
-// Streams are stationary: the graph stays within a bounded distance of the initial one, so the
-// share of tree hits does not decay. Output depends on the options alone, not on thread_count.
-// A Workload is immutable and must outlive its streams; a stream belongs to one thread.
+// The share of tree hits does not decay: the graph stays within a bounded distance of the initial
+// one, or the stream follows its tree. Output depends on the options alone, not on thread_count.
+// A Workload is thread-safe and must outlive its streams; a stream belongs to one thread.
 #pragma once
 
 #include <map>
@@ -14,6 +14,7 @@
 #include "graph/parallel_for.h"
 #include "graph/query.h"
 #include "graph/update.h"
+#include "workload/raise_rounds.h"
 #include "workload/synthetic_graph.h"
 
 namespace spantree::workload {
@@ -32,7 +33,8 @@ enum class WorkloadKind : uint8_t {
   kBurst,
   kPriceRegions,
   kTies,
-  kTreeBurst
+  kTreeBurst,
+  kTreeRaises
 };
 
 const std::map<std::string, WorkloadKind>& GetWorkloadNames();
@@ -94,6 +96,9 @@ class Workload {
   // Link indexes, in increasing (cost, link id) order.
   const std::vector<uint32_t>& initial_tree() const { return initial_tree_; }
 
+  // Computes what the first `update_count` updates of all partitions need, so that no stream pauses
+  // for it. It does not change the updates.
+  void PrecomputeUpdates(uint64_t update_count) const;
   // For a workload with bursts this is the background traffic, equal to that of kMetro.
   std::unique_ptr<UpdateStream> CreateUpdateStream(Partition partition = {}) const;
   // Reprices one region, alternately up and down. For kTreeBurst it alternately modifies and
@@ -108,7 +113,8 @@ class Workload {
   WorkloadKind kind_;
   std::unique_ptr<SyntheticGraph> graph_;
   std::vector<uint32_t> initial_tree_;
-  std::vector<uint32_t> middle_links_;  // Only for kMiddleCuts and kSingleCuts.
+  std::vector<uint32_t> middle_links_;         // Only for kMiddleCuts and kSingleCuts.
+  std::unique_ptr<RaiseRounds> raise_rounds_;  // Only for kTreeRaises.
 };
 
 }  // namespace spantree::workload

@@ -27,7 +27,16 @@ def test_script_prints_the_lag_last(tmp_path, workload, burst_update_count):
 
 @pytest.mark.parametrize(
     "workload",
-    ["random", "tree-hits", "middle-cuts", "hubs", "single-cuts", "price-regions", "ties"],
+    [
+        "random",
+        "tree-hits",
+        "tree-raises",
+        "middle-cuts",
+        "hubs",
+        "single-cuts",
+        "price-regions",
+        "ties",
+    ],
 )
 def test_verify_needs_every_writers_updates(start_cluster, tmp_path, workload):
     cluster = start_cluster(1)

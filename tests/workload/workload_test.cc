@@ -150,6 +150,50 @@ TEST_P(TopologyTest, EveryTreeHitOfConcurrentStreamsTouchesTheCurrentTree) {
   }
 }
 
+// 20,000 updates are 20 rounds, and twice the number of links.
+TEST_P(TopologyTest, TreeRaisesFollowTheTreeAndRestoreNothing) {
+  const Workload workload = CreateWorkload(WorkloadKind::kTreeRaises);
+  GraphModel model(workload.graph());
+  const auto stream = workload.CreateUpdateStream();
+  for (int index = 0; index < 20'000; ++index) {
+    const Update update = stream->DrawUpdate();
+    ASSERT_TRUE(model.HasLink(update.link.id));
+    ASSERT_TRUE(update.operation == Operation::kDelete ||
+                update.link.cost > model.GetLink(update.link.id).cost);
+    ASSERT_TRUE(index % 401 != 0 || model.ComputeTree().contains(update.link.id)) << index;
+    model.Apply(update);
+  }
+  EXPECT_LT(model.link_count(), workload.graph().link_count() * 3 / 4);
+}
+
+// A stream that is a round ahead of another can miss the tree.
+TEST_P(TopologyTest, MostTreeRaisesOfConcurrentStreamsTouchTheCurrentTree) {
+  const Workload workload = CreateWorkload(WorkloadKind::kTreeRaises);
+  GraphModel model(workload.graph());
+  const std::array streams = {workload.CreateUpdateStream({0, 2}),
+                              workload.CreateUpdateStream({1, 2})};
+  int hit_count = 0;
+  for (int index = 0; index < 50 * 101; ++index) {
+    const Update update = streams[index % 2]->DrawUpdate();
+    hit_count += index % 101 == 0 && model.ComputeTree().contains(update.link.id);
+    model.Apply(update);
+  }
+  EXPECT_GE(hit_count, 45);
+}
+
+TEST(WorkloadTest, TreeRaisesDependNeitherOnPrecomputationNorOnThreadCount) {
+  const auto draw_updates = [](uint64_t precomputed_count, size_t thread_count) {
+    const Workload workload(
+        {.kind = WorkloadKind::kTreeRaises, .site_count = 15'000, .thread_count = thread_count});
+    workload.PrecomputeUpdates(precomputed_count);
+    const auto stream = workload.CreateUpdateStream();
+    std::vector<Update> updates(40'000);
+    for (Update& update : updates) update = stream->DrawUpdate();
+    return updates;
+  };
+  EXPECT_EQ(draw_updates(0, 1), draw_updates(50'000, 4));
+}
+
 TEST_P(TopologyTest, MiddleCutsStayNearTheMiddle) {
   const Workload workload = CreateWorkload(WorkloadKind::kMiddleCuts);
   GraphModel model(workload.graph());
