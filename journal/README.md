@@ -66,6 +66,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [large-clusters](large-clusters.md): Few peers per node, up to 1,000 nodes
 - [recovery-and-placement](recovery-and-placement.md): Recovery, truncation and replacement of replicas
 - [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
+- [postgres-connector](postgres-connector.md): The link registry, the outbox and hashed keys of `spantree sync postgres`
 - [source-offsets](source-offsets.md): The position of a feed, stored with its updates
 - [backup](backup.md): Backup and restore without reusing a version
 - [read-consistency](read-consistency.md): Only `consistency=local` selects a local read
@@ -74,6 +75,8 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
 - [comparing-old-files](comparing-old-files.md): Comparing the files of earlier releases instead of voting
 - [competing-histories](competing-histories.md): Competing histories
+- [offline-recovery](offline-recovery.md): Recovery from stopped directories, as a new generation
+- [offline-recovery-independent-test](offline-recovery-independent-test.md): What an independent tester found in offline recovery, and what held
 - [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 - [stall-detection](stall-detection.md): Telling a stalled replica from a slow one
 - [suspected-bugs](suspected-bugs.md): Suspected bugs that are none

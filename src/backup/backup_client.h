@@ -7,17 +7,22 @@
 
 namespace spantree {
 
+struct ClusterGeneration {
+  uint64_t cluster_id = 0;
+  uint64_t generation_id = 0;
+};
+
 class BackupClient {
  public:
-  // All replies must be from the cluster `cluster_id`, or else from that of the first.
-  explicit BackupClient(const ClientOptions& options, std::optional<uint64_t> cluster_id = {})
-      : options_(options), client_(io_context_, options), cluster_id_(cluster_id) {}
+  // All replies must be from `source`, or else from that of the first.
+  explicit BackupClient(const ClientOptions& options, std::optional<ClusterGeneration> source = {})
+      : options_(options), client_(io_context_, options), source_(source) {}
 
   wire::BackupReply Call(const wire::BackupRequest& request);
   boost::json::object FetchObject(const std::string& method, const std::string& target);
 
   boost::asio::io_context& io_context() { return io_context_; }
-  std::optional<uint64_t> cluster_id() const { return cluster_id_; }
+  std::optional<ClusterGeneration> source() const { return source_; }
   const ClientOptions& options() const { return options_; }
   Client& client() { return client_; }
 
@@ -25,7 +30,7 @@ class BackupClient {
   boost::asio::io_context io_context_{1};
   ClientOptions options_;
   Client client_;
-  std::optional<uint64_t> cluster_id_;
+  std::optional<ClusterGeneration> source_;
 };
 
 }  // namespace spantree

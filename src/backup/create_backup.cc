@@ -33,6 +33,7 @@ class SourceError : public std::runtime_error {
 Layout FetchLayout(BackupClient& client) {
   wire::BackupRequest request;
   request.mutable_layout();
+  request.set_accepts_sources(true);
   return client.Call(request).layout();
 }
 
@@ -88,7 +89,7 @@ class BackupAttempt {
       sink(client_.Call(request).catalog().site_names());
     });
     if (FetchLayout(client_).forced_recovery_count() != layout_.forced_recovery_count()) {
-      throw CallError({wire::HISTORY_TRUNCATED, "a forced log recovery overlapped the backup"});
+      throw CallError({wire::HISTORY_TRUNCATED, "a recovery overlapped the backup"});
     }
     for (const char* name : {kBackupUpdatesName, kBackupSiteNamesName}) {
       checksums_.push_back(ScanBlocks(OpenBackupFile(directory_ / name)));
@@ -130,13 +131,15 @@ class BackupAttempt {
     // A query with at_version makes the leader replay its log.
     if (client_.Call(request).catalog().sources().empty()) return {};
     query.set_at_version(version.value);
+    std::random_device random;
+    query.set_query_id(std::uniform_int_distribution<uint64_t>()(random));
     std::vector<SourceState> sources = DecodeSources(client_.Call(request).catalog());
     for (SourceState& source : sources) source.session.reset();
     return sources;
   }
 
   void DownloadSlots() {
-    BackupClient client(options_, cluster_id_);
+    BackupClient client(options_, source_);
     for (Slot slot = next_slot_++; slot < checksums_.size(); slot = next_slot_++) {
       checksums_[slot] = DownloadSlot(client, slot);
     }
@@ -217,7 +220,7 @@ class BackupAttempt {
   bool has_version_gap_ = false;
   BackupClient client_{options_};
   const Layout layout_ = FetchLayout(client_);
-  const std::optional<uint64_t> cluster_id_ = client_.cluster_id();
+  const std::optional<ClusterGeneration> source_ = client_.source();
   Version log_version_{layout_.truncated_version()};
   std::vector<uint64_t> checksums_ = std::vector<uint64_t>(layout_.slots_size());
   std::mutex progress_mutex_;

@@ -55,12 +55,6 @@ struct EntryHeader {
 };
 static_assert(sizeof(EntryHeader) == 88);
 
-// A delta has no session, so Raft::GetMajorityUnixTimeMs at its proposal takes the place of its
-// sequence. Returns 0 for other entries, and for the deltas of earlier releases.
-inline int64_t GetMajorityUnixTimeMs(const EntryHeader& header) {
-  return header.kind == EntryKind::kDelta ? static_cast<int64_t>(header.sequence) : 0;
-}
-
 // A write has no coordinator, so that field holds the size of its WriteEffects. It is 0 up to
 // log 3.
 inline uint32_t GetWriteEffectsBytes(const EntryHeader& header) {
@@ -92,10 +86,9 @@ struct Entry {
 // The state after the entries through `last_header`, which are discarded.
 struct Snapshot {
   EntryHeader last_header;
-  std::string encoded;               // A wire::LogSnapshot; empty for the initial state.
-  wire::LogMembers members;          // A copy from `encoded`.
-  wire::History history;             // The same.
-  wire::UsedForceFlags force_flags;  // Of the cluster map in `encoded`.
+  std::string encoded;       // A wire::LogSnapshot; empty for the initial state.
+  wire::LogMembers members;  // A copy from `encoded`.
+  wire::History history;     // The same.
 };
 
 // Returns the entry that follows `previous` and changes neither version nor epoch.
@@ -106,8 +99,6 @@ Entry MakeWriteEntry(const EntryHeader& previous, const wire::WriteEffects& effe
                      std::string encoded_updates);
 
 bool HasAllPayloads(std::span<const Entry> entries);
-
-wire::UsedForceFlags ListUsedForceFlags(const wire::Placement& placement);
 
 std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded);
 wire::LogPosition EncodePosition(LogPosition position);

@@ -25,7 +25,6 @@ struct ReplicaContext {
   std::optional<Error> put_refusal;
   // Destroys the replica and starts another.
   std::function<void(LogValidity)> restart_replica;
-  ForceFlag force_flag = options.force_recovery ? ForceFlag::kOn : ForceFlag::kOff;
 };
 
 class Replica {
@@ -50,9 +49,9 @@ class Replica {
  private:
   RaftConfig MakeRaftConfig();
   void HandleTick();
+  void UpdateMajorityTime();
   void UpdateStorageState();
   void ReportCorruption() const;
-  void ReportForceFlag() const;
   // Why the log has no leader, or an empty text if this member does not know.
   std::string DescribeWait() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);
@@ -85,6 +84,10 @@ class Replica {
   ReplayFilter replay_filter_;
   std::optional<Sequencer> sequencer_;  // Present while raft_ leads.
   std::optional<Term> first_led_term_;
+  TimePoint majority_time_ = TimePoint::min();  // As in LogStatus.
+  // The confirmation round that will advance it.
+  uint64_t next_majority_round_ = 0;
+  TimePoint next_majority_time_ = TimePoint::min();
   bool has_caught_up_ = false;
   bool is_compacting_ = false;
   bool is_flush_scheduled_ = false;

@@ -120,7 +120,6 @@ void Sequencer::RecordCommits() {
   if (!replies_.NeedsCommitRecord()) return;
   wire::LogCommand command;
   command.mutable_commit_record()->set_commit_index(raft_.commit_index());
-  command.mutable_commit_record()->set_majority_unix_time_ms(raft_.GetMajorityUnixTimeMs());
   AppendCommand(command);
   replies_.HandleCommitRecord();
 }
@@ -172,6 +171,7 @@ Result<wire::CatalogReply> Sequencer::StartJob(const wire::CatalogRequest& reque
   const wire::Job& job = *table.FindJobOfSession(session);
   wire::CatalogReply reply;
   if (IsSource(job)) {
+    replies_.RaiseObservableVersion(bulk_admission_.GetAcknowledgementBound());
     *reply.add_sources() = job;
     return reply;
   }

@@ -188,8 +188,8 @@ void Sequencer::AcknowledgeCommittedWrite(const Caller& caller, const wire::Comm
   const VersionRange versions = {Version(write.first_version()), Version(write.last_version())};
   if (write.forced_recovery_count() != UpdateTailState().forced_recovery_count()) {
     return rpc_.ReplyWithError(
-        caller, {wire::UNAVAILABLE,
-                 fmt::format("a forced log recovery may have lost version {}", versions.last)});
+        caller,
+        {wire::UNAVAILABLE, fmt::format("a recovery may have lost version {}", versions.last)});
   }
   replies_.AcknowledgeWrite(caller, versions);
 }
@@ -236,7 +236,6 @@ void Sequencer::RefuseExpiredEarlyWrites() {
     const auto position = next++;
     if (position->second.deadline > now || queued_keys.contains(position->first)) continue;
     const auto [session, sequence] = position->first;
-    // The clients match "awaits an earlier sequence", and then check for lost writes.
     rpc_.ReplyWithError(
         TakeEarlyWrite(position).caller,
         {wire::UNAVAILABLE,

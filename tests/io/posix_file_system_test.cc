@@ -52,17 +52,6 @@ TEST_F(PosixFileSystemTest, RenamesRemovesAndListsInOrder) {
   EXPECT_GT(file_system->GetFreeBytes(), 0);
 }
 
-TEST_F(PosixFileSystemTest, LinkKeepsBothNamesAndReplacesNoFile) {
-  for (const char* name : {"a", "b"}) file_system->CreateFile(name)->Write(0, name);
-  EXPECT_FALSE(file_system->LinkFile("a", "b"));
-  EXPECT_TRUE(file_system->LinkFile("a", "c"));
-  EXPECT_TRUE(file_system->LinkFile("a", "c"));
-  EXPECT_THAT(file_system->ListFiles(), ElementsAre("a", "b", "c"));
-  file_system->RenameFile("b", "a");
-  EXPECT_EQ(file_system->OpenFile("a")->Read(0, 1), "b");
-  EXPECT_EQ(file_system->OpenFile("c")->Read(0, 1), "a");
-}
-
 size_t CountCachedBytes(const std::filesystem::path& path) {
   const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   const size_t byte_count = std::filesystem::file_size(path);

@@ -34,7 +34,9 @@ class Disk::OpenInode final : public File {
   uint64_t GetSize() override { return inode_->content().size(); }
 
   // Only the comparison of a file with its own earlier identity is modelled.
-  FileIdentity GetIdentity() override { return {.file = {inode_->is_copy() ? 2U : 1U}}; }
+  FileIdentity GetIdentity() override {
+    return {.file = {inode_->is_copy() ? 2U : 1U}, .directory = {disk_.copy_count_ + 1}};
+  }
 
   void Sync() override {
     disk_.BeginOperation(generation_);
@@ -74,13 +76,6 @@ class Disk::Mount final : public FileSystem {
     disk_.BeginOperation(generation_);
     if (!directory_->Find(from)) throw IoError("rename " + from + ": No such file or directory");
     directory_->Rename(from, to);
-  }
-
-  bool LinkFile(const std::string& from, const std::string& to) override {
-    disk_.BeginOperation(generation_);
-    if (!directory_->Find(from)) throw IoError("link " + from + ": No such file or directory");
-    if (!directory_->Find(to)) directory_->Link(from, to);
-    return directory_->Find(to) == directory_->Find(from);
   }
 
   void RemoveFile(const std::string& name) override {
@@ -145,6 +140,7 @@ DiskImage Disk::TakeSnapshot() const {
 }
 
 void Disk::Restore(const DiskImage& image, RestoreMode mode) {
+  copy_count_ = mode == RestoreMode::kFileCopy ? copy_count_ + 1 : 0;
   directories_.clear();
   for (const auto& [service, files] : image) {
     directories_[service] = std::make_shared<Directory>(files, mode == RestoreMode::kFileCopy);

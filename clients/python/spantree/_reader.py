@@ -29,7 +29,7 @@ EncodedQuery = dict[str, Any]
 # Converts the headers and the body of a response to the headers, its version and its content.
 ParseResponse = Callable[[Any, bytes], tuple[Any, int, Any]]
 
-# A forced recovery skips 4 million versions per second since the previous one.
+# A recovery skips 4 million versions per second since the previous one.
 _MIN_VERSION_GAP = 1_000_000
 _RETENTION_TIMEOUT_S = 2.0
 
@@ -106,7 +106,7 @@ class Reader:
         self._floor_lock = ProcessLocal(threading.RLock)
         # Of the last cluster that is known to have every update up to the floor.
         self._floor_cluster_id: str | None = None
-        # The floor before each jump that may be the gap of a forced recovery.
+        # The floor before each jump that may be the gap of a recovery.
         self._unverified_floors: set[int] = set()
         self._transport = transport
         self._timeout_s = timeout_s
@@ -115,8 +115,9 @@ class Reader:
     def raise_floor(self, version: int) -> None:
         with self._floor_lock.get_value():
             floor = self.version_floor or 0
-            if floor and version >= floor + _MIN_VERSION_GAP:
-                self._unverified_floors.add(floor)
+            # Another thread may have raised the floor beyond the gap first.
+            if min(floor, version) and abs(version - floor) >= _MIN_VERSION_GAP:
+                self._unverified_floors.add(min(floor, version))
             self.version_floor = max(version, floor)
 
     def record_version_gaps(self, version_ranges: list[range]) -> bool:
@@ -282,9 +283,10 @@ class Reader:
             # The node must see the caller's value, which may be lost although the floor is not.
             parameters["min_version"] = min_version = convert_id("min_version", options.min_version)
             floor = max(min_version, floor or 0)
-        is_local = options.consistency == "local" or (
-            options.consistency is None and floor is not None and not self._is_linearizable
-        )
+        if options.consistency is not None:
+            is_local = options.consistency == "local"
+        else:
+            is_local = (options.min_version if self._is_linearizable else floor) is not None
         state = RetryState(self._timeout_s)
         while True:
             if is_local:

@@ -21,7 +21,6 @@ class MembershipAgent {
  private:
   void RunPeriodicTasks();
   bool HasLeader() const;
-  void ResolveContestedRecovery();
   wire::Message CreateRequest(const wire::Placement& placement) const;
   void UpdateOwnEntry(const wire::Placement& placement, const wire::NodeInfo& entry);
   void RequestNewerMap(const wire::Placement& placement);

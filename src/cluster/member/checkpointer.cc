@@ -104,7 +104,7 @@ void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
     try {
       const auto reader = CheckpointReader::Open(file_system, name);
       if (!reader || reader->header().version >= version) continue;
-      if (IsInHistory(witness, *reader) && !PrecedesForcedRecovery(*reader, witness.GetHistory())) {
+      if (IsInHistory(witness, *reader)) {
         file_system.RemoveFile(name);
       } else {
         RenameDivergedFile(file_system, name);
@@ -186,10 +186,6 @@ void Checkpointer::OpenLocalFile(const LogBounds& bounds, Callback<RecoveryPoint
         if (!reader) return reader;
         if (IsInHistory(witness, *reader) && IsCommitted(reader->header(), bounds) &&
             !IsDiscarded(context, node, *reader, bounds)) {
-          // A download replaces it.
-          if (!IsAtLeast(reader->header(), minimum)) {
-            KeepCheckpointBeforeForcedRecovery(files, name, witness.GetHistory());
-          }
           return reader;
         }
         throw CorruptionError(fmt::format("its version {} is of another history; renamed to {}",
@@ -353,8 +349,6 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
             sink(block);
             *written_bytes += block.size();
           });
-          // As late as possible, since a file system without hard links renames the file.
-          KeepCheckpointBeforeForcedRecovery(files, name, *history);
         };
         WriteCheckpoint(files, name, state, write_counted_blocks, *history);
         return state;
