@@ -196,7 +196,7 @@ def test_all_nodes_and_the_client_are_killed_during_an_import(start_cluster):
     version = get_stored_version(cluster)
     assert version >= stored_version and version % ROWS_PER_REQUEST == 0
     # No write follows, so the idle timeout must end the run.
-    cluster.client.fetch_json(f"/v1/tree?min_version={version}")
+    cluster.client.fetch_json(f"/v1/tree?consistency=local&min_version={version}")
     cluster.model.apply_updates(links[:version])
     verify_tree_layers(cluster)
     assert has_applied_bulk_run(cluster)

@@ -60,6 +60,14 @@ def wait_for_result(predicate, description):
     return result
 
 
+def list_read_targets(path, min_version):
+    """The local read is first, since a linearizable one would raise the node's version floor."""
+    return [
+        f"{path}?consistency={consistency}&min_version={min_version}"
+        for consistency in ("local", "linearizable")
+    ]
+
+
 def make_put(link_id, site_a, site_b, cost):
     return {"op": "put", "link_id": link_id, "site_a": site_a, "site_b": site_b, "cost": str(cost)}
 

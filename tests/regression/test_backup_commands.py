@@ -10,7 +10,7 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from fault_cluster import make_put, wait_for_result
+from fault_cluster import list_read_targets, make_put, wait_for_result
 from first_release_cluster import ARCHIVE_DIRECTORY
 from low_base_backups import LOST_VERSION
 
@@ -84,8 +84,9 @@ def test_backup_without_lost_versions_covers_a_restore_at_a_low_base(
     tree = json.loads((tmp_path / backup_name / "manifest.json").read_text())["tree"]
     restored_tree = target.fetch_json(0, f"/v1/tree?min_version={tree['version']}")
     assert restored_tree["link_count"] == tree["link_count"]
-    status, body = target.send_request(0, f"/v1/tree?min_version={LOST_VERSION}")
-    assert status == expected_status, body
+    for read_target in list_read_targets("/v1/tree", LOST_VERSION):
+        status, body = target.send_request(0, read_target)
+        assert status == expected_status, body
 
 
 def start_with_link(make_cluster, cost):

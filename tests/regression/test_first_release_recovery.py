@@ -262,8 +262,12 @@ def test_lagging_log_does_not_replace_a_log_with_discarded_entries(cluster):
 def test_recovery_does_not_choose_between_differing_logs(cluster):
     shutil.rmtree(cluster.get_data_directory(1) / "log")
     assert "--source-node" in cluster.plan_recovery(range(3)).stderr
-    cluster.recover_nodes(range(3), "--source-node", 0)
+    assert "WRITES MAY BE LOST" in cluster.recover_nodes(range(3), "--source-node", 0)
     check_graph_of_equal_terms(cluster)
+    # Only the log of node 2 has this committed session.
+    session = int(json.loads((cluster.directory / "session.json").read_text())["session"])
+    paths = cluster.get_data_directory(2).glob("log/segment-*.diverged")
+    assert any(session.to_bytes(8, "little") in path.read_bytes() for path in paths)
 
 
 @pytest.mark.parametrize("cluster", ["lagging"], indirect=True)

@@ -7,7 +7,7 @@ import pytest
 
 import fault_cluster
 from cluster_processes import copy_as_disk_image, restore_disk_image
-from fault_cluster import make_put, poll_until, wait_for_result
+from fault_cluster import list_read_targets, make_put, poll_until, wait_for_result
 from fault_proxy import get_route_host
 
 
@@ -32,12 +32,12 @@ def test_lost_version_is_refused_also_after_a_backup_and_restore(make_cluster, t
     assert cluster.fetch_json(0, target)["no_op_versions"] == [no_op_version]
 
     def check_versions(checked_cluster):
-        for target in ("/v1/tree", "/v1/links/2", "/v1/tree/links"):
-            target += f"?min_version={lost_version}"
-            wait_for_result(lambda: checked_cluster.send_request(0, target)[0] == 410, target)
+        for path in ("/v1/tree", "/v1/links/2", "/v1/tree/links"):
+            for target in list_read_targets(path, lost_version):
+                wait_for_result(lambda: checked_cluster.send_request(0, target)[0] == 410, target)
         for min_version in (kept_version, version):
-            tree = checked_cluster.fetch_json(0, f"/v1/tree?min_version={min_version}")
-            assert tree["total_cost"] == "8"
+            for target in list_read_targets("/v1/tree", min_version):
+                assert checked_cluster.fetch_json(0, target)["total_cost"] == "8"
 
     check_versions(cluster)
     # No checkpoint is due, so the log still holds the gap.
@@ -146,6 +146,7 @@ def check_plan_has_no_effect_after_a_rollback(cluster, old_disk, roll_back_node_
     assert cluster.apply_plan(1).returncode == 0
     cluster.start_nodes([0, 1])
     cluster.wait_for_recovery_refusal(0)
+    assert wait_for_result(lambda: max(cluster.send_request(1, "/v1/tree")[0], 0), "a reply") == 503
     cluster.replace_disk(0)
     cluster.start_nodes([0])
     assert not poll_until(lambda: cluster.send_request(1, "/v1/tree")[0] == 200, 6)
@@ -411,7 +412,8 @@ def test_version_of_a_retry_after_a_forced_recovery_is_readable(make_cluster):
     version = cluster.fetch_json(0)["version"]
     status, reply = cluster.send_request(0, *request)
     assert (status, reply["error"]["code"]) == (410, "session_expired")
-    assert cluster.fetch_json(0, f"/v1/links/1?min_version={version}")["link"] is not None
+    for target in list_read_targets("/v1/links/1", version):
+        assert cluster.fetch_json(0, target)["link"] is not None
     assert cluster.put_link(0, 2) == version + 1
 
 
@@ -430,8 +432,10 @@ def test_cluster_without_writes_accepts_a_restore_after_a_forced_recovery(make_c
     target.put_link(0, 2, cost=1)
     target.kill_nodes([0])
     target.start_and_wait([0])
-    assert target.fetch_json(0, f"/v1/links/1?min_version={backup_version}")["link"] is not None
-    assert target.send_request(0, f"/v1/tree?min_version={gap_end}")[0] == 410
+    for read_target in list_read_targets("/v1/links/1", backup_version):
+        assert target.fetch_json(0, read_target)["link"] is not None
+    for read_target in list_read_targets("/v1/tree", gap_end):
+        assert target.send_request(0, read_target)[0] == 410
     assert target.run_command("restore", tmp_path / "backup").returncode != 0
 
 

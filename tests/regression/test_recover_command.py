@@ -78,10 +78,14 @@ def test_plan_from_summaries_reports_what_it_keeps(cluster, tmp_path, survivors,
 
 
 def test_plan_reports_a_loss_that_a_checkpoint_proves(cluster):
-    shutil.rmtree(cluster.get_data_directory(2) / "log")
+    directory = cluster.get_data_directory(2)
+    shutil.rmtree(directory / "log")
+    checkpoints = {path: path.read_bytes() for path in directory.glob("*/*.checkpoint")}
     assert "WILL BE LOST: a survivor has seen version" in cluster.recover_nodes([0, 2])
     assert list_stored_link_ids(cluster) == KEPT_LINK_IDS[:2]
     assert cluster.fetch_json(2)["link_count"] == 2
+    diverged_paths = directory.glob("*/*.diverged")
+    assert {path.with_suffix(""): path.read_bytes() for path in diverged_paths} == checkpoints
 
 
 def test_plan_refuses_unusable_survivors(cluster, make_cluster, tmp_path):
