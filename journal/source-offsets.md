@@ -35,6 +35,7 @@ The sources travel in the restore's first command, so no writer can open one and
 |---|---|---|
 | With 375,000 retained entries, a backup failed with "reading the sources for another backup", and the leader's peak memory grew by 100 MB. The retries of its own query collided with its replay. | The query has an id, by which a retry joins its replay or gets the result. The replay copies 32,768 entries at a time. With 434,000 entries, a backup then took 0.7 s and 5 MB. | A result per version: later offsets can have the same version. |
 | In 548 of 1,403 trials, a linearizable read lacked the updates of an offset that had just been read. They were committed, but had no epoch yet. | Returning an offset raises the version that linearizable reads wait for. | Withholding the offset until the epoch: no source could be read while the forest is down. |
+| In fault records, 9 reads lacked the updates of a returned offset whose write had ended a bulk run. That version is not raised until the run's epoch. | Sources are refused with `429` from the end of a run until its epoch commits. | Raising the version: one listing of the sources would block all linearizable reads for the whole rebuild. |
 | The `backup` command of 5f70cec succeeded without the offsets. | The nodes refuse it if a source exists. | |
 | The memory limit of a log that cannot be truncated counted no offsets. | It counts all write effects. | |
 

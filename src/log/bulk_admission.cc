@@ -95,6 +95,10 @@ bool BulkAdmission::IsRunOpen() const {
          last.epoch_version <= run_->base_version;
 }
 
+bool BulkAdmission::IsRunAwaitingEpoch() const {
+  return run_ && !IsRunOpen() && committed_.last_header().epoch_version <= run_->base_version;
+}
+
 Version BulkAdmission::GetAcknowledgementBound() const {
   const EntryHeader& last = log_.GetLastHeader();
   return run_ && last.epoch_version <= run_->base_version ? run_->base_version : last.version;

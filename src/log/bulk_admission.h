@@ -33,6 +33,8 @@ class BulkAdmission {
   void SetLogRetained(bool is_retained) { is_log_retained_ = is_retained; }
 
   bool IsRunOpen() const;
+  // True from the end of the latest run until its epoch is committed.
+  bool IsRunAwaitingEpoch() const;
   // A run's puts await its one epoch, and so does the write that ends it.
   bool IsExemptFromBacklogLimit(BulkRole requested_role) const;
   // True if the latest run ends at or after `version`.

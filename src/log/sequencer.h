@@ -108,6 +108,7 @@ class Sequencer {
                                       std::string new_site_names) const;
 
   // sequencer_sources.cc
+  std::optional<Error> CheckOffsetsAreReadable() const;
   void HandleSourceQuery(const Caller& caller, const wire::SourceQuery& query);
   void StartSourceReplay(const Caller& caller, const wire::SourceQuery& query);
   void AdvanceSourceReplay();

@@ -157,6 +157,9 @@ Result<wire::CatalogReply> Sequencer::StartJob(const wire::CatalogRequest& reque
   const SessionId session(request.start_job().session());
   if (const auto error = CheckSession(session)) return *error;
   if (const auto error = CheckJob(tail_, request)) return *error;
+  if (IsSource(request.start_job())) {
+    if (const auto error = CheckOffsetsAreReadable()) return *error;
+  }
   const JobTable& table = tail_.catalog().job_table();
   wire::LogCommand command;
   if (request.restarts_job() && table.FindJobOfSession(session) != nullptr) {

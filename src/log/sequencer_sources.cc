@@ -21,9 +21,17 @@ wire::Message FindSources(const wire::SourceQuery& query, const LogState& state)
 
 }  // namespace
 
+// Linearizable reads do not wait for a bulk run's epoch, so they could lack an offset's updates.
+std::optional<Error> Sequencer::CheckOffsetsAreReadable() const {
+  if (!bulk_admission_.IsRunAwaitingEpoch()) return std::nullopt;
+  return Error{wire::OVERLOADED,
+               "source offsets are unavailable until the tree of a bulk run is built"};
+}
+
 void Sequencer::HandleSourceQuery(const Caller& caller, const wire::SourceQuery& query) {
   if (query.has_at_version()) return StartSourceReplay(caller, query);
   const auto build_reply = [this, query](const LogState& committed) {
+    if (const auto error = CheckOffsetsAreReadable()) return MakeErrorMessage(*error);
     // An offset is committed before the epoch of its updates, which a later read must include.
     replies_.RaiseObservableVersion(
         std::min(committed.last_header().version, bulk_admission_.GetAcknowledgementBound()));

@@ -249,6 +249,20 @@ TEST_F(SourceTest, LinearizableReadsIncludeTheUpdatesOfAReturnedOffset) {
   EXPECT_EQ(cluster.ReadBounds().value().observable_version, Version(5));
 }
 
+TEST_F(SourceTest, NoOffsetIsReturnedBetweenTheEndOfABulkRunAndItsEpoch) {
+  OpenSource();
+  WriteRequest staged_write = MakeSourceWrite(1, 2, "a");
+  staged_write.bulk_role = BulkRole::kContinuation;
+  ASSERT_TRUE(cluster.Write(staged_write));
+  EXPECT_THAT(DescribeSources(), ElementsAre("feed=a+0"));
+  ASSERT_TRUE(cluster.Write(MakeSourceWrite(2, 3, "b")));
+  EXPECT_EQ(GetErrorCode(FindSources()), wire::OVERLOADED);
+  EXPECT_EQ(GetErrorCode(TryOpenSource("feed", cluster.CreateSession().value())), wire::OVERLOADED);
+  ASSERT_TRUE(cluster.CommitDelta(1, 2));
+  EXPECT_THAT(DescribeSources(), ElementsAre("feed=b+0"));
+  EXPECT_EQ(OpenSource().offset, "b");
+}
+
 TEST_F(SourceTest, DeposedLeaderReportsNoOffset) {
   OpenSource();
   cluster.IsolateWithNewClient(cluster.WaitForLeader());
