@@ -15,6 +15,7 @@ THREADED_TESTS := graph_test forest_test shard_test net_test
 
 # Debian's Python modules are installed for this interpreter only.
 PYTHON := /usr/bin/python3
+ARROW_PREFIX := $(CURDIR)/build/tools/arrow
 # Another Node.js than Debian's does not search Debian's module directory.
 ESLINT := NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/console/assets
 CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
@@ -35,7 +36,7 @@ package: build
 # concurrently, at the lowest priority. --default-signal lets SIGINT reach the background job.
 test: test-packages build-release
 	env --default-signal nice -n 19 $(MAKE) build-sanitize build-tsan lint NINJA_FLAGS=--quiet & \
-		$(MAKE) test-release test-python; exit_status=$$?; wait $$! && exit $$exit_status
+		$(MAKE) test-release test-python test-arrow; exit_status=$$?; wait $$! && exit $$exit_status
 	$(MAKE) test-sanitize test-tsan
 
 demo: build
@@ -64,12 +65,14 @@ test-release test-sanitize: test-%: build-%
 	ctest --test-dir build/$* -j $(TEST_JOBS) --output-on-failure --no-tests=error --timeout 900
 
 build-tsan: build/tsan/build.ninja
-	ninja -C build/tsan -j $(JOBS) $(NINJA_FLAGS) $(THREADED_TESTS)
+	ninja -C build/tsan -j $(JOBS) $(NINJA_FLAGS) spantree $(THREADED_TESTS)
 
 # The property tests use one thread, and would take minutes.
-test-tsan: build-tsan
+test-tsan: test-packages build-tsan
 	printf 'build/tsan/bin/%s\n' $(THREADED_TESTS) | \
 		xargs -P $(TEST_JOBS) -I TEST timeout 900 TEST --gtest_brief=1 '--gtest_filter=-*PropertyTest*'
+	SPANTREE_BINARY=$(CURDIR)/build/tsan/bin/spantree \
+		$(PYTHON) -m pytest tests/integration/test_concurrent_operations.py
 
 # loadgroup assigns single tests. The other modes give a file's long tests to one worker.
 test-python: test-packages build-release
@@ -80,6 +83,17 @@ test-arrow: build
 	micromamba create --quiet --yes --prefix $(CURDIR)/build/arrow --channel conda-forge \
 		python=3.12 pandas=3.0 pyarrow=25 networkx pytest
 	build/arrow/bin/python -m pytest tests/integration/test_python_input.py
+
+# Debian has no pyarrow, so the Python input tests run again with conda-forge's libraries.
+test-arrow: build
+ifneq ($(shell command -v micromamba),)
+	test -x $(ARROW_PREFIX)/bin/pytest || micromamba create --quiet --yes --prefix $(ARROW_PREFIX) \
+		--override-channels --channel conda-forge networkx=3 pandas=3 pyarrow=24 pytest=9
+	$(ARROW_PREFIX)/bin/python -c 'import pyarrow.compute'
+	$(ARROW_PREFIX)/bin/python -m pytest tests/integration/test_python_input.py
+else
+	@echo 'test-arrow is skipped: micromamba is not installed'
+endif
 
 lint: lint-javascript lint-python lint-cxx
 

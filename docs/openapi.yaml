@@ -304,6 +304,48 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/LinkResults"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/what-if:
+    post:
+      operationId: runWhatIf
+      summary: The effect that up to 100,000 updates would have on the tree; nothing is stored
+      parameters:
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/MinVersion"
+        - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: columns, in: query, schema: {type: string}}
+        - {name: decimal_separator, in: query, schema: {enum: [point, comma]}}
+        - {name: header, in: query, schema: {type: boolean, default: true}}
+        - {name: delimiter, in: query, schema: {type: string}}
+        - {name: encoding, in: query, schema: {type: string}}
+        - {name: cost, in: query, schema: {type: string}}
+        - {name: round_costs, in: query, schema: {type: boolean}}
+        - {name: ignore_extra_columns, in: query, schema: {type: boolean}}
+        - {name: literal_names, in: query, schema: {type: boolean}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [updates]
+              properties:
+                updates: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Update"}}
+            example:
+              updates:
+                - {op: delete, link_id: 2}
+                - {op: reprice, link_id: 1, cost: "3"}
+                - {op: delete, link_id: 99}
+          text/csv:
+            schema: {type: string, description: graph.csv or updates.csv with its header}
+          application/vnd.spantree.updates:
+            schema: {type: string, format: binary, description: The binary encoding in api.md}
+      responses:
+        "200":
+          description: Exact at the base version
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WhatIf"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/no-ops:
     get:
       operationId: getNoOps
@@ -336,6 +378,57 @@ paths:
             text/csv:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/links:
+    get:
+      operationId: exportGraph
+      summary: Stream all links at one version
+      parameters:
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/MinVersion"
+      responses:
+        "200":
+          description: graph.csv; a failed export ends without the final chunk
+          headers:
+            Spantree-Version: {schema: {$ref: "#/components/schemas/Count"}}
+          content:
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/links:
+    post:
+      operationId: exportSiteLinks
+      summary: Stream the links of up to 100,000 sites at one version
+      parameters:
+        - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/MinVersion"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sites]
+              additionalProperties: false
+              properties:
+                sites:
+                  type: array
+                  maxItems: 100000
+                  items:
+                    type: object
+                    required: [site]
+                    additionalProperties: false
+                    properties:
+                      site: {$ref: "#/components/schemas/SiteInput"}
+            example: {sites: [{site: 10}, {site: 12}]}
+      responses:
+        "200":
+          description: graph.csv; a failed export ends without the final chunk
+          headers:
+            Spantree-Version: {schema: {$ref: "#/components/schemas/Count"}}
+          content:
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/watch:
     get:
       operationId: watchTree
@@ -354,7 +447,7 @@ paths:
           schema: {type: boolean, default: false}
         - name: max_links
           in: query
-          description: List at most this many links per line, and add removed_count and added_count
+          description: List at most this many links per line, and add the fields that end in _count
           example: 10
           schema: {$ref: "#/components/schemas/Count"}
       responses:
@@ -814,8 +907,15 @@ components:
                     id: {type: integer}
                     address: {type: string}
               revision: {$ref: "#/components/schemas/Count"}
+<<<<<<< HEAD
               settled: {type: boolean, description: "No replica is missing, all serve and no move is planned"}
               warning: {type: string, description: "Present while too few nodes run for a change of the log members; it names the remedy"}
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+              settled: {type: boolean, description: All replicas serve and no move is planned}
+=======
+              settled: {type: boolean, description: All replicas serve and no move is planned}
+              problems: {type: array, items: {type: string}, description: What blocks the moves}
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
               nodes:
                 type: array
                 items:
@@ -829,6 +929,8 @@ components:
                     zone: {type: string}
                     cores: {$ref: "#/components/schemas/Count"}
                     memory_bytes: {$ref: "#/components/schemas/Count"}
+                    processor_speed: {$ref: "#/components/schemas/Count"}
+                    software_version: {type: string}
                     roles: {type: array, items: {enum: [log, forest, shard]}}
                     fixed_roles: {type: boolean}
                     state: {enum: [active, draining, drained, removing]}
@@ -983,6 +1085,38 @@ components:
             anyOf:
               - $ref: "#/components/schemas/Tolerance"
               - $ref: "#/components/schemas/LinkDetails"
+    TreeSummary:
+      type: object
+      required: [total_cost, link_count, site_count, component_count]
+      properties:
+        total_cost: {$ref: "#/components/schemas/Decimal"}
+        link_count: {$ref: "#/components/schemas/Count"}
+        site_count: {$ref: "#/components/schemas/Count"}
+        component_count: {$ref: "#/components/schemas/Count"}
+    RepricedLink:
+      type: object
+      required: [link_id, site_a, site_b, cost, old_cost]
+      properties:
+        link_id: {$ref: "#/components/schemas/Id"}
+        site_a: {$ref: "#/components/schemas/Site"}
+        site_b: {$ref: "#/components/schemas/Site"}
+        cost: {$ref: "#/components/schemas/Decimal"}
+        old_cost: {$ref: "#/components/schemas/Decimal"}
+    WhatIf:
+      type: object
+      description: Each list of links is ordered by id. A moved tree link is in left and in entered
+      required: [version, before, after, entered, left, repriced, no_op_indexes]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        before: {$ref: "#/components/schemas/TreeSummary"}
+        after: {$ref: "#/components/schemas/TreeSummary"}
+        entered: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        left: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        repriced: {type: array, items: {$ref: "#/components/schemas/RepricedLink"}}
+        no_op_indexes:
+          description: Of the updates that delete or reprice an absent link, from 0
+          type: array
+          items: {$ref: "#/components/schemas/Count"}
     NoOps:
       type: object
       required: [first_version, version, no_op_versions]
@@ -992,14 +1126,23 @@ components:
         no_op_versions: {type: array, items: {$ref: "#/components/schemas/Count"}}
     TreeChange:
       type: object
-      required: [from_version, version, removed, added, total_cost]
+      required: [from_version, version, removed, added, entered_ids, left_ids, repriced_ids, total_cost]
       properties:
         from_version: {$ref: "#/components/schemas/Count"}
         version: {$ref: "#/components/schemas/Count"}
         removed_count: {$ref: "#/components/schemas/Count"}
         added_count: {$ref: "#/components/schemas/Count"}
+        entered_count: {$ref: "#/components/schemas/Count"}
+        left_count: {$ref: "#/components/schemas/Count"}
+        repriced_count: {$ref: "#/components/schemas/Count"}
         removed: {type: array, items: {$ref: "#/components/schemas/Link"}}
         added: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        entered_ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        left_ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        repriced_ids:
+          description: The links that stayed in the tree at another cost; each is in removed and in added
+          type: array
+          items: {$ref: "#/components/schemas/Id"}
         total_cost: {$ref: "#/components/schemas/Decimal"}
     Status:
       type: object
@@ -1023,6 +1166,7 @@ components:
         visible_version: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}
         truncated_version: {$ref: "#/components/schemas/Count"}
+        problems: {type: array, items: {type: string}, description: For people; the wording may change}
         services:
           type: array
           items:
@@ -1032,6 +1176,7 @@ components:
               node: {$ref: "#/components/schemas/Count"}
               role: {enum: [log, forest, shard]}
               state: {type: string}
+              software_version: {type: string}
               metrics:
                 type: object
                 additionalProperties: {$ref: "#/components/schemas/Count"}

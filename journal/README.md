@@ -8,8 +8,14 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [algorithm-choice](algorithm-choice.md): Why epochs, certificates and a replicated forest
 - [epoch-protocol](epoch-protocol.md): The messages between coordinator, cells and shards
 - [epoch-pipeline](epoch-pipeline.md): Overlapping and shortening the stages
+- [speculative-epochs](speculative-epochs.md): The protocol as a state machine, epochs on uncommitted deltas, and adaptive hedges
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
 - [epoch-roofline](epoch-roofline.md): The roofline of an epoch
+<<<<<<< HEAD
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+- [earlier-figures](earlier-figures.md): Figures from before the second design was complete
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 - [early-stall](early-stall.md): The stall in the first seconds of load
 - [large-epochs](large-epochs.md): The rate at which a backlog drains
 - [shard-exchange](shard-exchange.md): Broadcasts and Borůvka steps among the shards
@@ -20,7 +26,9 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [write-failover](write-failover.md): The lag after a node's silent death
 - [idle-latency](idle-latency.md): One update in an idle cluster
 - [read-leases](read-leases.md): How a replica that is behind stops answering
+- [what-if](what-if.md): Scenarios as uncommitted attempts, the tree of relays, and swaps in the feed
 - [slot-queries](slot-queries.md): Link details, tolerances and no-ops at one version
+- [query-service](query-service.md): Reads on their own service, and link exports
 - [cost-key](cost-key.md): An exact decimal cost in 64 bits
 
 ## Forest
@@ -44,9 +52,11 @@ describes the code of its time; [docs/](../docs) describes the current product.
 ## Log
 
 - [own-raft](own-raft.md): Why Raft is written here
+- [log-dissemination](log-dissemination.md): Taking payloads off the leader, and the log's roofline
 - [release-comparison](release-comparison.md): Two regressions against 0.1.0, and their causes
 - [acknowledgement-rule](acknowledgement-rule.md): Whether a write waits for its epoch
 - [backlog-limit](backlog-limit.md): How many updates may await their epoch
+- [slot-resizing](slot-resizing.md): Slots that split and merge under load
 - [slot-loads](slot-loads.md): Slot loads that restarted forever
 - [rejoining](rejoining.md): Members that return with an old or empty disk
 - [one-history](one-history.md): Timelines, witnesses and the census against a second history
@@ -62,6 +72,8 @@ describes the code of its time; [docs/](../docs) describes the current product.
 
 - [membership](membership.md): Seeds, joining and resizing
 - [large-clusters](large-clusters.md): Few peers per node, up to 1,000 nodes
+- [default-roles](default-roles.md): The roles on 8-core nodes, and sizing for a rate
+- [self-healing](self-healing.md): Timeouts across leaders, replicas that never catch up, and the scrub
 - [recovery-and-placement](recovery-and-placement.md): Recovery, truncation and replacement of replicas
 - [checkpoint-transfer](checkpoint-transfer.md): Checkpoint files and their transfer
 - [postgres-connector](postgres-connector.md): The link registry, the outbox and hashed keys of `spantree sync postgres`
@@ -71,6 +83,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
+<<<<<<< HEAD
 - [comparing-old-files](comparing-old-files.md): Comparing the files of earlier releases instead of voting
 - [competing-histories](competing-histories.md): Competing histories
 - [offline-recovery](offline-recovery.md): Recovery from stopped directories, as a new generation
@@ -78,6 +91,10 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 - [stall-detection](stall-detection.md): Telling a stalled replica from a slow one
 - [suspected-bugs](suspected-bugs.md): Suspected bugs that are none
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+- [failure-monitor](failure-monitor.md): One failure monitor, relays around partial partitions, and one balancer
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 ## Runtime and network
 

@@ -39,3 +39,27 @@ node, had inherited the cell. A scenario refuted that: read replicas precede sub
 A node that is unreachable in two periods now counts as the slowest, unless that would take the last read replica.
 Exchanges continue without it. Which fault caused
 the 36 s is unknown. The substitute also applies every delta on a core that has three slots, and that has not changed.
+
+## One choice instead of a ranking
+
+The ranking did not settle: on 64 one-core machines it made 26 exchanges in 10 minutes without a fault. The guess above, that wall time
+favours the nodes with a job, was wrong. On one core a cell's wall time includes its shards' packets, so every job makes its holder look slow.
+
+| Option | Verdict |
+|---|---|
+| A larger threshold, or a longer period | The bias grows with the load, so no threshold is safe. |
+| CPU time per tree change | Less biased, but a cell also has colder caches. It still moves jobs under load, and only once load has arrived. |
+| **A sort of 65,536 keys, in CPU time, at the node's first start** | Chosen. The order is fixed before the first update, and the map stores the result. |
+| Also choose the forest nodes by that speed | Not done: the documented rule that the last addresses get the forest lets operators put the right machines there. |
+
+Twelve measurements on one loaded machine lay between 12,900 and 14,400 keys per ms, and took 56 ms each.
+
+The cost: a machine that becomes slow later, because of a neighbour for example, keeps its job until it is drained. The sort does not
+measure memory latency. Nodes with loopback addresses skip it, so local clusters keep the order of their ids.
+
+That cost was too high. On the first 64 one-core machines, one cell applied deltas in 214 s where the other cells took 37 and the median
+replica 55, although its sort had been among the fastest. `tree-hits` had a median lag of 254 ms and a p99.9 of 1,155. So being three times as slow
+as the median now counts as a fault. The other nodes with a job were *faster* than the read replicas there, which also answered 20,000 queries/s.
+
+With that rule (799c069), the same machines had a median lag of 201 ms and a p99.9 of 549. That is not its own gain, because their network then had 71 machines
+instead of 207. The cluster map changed three times in those 12 minutes without an injected fault; which jobs moved, and whether one moved back, was not recorded.

@@ -133,3 +133,19 @@ GeoJSON, heartbeats, `max_links`, tokens, size limits, withheld acknowledgements
   11,053 checks and `bench_fresh` in 317. `available_when_healthy` failed 10 times, with write stalls of up to 5 s
   in the three reported examples. The documents allow that under overload, but the check is unchanged: a passing run must stay
   below the sustained rate.
+
+## Relays, bursts and partial partitions
+
+The checker's largest request had 300 rows, so it never reached the log's relays, and all its partitions were complete.
+It gained `--large-requests`, `--bench`, link exports and four fault kinds. The runs shared 32 cores with about 100 other runnable threads.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Reads got 503 within 65 ms of a leader's resignation during growth | Slow proxies may explain that run. But the balancer also dated an outage from its oldest open call, which can be a write that awaits its epoch | An outage starts after the last success at another node. Any reply, and any success, were wrong guesses: an isolated leader answers its own node, which then refused 300 ms late |
+| In the simulator, a restarted forest replica never caught up | A delta took three jobs in sequence. With up to 10 ms before and after each, it applied fewer small epochs per second than a faster node committed | It applies eight small committed deltas in one job. Applying them on the service's thread would block that for the path index |
+| `quick_refusal` by a link export | The new check was wrong: a stream that has started may wait 20 s for a slot | It times the response header |
+| Elections and refusals without a fault, in three runs with 8 to 16 nodes; once for 7 s | The proxies' one thread: reads that need no log took 0.3 to 1 s meanwhile, and the failure timeout is 250 ms. A network with such round trips keeps no leader | A proxy process per node |
+| `site_names_atomic`, in three runs | A 503 for names that were stored | 2bc6693 |
+
+At aa56118, eight of nine runs of 60 s passed (seeds from 44,001; 3 to 16 nodes), and one was inconclusive without a violation. A script outside
+the repository also compared what-ifs of up to 40,000 updates and exports of 200,000 links with Kruskal's algorithm, under the same faults: all 178 were exact.

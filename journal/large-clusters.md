@@ -58,3 +58,30 @@ Three alternating runs at a load average of about 45. The writes had one update 
 
 The longer timeouts of `cell_selector`, the fewer probes of late takeover ranks, the cache of divided log entries and the
 read timeout that follows large replies come from estimates for one-core machines. None has an old-against-new figure.
+
+## One routing tree
+
+`report_relay`, `log_forwarder` and `hub_selector` became `rpc/routing_tree`. The selector's probes and timeouts went to the failure monitor,
+and the resending of open calls to the balancer.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which nodes have a parent | None up to the log's fan-out of 64, then all but the hubs | Filling the fan-out first: the leader of 1,000 nodes would have 64 peers instead of 43. Parents at every size: a hop through a busy cell for each write. |
+| Reports of 17 to 64 nodes | Direct, like their other traffic. By the table above, that doubles the idle leader's messages at 64 nodes. | A second threshold |
+| Reports as ordinary forwarded calls | No: they are merged, and each hop names its own map | The leader would answer 1,000 batches per second, each with a copy of every new map. |
+
+**A second death cost two timeouts.** In `LargeClusterLagTest` a node whose parent died turned to a cell that had died 2 s earlier. It had never
+monitored that one, so its writes were refused after 400 ms. The first guess, that the longer timeout of later parents was to blame, was wrong.
+Parents that the controller does not list as serving now come last. Two deaths within about three report intervals can still cost two timeouts.
+
+**1,000 nodes in the simulator.** The round trip is 2 to 4 ms. Computation and bytes take no time, and a burst is 48 small requests, so these are
+lower bounds for real machines. One seed:
+
+| Death | None, or a shard node | The client's parent | Another cell | Coordinator | Follower | Leader, after that follower |
+|---|---|---|---|---|---|---|
+| Maximum lag, ms | 45 to 55 | 297 | 55 | 238 | 225 | 357 |
+
+The busiest node sent 0.5 to 1.5 MB per round, against 0.4 MB with 70 nodes.
+
+With replacements, a substitute forest replica had 89 peers. Each shard node probed the label source at its rank modulo the number of assigned
+replicas, which changes with every substitute. With the home nodes instead, the most is 50.

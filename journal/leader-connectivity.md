@@ -1,5 +1,7 @@
 # A leader that reaches only the voters
 
+Superseded by the relays of [failure-monitor.md](failure-monitor.md).
+
 With 16 nodes and the log leader cut off from the 11 that are not voters, 0.1.0 was unavailable until the leader was killed.
 
 | Option | Why not |

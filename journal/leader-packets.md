@@ -36,6 +36,8 @@ An alternating comparison of pacing alone was started twice and gave no result. 
 restarted the nodes during its own runs. The second hit the reload loop described in
 [fault-runs.md](fault-runs.md). The third found no gain in lag: [own-gains.md](own-gains.md).
 
+The interval has since been removed, and large rounds are relayed: [log-dissemination.md](log-dissemination.md).
+
 ## What gained nothing
 
 | Attempt | p99.9 lag in ms, default → changed | Verdict |

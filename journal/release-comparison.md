@@ -67,3 +67,9 @@ The attempt timeout of 400 ms was another wrong guess: it grows with the request
 
 Small batches were slower: 8 requests were in flight, and each now waits for its epoch. The window is now 800,000 rows, which is
 8 requests of the default size, and at most the session's 32 requests. Its gain was not measured apart from the limit of 8.
+
+## After the epoch rewrite (799c069)
+
+Three alternating rounds of `tree-hits` on three local nodes, with 2M sites. The drain rose from 447, 419 and 433 thousand updates/s to 646, 644 and 641. At the
+planner's load the p99.9 lag was 78, 95 and 85 ms, and is 81, 66 and 84. The costs remain: 2.6 times the CPU time, and a read p99 of 27, 10 and 17 ms instead of
+5 to 6. So the query service did not restore the release's read latency there.

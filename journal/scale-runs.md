@@ -87,3 +87,38 @@ Lags are p50, p99, p99.9 and maximum. The release's runs followed 30 s of other 
 **The first seconds decide the p99.9.** In the last run the followers elected another leader 2 s after the load began, 9 s after the import
 had been applied. It was no transfer of the leadership, and why the leader fell silent is not known. After the first 10 s the maximum was 299 ms.
 The leader also exchanged cells 26 times in those ten minutes, so that choice is still unstable.
+
+## The full graph with the second design (a65be4d and 3df6cbd)
+
+| 64 nodes of 8 cores, other machines each time | 758bd78 | a65be4d | 3df6cbd |
+|---|---|---|---|
+| Import until healthy, s | 230 | 182 | 153 |
+| `tree-hits` at the planner's load: p50, p99.9 | 69, 811 | 77, 319 | 73, 219 |
+| Drain of tree hits; of `metro`, 1,000/s | 247 | 452; 1,743 | 513; 1,800 |
+| Slowest `tree-burst` | 1,973 | 2,666 | 1,961 |
+
+A trace of every epoch showed:
+
+- At a65be4d half of the small epochs hedged, and the standby's search then delayed its node's primary by 25 to 55 ms. With the adaptive delay 2% hedge.
+  Single waits of 57 to 87 ms for a busy shard remain, and their cause was not found. One slow shard node was the last in about 30% of the epochs in both runs.
+- The first `tree-burst` spends 945 ms in three Borůvka merges, and the third burst 140. First use of their connections or of fresh memory is the
+  guess; it was not tested.
+- In overload the forest stages are half of an epoch. On 15 nodes, two thirds of the coordinator thread's time was serial: clearing fresh pages,
+  copies, and the union-find of the cycle rule (25 ms of 383).
+
+**Running four clusters on one network was a mistake.** With 207 machines, every tunnel was busy for about 25 ms every 2 s, all at once. Two independent
+clusters of one-core nodes had lags of 170 to 280 ms at the same instants. On those, at 3df6cbd (p50, p99.9):
+
+| Workload | Seconds | First cluster | Second cluster |
+|---|---|---|---|
+| `tree-hits` | 300; 38 on `random` | 254, 1,155, with [a slow cell](cell-choice.md) | 205, 569 |
+| `metro`, during which that cell was paused to move its job; `random` | 300; 60 | 61, 285 | 67, 266 |
+| `tree-burst`; `burst`, maximum | 58 | 3,902; 752 | |
+| Drains of `tree-hits` and `metro`, 1,000/s | | 160; 442 | |
+| 130,000 tree hits/s; 360,000 `metro` updates/s, maximum | 300 | 4,966; 3,280 | |
+
+After those overloads a forest node's peak was 531 bytes per site, 2.5 GiB of its 4.
+
+The second cluster also ran `repeat_reads.py` for 20 s per kind, beside `metro`. The maximum lags were 258 and 228 without reads, 313 with tolerances,
+and 217 to 259 with details, batches, site lists, both exports, watches and what-if. The tunnel's peaks hide any smaller effect. What-if requests of 100,000
+tree changes took 2.8 to 3.7 s there over HTTP, and one from Python 16 s, which was not traced.

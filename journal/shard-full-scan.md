@@ -63,6 +63,9 @@ CPU ms on full `metro`, then `random`, with 158,000 cuts on 8 threads.
 - **Standby replicas.** On full `metro`, the service's thread spent 68, 80 and 69 ms per epoch, and now spends 3.8, 4.5 and
   2.5. Jobs take 30 to 42 ms per epoch instead. The slowest takeover fell from 368, 313, 353 to 131, 178, 136. With stalled
   jobs and a limit of one pending piece per two links it was 350, **553** and 247; at one per four, under less load, 68, 73 and 92.
+- **Standbys in small epochs** kept up to 130 epochs of splices pending, so a hedged search took 46, 62 and 44 ms instead of about 10
+  (8.5M links, 2,000 cuts, 8 threads, at a load of 45). Relabelling at least every 12 epochs lowered that to 22, 29 and 19. The
+  jobs took 1.5 to 1.9 ms per epoch instead of 0.6 to 1.8.
 - **The first search after a rebuild** composed the splices of the 18 epochs that the rebuild took: 36, 44 and 34 ms, among
   searches of 9 to 20 (6.8M links, 1,400 cuts). Now the job applies all that have arrived when its merge ends: 13, 20 and 13.
   Before that, composing by halves instead of one by one lowered the slowest epoch from 77 to 60 ms in one run; the release's was 168.
@@ -105,3 +108,6 @@ the others scan, and so limits the gain from more than 8 threads.
 - **A branch for the positions that a bucket lacks**: about 32 instructions and 3.7 ns per cached lookup.
 - **Other lookup loops**, chosen at random per batch within one run. Separate loops, AVX2 encodings and other prefetch hints were within 12%.
 - **Bucket sizes.** 3 to 6 steps per bucket were within the noise; 12 cost half as much again on `random`.
+- **A direct table for small epochs**: 32 buckets per step, each with the 16-bit index of the step that contains all of it. A lookup has a third of the
+  instructions, but two dependent reads from the L2 cache. On an idle machine, alternately, the median search of 8.5M links on 8 threads took 10.3, 8.8 and
+  9.7 ms against 8.3, 9.5 and 9.0, and that of 1.2M links on one thread 6.1, 6.7 and 6.8 against 6.3, 7.6 and 6.6.

@@ -227,6 +227,40 @@ corrections are the reviewer's own, and none found a bug in the service.
 With the corrections, seeds 1 to 2,000 pass, as do seeds 1 to 300 with each of `--bulk`, `--resize` and `--old-disks`, and
 one checker run with six `pause_forests` faults.
 
+## Review of the changes since d7e3101
+
+Model-reviewed, independently of their writing: the whole diff of `tests` up to aa56118, and each commit up to 3c157d2 that changed a test added since.
+The entries in the sections below this one are accurate, and as strict, except for the first row here. The other rows were not recorded.
+
+| Change | Verdict |
+|---|---|
+| `AttemptTest` is replaced by `ScatterGatherTest` | Weaker: one example instead of 200 random orders, and no test saw a cell forward a replica's role. Both are restored |
+| The simulator gives the epoch's lanes a tenth of the background delay (b5899d3) | Weaker, and it hid a [bug](history-checker.md#relays-bursts-and-partial-partitions): with the whole delay, 2 of seeds 70,001 to 70,300 never became healthy. Reverted |
+| Ten mutations have a new text | Seeds 1 to 300 catch eight. `CompetingDeltasTest` catches `prepared_delta_not_compared`, and `FreshnessTest` catches `read_lease_ignores_version`, which now names it |
+| `PreparedDeltaThatLosesIsDiscarded` commits one new link during the fault, instead of three random requests | Acceptable: the link makes the winning delta differ, and the three requests follow the fault |
+| `RandomPartitionTest` runs 11 seeds instead of 300 | Less coverage, for 100 s less. Of seeds 5,001 to 5,300, two exceed its 450 ms: 510 ms for a leader of 32 nodes, and 1,010 ms, which is the stall timeout, for a coordinator of 64. Not fixed |
+| The simulator has three more faults, what-ifs and link exports, and `BeginFault` draws two more values | Every seed has another schedule. No limit changed, and no test names a seed of the old schedule |
+| A link export may be refused while the slots reload after a bulk run | As documented, and as for the other slot queries |
+| `PartsOfAnySizeFormTheSameLine` allows a part 150 bytes above its limit, instead of 100 | The line has three more counts. It now also compares the text |
+| `watch_exact` checks the id lists only if a line has them | So that it can check release 0.1.0. `HttpServerTest` requires them |
+| `DropCacheKeepsSyncedAndUnsyncedContents` is replaced, and skipped on tmpfs | Stricter on other file systems: it also counts the cached pages |
+| The console's tests expect `entered`, `left` and `repriced` | The page changed on purpose. The texts are more specific |
+
+The reviewer made two changes of its own, which need another's review:
+
+| Change | Reason |
+|---|---|
+| In `LostLeaderTest`, a definite refusal may take over 100 ms if it comes within 425 ms of the fault | `docs/failover.md` promises it "not before those 400 ms". An isolated leader answers the first write when it steps down, from 300 ms on. With the whole background delay, one seed's second write therefore took 113 ms. The latest permitted time is unchanged |
+| The checker has a proxy process per node, instead of one thread | That thread delayed reads that need no log by 0.3 to 1 s, an unrecorded fault. No limit, schedule or seed changed. One more marker link shifts the workload's ids |
+
+## The query service
+
+| Change | Verdict |
+|---|---|
+| `AnalysisTest` finds the search task as a `SlotRequest`, and expects three messages per shard instead of two | As strict. The protocol has changed: the release of a snapshot is now a message. Faults, times and limits are the same |
+| `test_every_route_needs_its_token` counts `POST /v1/sites/links` and `POST /v1/what-if` as reads | As strict. Both are new, and documented to need only the read token |
+| `LinkStorePropertyTest` searches a `Fork` instead of a `TakeSearchSnapshot` | As strict. The one replaces the other, with the same assertion |
+
 ## Later changes
 
 | Change | Verdict |
@@ -234,3 +268,62 @@ one checker run with six `pause_forests` faults.
 | The checker finds a slot's replicas by `shard/slot-*.checkpoint` | Model-reviewed, independently of its writing: the pattern is that of `docs/formats.md`. It keeps the schedule within the fault model, and changes no assertion |
 | The checker gives a removed node running members as seeds | Reviewed likewise: `docs/resizing.md` requires this of every new node |
 | `SizingTest` expects 10 nodes of 4 GiB for 50M links, instead of 8 | The peak per link replica rose from 79 to 100 bytes, so 8 nodes have no room for a failed node's slots. A new assertion compares the plan with the measured peak |
+| `VoterThatReachesTheForestOutranksThoseThatReachMoreNodes` becomes `OneVoterThatReachesTheForestSuffices` | It asserted the leadership transfer of the deleted `ConnectivityMonitor`. The partition is the same; it now asserts that the leader stays, and that a later write and read take under 100 ms |
+
+## Jobs by processor speed
+
+`CellRankingTest` went with the ranking. `JobOrderTest` asserts exact node lists for the policy that remains: a lost job moves to the
+fastest read replica, never to the last one, and a dropped node is not assigned again.
+
+## The failure monitor
+
+| Change | Verdict |
+|---|---|
+| `ReplyTimeoutIncludesTheWaitForTheLog` holds the log service's messages for 1.2 s, instead of pausing its node | A paused leader is now refused within 0.5 s, while a busy one is still awaited. The duration and both assertions are the same |
+| `SingleFaultTest` allows a stall of 450 ms instead of 900, and `LeaderPartitionTest` an outage of 500 ms instead of 7 s | Stricter, and with more faults and sizes |
+| Half of the simulator's seeds draw random timeouts | Added variation. The draw follows all others, so each seed keeps its cluster, options and world seed |
+
+## Slots that split and merge
+
+| Change | Verdict |
+|---|---|
+| The simulator's `MessageObserver` requires two replicas of each slot whose own count is at least 2, instead of each slot in a list of at least 2 | Equal while one count exists. A single node's only slot now shares the list with its successors before it has a second replica. A new assertion requires the active slots to cover the hash space |
+| `MapPlannerTest`'s model derives a node's free memory from the slots that it holds | It assumed three slots of one size. New assertions limit each node's memory, and require all replicas of a slot that becomes active |
+| `World::Isolate` also separates the isolated nodes from machines that are added later | Stricter fault. A new node reached both sides and relayed between them, so a supposed minority had a real majority (`--resize` seeds 15, 153 and 232) |
+
+## Rounds without an interval
+
+| Change | Verdict |
+|---|---|
+| `RoundPacerTest` no longer asserts 10 ms between rounds (100 writes in 800 to 1,100 ms) | The interval is deleted. The same writes must now take under 400 ms, and `OpenRoundTest` asserts that a delta and a read index do not wait for an open round |
+| A third of the simulator's seeds use small relay thresholds | They follow from the seed's value, so no random draw of a run's configuration changes |
+
+## Speculative epochs
+
+| Change | Verdict |
+|---|---|
+| `PreparedDeltaThatLosesIsDiscarded` also withholds the delta from the successor, and drops its commit from every node | Cells now commit a delta whose coordinator cannot, so the old filter made no delta lose. Two replicas have it and discard it, instead of three. It also asserts that exactly the shards that followed it reload |
+| `PausedCoordinatorOfLargeEpochIsReplacedSoon` waits for the acknowledgement | Stricter: it checked only that the successor sent a delta, within the same 600 ms |
+| `LargeDeltaIsRelayedOnlyToCellsAndOmittedByTheLog` becomes `LargeDeltaIsBroadcastInStripesAndOmittedByTheLog` | The policy changed on purpose |
+| `AttemptTest` is deleted, and the mutation `confirmation_ignores_epoch` becomes `proposal_before_base_commit` | Coverage and late slots moved to `ScatterGather`, whose tests have them. A proposal, not a request, now confirms its base |
+
+## Unused functions
+
+| Change | Verdict |
+|---|---|
+| `PriceRegionsAbandonTheIndexAndMakeSmallSplicesEager` calls `ScanAllLinks` instead of `SearchCuts` | No other code called `SearchCuts`. The test still asserts both of its steps: the index is abandoned, and the scan finds the certificate |
+
+## Clusters under sanitizers
+
+| Change | Verdict |
+|---|---|
+| `test_request_of_an_ended_command_founds_no_cluster` and `test_only_log_member_waits_while_its_segment_is_truncated_or_missing` wait for the node's HTTP port | They inferred it from a peer's reply and from a log message, which both precede it. A ThreadSanitizer build refused the connection. No assertion changes |
+| The `nodes` fixture fails on a sanitizer report in a node's log | Stricter |
+
+## Second review of the checker's own changes
+
+| Change | Verdict |
+|---|---|
+| Each node's proxies run in a process of their own | Accepted: the same pairs are blocked, and no check or limit changes |
+| `LostLeaderTest` accepts a refusal within 425 ms of the fault, as well as within 100 ms of the write | Accepted, although it is looser for one write by up to about 25 ms. The old limit failed a node for answering the *previous* write early: it allowed 550 ms after a late answer, and 412 after an early one |
+| Two tests wait for the HTTP port | Accepted: only their set-up changes |

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "forest/forest.h"
+#include "graph/parallel_for.h"
 #include "shard/link_store.h"
 #include "trace_file.h"
 #include "workload/workload.h"
@@ -14,7 +15,7 @@ constexpr size_t kQueriesPerEpoch = 1000;
 constexpr size_t kUpdatesPerBackgroundUpdate = 21;
 
 struct Options {
-  workload::WorkloadOptions workload = {.site_count = 5'000'000, .thread_count = 4};
+  workload::WorkloadOptions workload = {.site_count = 5'000'000, .thread_count = 12};
   std::string output_path;
   size_t epoch_size = 1500;
   uint64_t epoch_count = 2000;
@@ -155,5 +156,6 @@ int main(int argc, char** argv) {
   app.add_option("--epoch-size", options.epoch_size)->check(CLI::PositiveNumber);
   app.add_option("--epochs", options.epoch_count);
   CLI11_PARSE(app, argc, argv);
+  spantree::SetComputeThreadCount(options.workload.thread_count);
   spantree::Recorder(options).RecordTrace();
 }

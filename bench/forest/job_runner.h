@@ -1,8 +1,6 @@
 // Runs a forest's compaction jobs on background threads, as a node does.
 #pragma once
 
-#include <malloc.h>
-
 #include <future>
 #include <map>
 
@@ -11,12 +9,6 @@
 #include "timer.h"
 
 namespace spantree {
-
-// The settings of a node process, without which each large std::vector is faulted in again.
-inline void ConfigureAllocator() {
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 256 << 20);
-}
 
 class JobRunner {
  public:

@@ -5,6 +5,7 @@
 
 #include "forest/epoch.h"
 #include "forest/forest.h"
+#include "graph/malloc_arenas.h"
 #include "graph/parallel_for.h"
 #include "job_runner.h"
 
@@ -26,7 +27,7 @@ struct Options {
 std::unique_ptr<Forest> BuildRandomForest(uint32_t site_count, std::mt19937_64& random) {
   IndexedForest tree;
   tree.links.reserve(site_count);
-  tree.site_ids.resize(site_count);
+  tree.site_ids.assign(site_count, 0);
   for (uint32_t site = 1; site < site_count; ++site) {
     tree.site_ids[site] = site;
     const auto parent = static_cast<uint32_t>(site - 1 - random() % std::min(site, kMaxLinkSpan));
@@ -80,7 +81,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.thread_count);
   app.add_option("--rebuilds", options.rebuild_count);
   CLI11_PARSE(app, argc, argv);
-  spantree::ConfigureAllocator();
+  spantree::ConfigureMalloc();
   spantree::SetComputeThreadCount(options.thread_count);
   spantree::RunBenchmark(options);
 }

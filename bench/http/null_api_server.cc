@@ -52,6 +52,10 @@ class NullApi : public Api {
   void StartExport(std::optional<Version>, Callback<ExportPage> callback) override {
     callback(unsupported_);
   }
+  void StartLinkExport(const LinkSelection&, std::optional<Version>,
+                       Callback<ExportPage> callback) override {
+    callback(unsupported_);
+  }
   void ContinueExport(ExportCursor, Callback<ExportPage> callback) override {
     callback(unsupported_);
   }

@@ -13,7 +13,7 @@ constexpr size_t kLinksPerBlock = 65'536;
 constexpr uint32_t kSharedStoreCount = 5;
 
 size_t GetStoreIndex(LinkId id, const TraceOptions& options) {
-  const Slot slot = GetSlot(id, options.slot_count);
+  const uint32_t slot = GetSlotIndex(id, options.slot_count);
   if (slot < options.traced_slot_count) return slot;
   return options.traced_slot_count + (slot - options.traced_slot_count) % kSharedStoreCount;
 }

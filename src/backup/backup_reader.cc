@@ -9,7 +9,7 @@ namespace spantree {
 BackupReader::BackupReader(std::filesystem::path directory)
     : directory_(std::move(directory)), manifest_(ReadManifest(directory_)), file_(OpenFile(0)) {
   std::vector<uint64_t> checksums;
-  for (Slot slot = 0; slot < manifest_.slot_count; ++slot) {
+  for (uint32_t slot = 0; slot < manifest_.slot_count; ++slot) {
     const CheckpointReader links = OpenFile(slot);
     slot_versions_.push_back(links.header().version);
     checksums.push_back(ScanBlocks(links, [&](std::string_view block) {
@@ -53,7 +53,7 @@ std::vector<Update> BackupReader::SelectUpdates(std::string_view block, Version&
   const Version last_version = manifest_.GetVersion();
   for (const Update& update : DecodeUpdates(block)) {
     version = version + 1;
-    const Version slot_version = slot_versions_[GetSlot(update.link.id, manifest_.slot_count)];
+    const Version slot_version = slot_versions_[GetSlotIndex(update.link.id, manifest_.slot_count)];
     if (version > slot_version && version <= last_version) selected.push_back(update);
   }
   return selected;

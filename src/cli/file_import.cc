@@ -1,6 +1,13 @@
 #include "cli/file_import.h"
 
 #include <boost/json.hpp>
+<<<<<<< HEAD
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+#include <csignal>
+=======
+#include <csignal>
+#include <thread>
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 #include "cli/import_job.h"
 #include "cli/import_session.h"
@@ -12,21 +19,42 @@
 #include "client/retention.h"
 #include "format/csv_validation.h"
 #include "format/distinct_link_ids.h"
+#include "graph/parallel_for.h"
 
 namespace spantree {
 namespace {
 
+<<<<<<< HEAD
 constexpr uint64_t kRowsPerSkip = 4096;
 constexpr std::string_view kUnknownRetentionText =
     "it is unknown whether the cluster still has the acknowledged rows: it does, unless it was "
     "restored, recovered or replaced meanwhile; in that case do not pass --skip-rows";
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+volatile std::sig_atomic_t is_interrupted = 0;
+
+// The first signal lets the pending requests finish, so that the report is exact.
+void HandleInterrupt(int signal_number) {
+  is_interrupted = 1;
+  std::signal(signal_number, SIG_DFL);
+}
+=======
+constexpr size_t kMaxParserThreadCount = 4;
+constexpr auto kStatusInterval = std::chrono::milliseconds(20);
+
+volatile std::sig_atomic_t is_interrupted = 0;
+
+// The first signal lets the pending requests finish, so that the report is exact.
+void HandleInterrupt(int signal_number) {
+  is_interrupted = 1;
+  std::signal(signal_number, SIG_DFL);
+}
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 class FileImport {
  public:
   FileImport(ClientCommand& command, ImportOptions options)
       : command_(command), options_(std::move(options)) {
-    if (options_.has_site_names.value_or(true)) options_.csv.site_names = &site_names_;
-    options_.csv.detects_site_names = !options_.has_site_names.has_value();
+    options_.UseSiteNameCollector(site_names_);
   }
 
   void RunImport() {
@@ -36,9 +64,8 @@ class FileImport {
       report_.error = error.what();
     }
     if (report_.error) {
-      throw std::runtime_error(fmt::format("{}: {}\n{}",
-                                           options_.path == "-" ? "stdin" : options_.path,
-                                           *report_.error, DescribeStoredRows()));
+      throw std::runtime_error(
+          fmt::format("{}: {}\n{}", options_.GetInputName(), *report_.error, DescribeStoredRows()));
     }
     std::optional<Retention> retention;
     try {
@@ -72,6 +99,7 @@ class FileImport {
       CheckSkippedRowCount(file_rows_->row_count);
     }
     CsvReader reader(input.stream(), options_.csv);
+<<<<<<< HEAD
     ignored_columns_ = reader.ListIgnoredColumns();
     if (options_.has_explicit_first_link_id && reader.HasField(kLinkIdField)) {
       throw InputError(
@@ -79,6 +107,17 @@ class FileImport {
           "--columns link_id=");
     }
     if (options_.job_name != "") OpenJob(input.FinishHash());
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    if (options_.has_explicit_first_link_id && reader.HasField(kLinkIdField)) {
+      throw InputError(
+          "the input has a link_id column; omit --first-link-id, or ignore the column with "
+          "--columns link_id=");
+    }
+    if (options_.job_name != "") ResumeJob(input.FinishHash());
+=======
+    options_.CheckLinkIdColumn(reader);
+    if (options_.job_name != "") ResumeJob(input.FinishHash());
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     if (!file_rows_ && reader.NeedsDistinctIds()) pipe_link_ids_.emplace();
     SkipRows(reader);
     if (job_) SkipResumedRows(reader);
@@ -86,12 +125,18 @@ class FileImport {
       numbered_rows_.emplace(command_.options(), options_, skipped_row_count_);
       if (!options_.replaces_links) numbered_rows_->GuardIds(OpenSessionOnce());
     }
+<<<<<<< HEAD
     WriteRows(input, reader);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    WriteRows(reader);
+=======
+    WriteRows(reader);
+    // Freeing gigabytes stalls a virtual machine's network for seconds (journal/early-stall.md).
+    // Here that overlaps the wait for the result.
+    pipe_link_ids_.reset();
+    ReleaseFreeMemory(/*peak_array_bytes=*/0);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     if (numbered_rows_ && !report_.error) numbered_rows_->WarnOfRemainingLink(GetLastStoredRow());
-  }
-
-  bool IsStoredName(std::string_view name) {
-    return site_name_client_.FetchAllNamesOnce().FindName(HashSiteName(name)) == name;
   }
 
   void CheckSkippedRowCount(uint64_t row_count) const {
@@ -162,10 +207,18 @@ class FileImport {
     return rows;
   }
 
+  size_t GetRowsPerRequest(bool is_bulk) const {
+    return options_.rows_per_request.value_or(is_bulk ? kRowsPerBulkRequest
+                                                      : kMaxUpdatesPerRequest);
+  }
+
   // Precedes the sending of the first `row_count` rows after the skipped ones.
   void PrepareRows(uint64_t row_count) {
     if (numbered_rows_) numbered_rows_->CheckIdsAreUnused(skipped_row_count_ + row_count);
-    site_name_client_.CheckNewNames(site_names_.table());
+    // A single request is atomic, so a refusal of its names stores nothing either.
+    const bool is_single_request =
+        file_rows_ && file_rows_->row_count <= GetRowsPerRequest(options_.is_bulk == true);
+    site_name_client_.AddNewNames(site_names_.table(), /*needs_check=*/!is_single_request);
   }
 
   // A bulk run rebuilds the forest, so it must be large relative to that. Of a pipe, `rows` is only
@@ -199,8 +252,8 @@ class FileImport {
 
     BulkWriteOptions options{.prefetched_rows = prefetched_rows,
                              .bulk_start_row = ChooseBulkStartRow(rows)};
-    options.rows_per_request = options_.rows_per_request.value_or(
-        options.bulk_start_row ? kRowsPerBulkRequest : kMaxUpdatesPerRequest);
+    has_requested_bulk_run_ = options.bulk_start_row.has_value();
+    options.rows_per_request = GetRowsPerRequest(has_requested_bulk_run_);
     options.on_rows_parsed = [&](uint64_t row_count) { PrepareRows(row_count); };
     options.take_site_names = [&](std::span<const Update> batch) {
       return site_name_client_.TakeUnsentNames(site_names_.table(), batch);
@@ -279,9 +332,22 @@ class FileImport {
                        report_.unknown_row_count > 0 ? ", which may apply those rows twice" : "");
   }
 
+  // A bulk run is visible before the slots have reloaded, and no write is accepted until then.
+  void WaitUntilAvailable() {
+    const auto deadline = std::chrono::steady_clock::now() + command_.options().retry_timeout;
+    while (!command_.SendRequest("GET", "/v1/status?detail=node").at("available").as_bool()) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw std::runtime_error(
+            "the cluster did not become available within --timeout; see spantree status");
+      }
+      std::this_thread::sleep_for(kStatusInterval);
+    }
+  }
+
   void PrintVisibleResult() {
     if (!report_.versions && skipped_row_count_ > 0) command_.AwaitStoredVersion();
     const QueryResults results = command_.AnswerQuery(TotalQuery{});
+    if (has_requested_bulk_run_) WaitUntilAvailable();
     const auto& summary = std::get<TreeSummary>(results.results.at(0));
     boost::json::object object = {{"row_count", report_.stored_row_count}};
     if (skipped_row_count_ > 0) object["skipped_row_count"] = skipped_row_count_;
@@ -302,9 +368,18 @@ class FileImport {
   ClientCommand& command_;
   ImportOptions options_;
   SiteNameClient site_name_client_{command_.options()};
+<<<<<<< HEAD
   SiteNameCollector site_names_{
       options_.has_literal_names, [this](std::string_view name) { return IsStoredName(name); },
       std::bind_front(&SiteNameClient::FindStoredVariant, &site_name_client_)};
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  SiteNameCollector site_names_{options_.has_literal_names,
+                                [this](std::string_view name) { return IsStoredName(name); }};
+=======
+  SiteNameCollector site_names_{options_.has_literal_names, [this](std::string_view name) {
+                                  return site_name_client_.IsStoredName(name);
+                                }};
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   std::optional<RowSummary> file_rows_;  // Absent for a pipe.
   std::vector<std::string> ignored_columns_;
   std::optional<DistinctLinkIds> pipe_link_ids_;
@@ -312,12 +387,15 @@ class FileImport {
   std::optional<ImportJob> job_;
   std::optional<NumberedRows> numbered_rows_;
   uint64_t skipped_row_count_ = options_.skipped_row_count;
+  bool has_requested_bulk_run_ = false;
   BulkWriteReport report_;
 };
 
 }  // namespace
 
 void ImportFile(ClientCommand& command, const ImportOptions& options) {
+  // The other cores send, and run the producer of a pipe.
+  SetComputeThreadCount(std::clamp<size_t>(GetCoreCount() / 2, 1, kMaxParserThreadCount));
   FileImport(command, options).RunImport();
 }
 

@@ -9,8 +9,8 @@
 
 namespace spantree {
 
-// Prints the tree's summary once all rows are visible. Otherwise throws a std::runtime_error that
-// says which rows were stored.
+// Prints the tree's summary once all rows are visible and the cluster accepts writes. Otherwise
+// throws a std::runtime_error that says which rows were stored.
 void ImportFile(ClientCommand& command, const ImportOptions& options);
 
 }  // namespace spantree

@@ -80,9 +80,10 @@ std::string DescribeRemainingWork(const json::value& list, const NodesArguments&
 }
 
 std::string FormatNodeTable(const json::value& list) {
-  constexpr const char* kRowFormat = "{:<5} {:<21} {:<8} {:<18} {:<9} {:<8} {:<6} {:<6} {:<5} {}\n";
+  constexpr const char* kRowFormat =
+      "{:<5} {:<21} {:<8} {:<18} {:<9} {:<8} {:<6} {:<6} {:<5} {:<7} {}\n";
   std::string table = fmt::format(kRowFormat, "id", "address", "zone", "roles", "state", "healthy",
-                                  "log", "forest", "slots", "primary");
+                                  "log", "forest", "slots", "primary", "software");
   for (const json::value& node : list.at("nodes").as_array()) {
     const auto get_field = [&](const char* name) {
       const json::value& value = node.at(name);
@@ -91,11 +92,11 @@ std::string FormatNodeTable(const json::value& list) {
       return value.is_null() || text.empty() ? "-" : text;
     };
     const auto roles = json::value_to<std::vector<std::string>>(node.at("roles"));
-    table +=
-        fmt::format(kRowFormat, get_field("id"), get_field("address"), get_field("zone"),
-                    roles.empty() ? "gateway" : fmt::to_string(fmt::join(roles, "+")),
-                    get_field("state"), get_field("healthy"), get_field("log_member"),
-                    get_field("forest_replica"), get_field("slots"), get_field("primary_slots"));
+    table += fmt::format(kRowFormat, get_field("id"), get_field("address"), get_field("zone"),
+                         roles.empty() ? "gateway" : fmt::to_string(fmt::join(roles, "+")),
+                         get_field("state"), get_field("healthy"), get_field("log_member"),
+                         get_field("forest_replica"), get_field("slots"),
+                         get_field("primary_slots"), get_field("software_version"));
   }
   return table + fmt::format("\nsettled: {}\n", list.at("settled").as_bool());
 }
@@ -164,12 +165,29 @@ void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
     if (!arguments.role.empty()) suffix += "&role=" + arguments.role;
     list = ChangeNodes(command, suffix);
   }
+<<<<<<< HEAD
   std::string last_warning;
   PrintNewWarning(list, last_warning);
   if (arguments.waits) {
     ClientCommand poller(arguments.action == "remove" ? AddRemainingEndpoints(command, list, ids)
                                                       : command.options());
     list = WaitForNodes(poller, std::move(list), arguments, ids, last_warning);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  for (std::string last_text; arguments.waits; list = CallAdminApi(command, "GET", "")) {
+    const std::string text = DescribeRemainingWork(list, arguments, ids);
+    if (text.empty()) break;
+    if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
+    std::this_thread::sleep_for(kPollInterval);
+=======
+  for (std::string last_text; arguments.waits; list = CallAdminApi(command, "GET", "")) {
+    std::string text = DescribeRemainingWork(list, arguments, ids);
+    if (text.empty()) break;
+    for (const json::value& problem : list.at("problems").as_array()) {
+      text += fmt::format("; {}", problem.as_string().c_str());
+    }
+    if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
+    std::this_thread::sleep_for(kPollInterval);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   WriteOutput(command.is_json() ? serialize(list) + '\n' : FormatNodeTable(list));
 }

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kMaxSiteCount = uint64_t{1} << 29;
 constexpr uint64_t kMaxLinkCount = 1'000'000'000'000;
+constexpr uint64_t kMaxUpdateRate = 1'000'000'000;
 
 struct PlanArguments {
   SizingRequest request;
@@ -39,8 +40,17 @@ void PrintPlan(const PlanArguments& arguments) {
                             {"disk_bytes", group.disk_bytes},
                             {"fits", fits}});
   }
-  const boost::json::object document{{"nodes", node_count}, {"groups", std::move(entries)}};
+  boost::json::object document{{"nodes", node_count}, {"groups", std::move(entries)}};
   table += fmt::format("{:<18}{:>6}\n", "total", node_count);
+  if (arguments.request.updates_per_second > 0) {
+    const MeasuredRate run = FindRateBasis(arguments.request);
+    const std::string basis = fmt::format(
+        "{} {}-core nodes {} {} {} updates/s with {} sites", run.node_count, run.core_count,
+        run.is_overload ? "drained" : "sustained", run.updates_per_second,
+        run.has_only_tree_hits ? "tree-hits" : "metro", run.site_count);
+    document["rate_basis"] = basis;
+    table += fmt::format("\nrate basis: {}\n", basis);
+  }
   WriteOutput(arguments.is_json ? serialize(document) + '\n' : table);
 }
 
@@ -49,7 +59,8 @@ void PrintPlan(const PlanArguments& arguments) {
 void AddPlanCommand(CLI::App& app) {
   const auto arguments = std::make_shared<PlanArguments>();
   SizingRequest& request = arguments->request;
-  CLI::App& command = *app.add_subcommand("plan", "Print the nodes, memory and disk for a graph");
+  CLI::App& command =
+      *app.add_subcommand("plan", "Print the nodes, memory and disk for a graph and a rate");
   command.add_option("--sites", request.site_count, "Sites in the graph")
       ->check(CLI::Range(uint64_t{1}, kMaxSiteCount))
       ->required();
@@ -62,6 +73,14 @@ void AddPlanCommand(CLI::App& app) {
   AddSizeFlag(command, "--memory", request.memory_bytes, "Memory of each machine, like 64GiB");
   command.add_option("--nodes", request.node_count, "Machines; the fewest possible by default")
       ->check(CLI::Range(size_t{1}, kMaxNodeCount));
+  CLI::Option* rate =
+      command
+          .add_option("--update-rate", request.updates_per_second, "Sustained updates per second")
+          ->check(CLI::Range(uint64_t{1}, kMaxUpdateRate));
+  command
+      .add_flag("--tree-hits", request.has_only_tree_hits,
+                "Every update deletes or raises a tree link, which is the worst case")
+      ->needs(rate);
   command.add_flag("--json", arguments->is_json, "Print JSON");
   command.callback([arguments] { PrintPlan(*arguments); });
 }

@@ -118,13 +118,18 @@ void PrintStatus(ClientCommand& command) {
   });
   std::string table;
   if (!command.is_json()) {
-    constexpr const char* kRowFormat = "{:<6}{:<8}{}\n";
-    table = "\n" + fmt::format(kRowFormat, "node", "role", "state");
+    constexpr const char* kRowFormat = "{:<6}{:<8}{:<13}{}\n";
+    table = "\n" + fmt::format(kRowFormat, "node", "role", "state", "software");
     for (const boost::json::value& service : status.at("services").as_array()) {
       table += fmt::format(kRowFormat, serialize(service.at("node")),
                            service.at("role").as_string().c_str(),
-                           service.at("state").as_string().c_str());
+                           service.at("state").as_string().c_str(),
+                           service.at("software_version").as_string().c_str());
     }
+    for (const boost::json::value& problem : status.at("problems").as_array()) {
+      table += fmt::format("\nproblem: {}\n", problem.as_string().c_str());
+    }
+    status.as_object().erase("problems");
     status.as_object().erase("services");
   }
   PrintObject(command, serialize(status) + '\n');

@@ -19,12 +19,17 @@ class SiteNameClient {
   explicit SiteNameClient(const ClientOptions& options, bool fetches_names = true)
       : command_(options), fetches_names_(fetches_names) {}
 
-  // Throws unless the cluster could store the names that `names` has gained since the last call.
-  void CheckNewNames(const SiteNameTable& names);
-  // Returns the lines of the checked names that `rows` use, and that no earlier call has returned.
+  // Adds the names that `names` has gained since the last call. With `needs_check` it throws unless
+  // the cluster could store them.
+  void AddNewNames(const SiteNameTable& names, bool needs_check);
+  // Returns the lines of the added names that `rows` use, and that no earlier call has returned.
   std::string TakeUnsentNames(const SiteNameTable& names, std::span<const Update> rows);
   // The result has at least the stored names of `ids`.
   const SiteNameTable& FetchNames(std::vector<SiteId> ids);
+  const SiteNameTable& FetchNamesOfChange(const TreeChange& change) {
+    FetchNames(FindNamedSites(change.removed));
+    return FetchNames(FindNamedSites(change.added));
+  }
   const SiteNameTable& FetchAllNames();
   // Returns false if this call or an earlier one failed within a short timeout, as it does without
   // a log majority.
@@ -32,8 +37,15 @@ class SiteNameClient {
   const SiteNameTable& FetchAllNamesOnce() {
     return std::exchange(has_fetched_all_, true) ? fetched_names_ : FetchAllNames();
   }
+<<<<<<< HEAD
   // A SiteNameCollector::StoredVariantLookup.
   std::string FindStoredVariant(std::string_view name, uint64_t key);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  bool IsStoredName(std::string_view name) {
+    return FetchAllNamesOnce().FindName(HashSiteName(name)) == name;
+  }
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   // `text` is an id or a stored name.
   SiteId ResolveSite(std::string_view field_name, std::string_view text);
   std::string InsertNames(std::string_view json) {
@@ -51,8 +63,14 @@ class SiteNameClient {
   bool has_fetched_all_ = false;
   bool has_listing_failed_ = false;
   SiteNameTable fetched_names_;
+<<<<<<< HEAD
   LookAlikeIndex look_alike_index_;  // Of a prefix of `fetched_names_`.
   size_t checked_byte_count_ = 0;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  size_t checked_byte_count_ = 0;
+=======
+  size_t added_byte_count_ = 0;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   boost::unordered_flat_set<SiteId> unsent_ids_;
 };
 

@@ -1,6 +1,7 @@
-// `spantree export` and `spantree watch`.
+// `spantree export`, `spantree links` and `spantree watch`.
+#include "cli/change_text.h"
 #include "cli/commands.h"
-#include "cli/site_name_client.h"
+#include "cli/site_list.h"
 #include "format/csv_writer.h"
 #include "format/geojson.h"
 #include "format/input_file.h"
@@ -16,12 +17,13 @@ struct ExportFlags {
   std::string encoding;
   bool drops_leading_zeros = false;
   bool prints_site_ids = false;
+  bool exports_graph = false;
 };
 
-// Formats a tree part by part.
-class TreeFormatter {
+// Formats links part by part.
+class ExportFormatter {
  public:
-  TreeFormatter(const ExportFlags& flags, bool is_json)
+  ExportFormatter(const ExportFlags& flags, bool is_json)
       : is_json_(is_json || !flags.sites_path.empty()) {
     if (!flags.format.empty() && (flags.format == "geojson") == flags.sites_path.empty()) {
       throw InputError("--format geojson needs --sites FILE, and no other format accepts it");
@@ -67,6 +69,11 @@ class TreeFormatter {
                unlocated_count_, first_unlocated_row_);
   }
 
+  // Ends the output so that no program takes it for a whole export.
+  void PrintFailure() const {
+    if (link_count_ > 0 && !is_json_) WriteOutput("error: the export is incomplete\n");
+  }
+
   uint64_t link_count() const { return link_count_; }
 
  private:
@@ -79,8 +86,10 @@ class TreeFormatter {
   std::string first_unlocated_row_;
 };
 
-void ExportTree(ClientCommand& command, const ExportFlags& flags) {
-  TreeFormatter formatter(flags, command.is_json());
+// Without `selection`, it prints the tree.
+void PrintExport(ClientCommand& command, const ExportFlags& flags,
+                 const std::optional<LinkSelection>& selection) {
+  ExportFormatter formatter(flags, command.is_json());
   SiteNameClient names(command.options());
   ProgressReporter progress("exporting");
   bool has_all_names = false;
@@ -97,8 +106,14 @@ void ExportTree(ClientCommand& command, const ExportFlags& flags) {
     WriteOutput(formatter.FormatLinks(links, names.fetched_names()));
     progress.ReportRows(formatter.link_count());
   };
-  formatter.PrintEnd(command.Await<Version>(
-      [&](const auto& callback) { command.client().Export(print_links, callback); }));
+  formatter.PrintEnd(command.Await<Version>([&](const Callback<Version>& callback) {
+    const auto finish_export = [&formatter, callback](const Result<Version>& version) {
+      if (!version) formatter.PrintFailure();
+      callback(version);
+    };
+    if (selection) return command.client().ExportLinks(*selection, print_links, finish_export);
+    command.client().Export(print_links, finish_export);
+  }));
 }
 
 struct WatchFlags {
@@ -108,15 +123,10 @@ struct WatchFlags {
 };
 
 std::string DescribeChange(const TreeChange& change, SiteNameClient& names) {
-  std::string text = fmt::format("version {} to {}: total_cost {}\n", change.from_version,
-                                 change.version, change.total_cost.ToString());
-  const auto append_links = [&](std::string_view prefix, const std::vector<Link>& links) {
-    const SiteNameTable& table = names.FetchNames(FindNamedSites(links));
-    for (const Link& link : links) AppendNamedCsvRows({&link, 1}, table, text.append(prefix));
-  };
-  append_links("- ", change.removed);
-  append_links("+ ", change.added);
-  return text;
+  const ChangeKinds kinds = SplitByKind(change);
+  return fmt::format("version {} to {}: total_cost {} ({})\n{}", change.from_version,
+                     change.version, change.total_cost.ToString(), FormatChangeCounts(kinds),
+                     FormatChangeLines(kinds, names.FetchNamesOfChange(change)));
 }
 
 // A node accepts a watch from any future version, which would hide a mistyped one.
@@ -147,12 +157,24 @@ void WatchTree(ClientCommand& command, const WatchFlags& flags) {
       [&](const auto& callback) { command.client().Watch(from_version, print_change, callback); });
 }
 
+<<<<<<< HEAD
 void AddExportCommand(CLI::App& app) {
   const auto flags = std::make_shared<ExportFlags>();
   CLI::App& command = *AddClientCommand(
       app, "export", "Print the tree as graph.csv or GeoJSON", std::chrono::seconds(10),
       [flags](ClientCommand& client) { ExportTree(client, *flags); });
   AddReadOptions(command);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+void AddExportCommand(CLI::App& app) {
+  const auto flags = std::make_shared<ExportFlags>();
+  CLI::App& command = *AddClientCommand(
+      app, "export", "Print the tree as graph.csv or GeoJSON", std::chrono::seconds(10),
+      [flags](ClientCommand& client) { ExportTree(client, *flags); });
+  AddMinVersionOption(command);
+=======
+void AddExportOptions(CLI::App& command, ExportFlags* flags) {
+  AddMinVersionOption(command);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   command.add_option("--format", flags->format, "By default csv, or geojson with --sites")
       ->check(CLI::IsMember({"csv", "geojson"}));
   command
@@ -186,6 +208,35 @@ void AddExportCommand(CLI::App& app) {
   command.add_flag("--site-ids", flags->prints_site_ids, kSiteIdsDescription);
 }
 
+void AddExportCommand(CLI::App& app) {
+  const auto flags = std::make_shared<ExportFlags>();
+  CLI::App& command = *AddClientCommand(
+      app, "export", "Print the tree or the whole graph as graph.csv or GeoJSON",
+      std::chrono::seconds(10), [flags](ClientCommand& client) {
+        PrintExport(client, *flags,
+                    flags->exports_graph ? std::optional(LinkSelection()) : std::nullopt);
+      });
+  command.add_flag("--graph", flags->exports_graph, "Print all links instead of the tree's");
+  AddExportOptions(command, flags.get());
+}
+
+void AddLinksCommand(CLI::App& app) {
+  const auto flags = std::make_shared<ExportFlags>();
+  const auto site_list = std::make_shared<SiteListFlags>();
+  CLI::App& command = *AddClientCommand(
+      app, "links", "Print all links of some sites as graph.csv or GeoJSON",
+      std::chrono::seconds(10), [flags, site_list](ClientCommand& client) {
+        SiteNameClient names(client.options());
+        PrintExport(client, *flags, LinkSelection{ResolveSiteList(*site_list, names)});
+      });
+  command.add_option("site", site_list->sites)->type_name("ID|NAME");
+  command.add_option("--file", site_list->path,
+                     "A file with one site per line, or - for standard input");
+  command.add_option("--file-encoding", site_list->encoding, "The encoding of that file")
+      ->needs("--file");
+  AddExportOptions(command, flags.get());
+}
+
 void AddWatchCommand(CLI::App& app) {
   const auto flags = std::make_shared<WatchFlags>();
   CLI::App& command = *AddClientCommand(
@@ -203,6 +254,7 @@ void AddWatchCommand(CLI::App& app) {
 
 void AddStreamCommands(CLI::App& app) {
   AddExportCommand(app);
+  AddLinksCommand(app);
   AddWatchCommand(app);
 }
 

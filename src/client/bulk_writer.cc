@@ -8,10 +8,13 @@ namespace spantree {
 namespace {
 
 namespace asio = boost::asio;
+using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxPendingRows = 8 * kMaxUpdatesPerRequest;
-constexpr size_t kMaxBulkRunWindow = 8;
-constexpr size_t kRepliesPerWindowStep = 8;
+// Well below the attempt timeout, and the time for which the log holds an early sequence.
+constexpr auto kTargetBulkLatency = std::chrono::milliseconds(200);
+constexpr double kWindowStep = 0.25;
+constexpr double kMinBulkWindow = 2;
 
 class BulkWriter {
  public:
@@ -85,10 +88,20 @@ class BulkWriter {
     ++pending_request_count_;
     sent_row_count_ += batch.updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
+<<<<<<< HEAD
     const WriteOptions write_options{batch.site_names, GetBulkRole(batch), batch.job_checksum,
                                      options_.checks_site_names, batch.source_offset};
     client_.WriteInBulk(batch.updates, write_options,
                         [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    client_.WriteInBulk(batch.updates, batch.site_names, GetBulkRole(batch),
+                        [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
+=======
+    client_.WriteInBulk(batch.updates, batch.site_names, GetBulkRole(batch),
+                        [this, last_row = sent_row_count_,
+                         start_time = Clock::now()](const Result<VersionRange>& range) {
+                          AdaptBulkWindow(Clock::now() - start_time);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                           --pending_request_count_;
                           range ? RecordSuccess(last_row, *range)
                                 : RecordError(last_row, range.error());
@@ -107,16 +120,19 @@ class BulkWriter {
 
   // Outside a run, a request is pending until its epoch commits, so the pending rows limit the size
   // of epochs and with it the throughput.
-  // A run is answered as fast as it is stored, and full load at once stalls nodes whose buffers are
-  // not yet resident. So its window grows by one request per kRepliesPerWindowStep.
   size_t GetWindow() const {
-    if (!IsInBulkRun())
-      return std::min(kMaxPipelinedWrites, kMaxPendingRows / options_.rows_per_request);
-    return std::min(kMaxBulkRunWindow, 1 + success_count_ / kRepliesPerWindowStep);
+    const size_t limit = std::min(kMaxPipelinedWrites, kMaxPendingRows / options_.rows_per_request);
+    return IsInBulkRun() ? std::min(limit, static_cast<size_t>(bulk_window_)) : limit;
+  }
+
+  // A run is answered as fast as it is stored, so latency beyond the target is only queueing. The
+  // window starts small, since full load at once stalls nodes whose buffers are not yet resident.
+  void AdaptBulkWindow(Clock::duration latency) {
+    bulk_window_ += latency < kTargetBulkLatency ? kWindowStep : -kWindowStep;
+    bulk_window_ = std::clamp<double>(bulk_window_, kMinBulkWindow, kMaxPipelinedWrites);
   }
 
   void RecordSuccess(uint64_t last_row, VersionRange range) {
-    ++success_count_;
     const VersionRange previous = report_.versions.value_or(range);
     report_.versions = {std::min(previous.first, range.first), std::max(previous.last, range.last)};
     report_.stored_row_count = std::max(report_.stored_row_count, last_row);
@@ -139,7 +155,7 @@ class BulkWriter {
   uint64_t sent_row_count_ = 0;
   uint64_t last_unknown_row_ = 0;
   size_t pending_request_count_ = 0;
-  size_t success_count_ = 0;
+  double bulk_window_ = kMinBulkWindow;
   bool is_reading_ = false;
   bool is_at_end_ = false;
   asio::thread_pool parser_thread_{1};

@@ -19,6 +19,15 @@ using boost::asio::awaitable;
 // A node waits up to this long for the shards.
 constexpr Duration kAnalysisAllowance = std::chrono::seconds(1);
 
+<<<<<<< HEAD
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+// Ends with the character that precedes a further parameter.
+=======
+// A node answers or refuses a what-if within this time. An earlier retry would repeat its work.
+constexpr Duration kWhatIfAllowance = std::chrono::seconds(6);
+
+// Ends with the character that precedes a further parameter.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 std::string FormatSingleQueryTarget(const Query& query) {
   if (const auto* in_tree = std::get_if<InTreeQuery>(&query)) {
     return fmt::format("/v1/tree/links/{}", in_tree->link_id);
@@ -76,6 +85,19 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
     transport.RaiseVersionFloor(Version(answer.at("version").to_number<uint64_t>()));
     return answer;
   });
+}
+
+awaitable<Result<WhatIfResult>> FetchWhatIf(Transport& transport, std::string_view body) {
+  HttpRequest request{"POST", "/v1/what-if", GetContentType(transport.options().update_encoding),
+                      body};
+  if (const auto floor = transport.version_floor()) {
+    request.target += fmt::format("?min_version={}", *floor);
+  }
+  const auto response = co_await transport.SendWithRetries(
+      request, transport.GetAttemptTimeout(body.size()) + kWhatIfAllowance, nullptr);
+  Result<WhatIfResult> result = ParseResponse(response, ParseWhatIf);
+  if (result) transport.RaiseVersionFloor(result->change.version);
+  co_return result;
 }
 
 template <class Value>
@@ -151,11 +173,30 @@ void Client::AnswerAnalysis(AnalysisQuery query, Callback<boost::json::value> ca
                     std::move(callback));
 }
 
+void Client::RunWhatIf(std::span<const Update> updates, Callback<WhatIfResult> callback) {
+  std::string body = FormatWriteBody(updates, transport_->options().update_encoding);
+  transport_->Spawn(
+      [&transport = *transport_, body = std::move(body)] { return FetchWhatIf(transport, body); },
+      std::move(callback));
+}
+
 void Client::Export(std::function<void(std::span<const Link>)> on_links,
                     Callback<Version> callback) {
-  transport_->Spawn([&transport = *transport_,
-                     on_links = std::move(on_links)] { return StreamExport(transport, on_links); },
-                    std::move(callback));
+  transport_->Spawn(
+      [&transport = *transport_, on_links = std::move(on_links)] {
+        return StreamExport(transport, std::nullopt, on_links);
+      },
+      std::move(callback));
+}
+
+void Client::ExportLinks(LinkSelection selection,
+                         std::function<void(std::span<const Link>)> on_links,
+                         Callback<Version> callback) {
+  transport_->Spawn(
+      [&transport = *transport_, selection = std::move(selection), on_links = std::move(on_links)] {
+        return StreamExport(transport, selection, on_links);
+      },
+      std::move(callback));
 }
 
 void Client::Watch(std::optional<Version> from_version,

@@ -73,9 +73,16 @@ class Client {
   // POST /v1/link-queries or GET /v1/no-ops.
   void AnswerAnalysis(AnalysisQuery query, Callback<boost::json::value> callback);
 
+  // Returns the effect of 1 to kMaxUpdatesPerRequest updates on the tree at the version floor or
+  // later, and stores nothing.
+  void RunWhatIf(std::span<const Update> updates, Callback<WhatIfResult> callback);
+
   // Streams the tree at one version, the floor or later. It fails over only until the first call of
   // `on_links`; after an error the links received are incomplete.
   void Export(std::function<void(std::span<const Link>)> on_links, Callback<Version> callback);
+  // The same for the candidate links of at most kMaxSitesPerQuery sites, or of the whole graph.
+  void ExportLinks(LinkSelection selection, std::function<void(std::span<const Link>)> on_links,
+                   Callback<Version> callback);
 
   // Streams consecutive changes after `from_version`, or the current version, and resumes on
   // another endpoint after a failure. When `on_change` returns false, `callback` gets the version

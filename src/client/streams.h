@@ -4,12 +4,15 @@
 #include <span>
 
 #include "client/transport.h"
+#include "graph/analysis.h"
 #include "graph/query.h"
 
 namespace spantree {
 
+// Without `selection`, it exports the tree.
 boost::asio::awaitable<Result<Version>> StreamExport(
-    Transport& transport, std::function<void(std::span<const Link>)> on_links);
+    Transport& transport, std::optional<LinkSelection> selection,
+    std::function<void(std::span<const Link>)> on_links);
 
 boost::asio::awaitable<Result<Version>> StreamChanges(
     Transport& transport, std::optional<Version> version,

@@ -103,6 +103,7 @@ void WriteSession::Advance() {
     const uint64_t sequence = first_sequence_ + index;
     if (failure_ && sequence >= failure_->sequence) break;
     if (writes_[index].state == State::kWaiting) StartAttempt(writes_[index], sequence);
+    if (writes_[index].awaits_next_run) break;
   }
   if (failure_ && running_call_count_ == 0) ResolveFailure();
 }
@@ -203,6 +204,7 @@ void WriteSession::AdjustWindow(size_t body_bytes, Duration latency, bool has_su
 
 void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error) {
   write.state = State::kWaiting;
+  write.awaits_next_run = error.code == wire::OVERLOADED && write.bulk_role != BulkRole::kNone;
   write.may_be_applied |= HasUnknownOutcome(error.code);
   if (failure_ && sequence >= failure_->sequence) return;
   if (IsRetryable(error.code) && is_retry_scheduled_) return;

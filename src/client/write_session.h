@@ -37,6 +37,8 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     bool has_updates = true;
     State state = State::kWaiting;
     bool may_be_applied = false;
+    // Between two bulk runs, repeating the later writes would send at full rate for seconds.
+    bool awaits_next_run = false;
   };
 
   struct Failure {

@@ -1,1 +1,1 @@
-spantree_add_library(cluster DEPENDS spantree_gateway spantree_reads spantree_slot)
+spantree_add_library(cluster DEPENDS spantree_gateway spantree_query spantree_slot)

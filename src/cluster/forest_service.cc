@@ -8,9 +8,8 @@
 namespace spantree {
 namespace {
 
-constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(500);
-// A rebuild makes every slot replica reload, so peers get this long to offer a checkpoint.
-constexpr Duration kRebuildDelay = std::chrono::seconds(3);
+// Reads wait for a replica only if it has been current at its last progress, within this time.
+constexpr Duration kCurrentReplicaTimeout = std::chrono::seconds(1);
 
 bool IsShardRequest(const wire::ClusterMessage& message) {
   return message.has_work_request() || message.has_label_request() ||
@@ -24,16 +23,13 @@ ForestService::Components::Components(ForestService& service, std::unique_ptr<Fo
     : replica(service, *service.checkpointer_, std::move(forest), start_bounds,
               {.on_progress = [&service] { service.HandleProgress(); },
                .on_log_discontinued = [&service] { service.RecoverReplica(); }}),
-      relay(service, replica),
-      cell(service, replica, [this] { coordinator.HandleCoverage(); }),
-      coordinator(service, replica, cell, relay),
-      read_server(service, replica, service.published_view_),
-      slot_query_relay(service, replica, [this] { cell.AdvanceIdleShards(); }) {}
+      epochs(service, replica),
+      label_server(service.rpc(), replica.pipeline().state()) {}
 
 ForestService::ForestService(Runtime& runtime, NodeContext& context, PublishedView& published_view)
     : Member(runtime, context), published_view_(published_view) {}
 
-ForestService::~ForestService() { published_view_.SetView(nullptr); }
+ForestService::~ForestService() { published_view_.SetReplica({}); }
 
 void ForestService::HandleReportReply(const wire::ReportReply& /*reply*/) {
   const bool is_assigned = FindReplica(placement().forest(), node()).has_value();
@@ -46,11 +42,12 @@ void ForestService::HandleReportReply(const wire::ReportReply& /*reply*/) {
     checkpointer_.reset();
     rebuild_time_.reset();
   }
+  if (components_) components_->epochs.UpdateTopology();
 }
 
 void ForestService::StopReplica() {
   lifetime_.Renew();
-  published_view_.SetView(nullptr);
+  published_view_.SetReplica({});
   components_.reset();
   rebuild_.reset();
 }
@@ -59,7 +56,7 @@ void ForestService::RecoverReplica() {
   StopReplica();
   checkpointer_->FindRecoveryPoint(lifetime_.Guard([this](const Result<RecoveryPoint>& point) {
     if (point) return RestoreCheckpoint(*point);
-    if (!rebuild_time_) rebuild_time_ = runtime().GetTime() + kRebuildDelay;
+    if (!rebuild_time_) rebuild_time_ = runtime().GetTime() + timeouts().GetRebuildDelay();
     if (point.error().code == wire::NOT_FOUND && runtime().GetTime() >= *rebuild_time_) {
       return RebuildFromShards();
     }
@@ -69,7 +66,8 @@ void ForestService::RecoverReplica() {
 
 void ForestService::RetryRecovery(const Error& cause) {
   LogWarning(runtime(), "recovery failed and is retried: {}", cause.message);
-  runtime().Schedule(kRecoveryRetryDelay, lifetime_.Guard([this] { RecoverReplica(); }));
+  runtime().Schedule(timeouts().GetRecoveryRetryDelay(),
+                     lifetime_.Guard([this] { RecoverReplica(); }));
 }
 
 void ForestService::RestoreCheckpoint(const RecoveryPoint& point) {
@@ -100,28 +98,44 @@ void ForestService::RebuildFromShards() {
   });
 }
 
-void ForestService::HandleProgress() {
+void ForestService::PublishReplica() {
   const ForestReplica& replica = components_->replica;
+<<<<<<< HEAD
   published_view_.SetBaseVersion(replica.restored_version());
   published_view_.SetView(replica.CanAnswerReads() ? replica.view() : nullptr);
   components_->cell.HandleProgress();
   components_->coordinator.HandleProgress();
   components_->slot_query_relay.HandleProgress();
   components_->read_server.HandleProgress();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  published_view_.SetBaseVersion(replica.start_bounds().base_version);
+  published_view_.SetView(replica.CanAnswerReads() ? replica.view() : nullptr);
+  components_->cell.HandleProgress();
+  components_->coordinator.HandleProgress();
+  components_->slot_query_relay.HandleProgress();
+  components_->read_server.HandleProgress();
+=======
+  const bool is_awaited = published_view_.SetReplica(
+      {replica.view(), replica.history().committed_epochs(), components_->published_bounds,
+       replica.IsCurrent() ? runtime().GetTime() + kCurrentReplicaTimeout : TimePoint::min(),
+       replica.CanAnswerReads()});
+  if (!is_awaited) return;
+  wire::Message message;
+  message.mutable_cluster()->mutable_view_published();
+  runtime().Send({node(), ServiceKind::kQuery}, std::move(message));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
-// Its shards then wait for it. At a faster cell they would have missed a part of the run, and a
-// large cluster has too many of them to read that from the log.
-bool ForestService::IsFinishingBulkRun() const {
-  if (!layout().is_large() || !components_) return false;
-  const ForestReplica& replica = components_->replica;
-  return !replica.IsCurrent() && replica.HasLogContact() && replica.bulk_follower().has_run();
+void ForestService::HandleProgress() {
+  PublishReplica();
+  components_->epochs.HandleProgress();
 }
 
 std::optional<Error> ForestService::CheckAvailability(const wire::ClusterMessage& message) const {
-  if (message.has_run_updates_request() && IsFinishingBulkRun()) return std::nullopt;
-  if (message.has_label_request() && IsFinishingBulkRun()) {
-    return Error{wire::OVERLOADED, "the forest is being rebuilt"};
+  // A faster replica no longer has the part of the run that this one's shards lack.
+  if (message.has_run_updates_request() && components_ && components_->replica.HasLogContact() &&
+      components_->replica.bulk_follower().has_run()) {
+    return std::nullopt;
   }
   // Shards leave a cell that does not follow the log.
   if (components_ && (!IsShardRequest(message) || components_->replica.IsCurrent()))
@@ -131,57 +145,27 @@ std::optional<Error> ForestService::CheckAvailability(const wire::ClusterMessage
 }
 
 void ForestService::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
-  if (IsShardRequest(message)) staging_relay_.RecordShardRequest(caller.address.node);
   if (const std::optional<Error> error = CheckAvailability(message)) {
     if (caller.request_id != 0) rpc().ReplyWithError(caller, *error);
     return;
   }
-  Cell& cell = components_->cell;
-  switch (message.body_case()) {
-    case wire::ClusterMessage::kEpochRequest:
-      cell.HandleEpochRequest(caller.address.node, message.epoch_request());
-      components_->replica.ConfirmPreparedDelta(caller.address.node, message.epoch_request());
-      return components_->coordinator.HandleRival(
-          caller.address.node, Epoch(message.epoch_request().attempt().base_epoch()));
-    case wire::ClusterMessage::kDeltaProposal:
-      return components_->relay.HandleProposal(std::move(*message.mutable_delta_proposal()));
-    case wire::ClusterMessage::kCellResult:
-      return components_->coordinator.HandleCellResult(caller.address.node, message.cell_result());
-    case wire::ClusterMessage::kWorkRequest:
-      components_->slot_query_relay.RecordPoll(caller.address.node);
-      return cell.HandleWorkRequest(caller, std::move(*message.mutable_work_request()));
-    case wire::ClusterMessage::kSlotResult:
-      return cell.HandleSlotResult(caller.address.node, message.slot_result());
-    case wire::ClusterMessage::kLabelRequest:
-      components_->replica.RecordLabelRequest();
-      return cell.HandleLabelRequest(caller, message.label_request());
-    case wire::ClusterMessage::kStagingRequest:
-      return staging_relay_.HandleRequest(caller, message.staging_request());
-    case wire::ClusterMessage::kRunUpdatesRequest:
-      return HandleRunUpdatesRequest(caller, message.run_updates_request());
-    case wire::ClusterMessage::kSlotQuery:
-      return components_->slot_query_relay.HandleQuery(caller.address.node, message.slot_query());
-    case wire::ClusterMessage::kSlotQueryResult:
-      if (caller.address.service == ServiceKind::kShard) {
-        return components_->slot_query_relay.HandleShardResult(message.slot_query_result());
-      }
-      return components_->read_server.analysis_server().HandleCellResult(
-          message.slot_query_result());
-    case wire::ClusterMessage::kForestRequest:
-      return components_->read_server.HandleRequest(caller,
-                                                    std::move(*message.mutable_forest_request()));
-    default:
-      return;
+  BulkFollower& bulk_follower = components_->replica.bulk_follower();
+  if (message.has_work_request() || message.has_label_request()) {
+    bulk_follower.AnnounceRun(*components_->replica.view(), caller.address);
   }
-}
-
-void ForestService::HandleRunUpdatesRequest(const Caller& caller,
-                                            const wire::RunUpdatesRequest& request) {
-  const ForestReplica& replica = components_->replica;
-  wire::Message reply;
-  *reply.mutable_cluster()->mutable_run_updates_reply() =
-      replica.bulk_follower().GetRunUpdates(request, replica.history().last_version());
-  rpc().Reply(caller, std::move(reply));
+  switch (message.body_case()) {
+    case wire::ClusterMessage::kLabelRequest:
+      components_->replica.pipeline().RetainSplices();
+      return components_->label_server.HandleRequest(caller,
+                                                     std::move(*message.mutable_label_request()));
+    case wire::ClusterMessage::kStagingRequest:
+      return bulk_follower.HandleStagingRequest(caller, message.staging_request());
+    case wire::ClusterMessage::kRunUpdatesRequest:
+      return bulk_follower.HandleRunUpdatesRequest(caller, message.run_updates_request(),
+                                                   components_->replica.history().last_version());
+    default:
+      return components_->epochs.HandleMessage(caller, std::move(message));
+  }
 }
 
 MemoryReserve ForestService::GetMemoryReserve() const {
@@ -209,13 +193,26 @@ void ForestService::FillReport(wire::ServiceReport& report) {
   if (!components_) checkpointer_->RecordProgress();
   checkpointer_->FillClaim(*report.add_replicas());
   if (!components_) return;
+<<<<<<< HEAD
   // Otherwise a slow or abandoned export would make the cluster refuse puts.
   if (report.is_memory_full()) components_->read_server.ExpireSupersededExports();
   LimitSiteCount(report);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // Otherwise a slow or abandoned export would make the cluster refuse puts.
+  if (report.is_memory_full()) components_->read_server.ExpireSupersededExports();
+=======
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   components_->replica.FillReport(report);
+<<<<<<< HEAD
   components_->cell.FillReport(report);
   components_->coordinator.FillReport(report);
   components_->slot_query_relay.FillReport(report);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  components_->cell.FillReport(report);
+  components_->coordinator.FillReport(report);
+=======
+  components_->epochs.FillReport(report);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace spantree

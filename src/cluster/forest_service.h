@@ -1,5 +1,5 @@
 // The forest role of one node: it recovers a replica while the placement assigns one, and passes
-// messages to that replica's cell, coordinator and read server.
+// messages to that replica's epoch protocol and servers.
 //
 // Those components share the service's thread and one lifetime: a recovery destroys them all, with
 // their pending callbacks. Other threads see only immutable views, through PublishedView.
@@ -7,12 +7,10 @@
 
 #include <memory>
 
-#include "cluster/bulk/staging_relay.h"
-#include "cluster/epoch/coordinator.h"
+#include "cluster/epoch/epoch_driver.h"
 #include "cluster/epoch/forest_rebuild.h"
+#include "cluster/epoch/label_server.h"
 #include "cluster/member/published_view.h"
-#include "cluster/reads/read_server.h"
-#include "cluster/reads/slot_query_relay.h"
 
 namespace spantree {
 
@@ -28,11 +26,10 @@ class ForestService : public Member {
                const LogBounds& start_bounds);
 
     ForestReplica replica;
-    DeltaRelay relay;
-    Cell cell;
-    Coordinator coordinator;
-    ForestReadServer read_server;
-    SlotQueryRelay slot_query_relay;
+    EpochDriver epochs;
+    LabelServer label_server;
+    std::shared_ptr<const LogBounds> published_bounds =
+        std::make_shared<LogBounds>(replica.start_bounds());
   };
 
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
@@ -49,17 +46,15 @@ class ForestService : public Member {
   void RetryRecovery(const Error& cause);
   void StopReplica();
   void HandleProgress();
-  bool IsFinishingBulkRun() const;
+  void PublishReplica();
   // Returns the reason why `message` is refused. Without one, `components_` exists.
   std::optional<Error> CheckAvailability(const wire::ClusterMessage& message) const;
-  void HandleRunUpdatesRequest(const Caller& caller, const wire::RunUpdatesRequest& request);
 
   PublishedView& published_view_;
   std::unique_ptr<Checkpointer> checkpointer_;  // Null unless a replica is assigned.
   std::optional<TimePoint> rebuild_time_;       // When to stop waiting for a peer's checkpoint.
   std::unique_ptr<ForestRebuild> rebuild_;
   std::unique_ptr<Components> components_;
-  StagingRelay staging_relay_{*this};
   Lifetime lifetime_;
 };
 

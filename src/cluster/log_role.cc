@@ -1,6 +1,5 @@
 #include "cluster/log_role.h"
 
-#include "cluster/control/connectivity_monitor.h"
 #include "cluster/control/controller.h"
 #include "cluster/history/census.h"
 #include "cluster/member/checkpointer.h"
@@ -17,7 +16,7 @@ std::vector<Address> GetLogClients(const wire::Placement& placement,
                                    const ClusterOptions& options) {
   std::vector<Address> clients;
   for (const wire::NodeInfo& node : placement.nodes()) {
-    if (IsLargeCluster(placement, options) && !IsHub(placement, node.id())) continue;
+    if (!IsChildOfLog(placement, options, node.id())) continue;
     for (const ServiceKind kind : kServiceKinds) {
       if (kind == ServiceKind::kLog || !IsServiceActive(placement, {node.id(), kind})) continue;
       clients.push_back({node.id(), kind});
@@ -35,6 +34,7 @@ LogOptions GetLogOptions(const ClusterOptions& options, const wire::NodeInfo& no
     log.segment_bytes = std::min(log.segment_bytes, GetMaxLogCacheBytes(node.memory_bytes()));
   }
   log.min_backlog_limit_updates = options.min_backlog_limit_epochs * options.max_epoch_updates;
+  log.scrub_interval = options.checkpoint_interval;
   return log;
 }
 
@@ -54,13 +54,13 @@ class LogRole : public Service {
   LogRole(Runtime& runtime, NodeContext& context)
       : rpc_(runtime),
         census_(rpc_, context),
-        log_(rpc_, context.witness, census_, context.map.GetPlacement()->log_members(),
+        log_(rpc_, context.failure_monitor, context.witness, census_,
+             context.map.GetPlacement()->log_members(),
              GetLogClients(*context.map.GetPlacement(), context.options),
              GetLogOptions(context.options,
                            *FindNode(*context.map.GetPlacement(), runtime.GetAddress().node))),
         reconciler_(rpc_, log_, context),
-        controller_(rpc_, log_, context, reconciler_),
-        connectivity_monitor_(rpc_, log_, context) {
+        controller_(rpc_, log_, context, reconciler_) {
     PollMap(context);
   }
 
@@ -78,6 +78,7 @@ class LogRole : public Service {
       }
       const bool is_unused = sender.node == self.node && !IsServiceActive(*placement_, self);
       ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
+<<<<<<< HEAD
     } else if (message.cluster().membership().has_join_request()) {
       reconciler_.HandleJoinRequest(caller, message.cluster().membership().join_request());
     } else if (message.cluster().membership().has_removal_confirmation()) {
@@ -85,6 +86,15 @@ class LogRole : public Service {
           caller, message.cluster().membership().removal_confirmation().node());
     } else if (message.cluster().has_connectivity_survey()) {
       connectivity_monitor_.HandleSurvey(caller, message.cluster().connectivity_survey());
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    } else if (message.cluster().has_membership()) {
+      reconciler_.HandleMessage(caller, message.cluster().membership());
+    } else if (message.cluster().has_connectivity_survey()) {
+      connectivity_monitor_.HandleSurvey(caller, message.cluster().connectivity_survey());
+=======
+    } else if (message.cluster().has_membership()) {
+      reconciler_.HandleMessage(caller, message.cluster().membership());
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     } else if (message.has_cluster()) {
       controller_.HandleMessage(caller, *message.mutable_cluster());
     }
@@ -110,7 +120,6 @@ class LogRole : public Service {
   LogService log_;
   Reconciler reconciler_;
   Controller controller_;
-  ConnectivityMonitor connectivity_monitor_;
 };
 
 LogRoleStarter::LogRoleStarter(Runtime& runtime, NodeContext& context)

@@ -4,6 +4,7 @@
 #include "cluster/gateway/gateway.h"
 #include "cluster/history/fenced_service.h"
 #include "cluster/log_role.h"
+#include "cluster/query/query_service.h"
 #include "cluster/slot/shard_service.h"
 #include "cluster/topology/sizing.h"
 
@@ -24,24 +25,43 @@ NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
           membership.is_restored_copy,
           membership.first_release_revision,
           ClusterMap(std::move(membership.placement)),
+<<<<<<< HEAD
           Witness(std::move(membership.history),
                   membership.is_confirmed && !membership.is_restored_copy)};
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+          Witness(std::move(membership.history), membership.is_confirmed)};
+=======
+          Witness(std::move(membership.history), membership.is_confirmed),
+          FailureMonitor(membership.node, options.timeouts)};
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace
 
 Node::Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership)
+<<<<<<< HEAD
     : context_(CreateContext(options, std::move(identity), membership)),
       published_view_(std::make_unique<PublishedView>(context_.witness)) {
   context_.status.SetOutages(std::move(membership.outages));
 }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    : context_(CreateContext(options, std::move(identity), std::move(membership))),
+      published_view_(std::make_unique<PublishedView>(context_.witness)) {}
+=======
+    : context_(CreateContext(options, std::move(identity), std::move(membership))),
+      published_view_(std::make_unique<PublishedView>(context_.witness)),
+      snapshot_orders_(std::make_unique<SnapshotOrders>()) {}
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 Node::~Node() = default;
 
 std::unique_ptr<Service> Node::CreateService(Runtime& runtime) {
   const ServiceKind kind = runtime.GetAddress().service;
-  const bool holds_replicas = kind == ServiceKind::kForest || kind == ServiceKind::kShard;
-  return std::make_unique<FencedService>(runtime, context_.witness, holds_replicas,
+  if (kind == ServiceKind::kMonitor) return context_.failure_monitor.CreateService(runtime);
+  const bool holds_replicas =
+      kind == ServiceKind::kForest || kind == ServiceKind::kShard || kind == ServiceKind::kQuery;
+  return std::make_unique<FencedService>(runtime, context_.witness, context_.failure_monitor,
+                                         context_.status, holds_replicas,
                                          std::bind_front(&Node::CreateUnfencedService, this));
 }
 
@@ -56,8 +76,11 @@ std::unique_ptr<Service> Node::CreateUnfencedService(Runtime& runtime, uint64_t 
       published_view_->SetResetCount(reset_count);
       return std::make_unique<ForestService>(runtime, context_, *published_view_);
     case ServiceKind::kShard:
-      return std::make_unique<ShardService>(runtime, context_);
+      return std::make_unique<ShardService>(runtime, context_, *snapshot_orders_);
+    case ServiceKind::kQuery:
+      return std::make_unique<QueryService>(runtime, context_, *published_view_, *snapshot_orders_);
     case ServiceKind::kGateway:
+    case ServiceKind::kMonitor:
       break;
   }
   auto gateway = std::make_unique<Gateway>(runtime, context_, *published_view_);

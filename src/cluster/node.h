@@ -13,6 +13,7 @@ namespace spantree {
 class LogRoleStarter;
 class MembershipStore;
 class PublishedView;
+class SnapshotOrders;
 
 // Must outlive the services that it creates.
 class Node {
@@ -48,6 +49,7 @@ class Node {
 
   NodeContext context_;
   std::unique_ptr<PublishedView> published_view_;
+  std::unique_ptr<SnapshotOrders> snapshot_orders_;
   Api* api_ = nullptr;
   MembershipStore* membership_store_ = nullptr;
   LogRoleStarter* log_ = nullptr;

@@ -30,6 +30,7 @@ class ForestView {
   // Builds the path index of the last delta, or waits for the thread that does. Path queries,
   // ClassifyLinks and PlanDelta call it.
   const LayeredTree& GetIndexedTree() const { return tree_.GetIndexedTree(); }
+  bool IsIndexed() const { return tree_.IsIndexed(); }
 
   Epoch GetEpoch() const { return header_.epoch; }
   Version GetVersion() const { return header_.version; }

@@ -27,7 +27,7 @@ class IdFilter {
  private:
   static constexpr size_t kBitsPerId = 12;
 
-  // The hash is independent of GetSlot's, like that of IdMap.
+  // The hash is independent of GetSlotIndex's, like that of IdMap.
   size_t GetWordIndex(uint64_t id) const { return (MixBits(~id) >> 32) * words_.size() >> 32; }
 
   static uint64_t GetBits(uint64_t id) {

@@ -3,6 +3,7 @@
 // thread.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -23,12 +24,16 @@ class LazyTree {
   // For everything but RaiseMaxima and CompressPaths.
   const LayeredTree& lookup_tree() const { return lookup_tree_; }
 
+  // Whether GetIndexedTree returns at once.
+  bool IsIndexed() const { return !merge_ || merge_->is_finished; }
+
   // The first caller does the work, and concurrent callers wait for it.
   const LayeredTree& GetIndexedTree() const {
     if (!merge_) return lookup_tree_;
     std::call_once(merge_->flag, [this] {
       merge_->tree = lookup_tree_;
       merge_->tree.MergeLayers(first_merged_layer_);
+      merge_->is_finished = true;
     });
     return merge_->tree;
   }
@@ -36,6 +41,7 @@ class LazyTree {
  private:
   struct Merge {
     std::once_flag flag;
+    std::atomic<bool> is_finished = false;
     LayeredTree tree;
   };
 

@@ -6,15 +6,31 @@
 #include "format/site_fields.h"
 #include "format/unicode_text.h"
 #include "graph/check.h"
+<<<<<<< HEAD
 #include "graph/parallel_for.h"
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+#include "graph/decimal_digits.h"
+#include "graph/parallel_for.h"
+=======
+#include "graph/decimal_digits.h"
+#include "graph/parallel_algorithms.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
 
 constexpr size_t kMinPlainRowBytes = 8;
+<<<<<<< HEAD
 constexpr std::string_view kExtraColumnsRemedy =
     "pass --ignore-extra-columns (HTTP: ignore_extra_columns=true)";
 constexpr std::string_view kLiteralNamesRemedy = "pass --literal-names (HTTP: literal_names=true)";
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+// Fewer rows do not repay starting the compute threads.
+constexpr size_t kMinParallelRowCount = 16'384;
+// These rows are parsed serially after each parallel step. They refill the buffer.
+constexpr size_t kSerialRowCount = 32;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 // Indexed by UpdateField.
 constexpr auto kUpdateFields =
@@ -94,6 +110,38 @@ void ClearUnusedFields(std::span<std::string_view> fields) {
   if (IsAnyWord(fields[kOpField], {"delete"})) fields[kCostField] = {};
 }
 
+// Appends a value for each of the plain rows at the start of `text` that end within `max_bytes`,
+// and returns their length. parse_row(text, value) returns the length of a row, or 0 if it is not
+// plain. A part starts after a line feed, which ends a row if all rows before it are plain.
+template <class Value, class ParseRow>
+size_t ParsePlainRows(std::string_view text, size_t max_bytes, size_t thread_count,
+                      std::vector<Value>& output, ParseRow parse_row) {
+  const auto find_start = [&](size_t part) {
+    return text.substr(0, max_bytes * part / thread_count).rfind('\n') + 1;
+  };
+  std::vector<std::pair<size_t, std::vector<Value>>> parts(thread_count);
+  RunInParallel(thread_count, thread_count, [&](size_t part) {
+    std::vector<Value> values;
+    size_t offset = find_start(part);
+    for (const size_t end = find_start(part + 1); offset < end;) {
+      const size_t length = parse_row(text.substr(offset), values.emplace_back());
+      if (length == 0) {
+        values.pop_back();
+        break;
+      }
+      offset += length;
+    }
+    parts[part] = {offset, std::move(values)};
+  });
+  size_t byte_count = 0;
+  for (size_t part = 0; part < thread_count && byte_count == find_start(part); ++part) {
+    const auto& [end_offset, values] = parts[part];
+    byte_count = end_offset;
+    output.insert(output.end(), values.begin(), values.end());
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 CsvReader::CsvReader(std::istream& input, CsvOptions options)
@@ -150,18 +198,50 @@ void CsvReader::CheckHeader() {
 std::vector<Update> CsvReader::ReadUpdates(size_t max_count) {
   std::vector<Update> updates;
   updates.reserve(std::min(max_count, tokenizer_.GetUnreadText().size() / kMinPlainRowBytes));
-  while (updates.size() < max_count) {
-    if (ReadRow(updates.emplace_back())) continue;
-    updates.pop_back();
-    break;
+  // A row that is not plain discards the work of later parts, so there is no further attempt.
+  for (bool is_parallel = GetComputeThreadCount() > 1; updates.size() < max_count;
+       is_parallel = is_parallel && ReadPlainRows(max_count, updates)) {
+    const size_t end = std::min(max_count, updates.size() + kSerialRowCount);
+    while (updates.size() < end) {
+      if (ReadRow(updates.emplace_back())) continue;
+      updates.pop_back();
+      return updates;
+    }
   }
   return updates;
 }
 
+bool CsvReader::ReadPlainRows(size_t max_count, std::vector<Update>& updates) {
+  if (!allows_plain_rows_) return false;
+  const std::string_view text = tokenizer_.GetBufferedText();
+  const size_t mean_row_bytes = consumed_bytes() / row_count_;
+  const size_t initial_count = updates.size();
+  if (max_count - initial_count < kScanGrainSize ||
+      row_count_ + text.size() / mean_row_bytes < kMinParallelRowCount) {
+    return false;
+  }
+  const size_t max_bytes =
+      std::min(max_count - initial_count, text.size() / mean_row_bytes) * mean_row_bytes;
+  size_t byte_count =
+      ParsePlainRows(text, max_bytes, std::min(GetComputeThreadCount(), kMaxThreadCount), updates,
+                     [dialect = GetPlainDialect()](std::string_view row, Update& update) {
+                       return ParsePlainCsvRow(row, dialect, update);
+                     });
+  const bool are_all_plain = text.find('\n', byte_count) >= max_bytes;
+  for (; updates.size() > max_count; updates.pop_back()) {
+    byte_count = text.rfind('\n', byte_count - 2) + 1;
+  }
+  for (size_t index = initial_count; index < updates.size() && !has_read_put_; ++index) {
+    RecordOperation(updates[index].operation);
+  }
+  ConsumePlainRows(updates.size() - initial_count, byte_count);
+  return are_all_plain && (byte_count > 0 || max_bytes < kSerialRowCount * mean_row_bytes);
+}
+
 // Returns false at the end of the input.
 bool CsvReader::ReadRow(Update& update) {
-  while (!allows_plain_rows_ || !ConsumePlainRow(ParsePlainCsvRow(tokenizer_.GetUnreadText(),
-                                                                  GetPlainDialect(), update))) {
+  while (!allows_plain_rows_ || !ConsumePlainRows(1, ParsePlainCsvRow(tokenizer_.GetUnreadText(),
+                                                                      GetPlainDialect(), update))) {
     if (!tokenizer_.ReadRecord()) return false;
     if (!header_.IsRow(tokenizer_.fields()) || header_.ConsumeFooter(tokenizer_, row_count_))
       continue;
@@ -174,13 +254,52 @@ bool CsvReader::ReadRow(Update& update) {
       RejectRow(AppendRemedy(error.what()));
     }
   }
-  if (!has_read_put_) [[unlikely]] {
-    has_read_put_ |= update.operation == Operation::kPut;
-    has_read_cost_ |= update.operation != Operation::kDelete;
-  }
+  if (!has_read_put_) [[unlikely]]
+    RecordOperation(update.operation);
   return true;
 }
 
+<<<<<<< HEAD
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+// psql ends a table with "(3 rows)", and sqlcmd with "(3 rows affected)".
+bool CsvReader::ConsumeRowCountFooter() {
+  std::string_view text = tokenizer_.fields()[0];
+  if (tokenizer_.fields().size() > 1 || !text.starts_with('(')) return false;
+  text.remove_prefix(1);
+  uint64_t expected_count = 0;
+  if (!ConsumeDigits(text, expected_count) || !text.starts_with(" row") || !text.ends_with(')'))
+    return false;
+  const uint64_t actual_count = row_count_ - std::exchange(row_count_at_footer_, row_count_);
+  if (actual_count == expected_count) return true;
+  throw InputError(
+      fmt::format("line {}: the footer counts {} rows, but the table has {}; export it again, or "
+                  "remove the footer",
+                  tokenizer_.line_number(), expected_count, actual_count));
+}
+
+=======
+void CsvReader::RecordOperation(Operation operation) {
+  has_read_put_ |= operation == Operation::kPut;
+  has_read_cost_ |= operation != Operation::kDelete;
+}
+
+// psql ends a table with "(3 rows)", and sqlcmd with "(3 rows affected)".
+bool CsvReader::ConsumeRowCountFooter() {
+  std::string_view text = tokenizer_.fields()[0];
+  if (tokenizer_.fields().size() > 1 || !text.starts_with('(')) return false;
+  text.remove_prefix(1);
+  uint64_t expected_count = 0;
+  if (!ConsumeDigits(text, expected_count) || !text.starts_with(" row") || !text.ends_with(')'))
+    return false;
+  const uint64_t actual_count = row_count_ - std::exchange(row_count_at_footer_, row_count_);
+  if (actual_count == expected_count) return true;
+  throw InputError(
+      fmt::format("line {}: the footer counts {} rows, but the table has {}; export it again, or "
+                  "remove the footer",
+                  tokenizer_.line_number(), expected_count, actual_count));
+}
+
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 // The field parsers also serve JSON, to which these options do not apply.
 std::string CsvReader::AppendRemedy(std::string message) const {
   if (IsTotalsLabel(tokenizer_.fields()[0])) {
@@ -212,8 +331,8 @@ uint64_t CsvReader::SkipRows(uint64_t max_count, RowSummary& summary) {
   for (Update update; summary.link_ids.size() < max_count;
        summary.link_ids.push_back(update.link.id)) {
     if (allows_plain_rows_ && has_read_put_ &&
-        ConsumePlainRow(
-            MeasurePlainCsvRow(tokenizer_.GetUnreadText(), GetPlainDialect(), update.link.id))) {
+        ConsumePlainRows(
+            1, MeasurePlainCsvRow(tokenizer_.GetUnreadText(), GetPlainDialect(), update.link.id))) {
       continue;
     }
     if (!ReadRow(update)) break;
@@ -224,35 +343,16 @@ uint64_t CsvReader::SkipRows(uint64_t max_count, RowSummary& summary) {
   return summary.link_ids.size();
 }
 
-// A part starts after a line feed, which ends a row if all rows before it are plain.
 uint64_t CsvReader::SkipPlainRows(size_t thread_count, RowSummary& summary) {
   summary.link_ids.clear();
   if (!allows_plain_rows_ || !has_read_put_ || HasField(kOpField)) return 0;
   const std::string_view text = tokenizer_.GetBufferedText();
-  const auto find_start = [&](size_t part) {
-    return text.substr(0, text.size() * part / thread_count).rfind('\n') + 1;
-  };
-  std::vector<std::pair<size_t, std::vector<LinkId>>> parts(thread_count);
-  RunInParallel(thread_count, thread_count, [&, dialect = GetPlainDialect()](size_t part) {
-    std::vector<LinkId> ids;
-    size_t offset = find_start(part);
-    for (const size_t end = find_start(part + 1); offset < end;) {
-      LinkId id;
-      const size_t length = MeasurePlainCsvRow(text.substr(offset), dialect, id);
-      if (length == 0) break;
-      ids.push_back(id);
-      offset += length;
-    }
-    parts[part] = {offset, std::move(ids)};
-  });
-  size_t byte_count = 0;
-  for (size_t part = 0; part < thread_count && byte_count == find_start(part); ++part) {
-    const auto& [end_offset, ids] = parts[part];
-    byte_count = end_offset;
-    summary.link_ids.insert(summary.link_ids.end(), ids.begin(), ids.end());
-  }
-  if (byte_count > 0) tokenizer_.SkipRecords(summary.link_ids.size(), byte_count);
-  row_count_ += summary.link_ids.size();
+  const size_t byte_count =
+      ParsePlainRows(text, text.size(), thread_count, summary.link_ids,
+                     [dialect = GetPlainDialect()](std::string_view row, LinkId& id) {
+                       return MeasurePlainCsvRow(row, dialect, id);
+                     });
+  ConsumePlainRows(summary.link_ids.size(), byte_count);
   summary.row_count += summary.link_ids.size();
   return summary.link_ids.size();
 }
@@ -266,12 +366,12 @@ PlainCsvDialect CsvReader::GetPlainDialect() const {
   return {HasField(kOpField), number_format_.has_decimal_point()};
 }
 
-// `length` is 0 if the next row is not plain.
-bool CsvReader::ConsumePlainRow(size_t length) {
-  if (length == 0) return false;
-  tokenizer_.SkipRecords(1, length);
+// `byte_count` is 0 if the next row is not plain.
+bool CsvReader::ConsumePlainRows(size_t row_count, size_t byte_count) {
+  if (byte_count == 0) return false;
+  tokenizer_.SkipRecords(row_count, byte_count);
   line_number_ = tokenizer_.line_number();
-  ++row_count_;
+  row_count_ += row_count;
   return true;
 }
 

@@ -46,12 +46,15 @@ struct RowSummary {
 
 class CsvReader {
  public:
+  // More threads gain nothing, because one reads the input.
+  static constexpr size_t kMaxThreadCount = 8;
+
   // Both constructors read the header. `input` and `text` must outlive the reader.
   explicit CsvReader(std::istream& input, CsvOptions options = {});
   explicit CsvReader(std::string_view text, CsvOptions options = {});
 
   // Returns the next rows: fewer than `max_count` only at the end of the input. A row of graph.csv
-  // is a put.
+  // is a put. Plain rows are parsed on the compute threads.
   std::vector<Update> ReadUpdates(size_t max_count);
   // Consumes and validates the same rows as ReadUpdates, but faster, and adds them to `summary`.
   // Returns their count.
@@ -82,8 +85,20 @@ class CsvReader {
 
   void CheckHeader();
   bool ReadRow(Update& update);
+  // Appends the plain rows at the start of the buffer, up to a size of `max_count`. Returns false
+  // if it met another row.
+  bool ReadPlainRows(size_t max_count, std::vector<Update>& updates);
+  void RecordOperation(Operation operation);
   PlainCsvDialect GetPlainDialect() const;
+<<<<<<< HEAD
   bool ConsumePlainRow(size_t length);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  bool ConsumePlainRow(size_t length);
+  bool ConsumeRowCountFooter();
+=======
+  bool ConsumePlainRows(size_t row_count, size_t byte_count);
+  bool ConsumeRowCountFooter();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   Update ParseRow();
   bool StartsWithSite() const;
   void CheckRowHasNoTotals() const;

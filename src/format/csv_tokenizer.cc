@@ -11,8 +11,6 @@
 namespace spantree {
 namespace {
 
-constexpr size_t kBufferBytes = 4 * CsvTokenizer::kMaxRecordBytes;
-
 constexpr bool IsLineEnd(char character) { return character == '\n' || character == '\r'; }
 
 constexpr bool IsSpace(char character) { return character == ' ' || character == '\t'; }
@@ -65,7 +63,7 @@ void CsvTokenizer::StartInput(std::string_view encoding) {
   if (!encoding.empty()) decoder_.emplace(encoding, std::exchange(unread_, {}), input_);
   loaded_bytes_ = unread_.size();
   if (decoder_ || input_ != nullptr) {
-    buffer_.resize(kBufferBytes);
+    buffer_ = std::make_unique_for_overwrite<Buffer>();
     RefillBuffer();
   }
   if (unread_.starts_with(kByteOrderMark)) unread_.remove_prefix(kByteOrderMark.size());
@@ -74,15 +72,15 @@ void CsvTokenizer::StartInput(std::string_view encoding) {
 
 void CsvTokenizer::RefillBuffer() {
   const size_t kept_bytes = unread_.size();
-  std::ranges::copy(unread_, buffer_.data());
-  const std::span<char> output = std::span(buffer_).subspan(kept_bytes);
+  std::ranges::copy(unread_, buffer_->data());
+  const std::span<char> output = std::span(*buffer_).subspan(kept_bytes);
   const size_t read_bytes = decoder_ ? decoder_->ReadText(output)
                                      : input_->read(output.data(), std::ssize(output)).gcount();
   loaded_bytes_ += read_bytes;
   if (input_ != nullptr && input_->bad()) {
     throw InputError(fmt::format("read error after byte {}", loaded_bytes_));
   }
-  unread_ = {buffer_.data(), kept_bytes + read_bytes};
+  unread_ = {buffer_->data(), kept_bytes + read_bytes};
   has_unbuffered_input_ = decoder_ ? !decoder_->is_at_end() : input_->good();
 }
 

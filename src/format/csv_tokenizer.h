@@ -3,9 +3,11 @@
 // with a byte order mark, as in concatenated files.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <forward_list>
 #include <istream>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -69,6 +71,8 @@ class CsvTokenizer {
   uint64_t consumed_bytes() const { return loaded_bytes_ - unread_.size(); }
 
  private:
+  using Buffer = std::array<char, 4 * kMaxRecordBytes>;
+
   void RefillBuffer();
   void StartInput(std::string_view encoding);
   std::string_view ReadQuotedField(const char*& cursor, const char* end);
@@ -78,7 +82,7 @@ class CsvTokenizer {
   bool is_pipe_ = false;
   std::optional<TextDecoder> decoder_;
   bool has_unbuffered_input_ = false;
-  std::string buffer_;
+  std::unique_ptr<Buffer> buffer_;  // Uninitialized, so that a short input touches few pages.
   std::string_view unread_;
   std::string_view record_text_;  // Including the line terminator.
   uint64_t loaded_bytes_ = 0;

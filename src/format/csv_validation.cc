@@ -11,8 +11,6 @@
 namespace spantree {
 namespace {
 
-constexpr size_t kMaxThreadCount = 8;
-
 [[noreturn]] void RejectDuplicate(CsvReader reader, LinkId id) {
   RowSummary rows;
   uint64_t first_line_number = 0;
@@ -32,7 +30,7 @@ RowSummary ValidateCsvFile(InputFile& input, const CsvOptions& options,
   CsvReader reader(input.stream(), options);
   DuplicateFinder finder;
   RowSummary rows;
-  const size_t thread_count = std::min(GetCoreCount(), kMaxThreadCount);
+  const size_t thread_count = std::min(GetCoreCount(), CsvReader::kMaxThreadCount);
   do {
     const uint64_t start_offset = reader.consumed_bytes();
     reader.SkipPlainRows(thread_count, rows);
@@ -42,7 +40,7 @@ RowSummary ValidateCsvFile(InputFile& input, const CsvOptions& options,
     reader.SkipRows(was_plain ? 32 : 100'000, rows);
     if (reader.NeedsDistinctIds()) finder.AddIds(rows.link_ids);
     on_progress(rows.row_count);
-  } while (!rows.link_ids.empty());
+  } while (!reader.IsAtEnd());
   input.FinishHash();
   input.Rewind();
   if (const std::optional<LinkId> id = finder.FindDuplicate(thread_count))

@@ -16,7 +16,10 @@ inline constexpr std::string_view kRepeatedLinkIdRemedy =
 
 class DistinctLinkIds {
  public:
-  // Adds the ids of the next rows. Throws InputError for the first that an earlier row had.
+  DistinctLinkIds();
+
+  // Adds the ids of the next rows, on the compute threads. Throws InputError for the first that an
+  // earlier row had.
   void AddIds(std::span<const LinkId> ids);
 
  private:
@@ -28,9 +31,13 @@ class DistinctLinkIds {
     uint64_t& FindSlot(uint64_t hash);
     bool InsertHash(uint64_t hash);
 
-    LargeArray<uint64_t> slots{8};
+    LargeArray<uint64_t> slots;
     size_t hash_count = 0;
   };
+
+  // Inserts those of `hashes` whose partition is in [begin, end), in order. Returns the index of
+  // the first that is not new, or else hashes.size().
+  size_t InsertHashes(std::span<const uint64_t> hashes, size_t begin, size_t end);
 
   // Growing a single table would pause the input for longer than a bulk run's idle timeout.
   std::array<Partition, 256> partitions_;

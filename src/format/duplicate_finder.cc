@@ -7,8 +7,33 @@
 #include "graph/parallel_for.h"
 
 namespace spantree {
+<<<<<<< HEAD
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+namespace {
+
+const char* GetTemporaryDirectory() {
+  const char* const directory = std::getenv("TMPDIR");
+  return directory == nullptr ? P_tmpdir : directory;
+}
+
+[[noreturn]] void ThrowFileError(int error_number) {
+  throw std::system_error(error_number, std::generic_category(),
+                          fmt::format("cannot keep the link ids in a temporary file in TMPDIR={}",
+                                      GetTemporaryDirectory()));
+}
+
+}  // namespace
+=======
+namespace {
+
+// Fewer do not repay starting a thread.
+constexpr uint64_t kMinIdsPerThread = 1 << 16;
+
+}  // namespace
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 void DuplicateFinder::AddIds(std::span<const LinkId> ids) {
+  id_count_ += ids.size();
   for (const LinkId id : ids) {
     Partition& partition = partitions_[MixBits(id.value) >> (64 - kPartitionBits)];
     partition.ids.push_back(id);
@@ -25,7 +50,7 @@ void DuplicateFinder::SpillBlock(Partition& partition) {
 
 std::optional<LinkId> DuplicateFinder::FindDuplicate(size_t thread_count) const {
   std::vector<std::optional<LinkId>> duplicates(partitions_.size());
-  RunInParallel(partitions_.size(), thread_count,
+  RunInParallel(partitions_.size(), std::min(thread_count, id_count_ / kMinIdsPerThread),
                 [&](size_t index) { duplicates[index] = SearchPartition(partitions_[index]); });
   return std::ranges::max(duplicates);
 }

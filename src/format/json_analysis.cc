@@ -3,6 +3,7 @@
 #include "format/fields.h"
 #include "format/json_responses.h"
 #include "format/json_table.h"
+#include "format/site_fields.h"
 #include "format/text_builder.h"
 
 namespace spantree {
@@ -58,6 +59,27 @@ std::string FormatLinkIds(std::span<const LinkId> link_ids) {
     AppendText(text, R"({"link_id":")", id, R"("})");
   });
   return output + '}';
+}
+
+std::vector<SiteId> ParseSites(std::string_view json, SiteResolver& resolver) {
+  constexpr std::array<std::string_view, 1> kColumnNames = {"site"};
+  std::vector<SiteId> sites;
+  ParseJsonTable(json, {{}, "sites", kColumnNames, kMaxSitesPerQuery},
+                 [&](auto columns) { sites.push_back(resolver.ResolveSite("site", columns[0])); });
+  return sites;
+}
+
+std::string FormatSites(std::span<const SiteId> sites) {
+  std::string output = R"({"sites":)";
+  AppendJsonArray(sites, output, [](SiteId site, std::string& text) {
+    AppendText(text, R"({"site":")", site, R"("})");
+  });
+  return output + '}';
+}
+
+std::string DescribeSiteLimit() {
+  return fmt::format("the request has more than {} sites; divide it, or export the whole graph",
+                     kMaxSitesPerQuery);
 }
 
 std::string FormatTreePath(const AnalysisResult& result) {

@@ -5,12 +5,20 @@
 
 #include "format/fields.h"
 #include "format/text_builder.h"
+#include "graph/change_kinds.h"
 #include "graph/check.h"
 
 namespace spantree {
 namespace {
 
 namespace json = boost::json;
+
+void AppendSummaryFields(const TreeSummary& summary, std::string_view total_text,
+                         std::string& output) {
+  output.append(R"("total_cost":")").append(total_text);
+  AppendText(output, R"(","link_count":)", summary.link_count, R"(,"site_count":)",
+             summary.site_count, R"(,"component_count":)", summary.component_count);
+}
 
 // Every result carries the version, so that it has the same shape alone and in a batch.
 class ResultWriter {
@@ -28,9 +36,7 @@ class ResultWriter {
   void AppendFields(const TreeSummary& summary, std::string& output) {
     // Converting a total takes far longer than anything else, and one version has only one.
     if (total_text_.empty()) total_text_ = summary.total_cost.ToString();
-    output.append(R"("total_cost":")").append(total_text_);
-    AppendText(output, R"(","link_count":)", summary.link_count, R"(,"site_count":)",
-               summary.site_count, R"(,"component_count":)", summary.component_count);
+    AppendSummaryFields(summary, total_text_, output);
   }
   static void AppendFields(const InTreeResult& result, std::string& output) {
     output += result.in_tree ? R"("in_tree":true)" : R"("in_tree":false)";
@@ -77,6 +83,11 @@ auto DecodeArray(const json::value& array, Decode decode) {
   return elements;
 }
 
+TreeSummary DecodeSummary(const json::value& object) {
+  return {TotalCost::Parse(GetString(object, "total_cost")), GetNumber(object, "link_count"),
+          GetNumber(object, "site_count"), GetNumber(object, "component_count")};
+}
+
 QueryResult DecodeResult(const json::value& object) {
   if (const json::value* in_tree = object.as_object().if_contains("in_tree")) {
     return InTreeResult{in_tree->as_bool()};
@@ -85,9 +96,7 @@ QueryResult DecodeResult(const json::value& object) {
     return PathMaxResult{object.at("connected").as_bool(),
                          link->is_null() ? std::nullopt : std::optional(DecodeLink(*link))};
   }
-  return TreeSummary{TotalCost::Parse(GetString(object, "total_cost")),
-                     GetNumber(object, "link_count"), GetNumber(object, "site_count"),
-                     GetNumber(object, "component_count")};
+  return DecodeSummary(object);
 }
 
 Error DecodeError(const json::value& document) {
@@ -166,12 +175,19 @@ std::string FormatTreeChange(const TreeChange& change) {
 TreeChangeFormatter::TreeChangeFormatter(const TreeChange& change,
                                          std::optional<size_t> max_link_count)
     : change_(change), prefix_("{") {
+  const ChangeKinds kinds = SplitByKind(change);
+  lists_ = {{{R"(,"removed":[)", change.removed},
+             {R"(],"added":[)", change.added},
+             {R"(],"entered_ids":[)", kinds.entered, true},
+             {R"(],"left_ids":[)", kinds.left, true},
+             {R"(],"repriced_ids":[)", kinds.repriced, true}}};
   if (max_link_count) {
     AppendText(prefix_, R"("removed_count":)", change.removed.size(), R"(,"added_count":)",
-               change.added.size(), ",");
+               change.added.size(), R"(,"entered_count":)", kinds.entered.size(),
+               R"(,"left_count":)", kinds.left.size(), R"(,"repriced_count":)",
+               kinds.repriced.size(), ",");
   }
-  AppendText(prefix_, R"("from_version":)", change.from_version, R"(,"version":)", change.version,
-             R"(,"removed":[)");
+  AppendText(prefix_, R"("from_version":)", change.from_version, R"(,"version":)", change.version);
   if (change.removed.size() + change.added.size() <= max_link_count.value_or(SIZE_MAX)) return;
   std::vector<LinkId> ids;
   std::ranges::transform(change.removed, std::back_inserter(ids), &Link::id);
@@ -183,18 +199,16 @@ TreeChangeFormatter::TreeChangeFormatter(const TreeChange& change,
 
 bool TreeChangeFormatter::AppendPart(size_t max_bytes, std::string& output) {
   output += std::exchange(prefix_, {});
-  for (;;) {
-    for (; !remaining_links_.empty(); remaining_links_ = remaining_links_.subspan(1)) {
+  for (auto& [opening, links, has_only_ids] : lists_) {
+    if (!opening.empty()) needs_comma_ = false;
+    output += std::exchange(opening, {});
+    for (; !links.empty(); links = links.subspan(1)) {
       if (output.size() >= max_bytes) return false;
-      const Link& link = remaining_links_.front();
+      const Link& link = links.front();
       if (first_omitted_id_ && link.id >= *first_omitted_id_) continue;
       if (std::exchange(needs_comma_, true)) output += ',';
-      AppendLinkJson(link, output);
+      has_only_ids ? AppendText(output, "\"", link.id, "\"") : AppendLinkJson(link, output);
     }
-    if (std::exchange(is_in_added_links_, true)) break;
-    output += R"(],"added":[)";
-    remaining_links_ = change_.added;
-    needs_comma_ = false;
   }
   output.append(R"(],"total_cost":")").append(change_.total_cost.ToString()).append("\"}\n");
   return true;
@@ -208,6 +222,43 @@ Result<TreeChange> ParseWatchLine(std::string_view json) {
                     DecodeArray(document.at("removed"), DecodeLink),
                     DecodeArray(document.at("added"), DecodeLink),
                     TotalCost::Parse(GetString(document, "total_cost"))};
+}
+
+std::string FormatWhatIf(const WhatIfResult& result) {
+  const ChangeKinds kinds = SplitByKind(result.change);
+  std::string output;
+  output.reserve(128 * (result.change.added.size() + kinds.left.size()));
+  AppendText(output, R"({"version":)", result.change.version, R"(,"before":{)");
+  AppendSummaryFields(result.before, result.before.total_cost.ToString(), output);
+  output += R"(},"after":{)";
+  AppendSummaryFields(result.after, result.after.total_cost.ToString(), output);
+  AppendJsonArray(kinds.entered, output.append(R"(},"entered":)"), AppendLinkJson);
+  AppendJsonArray(kinds.left, output.append(R"(,"left":)"), AppendLinkJson);
+  auto old_link = kinds.repriced_at_old_costs.begin();
+  AppendJsonArray(kinds.repriced, output.append(R"(,"repriced":)"),
+                  [&](const Link& link, std::string& text) {
+                    AppendLinkJson(link, text);
+                    text.pop_back();
+                    AppendText(text, R"(,"old_cost":")", (old_link++)->cost, R"("})");
+                  });
+  AppendJsonArray(result.no_op_indexes, output.append(R"(,"no_op_indexes":)"),
+                  [](uint64_t index, std::string& text) { AppendText(text, index); });
+  output += "}\n";
+  return output;
+}
+
+WhatIfResult ParseWhatIf(std::string_view json) {
+  const json::value document = ParseDocument(json);
+  const Version version(GetNumber(document, "version"));
+  WhatIfResult result{DecodeSummary(document.at("before")), DecodeSummary(document.at("after"))};
+  result.change = {version, version, DecodeArray(document.at("left"), DecodeLink),
+                   DecodeArray(document.at("entered"), DecodeLink), result.after.total_cost};
+  for (const json::value& object : document.at("repriced").as_array()) {
+    const Link& link = result.change.added.emplace_back(DecodeLink(object));
+    result.change.removed.emplace_back(link).cost = Cost::Parse(GetString(object, "old_cost"));
+  }
+  result.no_op_indexes = json::value_to<std::vector<uint32_t>>(document.at("no_op_indexes"));
+  return result;
 }
 
 std::string GetErrorCodeName(wire::ErrorCode code) {

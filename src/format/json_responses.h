@@ -2,6 +2,7 @@
 // fields and throws an exception derived from std::exception for a malformed body.
 #pragma once
 
+#include <array>
 #include <span>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 
 #include "graph/query.h"
 #include "graph/update.h"
+#include "graph/what_if.h"
 #include "io/result.h"
 
 namespace spantree {
@@ -42,16 +44,24 @@ class TreeChangeFormatter {
   bool AppendPart(size_t max_bytes, std::string& output);
 
  private:
+  struct List {
+    std::string_view opening;  // The text between the previous list's elements and this one's.
+    std::span<const Link> remaining_links;
+    bool has_only_ids = false;
+  };
+
   const TreeChange& change_;
   std::optional<LinkId> first_omitted_id_;
   std::string prefix_;  // Precedes the first part.
-  std::span<const Link> remaining_links_ = change_.removed;
-  bool is_in_added_links_ = false;
+  std::array<List, 5> lists_;
   bool needs_comma_ = false;
 };
 
 // A line of a watch is a change or the final error.
 Result<TreeChange> ParseWatchLine(std::string_view json);
+
+std::string FormatWhatIf(const WhatIfResult& result);
+WhatIfResult ParseWhatIf(std::string_view json);
 
 // The lower-case name, for example "invalid_argument".
 std::string GetErrorCodeName(wire::ErrorCode code);

@@ -38,9 +38,9 @@ void ScanNamedSites(std::string_view json, OnSite on_site) {
     json.remove_prefix(start + kKeyPrefix.size());
     if (!json.starts_with(R"(a":")") && !json.starts_with(R"(b":")")) continue;
     json.remove_prefix(4);
-    const char* const digits = json.begin();
-    SiteId id;
-    if (ConsumeDigits(json, id.value) && MayHaveName(id)) on_site(id, {digits, json.begin()});
+    // The value may already be a name that starts with digits.
+    const std::string_view digits = json.substr(0, json.find('"'));
+    if (const auto id = TryParseSiteId(digits); id && MayHaveName(*id)) on_site(*id, digits);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "graph/update.h"
+#include "graph/what_if.h"
 
 namespace spantree {
 
@@ -17,6 +18,12 @@ inline constexpr size_t kMaxForegroundPathLinkCount = 256;
 inline constexpr size_t kMaxLinksPerQuery = 10'000;
 // The search for 10,000 replacements would delay epochs (journal/slot-queries.md).
 inline constexpr size_t kMaxTolerancesPerQuery = 1000;
+inline constexpr size_t kMaxSitesPerQuery = 100'000;
+
+// The links with an end in `sites`, which may have duplicates. Without `sites`, all links.
+struct LinkSelection {
+  std::optional<std::vector<SiteId>> sites;
+};
 
 struct PathQuery {
   SiteId site_a;
@@ -31,7 +38,7 @@ struct LinksQuery {
 struct NoOpsQuery {
   VersionRange versions;  // From 1 to kMaxUpdatesPerRequest versions, none of them 0.
 };
-using AnalysisQuery = std::variant<PathQuery, LinksQuery, NoOpsQuery>;
+using AnalysisQuery = std::variant<PathQuery, LinksQuery, NoOpsQuery, WhatIfQuery>;
 
 struct TreePath {
   bool connected = false;   // As in PathMaxResult.
@@ -57,6 +64,7 @@ struct AnalysisResult {
   TreePath path;
   std::vector<LinkDetails> links;       // One per link id.
   std::vector<Version> no_op_versions;  // Ascending.
+  WhatIfResult what_if;
 
   friend bool operator==(const AnalysisResult&, const AnalysisResult&) = default;
 };

@@ -46,14 +46,6 @@ using Epoch = StrongInteger<struct EpochTag, uint64_t>;
 using TourPosition = StrongInteger<struct TourPositionTag, uint32_t>;
 using SessionId = StrongInteger<struct SessionIdTag, uint64_t>;
 
-using Slot = uint32_t;
-
-// The slot that stores `link_id`: the hash space is divided into `slot_count` equal ranges. Within
-// one slot the high bits of MixBits(link_id) are not uniform; hash tables must use other bits.
-constexpr Slot GetSlot(LinkId link_id, uint32_t slot_count) {
-  return static_cast<Slot>(((MixBits(link_id.value) >> 32) * slot_count) >> 32);
-}
-
 }  // namespace spantree
 
 template <class Tag, class Integer>

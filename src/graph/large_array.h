@@ -11,6 +11,11 @@ namespace spantree {
 
 inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 
+// Whole huge pages are recycled, while a partial one would be faulted in again.
+constexpr size_t RoundUpToHugePage(size_t byte_count) {
+  return (byte_count + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+}
+
 enum class Contents : uint8_t { kZero, kArbitrary };
 
 // Large blocks are mapped separately and ask for transparent huge pages, which

@@ -20,11 +20,6 @@ struct HugePageAllocator {
 
   static constexpr size_t kMinMappedBytes = size_t{1} << 20;
 
-  // Whole huge pages are recycled, while a partial one would be faulted in again.
-  static size_t RoundUpToHugePage(size_t byte_count) {
-    return (byte_count + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
-  }
-
   HugePageAllocator() = default;
   template <class Other>
   explicit HugePageAllocator(const HugePageAllocator<Other>&) {}

@@ -40,12 +40,21 @@ size_t WriteUpdate(const Update& update, char* output) {
   return bytes;
 }
 
-// Returns 0 for a field that the operation lacks.
+// Returns 0 for a field that the operation lacks. Operations are unpredictable, so it has no
+// branch.
 uint64_t ReadField(std::string_view update_bytes, size_t index) {
+  const size_t offset = index * sizeof(uint64_t);
+  const uint64_t mask = -static_cast<uint64_t>(1 + offset < update_bytes.size());
   uint64_t field = 0;
-  const size_t offset = 1 + index * sizeof(field);
-  if (offset < update_bytes.size()) std::memcpy(&field, &update_bytes[offset], sizeof(field));
-  return field;
+  std::memcpy(&field, &update_bytes[1 + (offset & mask)], sizeof(field));
+  return field & mask;
+}
+
+size_t CountUpdates(std::string_view encoded) {
+  if (EncodesOnlyPuts(encoded)) return encoded.size() / (1 + sizeof(Fields));
+  size_t update_count = 0;
+  for (; !encoded.empty(); ++update_count) PopUpdate(encoded);
+  return update_count;
 }
 
 }  // namespace
@@ -78,13 +87,20 @@ void AppendDecodedUpdates(std::string_view encoded, std::vector<Update>& output)
 void AppendUpdatesBySlot(std::string_view encoded, std::span<std::string> slot_updates) {
   while (!encoded.empty()) {
     const std::string_view bytes = PopUpdate(encoded);
-    slot_updates[GetSlot(LinkId(ReadField(bytes, 0)), slot_updates.size())] += bytes;
+    slot_updates[GetSlotIndex(LinkId(ReadField(bytes, 0)), slot_updates.size())] += bytes;
+  }
+}
+
+void AppendUpdatesOfSlot(std::string_view encoded, Slot slot, std::string& output) {
+  while (!encoded.empty()) {
+    const std::string_view bytes = PopUpdate(encoded);
+    if (slot.ContainsLink(LinkId(ReadField(bytes, 0)))) output += bytes;
   }
 }
 
 std::vector<Update> DecodeUpdates(std::string_view encoded) {
   std::vector<Update> updates;
-  updates.reserve(encoded.size() / (1 + sizeof(Fields)));
+  updates.reserve(CountUpdates(encoded));
   AppendDecodedUpdates(encoded, updates);
   return updates;
 }
@@ -102,6 +118,13 @@ bool EncodesOnlyPuts(std::string_view encoded) {
     if (static_cast<Operation>(encoded[offset]) != Operation::kPut) return false;
   }
   return true;
+}
+
+bool EncodesAnyPut(std::string_view encoded) {
+  while (!encoded.empty()) {
+    if (static_cast<Operation>(PopUpdate(encoded).front()) == Operation::kPut) return true;
+  }
+  return false;
 }
 
 size_t ValidateEncodedUpdates(std::string_view encoded) {

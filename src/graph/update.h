@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "graph/link.h"
+#include "graph/slot.h"
 
 namespace spantree {
 
@@ -77,9 +78,11 @@ std::string EncodeUpdates(std::span<const Update> updates);
 void AppendDecodedUpdates(std::string_view encoded, std::vector<Update>& output);
 // Appends each encoded update to the string of its slot.
 void AppendUpdatesBySlot(std::string_view encoded, std::span<std::string> slot_updates);
+void AppendUpdatesOfSlot(std::string_view encoded, Slot slot, std::string& output);
 std::vector<Update> DecodeUpdates(std::string_view encoded);
 size_t CountEncodedPuts(std::string_view encoded);
 bool EncodesOnlyPuts(std::string_view encoded);
+bool EncodesAnyPut(std::string_view encoded);
 // For untrusted input, which the functions above do not accept. Returns the number of updates.
 // Throws InputError for an unknown operation, an invalid cost key or a truncated update.
 size_t ValidateEncodedUpdates(std::string_view encoded);

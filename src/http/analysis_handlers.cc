@@ -1,5 +1,6 @@
 #include "format/fields.h"
 #include "format/json_analysis.h"
+#include "format/json_responses.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
 
@@ -67,7 +68,9 @@ HandlerResult AnswerAnalysis(Connection& connection, const Request& request, Ana
   const auto result = co_await RunAnalysis(connection, std::move(query), options);
   if (!result) co_return MakeErrorResponse(result.error());
   const size_t element_count =
-      result->path.links.size() + result->links.size() + result->no_op_versions.size();
+      result->path.links.size() + result->links.size() + result->no_op_versions.size() +
+      result->what_if.change.removed.size() + result->what_if.change.added.size() +
+      result->what_if.no_op_indexes.size();
   if (const auto error = connection.ReserveBytes(element_count * kBytesPerElement)) {
     co_return MakeErrorResponse(*error);
   }
@@ -85,6 +88,22 @@ HandlerResult AnswerSingleLink(Connection& connection, const Request& request,
 }
 
 }  // namespace
+
+HandlerResult HandleWhatIf(Connection& connection, Request& request) {
+  const auto scenario = co_await ParseUpdatesBody(connection, request);
+  if (!scenario) co_return MakeErrorResponse(scenario.error());
+  const bool inserts_names = request.target.GetFlag("names") && !scenario->site_names.empty();
+  // The router inserts only the stored names.
+  const auto format_body = [&](const AnalysisResult& result) {
+    if (!inserts_names) return FormatWhatIf(result.what_if);
+    SiteNameTable names;
+    names.AddLines(scenario->site_names);
+    return InsertSiteNames(FormatWhatIf(result.what_if), names);
+  };
+  HandlerResult answer = AnswerAnalysis(
+      connection, request, WhatIfQuery{DecodeUpdates(scenario->encoded_updates)}, format_body);
+  co_return co_await std::move(answer);
+}
 
 HandlerResult HandlePath(Connection& connection, Request& request) {
   const auto sites = co_await ResolveSiteParameters(connection, request.target);

@@ -89,7 +89,7 @@ void Connection::Start() {
 
 std::optional<Error> Connection::ReserveBytes(size_t byte_count) {
   if (is_excess_reader_ && byte_count >= kMinRefusableResponseBytes) return DescribeReaderLimit();
-  const size_t limit = context_.options.max_buffered_bytes;
+  const size_t limit = GetMaxBufferedBytes();
   // A result of any size has to succeed on an idle node.
   if (result_reservation_->TryResize(std::min(byte_count, limit / 2))) return std::nullopt;
   return DescribeLimit(limit, "buffered bytes");
@@ -106,11 +106,15 @@ void Connection::StartReservations(RequestClass request_class) {
   const auto index = static_cast<size_t>(request_class);
   for (std::optional<Reservation>* reservation : {&body_reservation_, &result_reservation_}) {
     reservation->emplace(context_.counters.buffered_bytes[index],
-                         client_gauges_->buffered_bytes[index],
-                         context_.options.max_buffered_bytes);
+                         client_gauges_->buffered_bytes[index], GetMaxBufferedBytes());
   }
   is_excess_reader_ = !reader_reservation_.TryResize(request_class == RequestClass::kWrite ? 0 : 1);
   keep_alive_ = keep_alive_ && !is_excess_reader_;
+}
+
+size_t Connection::GetMaxBufferedBytes() const {
+  return request_class_ == RequestClass::kWrite ? context_.options.max_buffered_bytes
+                                                : context_.options.max_buffered_read_bytes;
 }
 
 Error Connection::DescribeReaderLimit() const {
@@ -128,9 +132,9 @@ Connection::Clock::time_point Connection::StartApiCall() {
 
 void Connection::PostBulkWork(Task task) {
   asio::post(context_.bulk_pools[static_cast<size_t>(request_class_)],
-             [task = std::move(task), is_stream = request_class_ == RequestClass::kStream] {
+             [task = std::move(task), is_read = request_class_ != RequestClass::kWrite] {
                RegisterMallocArena();
-               if (is_stream && !GetBackgroundThreadFlag()) MoveThreadToBackground();
+               if (is_read && !GetBackgroundThreadFlag()) MoveThreadToBackground();
                task();
              });
 }
@@ -304,7 +308,7 @@ Result<RequestTarget> Connection::AdmitRequest(const Parser& parser) try {
   // Otherwise a client without a token could occupy the buffers.
   if (access == Access::kPublic) return Error{wire::INVALID_ARGUMENT, "this path takes no body"};
   if (!body_reservation_->TryResize(parser.content_length().value_or(options.max_body_bytes))) {
-    return DescribeLimit(options.max_buffered_bytes, "buffered bytes");
+    return DescribeLimit(GetMaxBufferedBytes(), "buffered bytes");
   }
   return target;
 } catch (const InputError& error) {

@@ -102,6 +102,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point StartApiCall();
   void PostBulkWork(Task task);
   void StartReservations(RequestClass request_class);
+  size_t GetMaxBufferedBytes() const;
   Error DescribeReaderLimit() const;
 
   Awaitable<> ServeRequests();

@@ -15,6 +15,8 @@ HandlerResult HandleCreateSession(Connection& connection, Request& request);
 HandlerResult HandleRenewSession(Connection& connection, Request& request);
 HandlerResult HandleCloseSession(Connection& connection, Request& request);
 HandlerResult HandleUpdates(Connection& connection, Request& request);
+// Consumes the body of `request`, which has updates in any encoding.
+Awaitable<Result<WriteRequest>> ParseUpdatesBody(Connection& connection, Request& request);
 
 // catalog_handlers.cc
 HandlerResult HandleGetSites(Connection& connection, Request& request);
@@ -47,6 +49,7 @@ HandlerResult HandleQueries(Connection& connection, Request& request);
 HandlerResult HandleConsole(Connection& connection, Request& request);
 
 // analysis_handlers.cc
+HandlerResult HandleWhatIf(Connection& connection, Request& request);
 HandlerResult HandlePath(Connection& connection, Request& request);
 HandlerResult HandleLink(Connection& connection, Request& request);
 HandlerResult HandleTolerance(Connection& connection, Request& request);
@@ -55,6 +58,8 @@ HandlerResult HandleNoOps(Connection& connection, Request& request);
 
 // stream_handlers.cc
 HandlerResult HandleExport(Connection& connection, Request& request);
+HandlerResult HandleGraphExport(Connection& connection, Request& request);
+HandlerResult HandleSiteLinks(Connection& connection, Request& request);
 HandlerResult HandleWatch(Connection& connection, Request& request);
 
 // admin_handlers.cc

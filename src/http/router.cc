@@ -35,8 +35,20 @@ constexpr auto kRoutes = std::to_array<Route>({
      Access::kWrite,
      HandleUpdates,
      {"session", "sequence", "decimal_separator", "bulk", "names", "name_bytes", "literal_names",
+<<<<<<< HEAD
       "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns",
       "row_names", "job_checksum", "check_appended_names", "offset"}},
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+      "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
+=======
+      "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
+    {"POST",
+     "/v1/what-if",
+     Access::kRead,
+     HandleWhatIf,
+     {"min_version", "decimal_separator", "names", "name_bytes", "literal_names", "columns",
+      "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
     {"POST", "/v1/sessions/renew", Access::kWrite, HandleRenewSession, {"session"}},
     {"DELETE", "/v1/sessions/{session}", Access::kWrite, HandleCloseSession},
@@ -53,7 +65,15 @@ constexpr auto kRoutes = std::to_array<Route>({
      {"session", "first_link_id"}},
     {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids"}},
     {"POST", "/v1/sites/add", Access::kWrite, HandleAddSites, {"dry_run", "literal_names"}},
+<<<<<<< HEAD
     {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"consistency", "min_version", "names"}},
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version", "names"}},
+=======
+    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version", "names"}},
+    {"GET", "/v1/links", Access::kRead, HandleGraphExport, {"min_version", "names"}},
+    {"POST", "/v1/sites/links", Access::kRead, HandleSiteLinks, {"min_version", "names"}},
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     {"GET",
      "/v1/watch",
      Access::kRead,
@@ -118,7 +138,9 @@ bool AcceptsMethod(const Route& route, std::string_view method) {
 }
 
 RequestClass ClassifyRoute(const Route& route) {
-  if (route.handle == HandleExport || route.handle == HandleWatch) return RequestClass::kStream;
+  constexpr std::array kStreamHandlers = {HandleExport, HandleGraphExport, HandleSiteLinks,
+                                          HandleWatch};
+  if (std::ranges::count(kStreamHandlers, route.handle) > 0) return RequestClass::kStream;
   return route.access == Access::kWrite ? RequestClass::kWrite : RequestClass::kQuery;
 }
 

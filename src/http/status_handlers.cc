@@ -16,6 +16,7 @@ std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& o
     services.push_back(json::object{{"node", service.node},
                                     {"role", service.role},
                                     {"state", service.state},
+                                    {"software_version", service.software_version},
                                     {"metrics", json::value_from(service.metrics)}});
   }
   json::object document = {
@@ -29,6 +30,7 @@ std::string FormatStatus(const ClusterStatus& status, const HttpServerOptions& o
       {"visible_version", GetVisibleVersion(status.bounds).value},
       {"epoch", status.bounds.last_epoch.value},
       {"truncated_version", status.bounds.truncated_version.value},
+      {"problems", json::value_from(status.problems)},
       {"services", std::move(services)}};
   if (!status.is_available) document["outage_cause"] = status.outage_cause;
   return json::serialize(document) + '\n';

@@ -1,4 +1,12 @@
+<<<<<<< HEAD
 // GET /v1/watch.
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+#include "format/csv_writer.h"
+=======
+#include "cluster/topology/config.h"
+#include "format/csv_writer.h"
+#include "format/json_analysis.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "format/json_responses.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
@@ -117,7 +125,118 @@ Awaitable<Result<bool>> WriteChanges(Connection& connection, const SharedChanges
   co_return true;
 }
 
+<<<<<<< HEAD
 }  // namespace
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+}  // namespace
+
+HandlerResult HandleExport(Connection& connection, Request& request) {
+  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
+  const auto min_version = request.target.FindUnsigned<Version>("min_version");
+  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
+  if (!page) co_return MakeErrorResponse(page.error());
+  // No later page is larger.
+  if (const auto error = connection.ReserveBytes(page->links.size() * kBytesPerLink)) {
+    co_return MakeErrorResponse(*error);
+  }
+
+  bool is_open = co_await connection.StartStream("text/csv; charset=utf-8", page->version);
+  std::string text(kGraphCsvHeader);
+  while (is_open && page) {
+    std::vector<SiteId> named_sites;
+    if (request.target.GetFlag("names")) named_sites = FindNamedSites(page->links);
+    const auto names = co_await FetchSiteNames(connection, std::move(named_sites));
+    if (!names) break;
+    co_await connection.RunWork<bool>(page->links.size() >= kMinBulkLinkCount, [&] {
+      AppendNamedCsvRows(page->links, *names, text);
+      return true;
+    });
+    is_open = co_await connection.WriteChunk(text);
+    text.clear();
+    if (!page->next) {
+      co_await connection.FinishStream();
+      break;
+    }
+    page = co_await connection.CallApi<ExportPage>(&Api::ContinueExport, *page->next);
+  }
+  co_return std::nullopt;
+}
+
+=======
+// Sends `page` and its successors. Only a complete export ends with FinishStream.
+HandlerResult StreamPages(Connection& connection, const Request& request, Result<ExportPage> page) {
+  if (!page) co_return MakeErrorResponse(page.error());
+  // No later page is larger than a first one that has links.
+  const size_t max_link_count = page->links.empty() && page->next
+                                    ? ClusterOptions().links_per_export_page
+                                    : page->links.size();
+  const std::optional<Error> refusal = connection.ReserveBytes(max_link_count * kBytesPerLink);
+  bool is_open = false;
+  if (!refusal) is_open = co_await connection.StartStream("text/csv; charset=utf-8", page->version);
+
+  std::string text(kGraphCsvHeader);
+  std::optional<ExportCursor> cursor = page->next;
+  while (is_open && page) {
+    cursor = page->next;
+    std::vector<SiteId> named_sites;
+    if (request.target.GetFlag("names")) named_sites = FindNamedSites(page->links);
+    const auto names = co_await FetchSiteNames(connection, std::move(named_sites));
+    if (!names) break;
+    co_await connection.RunWork<bool>(page->links.size() >= kMinBulkLinkCount, [&] {
+      AppendNamedCsvRows(page->links, *names, text);
+      return true;
+    });
+    is_open = co_await connection.WriteChunk(text);
+    text.clear();
+    if (!is_open) break;
+    if (!cursor) {
+      co_await connection.FinishStream();
+      break;
+    }
+    if (connection.RecheckToken()) break;
+    page = co_await connection.CallApi<ExportPage>(&Api::ContinueExport, *cursor);
+  }
+  if (cursor) {
+    connection.context().post_to_api(
+        [&api = connection.context().api, cursor] { api.CancelExport(*cursor); });
+  }
+  if (refusal) co_return MakeErrorResponse(*refusal);
+  co_return std::nullopt;
+}
+
+HandlerResult ExportLinks(Connection& connection, const Request& request, LinkSelection selection) {
+  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
+  const auto min_version = request.target.FindUnsigned<Version>("min_version");
+  auto page = co_await connection.CallApi<ExportPage>(&Api::StartLinkExport, std::move(selection),
+                                                      min_version);
+  co_return co_await StreamPages(connection, request, std::move(page));
+}
+
+}  // namespace
+
+HandlerResult HandleExport(Connection& connection, Request& request) {
+  if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
+  const auto min_version = request.target.FindUnsigned<Version>("min_version");
+  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, min_version);
+  co_return co_await StreamPages(connection, request, std::move(page));
+}
+
+HandlerResult HandleGraphExport(Connection& connection, Request& request) {
+  return ExportLinks(connection, request, {});
+}
+
+HandlerResult HandleSiteLinks(Connection& connection, Request& request) {
+  const auto parse_sites = [&](SiteResolver& resolver) -> Result<LinkSelection> {
+    std::vector<SiteId> sites = ParseSites(request.body, resolver);
+    if (sites.size() <= kMaxSitesPerQuery) return LinkSelection{std::move(sites)};
+    return Error{wire::TOO_LARGE, DescribeSiteLimit()};
+  };
+  auto selection = co_await ParseWithSiteNames<LinkSelection>(
+      connection, request.body.size() >= kMinBulkBodyBytes, parse_sites);
+  if (!selection) co_return MakeErrorResponse(selection.error());
+  co_return co_await ExportLinks(connection, request, std::move(*selection));
+}
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 HandlerResult HandleWatch(Connection& connection, Request& request) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);

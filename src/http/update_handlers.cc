@@ -178,16 +178,32 @@ HandlerResult HandleCloseSession(Connection& connection, Request& request) {
   co_return reply ? Response{"{}\n"} : MakeWriteErrorResponse(reply.error());
 }
 
-HandlerResult HandleUpdates(Connection& connection, Request& request) {
+Awaitable<Result<WriteRequest>> ParseUpdatesBody(Connection& connection, Request& request) {
   // Validating the largest valid binary body takes less than 1 ms.
+<<<<<<< HEAD
   const bool is_binary = request.encoding == UpdateEncoding::kBinary;
   const size_t name_byte_count = GetAppendedByteCount(request);
   const bool is_bulk = request.body.size() >= (is_binary ? 4 << 20 : kMinBulkBodyBytes) ||
                        name_byte_count >= kMinBulkBodyBytes;
   auto write =
       co_await ParseWithSiteNames<WriteRequest>(connection, is_bulk, [&](SiteResolver& resolver) {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  const size_t max_inline_bytes =
+      request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
+  auto write = co_await ParseWithSiteNames<WriteRequest>(
+      connection, request.body.size() >= max_inline_bytes, [&](SiteResolver& resolver) {
+=======
+  const size_t max_inline_bytes =
+      request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
+  return ParseWithSiteNames<WriteRequest>(
+      connection, request.body.size() >= max_inline_bytes, [&](SiteResolver& resolver) {
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         return ParseWriteRequest(request, MakeSiteNameCollector(request.target, resolver));
       });
+}
+
+HandlerResult HandleUpdates(Connection& connection, Request& request) {
+  auto write = co_await ParseUpdatesBody(connection, request);
   if (!write) co_return MakeErrorResponse(write.error());
   if (is_binary) {
     request.body.resize(request.body.size() - name_byte_count);

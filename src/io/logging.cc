@@ -125,7 +125,7 @@ void UseJsonLogFormat() {
 }
 
 std::string_view GetServiceName(ServiceKind kind) {
-  constexpr std::array kServiceNames = {"log", "forest", "shard", "gateway"};
+  constexpr std::array kServiceNames = {"log", "forest", "shard", "gateway", "query", "monitor"};
   return kServiceNames[static_cast<size_t>(kind)];
 }
 

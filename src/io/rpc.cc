@@ -16,13 +16,12 @@ wire::Message MakeErrorMessage(const Error& error) {
   return message;
 }
 
-void Rpc::Send(Address destination, wire::Message request) {
-  if (choose_forwarder_ && destination.service == ServiceKind::kLog &&
-      destination.node != runtime_.GetAddress().node) {
-    if (const std::optional<Address> forwarder = choose_forwarder_(request)) {
-      request.set_forward_to(std::exchange(destination, *forwarder).node);
-    }
+Address Rpc::ChooseFirstHop(Address destination, const wire::Message& request) const {
+  if (!choose_forwarder_ || destination.service != ServiceKind::kLog ||
+      destination.node == runtime_.GetAddress().node) {
+    return destination;
   }
+<<<<<<< HEAD
   RouteMessage(destination, std::move(request));
 }
 
@@ -33,6 +32,17 @@ void Rpc::RouteMessage(Address destination, wire::Message message) {
     }
   }
   runtime_.Send(destination, std::move(message));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  runtime_.Send(destination, std::move(request));
+=======
+  return choose_forwarder_(request).value_or(destination);
+}
+
+void Rpc::Send(Address destination, wire::Message request) {
+  const Address first_hop = ChooseFirstHop(destination, request);
+  if (first_hop != destination) request.set_forward_to(destination.node);
+  runtime_.Send(first_hop, std::move(request));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void Rpc::Call(Address destination, wire::Message request, Duration timeout,

@@ -35,7 +35,15 @@ class Rpc {
   using RelayChooser = std::function<std::optional<NodeId>(Address, const wire::Message&)>;
   void SetRelayChooser(RelayChooser chooser) { choose_relay_ = std::move(chooser); }
 
+<<<<<<< HEAD
   // Runtime::Send, through a forwarder or relay if one is chosen.
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // Runtime::Send, through a forwarder if one is chosen.
+=======
+  // The forwarder of `request`, or else `destination`.
+  Address ChooseFirstHop(Address destination, const wire::Message& request) const;
+  // Runtime::Send, through a forwarder if one is chosen.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void Send(Address destination, wire::Message request);
   // Sends `request` once. `callback` gets the reply, the error that it carries, or TIMEOUT.
   // While IsTransferring(destination), `timeout` is extended up to `max_timeout`, since the request

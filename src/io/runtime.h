@@ -1,7 +1,7 @@
 // The only source of time, randomness, messages, threads and files for protocol code, so that the
 // simulator can run that code unchanged.
 //
-// A node runs four services. Each has its own Runtime, thread and directory. All methods and
+// A node runs six services. Each has its own Runtime, thread and connections. All methods and
 // callbacks run on that thread, except the `work` of RunInBackground. After a service is destroyed
 // none of its callbacks runs.
 #pragma once
@@ -23,9 +23,13 @@ using Duration = std::chrono::microseconds;
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using Task = std::function<void()>;
 
-enum class ServiceKind : uint8_t { kLog, kForest, kShard, kGateway };
+enum class ServiceKind : uint8_t { kLog, kForest, kShard, kGateway, kQuery, kMonitor };
+// The services that have a directory and report to the controller.
 inline constexpr std::initializer_list<ServiceKind> kServiceKinds = {
     ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard, ServiceKind::kGateway};
+inline constexpr std::initializer_list<ServiceKind> kAllServiceKinds = {
+    ServiceKind::kLog,     ServiceKind::kForest, ServiceKind::kShard,
+    ServiceKind::kGateway, ServiceKind::kQuery,  ServiceKind::kMonitor};
 
 // Ids from here on are not members. An alias stands for whichever node listens at one address. The
 // receiver of a message to an alias sees a temporary id as the sender, and can only reply to it.
@@ -45,17 +49,50 @@ enum class Lane : uint8_t {
   kBulkDisk,       // Checkpoints and catch-up reads.
   kCompute,        // Compaction, at a lower scheduling priority.
   kSecondCompute,  // Short compactions during a long one, at the same lower priority.
+<<<<<<< HEAD
   kQuery,          // Large query batches, at the same lower priority.
   kIndex,          // The last epoch's path index or the log's snapshot, at normal priority.
   kLongPath,       // Tree paths that would delay the work of kQuery, at the same lower priority.
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  kQuery,          // Large query batches, at the same lower priority.
+  kIndex,          // The path index of the last epoch, at the priority of the service.
+=======
+  kQuery,          // Lookups in slot snapshots, at the same lower priority.
+  kQueryStep,      // The origin's steps of slot queries, at the same lower priority.
+  kSlotTask,       // Searches in slot snapshots, at the same lower priority.
+  kExport,         // The pages of exports, at the same lower priority.
+  kIndex,          // The path index of the last epoch, at the priority of the service.
+  kEpoch,          // The stages of an epoch, at the priority of the service.
+  kRouting,        // Encoding for the shards or the log, at the priority of the service.
+  kLabel,          // The labels of loading slots, at the priority of the service.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
+<<<<<<< HEAD
 inline constexpr size_t kLaneCount = 7;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+inline constexpr size_t kLaneCount = 6;
+=======
+inline constexpr size_t kLaneCount = static_cast<size_t>(Lane::kLabel) + 1;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 // The units of work whose duration the simulator models.
 enum class Computation : uint8_t {
+<<<<<<< HEAD
   kCutSearch,    // The search of one slot for the replacement of one cut link.
   kTreeChange,   // The addition or removal of one link by a forest replica.
   kSessionCopy,  // The decoding and encoding of one session for a snapshot of the log.
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  kCutSearch,   // The search of one slot for the replacement of one cut link.
+  kTreeChange,  // The addition or removal of one link by a forest replica.
+=======
+  kCutSearch,   // The search of one slot for the replacement of one cut link.
+  kTreeChange,  // The addition or removal of one link by a forest replica.
+  kCut,         // The lookup of one update among the tree links.
+  kRouting,     // The assignment of one update to its slot.
+  kClassify,    // The classification of one update's link.
+  kMerge,       // One cut link's share in a merge of certificates.
+  kPlan,        // One update's share in the planning of a delta.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 // The messages of one service to and from other nodes.
@@ -77,9 +114,15 @@ class Runtime {
   virtual ~Runtime() = default;
 
   virtual Address GetAddress() const = 0;
+<<<<<<< HEAD
   virtual TimePoint GetTime() const = 0;
   // The wall clock, which can be wrong and can jump.
   virtual int64_t GetUnixTimeMs() const = 0;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  virtual TimePoint GetTime() const = 0;
+=======
+  virtual TimePoint GetTime() const = 0;  // A lane may call it too.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   // Uniform, and different after every restart.
   virtual uint64_t GetRandom() = 0;
 

@@ -7,7 +7,7 @@
 
 #include "log/log_options.h"
 #include "log/log_state.h"
-#include "log/raft_log.h"
+#include "raft/raft_log.h"
 
 namespace spantree {
 
@@ -24,7 +24,7 @@ class BulkAdmission {
   // requests are refused meanwhile, since ordinary epochs would only delay that start.
   bool IsBetweenRuns() const;
   // Returns the role of `entry`, which is appended next.
-  BulkRole AdmitEntry(const EntryHeader& entry, BulkRole requested_role, Duration log_time);
+  BulkRole AdmitEntry(const LogHeader& entry, BulkRole requested_role, Duration log_time);
 
   void RecordDelta(const EntryHeader& delta, bool is_bulk_delta);
   // The replicas have the memory for the puts through `version`.
@@ -57,8 +57,20 @@ class BulkAdmission {
 
   BulkRole ChooseRole(SessionId session, BulkRole requested_role, Duration log_time);
   bool HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const;
+<<<<<<< HEAD
   void RecordEntry(const EntryHeader& entry, BulkRole role);
   void StartBackoff(Duration log_time) { backoff_end_time_ = log_time + options_.bulk_backoff; }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // True if an epoch ends inside the latest run, which exists.
+  bool HasRunEndedEarly() const;
+  void RecordEntry(const EntryHeader& entry, BulkRole role);
+  void DelayNextRun(Duration log_time) { next_run_time_ = std::max(next_run_time_, log_time); }
+=======
+  // True if an epoch ends inside the latest run, which exists.
+  bool HasRunEndedEarly() const;
+  void RecordEntry(const LogHeader& entry, BulkRole role);
+  void DelayNextRun(Duration log_time) { next_run_time_ = std::max(next_run_time_, log_time); }
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   const RaftLog& log_;
   const LogState& committed_;

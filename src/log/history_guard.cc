@@ -2,8 +2,13 @@
 
 #include <fmt/format.h>
 
+<<<<<<< HEAD
 #include "log/log_comparison.h"
 #include "log/members.h"
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+#include "log/log_header.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
@@ -138,7 +143,14 @@ std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers
                      authority_.DescribeNodes(ListLogMembers(known)), kLostEntriesRemedy);
 }
 
+<<<<<<< HEAD
 bool HistoryGuard::PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
+=======
+RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, uint64_t boots_hash, Term term) {
+  const RecoveryAttempt attempt{boots_hash, GetLastLogHeader(log).version.value, term};
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   obstacle_ = FindNewerMembers(log.GetMembers(log.GetLastIndex()));
   if (!obstacle_) obstacle_ = authority_.FindObstacle(attempt);
   const wire::History evidence = witness_.GetHistory();

@@ -1,5 +1,6 @@
 #include "log/log_client.h"
 
+#include "graph/parallel_for.h"
 #include "io/checksum.h"
 #include "log/messages.h"
 #include "log/packed_updates.h"
@@ -7,17 +8,7 @@
 namespace spantree {
 namespace {
 
-using std::chrono::milliseconds;
-
-// A dead replica costs this much lag. It doubles with each timeout, since a reply can be large.
-constexpr Duration kMinReadTimeout = milliseconds(300);
-constexpr Duration kMaxReadTimeout = milliseconds(4000);
-// Such replies keep the timeout at three times their latency. During an import ten readers share a
-// follower's bandwidth, and each timeout would waste a reply and move its reader to another member.
-constexpr size_t kMinLargeReplyBytes = 1 << 20;
-constexpr Duration kReadRetryDelay = milliseconds(20);
-// After a timeout, the live members answer the ReplicaSelector's probes within this time.
-constexpr Duration kProbeRoundTrip = milliseconds(10);
+constexpr size_t kUpdatesPerThread = 16'384;  // Unpacking them takes 0.3 ms.
 
 // Adapts `callback` to a reply, from which `decode` extracts its value.
 template <class Value, class Decoder>
@@ -41,10 +32,29 @@ std::optional<Error> ValidateWrite(const WriteRequest& request) {
   return std::nullopt;
 }
 
+<<<<<<< HEAD
 CallKind GetCallKind(const wire::CatalogRequest& request) {
   const bool is_read = request.has_find_site_names() || request.has_find_sources() ||
                        (request.has_add_site_names() && request.is_dry_run());
   return is_read ? CallKind::kRepeatable : CallKind::kIdempotentWrite;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+// All work per update is done here, and none on the leader.
+wire::Message EncodeWriteRequest(WriteRequest request) {
+  wire::Message message;
+  wire::WriteProposal& write = *message.mutable_log()->mutable_proposal()->mutable_write();
+  if (request.session) write.set_session(request.session->value);
+  write.set_sequence(request.sequence);
+  write.set_update_count(request.update_count);
+  if (request.bulk_role != BulkRole::kNone && EncodesOnlyPuts(request.encoded_updates)) {
+    write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
+  }
+  if (!request.site_names.empty()) write.set_site_names(std::move(request.site_names));
+  write.set_contains_put(EncodesAnyPut(request.encoded_updates));
+  write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
+  write.set_payload_hash(ComputeChecksum(write.encoded_updates()));
+  return message;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 wire::Message EncodeReadRequest(const ReadRequest& request) {
@@ -55,19 +65,27 @@ wire::Message EncodeReadRequest(const ReadRequest& request) {
   if (request.after_epoch) read.set_after_epoch(request.after_epoch->value);
   if (request.known_payload) read.set_known_delta_checksum(request.known_payload->checksum);
   if (request.filter) {
-    read.set_slot(request.filter->slot);
-    read.set_slot_count(request.filter->slot_count);
+    read.set_slot(request.filter->index());
+    read.set_slot_count(request.filter->count());
   }
   return message;
 }
 
 ReadResult DecodeReadReply(wire::LogReadReply& reply, const KnownPayload* known_payload) {
   ReadResult result{.bounds = DecodeBounds(reply.bounds())};
+  size_t update_count = 0;
   for (wire::UpdateRecord& record : *reply.mutable_updates()) {
     result.updates.push_back({Version(record.from_version()), Version(record.version()),
-                              UnpackUpdates(std::move(*record.mutable_encoded_updates())),
+                              std::move(*record.mutable_encoded_updates()),
                               static_cast<BulkRole>(record.bulk_role())});
+    update_count += record.version() - record.from_version();
   }
+  const size_t thread_count =
+      std::min(GetComputeThreadCount(), 1 + update_count / kUpdatesPerThread);
+  RunInParallel(result.updates.size(), thread_count, [&](size_t index) {
+    std::string& bytes = result.updates[index].encoded_updates;
+    bytes = UnpackUpdates(std::move(bytes));
+  });
   for (wire::DeltaRecord& record : *reply.mutable_deltas()) {
     if (record.omits_payload()) record.set_payload(known_payload->bytes);
     result.deltas.push_back({Epoch(record.epoch()), Version(record.version()), record.coordinator(),
@@ -81,16 +99,17 @@ ReadResult DecodeReadReply(wire::LogReadReply& reply, const KnownPayload* known_
 KnownPayload::KnownPayload(std::string payload_bytes)
     : bytes(std::move(payload_bytes)), checksum(ComputeChecksum(bytes)) {}
 
-LogClient::LogClient(Rpc& rpc, wire::LogMembers members)
+LogClient::LogClient(Rpc& rpc, FailureMonitor& monitor, wire::LogMembers members,
+                     const RelayOptions& relay_options)
     : rpc_(rpc),
-      leader_caller_(rpc, std::move(members)),
-      selector_(rpc, leader_caller_),
-      read_timeout_(kMinReadTimeout) {}
+      timeouts_(monitor.timeouts()),
+      leader_caller_(rpc, monitor, std::move(members)),
+      read_balancer_(rpc, monitor),
+      exchange_(rpc, monitor, relay_options) {}
 
-void LogClient::HandleMessage(Address sender, const wire::LogMessage& message) {
-  if (!message.has_leader_hint()) return;
-  leader_caller_.HandleHint(sender.node, message.leader_hint());
-  ExpireReadsAtFormerLeader();
+void LogClient::HandleMessage(const Caller& caller, wire::LogMessage& message) {
+  if (exchange_.HandleMessage(caller, message) || !message.has_leader_hint()) return;
+  leader_caller_.HandleHint(caller.address.node, message.leader_hint());
 }
 
 void LogClient::CreateSession(Callback<SessionId> callback) {
@@ -104,6 +123,7 @@ void LogClient::CreateSession(Callback<SessionId> callback) {
 
 void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
   if (const std::optional<Error> error = ValidateWrite(request)) return callback(*error);
+<<<<<<< HEAD
   wire::Message message;
   wire::WriteProposal& write = *message.mutable_log()->mutable_proposal()->mutable_write();
   if (request.session) write.set_session(request.session->value);
@@ -112,7 +132,36 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
   if (request.bulk_role != BulkRole::kNone && request.update_count > 0 &&
       EncodesOnlyPuts(request.encoded_updates)) {
     write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  wire::Message message;
+  wire::WriteProposal& write = *message.mutable_log()->mutable_proposal()->mutable_write();
+  if (request.session) write.set_session(request.session->value);
+  write.set_sequence(request.sequence);
+  write.set_update_count(request.update_count);
+  if (request.bulk_role != BulkRole::kNone && EncodesOnlyPuts(request.encoded_updates)) {
+    write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
+=======
+  const bool is_large = request.encoded_updates.size() >= exchange_.options().min_proposal_bytes;
+  const CallKind kind = request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite;
+  const auto message = std::make_shared<wire::Message>();
+  Task encode = [message, request = std::move(request)]() mutable {
+    *message = EncodeWriteRequest(std::move(request));
+  };
+  Task propose = [this, message, kind, callback = std::move(callback)]() mutable {
+    ProposePayload(std::move(*message), kind,
+                   DecodeReply(std::move(callback), [](const wire::LogMessage& reply) {
+                     return VersionRange{Version(reply.proposal_reply().first_version()),
+                                         Version(reply.proposal_reply().last_version())};
+                   }));
+  };
+  // Packing takes 50 ns per update, during which this thread must send the previous request's
+  // chunks.
+  if (is_large) {
+    return rpc_.runtime().RunInBackground(Lane::kRouting, std::move(encode),
+                                          lifetime_.Guard(std::move(propose)));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
+<<<<<<< HEAD
   if (!request.site_names.empty()) {
     write.set_site_names(std::move(request.site_names));
     *write.mutable_look_alike_keys() = std::move(request.look_alike_keys);
@@ -128,14 +177,66 @@ void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
                                         Version(reply.proposal_reply().last_version())};
                   }),
       std::move(request.is_abandoned));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  if (!request.site_names.empty()) write.set_site_names(std::move(request.site_names));
+  write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
+  leader_caller_.Call(std::move(message),
+                      request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite,
+                      DecodeReply(std::move(callback), [](const wire::LogMessage& reply) {
+                        return VersionRange{Version(reply.proposal_reply().first_version()),
+                                            Version(reply.proposal_reply().last_version())};
+                      }));
+=======
+  encode();
+  propose();
+}
+
+// The followers relay a large payload to all members, and the leader gets a reference.
+void LogClient::ProposePayload(wire::Message message, CallKind kind,
+                               Callback<wire::Message> callback) {
+  wire::Proposal& proposal = *message.mutable_log()->mutable_proposal();
+  std::string& payload = *GetProposedPayload(proposal);
+  const Address self = rpc_.runtime().GetAddress();
+  const std::optional<NodeId> leader = leader_caller_.leader();
+  if (payload.size() < exchange_.options().min_proposal_bytes || payload.size() > kMaxStreamBytes ||
+      !leader || IsLogMember(members(), self.node) || members().voters_size() < 3) {
+    return leader_caller_.Call(std::move(message), kind, std::move(callback));
+  }
+  // The leader is no relay, because it sends one copy to the subscribers.
+  std::vector<NodeId> nodes = ListLogMembers(members());
+  const auto other_nodes = std::ranges::stable_partition(
+      nodes, [&](NodeId node) { return node != leader && IsVoter(members(), node); });
+  const wire::StreamRange range = exchange_.CreateStream(std::exchange(payload, {}));
+  exchange_.SendStream(
+      range, {MakeRelayGroup(ServiceKind::kLog, nodes, nodes.size() - other_nodes.size())});
+  *proposal.mutable_reference() = range;
+  proposal.set_source_node(self.node);
+  proposal.set_source_service(static_cast<uint32_t>(self.service));
+  leader_caller_.Call(std::move(message), kind,
+                      [this, range, callback = std::move(callback)](Result<wire::Message> reply) {
+                        exchange_.cache().RemoveChunksThrough(range);
+                        callback(std::move(reply));
+                      });
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void LogClient::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
+<<<<<<< HEAD
   const CallKind kind = GetCallKind(request);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  const bool is_read = request.has_find_site_names() || request.is_dry_run();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   wire::Message message;
   *message.mutable_log()->mutable_proposal()->mutable_catalog() = std::move(request);
   leader_caller_.Call(
+<<<<<<< HEAD
       std::move(message), kind,
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+      std::move(message), CallKind::kRepeatable,
+=======
+      std::move(message), is_read ? CallKind::kRepeatable : CallKind::kIdempotentWrite,
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
       DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::catalog_reply)));
 }
 
@@ -152,11 +253,11 @@ void LogClient::CommitDelta(DeltaRecord delta, Callback<Epoch> callback) {
   record.set_epoch(delta.epoch.value);
   record.set_version(delta.version.value);
   record.set_coordinator(delta.coordinator);
+  record.set_payload_hash(ComputeChecksum(delta.payload));
   record.set_payload(std::move(delta.payload));
-  leader_caller_.Call(
-      std::move(message), CallKind::kIdempotentWrite,
-      DecodeReply(std::move(callback),
-                  [epoch = delta.epoch](const wire::LogMessage&) { return epoch; }));
+  ProposePayload(std::move(message), CallKind::kIdempotentWrite,
+                 DecodeReply(std::move(callback),
+                             [epoch = delta.epoch](const wire::LogMessage&) { return epoch; }));
 }
 
 void LogClient::ReadBounds(Callback<LogBounds> callback) {
@@ -179,69 +280,95 @@ void LogClient::SendBoundsRequest() {
                       }));
 }
 
+<<<<<<< HEAD
 void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callback) {
   const bool changes_nodes =
       request.cluster().membership().admin_request().action() != wire::AdminRequest::LIST;
   leader_caller_.Call(std::move(request),
                       changes_nodes ? CallKind::kIdempotentWrite : CallKind::kRepeatable,
                       std::move(callback));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callback) {
+  leader_caller_.Call(std::move(request), CallKind::kRepeatable, std::move(callback));
+=======
+void LogClient::CallLeader(wire::Message request, CallKind kind, Callback<wire::Message> callback) {
+  leader_caller_.Call(std::move(request), kind, std::move(callback));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) {
-  const NodeId replica = selector_.ChooseReplica(request.prefer_leader, request.rotates_followers);
-  open_reads_[++last_read_id_] = {replica, replica == leader_caller_.leader(),
-                                  rpc_.runtime().GetTime(), request.known_payload,
-                                  std::move(callback)};
-  rpc_.Call({replica, ServiceKind::kLog}, EncodeReadRequest(request), read_timeout_,
-            lifetime_.Guard(std::bind_front(&LogClient::CompleteRead, this, last_read_id_)));
+  CallPolicy policy{.service = ServiceKind::kLog,
+                    .list_nodes = std::bind_front(&LogClient::ListReplicas, this,
+                                                  request.prefer_leader, request.rotates_followers),
+                    .review_reply = std::bind_front(&LogClient::ReviewReadReply, this),
+                    .hedge_delay = timeouts_.GetResendDelay(),
+                    .timeout = timeouts_.call_timeout,
+                    .retry_timeout = timeouts_.probe_interval};
+  auto decode = [known_payload = request.known_payload,
+                 callback = std::move(callback)](Result<wire::Message> reply) {
+    if (!reply) return callback(reply.error());
+    callback(DecodeReadReply(*reply->mutable_log()->mutable_read_reply(), known_payload.get()));
+  };
+  wire::Message message = EncodeReadRequest(request);
+  AddSubscription(request, message);
+  read_balancer_.Call(std::move(message), std::move(policy),
+                      [this, decode](Result<NodeReply> reply) {
+                        if (!reply) return decode(reply.error());
+                        can_subscribe_ = reply->message.log().read_reply().permits_subscription();
+                        exchange_.resolver().ResolveMessage({reply->node, ServiceKind::kLog},
+                                                            std::move(reply->message), decode);
+                      });
 }
 
-// A leader that has been replaced is probably dead.
-void LogClient::ExpireReadsAtFormerLeader() {
-  for (auto next = open_reads_.begin(); next != open_reads_.end();) {
-    const auto& [read_id, read] = *next++;
-    if (!read.is_at_leader || leader_caller_.leader().value_or(read.replica) == read.replica)
-      continue;
-    CompleteRead(read_id, Error{wire::TIMEOUT,
-                                fmt::format("node {} no longer leads the log", read.replica)});
+// A member's node receives the chunks already, and reads from its own replica.
+void LogClient::AddSubscription(const ReadRequest& request, wire::Message& message) const {
+  const NodeId self = rpc_.runtime().GetAddress().node;
+  if (request.subscription == SubscriptionKind::kNone || request.through_version ||
+      !can_subscribe_ || IsLogMember(members(), self)) {
+    return;
   }
+  wire::Subscription& subscription =
+      *message.mutable_log()->mutable_read_request()->mutable_subscription();
+  subscription.set_node(self);
+  subscription.set_version(request.after_version.value);
+  subscription.set_is_busy(request.subscription == SubscriptionKind::kBusy);
 }
 
-void LogClient::CompleteRead(uint64_t read_id, Result<wire::Message> reply) {
-  const auto entry = open_reads_.extract(read_id);
-  if (!entry) return;
-  const OpenRead& read = entry.mapped();
-  const NodeId replica = read.replica;
-  const Callback<ReadResult>& callback = read.callback;
-  if (reply) {
-    if (reply->ByteSizeLong() >= kMinLargeReplyBytes) {
-      read_timeout_ = std::clamp(4 * (rpc_.runtime().GetTime() - read.start_time), read_timeout_,
-                                 kMaxReadTimeout);
-    }
-    wire::LogReadReply& read_reply = *reply->mutable_log()->mutable_read_reply();
-    read_timeout_ = std::max(kMinReadTimeout, read_timeout_ * 3 / 4);
-    leader_caller_.HandleHint(replica, read_reply.hint());
-    selector_.RecordOutcome(replica,
-                            read_reply.is_current() ? ReadOutcome::kCurrent : ReadOutcome::kStale);
-    if (read_reply.is_current() || !read_reply.updates().empty() || !read_reply.deltas().empty()) {
-      return callback(DecodeReadReply(read_reply, read.known_payload.get()));
-    }
-    // An empty result would tell the caller that it has everything.
-    return callback(
-        Error{wire::UNAVAILABLE,
-              fmt::format("the log on node {} has no leader or is behind it", replica)});
+// A node reads from its own replica if it has one. The others spread over the followers.
+std::vector<NodeId> LogClient::ListReplicas(bool prefer_leader, bool rotates_followers) const {
+  const NodeId self = rpc_.runtime().GetAddress().node;
+  const std::optional<NodeId> leader = leader_caller_.leader();
+  const int64_t period = rpc_.runtime().GetTime().time_since_epoch() / timeouts_.failure_timeout;
+  const uint64_t reader = rotates_followers ? MixBits(MixBits(self) + period) : self;
+  std::vector<NodeId> voters(members().voters().begin(), members().voters().end());
+  const auto followers_end =
+      std::ranges::stable_partition(voters, [&](NodeId node) { return node != leader; }).begin();
+  const size_t follower_count = std::max<size_t>(followers_end - voters.begin(), 1);
+  std::rotate(voters.begin(), voters.begin() + static_cast<int>(reader % follower_count),
+              followers_end);
+  const NodeId first = prefer_leader ? leader.value_or(self) : self;
+  std::ranges::stable_partition(voters, [&](NodeId node) { return node == first; });
+  return voters;
+}
+
+ReplyAction LogClient::ReviewReadReply(NodeId replica, Result<wire::Message>& reply) {
+  if (!reply) {
+    const wire::ErrorCode code = reply.error().code;
+    if (code == wire::HISTORY_TRUNCATED) return ReplyAction::kComplete;
+    leader_caller_.QueryMembers();  // The replica may have been removed.
+    read_balancer_.PenalizeNode(replica, timeouts_.GetRefusalTimeout());
+    return code == wire::INVALID_ARGUMENT ? ReplyAction::kFinishRound : ReplyAction::kRetry;
   }
-  Error error = reply.error();
-  if (error.code == wire::HISTORY_TRUNCATED) return callback(error);
-  leader_caller_.QueryMembers();  // The replica may have been removed.
-  const bool is_timeout = error.code == wire::TIMEOUT;
-  selector_.RecordOutcome(replica, is_timeout ? ReadOutcome::kTimeout : ReadOutcome::kStale);
-  if (is_timeout) {
-    read_timeout_ = std::min(kMaxReadTimeout, read_timeout_ * 2);
-    error.code = wire::UNAVAILABLE;
+  const wire::LogReadReply& records = reply->log().read_reply();
+  leader_caller_.HandleHint(replica, records.hint());
+  if (records.is_current()) return ReplyAction::kComplete;
+  read_balancer_.PenalizeNode(replica, timeouts_.GetRefusalTimeout());
+  // An empty result would tell the caller that it has everything.
+  if (records.updates().empty() && records.deltas().empty()) {
+    reply = Error{wire::UNAVAILABLE,
+                  fmt::format("the log on node {} has no leader or is behind it", replica)};
   }
-  rpc_.runtime().Schedule(is_timeout ? kProbeRoundTrip : kReadRetryDelay,
-                          lifetime_.Guard([callback, error] { callback(error); }));
+  return ReplyAction::kComplete;
 }
 
 }  // namespace spantree

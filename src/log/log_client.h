@@ -9,7 +9,7 @@
 #include "io/rpc.h"
 #include "log/leader_caller.h"
 #include "log/lost_versions.h"
-#include "log/replica_selector.h"
+#include "log/payload_exchange.h"
 
 namespace spantree {
 
@@ -67,11 +67,6 @@ struct LogBounds {
   Version first_release_recovery_version;
 };
 
-struct SlotFilter {
-  Slot slot = 0;
-  uint32_t slot_count = 1;
-};
-
 // A delta payload that a reader has already, so that the log need not send it.
 struct KnownPayload {
   explicit KnownPayload(std::string payload_bytes);
@@ -80,15 +75,23 @@ struct KnownPayload {
   uint64_t checksum;
 };
 
+// Whether a forest replica that reads all updates gets their bytes from the relays.
+enum class SubscriptionKind : uint8_t {
+  kNone,
+  kIdle,
+  kBusy,  // Epochs wait for it, so it relays only if too few others do.
+};
+
 struct ReadRequest {
   Version after_version;                   // A request boundary.
   std::optional<Version> through_version;  // A request boundary.
   std::optional<Epoch> after_epoch;        // If absent, no deltas are returned.
-  std::optional<SlotFilter> filter;        // Omits the updates of other slots.
+  std::optional<Slot> filter;              // Omits the updates of other slots.
   bool prefer_leader = false;              // The leader learns of a commit one hop earlier.
   std::shared_ptr<const KnownPayload> known_payload;
   // Spends equal time at each follower, so that a faster one serves more of a large stream.
   bool rotates_followers = false;
+  SubscriptionKind subscription = SubscriptionKind::kNone;
 };
 
 // A bounded prefix, in log order, of the requested committed records. Both lists are gapless.
@@ -102,7 +105,8 @@ struct ReadResult {
 class LogClient {
  public:
   // It learns later lists than `members` from the replicas that it can still reach.
-  LogClient(Rpc& rpc, wire::LogMembers members);
+  LogClient(Rpc& rpc, FailureMonitor& monitor, wire::LogMembers members,
+            const RelayOptions& relay_options);
 
   // Passes on a committed list from another source. An older one is ignored.
   void UpdateMembers(const wire::LogMembers& members) { leader_caller_.UpdateMembers(members); }
@@ -110,12 +114,18 @@ class LogClient {
   std::optional<NodeId> leader() const { return leader_caller_.leader(); }
 
   // Handles a message with a `log` body that is not a reply.
-  void HandleMessage(Address sender, const wire::LogMessage& message);
+  void HandleMessage(const Caller& caller, wire::LogMessage& message);
 
   void CreateSession(Callback<SessionId> callback);
   // Any error but OUTCOME_UNKNOWN means that this call applied nothing, and never will.
   void Write(WriteRequest request, Callback<VersionRange> callback);
+<<<<<<< HEAD
   // See log/catalog.h. Errors are as for Write, and every request can be repeated.
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // See log/catalog.h. After an error the request may have taken effect, and can be repeated.
+=======
+  // See log/catalog.h. Idempotent. Any error but OUTCOME_UNKNOWN means that it changed nothing.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback);
   // Starts a restore in an empty log, or gives that of the same backup a new session. Idempotent.
   void StartRestore(const wire::Restore& restore, Callback<wire::Restore> callback);
@@ -123,38 +133,43 @@ class LogClient {
   // any other error the outcome is unknown.
   void CommitDelta(DeltaRecord delta, Callback<Epoch> callback);
   // Linearizable: the bounds include everything committed before this call. Concurrent calls are
-  // batched. Fails with UNAVAILABLE within about 1.5 s if no majority is reachable.
+  // batched. Fails with UNAVAILABLE within 0.5 s if no majority is reachable.
   void ReadBounds(Callback<LogBounds> callback);
   // Returns as soon as there is a record, or an empty result after about 50 ms. The error is
   // HISTORY_TRUNCATED if the first requested record is gone; after any other, call again at once:
   // the client paces retries and moves away from a replica that is silent, behind or partitioned.
   void Read(const ReadRequest& request, Callback<ReadResult> callback);
+<<<<<<< HEAD
   // Sends an idempotent request that is not the log's own to the leader's log service. For an
   // AdminRequest that changes nodes, errors are as for Write.
   void CallLeader(wire::Message request, Callback<wire::Message> callback);
   // The route to the log has changed, and may have lost the open calls to the leader.
   void ResendCalls() { leader_caller_.ResendCalls(); }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // Sends an idempotent request that is not the log's own to the leader's log service.
+  void CallLeader(wire::Message request, Callback<wire::Message> callback);
+  // The route to the log has changed, and may have lost the open calls to the leader.
+  void ResendCalls() { leader_caller_.ResendCalls(); }
+=======
+  // Sends an idempotent request that is not the log's own to the leader's log service.
+  void CallLeader(wire::Message request, CallKind kind, Callback<wire::Message> callback);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
  private:
-  struct OpenRead {
-    NodeId replica = 0;
-    bool is_at_leader = false;
-    TimePoint start_time;
-    std::shared_ptr<const KnownPayload> known_payload;
-    Callback<ReadResult> callback;
-  };
-
+  void ProposePayload(wire::Message message, CallKind kind, Callback<wire::Message> callback);
+  void AddSubscription(const ReadRequest& request, wire::Message& message) const;
   void SendBoundsRequest();
-  void ExpireReadsAtFormerLeader();
-  void CompleteRead(uint64_t read_id, Result<wire::Message> reply);
+  // The parameters are those of ReadRequest.
+  std::vector<NodeId> ListReplicas(bool prefer_leader, bool rotates_followers) const;
+  ReplyAction ReviewReadReply(NodeId replica, Result<wire::Message>& reply);
 
   Rpc& rpc_;
+  const Timeouts& timeouts_;
   LeaderCaller leader_caller_;
-  ReplicaSelector selector_;
+  Balancer read_balancer_;
+  PayloadExchange exchange_;
+  bool can_subscribe_ = false;
   std::vector<Callback<LogBounds>> bounds_callbacks_;  // For the next request.
-  std::map<uint64_t, OpenRead> open_reads_;
-  uint64_t last_read_id_ = 0;
-  Duration read_timeout_;
   Lifetime lifetime_;
 };
 

@@ -31,11 +31,12 @@ void StartFinishingRenames(Runtime& runtime, const Witness& witness) {
 
 }  // namespace
 
-LogService::LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
-                       wire::LogMembers known_members, std::vector<Address> subscribers,
-                       const LogOptions& options)
-    : context_(std::make_unique<ReplicaContext>(ReplicaContext{
-          rpc, witness, authority, std::move(known_members), std::move(subscribers), options})) {
+LogService::LogService(Rpc& rpc, FailureMonitor& failure_monitor, Witness& witness,
+                       RecoveryAuthority& authority, wire::LogMembers known_members,
+                       std::vector<Address> subscribers, const LogOptions& options)
+    : context_(std::make_unique<ReplicaContext>(ReplicaContext{rpc, failure_monitor, witness,
+                                                               authority, std::move(known_members),
+                                                               std::move(subscribers), options})) {
   // Corruption found while running is repaired as it is after a restart: recovery keeps the valid
   // prefix, and the member rejoins.
   context_->restart_replica = [this](LogValidity validity) {
@@ -80,6 +81,10 @@ void LogService::UpdateMembers(const wire::LogMembers& members) {
     LogInfo(context_->rpc.runtime(), "no longer a log member; erasing the log");
     StartReplica(/*erases_log=*/true);
   }
+}
+
+void LogService::RepairScrubbedFiles() {
+  if (replica_) replica_->RepairScrubbedFiles();
 }
 
 bool LogService::IsServingLeader() const { return replica_ && replica_->IsServingLeader(); }

@@ -24,6 +24,7 @@ struct LogStatus {
   // Of each update outside a bulk run whose epoch this member committed as the leader: the log time
   // from its entry to that of the delta.
   LatencyHistogram<> epoch_lag;
+<<<<<<< HEAD
   Version min_slot_version;  // See LogState.
   // On the leader: members whose disk is hung or completely full.
   std::vector<NodeId> stalled_members;
@@ -34,6 +35,14 @@ struct LogStatus {
   uint64_t entry_header_bytes = 0;  // The memory that the entries take without their payloads.
   // On the leader: a majority has answered heartbeats that were sent after this time.
   TimePoint majority_time = TimePoint::min();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  Version min_slot_version;  // See LogState.
+=======
+  Version min_slot_version;    // See LogState.
+  uint64_t fetched_bytes = 0;  // Of chunks that no relay delivered in time, in this boot.
+  std::map<NodeId, uint64_t> match_indexes;  // On the leader: as Raft::GetMatchIndexes.
+  bool has_corrupt_file = false;             // Found by the scrub, and not yet repaired.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 class LogService {
@@ -41,9 +50,9 @@ class LogService {
   // `known_members` is a committed list, which need not contain this node, or the founders. A new
   // log starts only if all founders have empty logs and know of no committed list.
   // `subscribers` are the services with a LogClient; a new leader announces itself to them.
-  LogService(Rpc& rpc, Witness& witness, RecoveryAuthority& authority,
-             wire::LogMembers known_members, std::vector<Address> subscribers,
-             const LogOptions& options);
+  LogService(Rpc& rpc, FailureMonitor& failure_monitor, Witness& witness,
+             RecoveryAuthority& authority, wire::LogMembers known_members,
+             std::vector<Address> subscribers, const LogOptions& options);
   ~LogService();
 
   // Handles a message with a `log` body that is not a reply.
@@ -51,6 +60,8 @@ class LogService {
   // Passes on a committed list from another source. Call it periodically: once it shows that this
   // node has been removed, the replica erases its log.
   void UpdateMembers(const wire::LogMembers& members);
+  // If the scrub has found corruption, the replica restarts and fetches the data from the leader.
+  void RepairScrubbedFiles();
 
   // True if this replica leads and has committed an entry in its term.
   bool IsServingLeader() const;

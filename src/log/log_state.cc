@@ -1,9 +1,13 @@
 #include "log/log_state.h"
 
 #include "graph/array_codec.h"
-#include "log/history.h"
 #include "log/lost_versions.h"
+<<<<<<< HEAD
 #include "log/version_gap.h"
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+#include "raft/history.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
@@ -20,7 +24,7 @@ wire::LostVersions GetLostVersions(const wire::Restore& restore) {
 }  // namespace
 
 LogState::LogState(const Snapshot& snapshot)
-    : last_header_(snapshot.last_header),
+    : last_header_(ToLogHeader(snapshot.last_header)),
       truncated_version_(last_header_.version),
       truncated_epoch_(last_header_.epoch) {
   wire::LogSnapshot state;
@@ -64,7 +68,7 @@ std::shared_ptr<const Snapshot> LogState::MakeSnapshot() const {
   if (first_release_recovery_) *state.mutable_first_release_recovery() = *first_release_recovery_;
   state.mutable_last_header()->assign(GetStructBytes(last_header_));
   return std::make_shared<const Snapshot>(
-      Snapshot{last_header_, state.SerializeAsString(), members_, history_});
+      Snapshot{ToEntryHeader(last_header_), state.SerializeAsString(), members_, history_});
 }
 
 wire::LogBounds LogState::GetBounds() const {
@@ -85,7 +89,7 @@ wire::LogBounds LogState::GetBounds() const {
 }
 
 void LogState::Apply(const Entry& entry) {
-  const EntryHeader& header = entry.header;
+  const LogHeader header = ToLogHeader(entry.header);
   if (header.kind == EntryKind::kCommand) ApplyCommand(entry);
   SPANTREE_CHECK(
       header.index == last_header_.index + 1 && GetPreviousVersion(header) == last_header_.version,
@@ -93,7 +97,7 @@ void LogState::Apply(const Entry& entry) {
       last_header_.index, last_header_.version);
   if (CountSkippedVersions(header) > 0) RecordVersionGap(header);
   if (header.bulk_role == BulkRole::kStart) first_bulk_version_ = last_header_.version + 1;
-  if (header.kind == EntryKind::kDelta) {
+  if (header.kind == kDeltaEntry) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
     last_delta_hash_ = header.payload_hash;
   } else if (header.kind == EntryKind::kUpdates) {
@@ -102,6 +106,7 @@ void LogState::Apply(const Entry& entry) {
   last_header_ = header;
 }
 
+<<<<<<< HEAD
 // The lost history may have other updates at the versions after the last epoch. No read sees this
 // log's updates at those versions, so a retry reports them with the last versions of the gap.
 // Sessions outlive only the gaps of earlier releases.
@@ -126,6 +131,11 @@ void LogState::RecordWrite(const Entry& entry) {
   if (header.session == SessionId()) return;
   const uint64_t request_hash =
       GetWriteEffectsBytes(header) > 0 ? effects.request_hash() : header.payload_hash;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+void LogState::RecordWrite(const EntryHeader& header) {
+=======
+void LogState::RecordWrite(const LogHeader& header) {
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   session_table_.RecordWrite(header.session, header.sequence, header.log_time,
                              {{last_header_.version + 1, header.version}, request_hash});
 }
@@ -172,9 +182,17 @@ void LogState::ApplyCommand(const Entry& entry) {
     if (command.timeline().is_offline_recovery()) ExpireSessions(Duration::max());
   }
   if (command.has_create_session()) {
+<<<<<<< HEAD
     session_table_.AddSession(
         SessionId(command.create_session()),
         {.last_use = entry.header.log_time, .creation_index = entry.header.index});
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    session_table_.AddSession(SessionId(command.create_session()),
+                              {.last_use = entry.header.log_time});
+=======
+    session_table_.AddSession(SessionId(command.create_session()),
+                              {.last_use = ToLogHeader(entry.header).log_time});
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   } else if (command.has_expire_sessions_before_us()) {
     ExpireSessions(Duration(command.expire_sessions_before_us()));
   } else if (command.has_evict_sessions()) {

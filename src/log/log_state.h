@@ -3,7 +3,7 @@
 #pragma once
 
 #include "log/catalog.h"
-#include "log/entry.h"
+#include "log/log_header.h"
 #include "log/session_table.h"
 
 namespace spantree {
@@ -19,7 +19,7 @@ class LogState {
   void Apply(const Entry& entry);
   std::shared_ptr<const Snapshot> MakeSnapshot() const;
 
-  const EntryHeader& last_header() const { return last_header_; }
+  const LogHeader& last_header() const { return last_header_; }
   const Catalog& catalog() const { return catalog_; }
   const std::map<SessionId, Session>& sessions() const { return session_table_.sessions(); }
   const SessionTable& session_table() const { return session_table_; }
@@ -37,14 +37,20 @@ class LogState {
   wire::LogBounds GetBounds() const;
 
  private:
+<<<<<<< HEAD
   void RecordVersionGap(const EntryHeader& header);
   void RecordWrite(const Entry& entry);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  void RecordWrite(const EntryHeader& header);
+=======
+  void RecordWrite(const LogHeader& header);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void EndSession(SessionId id);
   void ExpireSessions(Duration min_last_use);
   void ApplyCommand(const Entry& entry);
   void ApplyRestore(const EntryHeader& header, const wire::Restore& restore);
 
-  EntryHeader last_header_;
+  LogHeader last_header_;
   Catalog catalog_;
   SessionTable session_table_;
   wire::Placement placement_;

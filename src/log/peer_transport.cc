@@ -9,6 +9,14 @@ namespace {
 constexpr size_t kMaxUnfragmentedBytes = 3 << 19;
 constexpr size_t kFragmentBytes = 1 << 19;
 
+// It has no sequence, so the leader takes no request for lost that it has overtaken.
+wire::RaftMessage MakeHeartbeat(Term term, bool needs_response) {
+  wire::RaftMessage message;
+  message.set_term(term);
+  message.mutable_append_request()->set_needs_response(needs_response);
+  return message;
+}
+
 }  // namespace
 
 wire::RaftMessage MakeHeartbeat(uint64_t term) {
@@ -20,8 +28,14 @@ wire::RaftMessage MakeHeartbeat(uint64_t term) {
 
 void PeerTransport::Send(NodeId destination, wire::RaftMessage message) {
   const Address address{destination, ServiceKind::kLog};
+  if (message.has_append_request()) {
+    distributor_.ReplacePayloads(destination, *message.mutable_append_request());
+  }
   if (message.ByteSizeLong() <= kMaxUnfragmentedBytes) {
     wire::Message envelope;
+    if (message.has_append_response()) {
+      distributor_.subscribers().TakeRenewals(*envelope.mutable_log());
+    }
     *envelope.mutable_log()->mutable_raft() = std::move(message);
     runtime_.Send(address, std::move(envelope));
     return;
@@ -40,6 +54,7 @@ void PeerTransport::Send(NodeId destination, wire::RaftMessage message) {
   }
 }
 
+<<<<<<< HEAD
 // The receiver then combines the fragments of all attempts. Raft tolerates duplicates, and the next
 // heartbeat carries the current sequence and commit index.
 void PeerTransport::RepeatSnapshotRequest(NodeId destination, wire::RaftMessage& message) {
@@ -55,6 +70,54 @@ void PeerTransport::RepeatSnapshotRequest(NodeId destination, wire::RaftMessage&
 }
 
 wire::RaftMessage PeerTransport::ReceiveFragment(wire::RaftFragment fragment) {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+wire::RaftMessage PeerTransport::ReceiveFragment(wire::RaftFragment fragment) {
+=======
+bool PeerTransport::HandleMessage(const Caller& caller, wire::LogMessage& message) {
+  const NodeId sender = caller.address.node;
+  for (const wire::Subscription& subscription : message.subscriptions()) {
+    distributor_.subscribers().RenewSubscription(subscription, runtime_.GetTime());
+  }
+  if (message.has_raft()) {
+    ReceiveMessage(sender, std::move(*message.mutable_raft()));
+  } else if (message.has_raft_fragment()) {
+    ReceiveFragment(sender, std::move(*message.mutable_raft_fragment()));
+  } else {
+    if (const Term term = message.chunk().leader_term()) {
+      receive_(sender, MakeHeartbeat(term, /*needs_response=*/false));
+    }
+    return distributor_.exchange().HandleMessage(caller, message);
+  }
+  return true;
+}
+
+void PeerTransport::ReceiveMessage(NodeId sender, wire::RaftMessage message) {
+  if (!message.has_append_request()) return receive_(sender, std::move(message));
+  const wire::AppendRequest& request = message.append_request();
+  wire::RaftMessage heartbeat = MakeHeartbeat(message.term(), request.needs_response());
+  heartbeat.mutable_append_request()->set_commit_index(request.commit_index());
+  heartbeat.mutable_append_request()->set_confirmation_round(request.confirmation_round());
+
+  const auto deliver = [this, sender](Result<wire::Message> resolved) {
+    if (!resolved) return;  // The leader resends it once a later request has overtaken it.
+    wire::RaftMessage& body = *resolved->mutable_log()->mutable_raft();
+    for (const wire::LogEntry& entry : body.append_request().entries()) {
+      if (!entry.has_reference()) continue;
+      distributor_.RecordReference(DecodeStruct<EntryHeader>(entry.header()).payload_hash,
+                                   entry.reference(), /*is_proposed=*/false);
+    }
+    receive_(sender, std::move(body));
+  };
+  wire::Message envelope;
+  *envelope.mutable_log()->mutable_raft() = std::move(message);
+  PayloadResolver& resolver = distributor_.exchange().resolver();
+  const Address source{sender, ServiceKind::kLog};
+  resolver.ResolveMessage(source, std::move(envelope), deliver);
+  if (resolver.HoldsMessageOf(source)) receive_(sender, std::move(heartbeat));
+}
+
+void PeerTransport::ReceiveFragment(NodeId sender, wire::RaftFragment fragment) {
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   const std::pair term_and_sequence(fragment.term(), fragment.sequence());
   // A repeated snapshot keeps its sequence, which may be below that of a later request.
   if (term_and_sequence > term_and_sequence_ ||
@@ -63,7 +126,6 @@ wire::RaftMessage PeerTransport::ReceiveFragment(wire::RaftFragment fragment) {
     fragments_.clear();
     received_bytes_ = 0;
   }
-  wire::RaftMessage message;
   if (term_and_sequence == term_and_sequence_ && !fragments_.contains(fragment.offset())) {
     received_bytes_ += fragment.content().size();
     fragments_[fragment.offset()] = std::move(*fragment.mutable_content());
@@ -71,11 +133,20 @@ wire::RaftMessage PeerTransport::ReceiveFragment(wire::RaftFragment fragment) {
       std::string bytes;
       bytes.reserve(std::exchange(received_bytes_, 0));
       for (const auto& [offset, content] : std::exchange(fragments_, {})) bytes += content;
+      wire::RaftMessage message;
       SPANTREE_CHECK(message.ParseFromString(bytes), "byte_count={}", bytes.size());
-      return message;
+      return ReceiveMessage(sender, std::move(message));
     }
   }
+<<<<<<< HEAD
   return MakeHeartbeat(fragment.term());
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  message.set_term(fragment.term());
+  message.mutable_append_request()->set_needs_response(true);
+  return message;
+=======
+  receive_(sender, MakeHeartbeat(fragment.term(), /*needs_response=*/true));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace spantree

@@ -1,11 +1,14 @@
-// Carries Raft messages between members. A 10 MB entry for four followers occupies a slow link for
-// longer than an election timeout, with the heartbeats queued behind it. So a large request travels
-// in fragments, and each fragment also counts as a heartbeat.
+// Carries Raft messages between members, so that no large payload delays a heartbeat or a
+// confirmation round.
+//
+// Recent payloads travel as streams, and a request that refers to them waits at the follower until
+// they are complete. Older ones, and snapshots, are inside the request, and a large request travels
+// in fragments. Each waiting request, fragment and chunk from the leader counts as a heartbeat.
 #pragma once
 
 #include <map>
 
-#include "io/runtime.h"
+#include "log/payload_distributor.h"
 
 namespace spantree {
 
@@ -14,19 +17,34 @@ wire::RaftMessage MakeHeartbeat(uint64_t term);
 
 class PeerTransport {
  public:
-  explicit PeerTransport(Runtime& runtime) : runtime_(runtime) {}
+  using Receiver = std::function<void(NodeId sender, wire::RaftMessage)>;
+
+  PeerTransport(Runtime& runtime, PayloadDistributor& distributor, Receiver receive)
+      : runtime_(runtime), distributor_(distributor), receive_(std::move(receive)) {}
 
   void Send(NodeId destination, wire::RaftMessage message);
-  // Returns the message that `fragment` completes, or else a heartbeat.
-  wire::RaftMessage ReceiveFragment(wire::RaftFragment fragment);
+  // Returns false, and leaves `message` unchanged, if it is a client's request.
+  bool HandleMessage(const Caller& caller, wire::LogMessage& message);
 
  private:
+<<<<<<< HEAD
   // Makes `message` a duplicate of the last one to `destination`, if that has the same snapshot.
   void RepeatSnapshotRequest(NodeId destination, wire::RaftMessage& message);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  void ReceiveMessage(NodeId sender, wire::RaftMessage message);
+  void ReceiveFragment(NodeId sender, wire::RaftFragment fragment);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   Runtime& runtime_;
+<<<<<<< HEAD
   std::map<NodeId, wire::RaftMessage>
       snapshot_requests_;  // The last of each, without its snapshot.
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  PayloadDistributor& distributor_;
+  const Receiver receive_;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   // The latest incomplete message, by offset. Only one member leads, so one is enough.
   std::pair<uint64_t, uint64_t> term_and_sequence_;
   std::map<uint64_t, std::string> fragments_;

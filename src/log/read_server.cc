@@ -1,43 +1,94 @@
 #include "log/read_server.h"
 
+<<<<<<< HEAD
 #include "io/checksum.h"
 #include "log/version_gap.h"
 
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+#include "io/checksum.h"
+
+=======
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 namespace spantree {
 namespace {
 
-constexpr size_t kMaxReplyBytes = 2 << 20;  // Before filtering; one record may exceed it.
+constexpr size_t kMaxReplyBytes = 2 << 20;            // Before filtering; one record may exceed it.
+constexpr size_t kMaxSubscribedReplyBytes = 8 << 20;  // Most of them are referenced.
+constexpr uint64_t kMaxAwaitedReaderLag = 30'000'000;  // In updates.
 constexpr size_t kMaxWaitingReads = 16'384;
 constexpr size_t kMaxConcurrentLoads = 32;
 
+<<<<<<< HEAD
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+Version GetFromVersion(const EntryHeader& header) {
+  return Version(header.version.value - header.update_count);
+}
+
+=======
+Version GetFromVersion(const LogHeader& header) {
+  return Version(header.version.value - header.update_count);
+}
+
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 void AddDelta(const Entry& entry, const wire::LogReadRequest& request, wire::LogReadReply& reply) {
+  const LogHeader header = ToLogHeader(entry.header);
   wire::DeltaRecord& delta = *reply.add_deltas();
-  delta.set_epoch(entry.header.epoch.value);
-  delta.set_version(entry.header.epoch_version.value);
-  delta.set_coordinator(entry.header.coordinator);
+  delta.set_epoch(header.epoch.value);
+  delta.set_version(header.epoch_version.value);
+  delta.set_coordinator(header.coordinator);
   delta.set_omits_payload(request.has_known_delta_checksum() &&
-                          request.known_delta_checksum() == ComputeChecksum(*entry.payload));
+                          request.known_delta_checksum() == header.payload_hash);
   if (!delta.omits_payload()) delta.set_payload(*entry.payload);
 }
 
-void AddUpdates(const Entry& entry, wire::LogReadReply& reply) {
+void AddUpdates(const Entry& entry, const wire::StreamRange* reference, wire::LogReadReply& reply) {
+  const LogHeader header = ToLogHeader(entry.header);
   wire::UpdateRecord& record = *reply.add_updates();
+<<<<<<< HEAD
   record.set_from_version(GetPreviousVersion(entry.header).value);
   record.set_version(entry.header.version.value);
   record.set_bulk_role(static_cast<uint32_t>(entry.header.bulk_role));
   if (entry.header.kind == EntryKind::kUpdates)
     *record.mutable_encoded_updates() = entry.GetUpdates();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  record.set_from_version(GetFromVersion(entry.header).value);
+  record.set_version(entry.header.version.value);
+  record.set_bulk_role(static_cast<uint32_t>(entry.header.bulk_role));
+  record.set_encoded_updates(*entry.payload);
+=======
+  record.set_from_version(GetFromVersion(header).value);
+  record.set_version(header.version.value);
+  record.set_bulk_role(static_cast<uint32_t>(header.bulk_role));
+  if (reference) {
+    *record.mutable_reference() = *reference;
+  } else {
+    record.set_encoded_updates(*entry.payload);
+  }
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 // A filtered reply has one record.
 void AddSlotUpdates(const Entry& entry, const wire::LogReadRequest& request,
                     SlotPartitionCache& partitions, wire::LogReadReply& reply) {
+  const LogHeader header = ToLogHeader(entry.header);
   if (reply.updates().empty()) {
+<<<<<<< HEAD
     reply.add_updates()->set_from_version(GetPreviousVersion(entry.header).value);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    reply.add_updates()->set_from_version(GetFromVersion(entry.header).value);
+=======
+    reply.add_updates()->set_from_version(GetFromVersion(header).value);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   wire::UpdateRecord& record = *reply.mutable_updates(0);
+<<<<<<< HEAD
   record.set_version(entry.header.version.value);
   if (entry.header.kind != EntryKind::kUpdates) return;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  record.set_version(entry.header.version.value);
+=======
+  record.set_version(header.version.value);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   partitions.AppendUpdates(entry, request.slot(), request.slot_count(),
                            *record.mutable_encoded_updates());
 }
@@ -55,13 +106,16 @@ wire::LeaderHint MakeLeaderHint(const Raft& raft) {
 }
 
 void ReadServer::HandleRead(const Caller& caller, const wire::LogReadRequest& request) {
+  if (request.has_subscription()) {
+    distributor_.subscribers().RenewSubscription(request.subscription(), rpc_.runtime().GetTime());
+  }
   const Read read{caller, request};
   if (TryAnswer(read)) return;
   if (waiting_reads_.size() >= kMaxWaitingReads) {
     return rpc_.ReplyWithError(
         caller, {wire::OVERLOADED, fmt::format("{} reads are waiting", waiting_reads_.size())});
   }
-  waiting_reads_.emplace(++last_read_id_, read);
+  waiting_reads_.emplace(++last_read_id_, Read{caller, request, /*has_waited=*/true});
   rpc_.runtime().Schedule(kReadPollTimeout, lifetime_.Guard([this, id = last_read_id_] {
     if (const auto waiting = waiting_reads_.extract(id)) SendEntries(waiting.mapped(), {});
   }));
@@ -78,6 +132,9 @@ bool ReadServer::TryAnswer(const Read& read) {
   }
   std::vector<Entry> entries = SelectEntries(read.request);
   if (entries.empty()) return false;
+  entries.erase(std::ranges::find_if(
+                    entries, [&](const Entry& entry) { return MayKnowPayloadByNow(read, entry); }),
+                entries.end());
   const auto is_in_memory = [&](const Entry& entry) {
     return entry.payload || partitions_.ContainsEntry(entry, read.request.slot_count());
   };
@@ -87,6 +144,15 @@ bool ReadServer::TryAnswer(const Read& read) {
     LoadAndSendEntries(read, std::move(entries));
   }
   return true;
+}
+
+// A forest replica usually gets a delta from its coordinator while its read waits here. Its next
+// read says so, in less time than a large payload takes.
+bool ReadServer::MayKnowPayloadByNow(const Read& read, const Entry& entry) const {
+  return read.has_waited && entry.header.kind == kDeltaEntry &&
+         entry.header.payload_bytes >= distributor_.exchange().options().min_proposal_bytes &&
+         read.request.has_known_delta_checksum() &&
+         read.request.known_delta_checksum() != entry.header.payload_hash;
 }
 
 std::optional<Error> ReadServer::CheckRange(const wire::LogReadRequest& request) const {
@@ -105,7 +171,13 @@ std::optional<Error> ReadServer::CheckRange(const wire::LogReadRequest& request)
   }
   if (reads_updates && version < committed_.last_header().version) {
     const RaftLog& log = raft_.log();
+<<<<<<< HEAD
     if (GetPreviousVersion(log.GetHeader(log.FindFirstIndexAfter(version))) != version) {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    if (GetFromVersion(log.GetHeader(log.FindFirstIndexAfter(version))) != version) {
+=======
+    if (GetFromVersion(GetLogHeader(log, FindFirstIndexAfter(log, version))) != version) {
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
       return Error{wire::INVALID_ARGUMENT,
                    fmt::format("after_version={} is inside a request", version)};
     }
@@ -120,22 +192,25 @@ std::vector<Entry> ReadServer::SelectEntries(const wire::LogReadRequest& request
   const auto find_updates = [&](Version version) {
     const bool is_complete =
         request.has_through_version() && version.value >= request.through_version();
-    return is_complete ? end_index : log.FindFirstIndexAfter(version);
+    return is_complete ? end_index : FindFirstIndexAfter(log, version);
   };
   LogIndex update_index = find_updates(Version(request.after_version()));
-  LogIndex delta_index =
-      request.has_after_epoch() ? log.FindFirstIndexAfter(Epoch(request.after_epoch())) : end_index;
+  LogIndex delta_index = request.has_after_epoch()
+                             ? FindFirstIndexAfter(log, Epoch(request.after_epoch()))
+                             : end_index;
 
+  const size_t max_bytes = request.has_subscription() ? kMaxSubscribedReplyBytes : kMaxReplyBytes;
   std::vector<Entry> entries;
   size_t byte_count = 0;
-  while (std::min(update_index, delta_index) < end_index && byte_count < kMaxReplyBytes) {
+  while (std::min(update_index, delta_index) < end_index && byte_count < max_bytes) {
     const Entry& entry = entries.emplace_back(log.GetEntry(std::min(update_index, delta_index)));
+    const LogHeader header = ToLogHeader(entry.header);
     // A packed entry grows at the reader.
-    byte_count += std::max(entry.GetByteCount(), entry.header.update_count * sizeof(Link));
-    if (entry.header.kind == EntryKind::kDelta) {
-      delta_index = log.FindFirstIndexAfter(entry.header.epoch);
+    byte_count += std::max(entry.GetByteCount(), header.update_count * sizeof(Link));
+    if (header.kind == kDeltaEntry) {
+      delta_index = FindFirstIndexAfter(log, header.epoch);
     } else {
-      update_index = find_updates(entry.header.version);
+      update_index = find_updates(header.version);
     }
   }
   return entries;
@@ -154,19 +229,47 @@ void ReadServer::LoadAndSendEntries(const Read& read, std::vector<Entry> entries
   });
 }
 
+// A reader on this node is as fast as the streams. Only a forest replica reads deltas; a slot that
+// has left its forest's feed is recorded under this node's id, which no subscriber has.
+void ReadServer::RecordLaggingReader(const Read& read, Version version) {
+  const LogHeader& last = committed_.last_header();
+  const NodeId own_node = rpc_.runtime().GetAddress().node;
+  if (last.bulk_role == BulkRole::kNone || last.version - version > kMaxAwaitedReaderLag ||
+      read.caller.address.node == own_node) {
+    return;
+  }
+  wire::Subscription subscription;
+  subscription.set_node(read.request.has_after_epoch() ? read.caller.address.node : own_node);
+  subscription.set_is_behind(true);
+  distributor_.subscribers().RenewSubscription(subscription, rpc_.runtime().GetTime());
+}
+
 void ReadServer::SendEntries(const Read& read, const std::vector<Entry>& entries) {
   wire::Message message;
   wire::LogReadReply& reply = *message.mutable_log()->mutable_read_reply();
   for (const Entry& entry : entries) {
-    if (entry.header.kind == EntryKind::kDelta) {
+    if (entry.header.kind == kDeltaEntry) {
       AddDelta(entry, read.request, reply);
     } else if (read.request.slot_count() == 0) {
-      AddUpdates(entry, reply);
+      AddUpdates(entry,
+                 read.request.has_subscription()
+                     ? distributor_.FindReference(entry.header.payload_hash, *entry.payload)
+                     : nullptr,
+                 reply);
     } else {
       AddSlotUpdates(entry, read.request, partitions_, reply);
     }
   }
   partitions_.EvictEntries();
+  // A reader that is further behind would evict its chunks before it reads them.
+  const uint64_t version =
+      reply.updates().empty() ? read.request.after_version() : reply.updates().rbegin()->version();
+  reply.set_permits_subscription(
+      version >= committed_.last_header().version.value ||
+      std::ranges::any_of(reply.updates(), &wire::UpdateRecord::has_reference));
+  if (!reply.permits_subscription() && !reply.updates().empty()) {
+    RecordLaggingReader(read, Version(version));
+  }
   *reply.mutable_bounds() = committed_.GetBounds();
   reply.set_is_current(raft_.IsCurrent());
   *reply.mutable_hint() = MakeLeaderHint(raft_);

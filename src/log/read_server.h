@@ -6,8 +6,9 @@
 #include "io/lifetime.h"
 #include "io/rpc.h"
 #include "log/log_state.h"
-#include "log/raft.h"
+#include "log/payload_distributor.h"
 #include "log/slot_partition_cache.h"
+#include "raft/raft.h"
 
 namespace spantree {
 
@@ -23,8 +24,13 @@ class ReadServer {
   using PayloadLoader =
       std::function<void(std::vector<Entry>, std::function<void(std::vector<Entry>)>)>;
 
-  ReadServer(Rpc& rpc, const Raft& raft, const LogState& committed, PayloadLoader load_payloads)
-      : rpc_(rpc), raft_(raft), committed_(committed), load_payloads_(std::move(load_payloads)) {}
+  ReadServer(Rpc& rpc, const Raft& raft, const LogState& committed, PayloadDistributor& distributor,
+             PayloadLoader load_payloads)
+      : rpc_(rpc),
+        raft_(raft),
+        committed_(committed),
+        distributor_(distributor),
+        load_payloads_(std::move(load_payloads)) {}
 
   void HandleRead(const Caller& caller, const wire::LogReadRequest& request);
   // Call it when the committed state has advanced.
@@ -34,18 +40,22 @@ class ReadServer {
   struct Read {
     Caller caller;
     wire::LogReadRequest request;
+    bool has_waited = false;
   };
 
   // Returns false if there is no record for `read` yet.
   bool TryAnswer(const Read& read);
   std::optional<Error> CheckRange(const wire::LogReadRequest& request) const;
   std::vector<Entry> SelectEntries(const wire::LogReadRequest& request) const;
+  bool MayKnowPayloadByNow(const Read& read, const Entry& entry) const;
   void LoadAndSendEntries(const Read& read, std::vector<Entry> entries);
+  void RecordLaggingReader(const Read& read, Version version);
   void SendEntries(const Read& read, const std::vector<Entry>& entries);
 
   Rpc& rpc_;
   const Raft& raft_;
   const LogState& committed_;
+  PayloadDistributor& distributor_;
   const PayloadLoader load_payloads_;
   SlotPartitionCache partitions_{32 << 20};
   std::map<uint64_t, Read> waiting_reads_;

@@ -22,13 +22,16 @@ Replica::Replica(const ReplicaContext& context, LogDisk& disk, StoredLog stored)
       history_guard_(runtime_, context.witness, context.authority),
       raft_(MakeRaftConfig(), std::move(stored)),
       committed_(raft_.log().snapshot()),
-      transport_(runtime_),
-      read_server_(rpc_, raft_, committed_, std::bind_front(&Replica::LoadPayloads, this)) {
+      distributor_(rpc_, context.failure_monitor, raft_, context.options.relay),
+      transport_(runtime_, distributor_, std::bind_front(&Replica::HandleRaftMessage, this)),
+      read_server_(rpc_, raft_, committed_, distributor_,
+                   std::bind_front(&Replica::LoadPayloads, this)) {
   ReportCorruption();
   ApplyCommittedEntries();
   CheckHistory();  // Before the witness admits a message for this log.
   // Members that tick in phase would split votes more often.
-  const Duration phase(runtime_.GetRandom() % kRaftTickInterval.count());
+  const Duration phase(runtime_.GetRandom() %
+                       context_.failure_monitor.timeouts().GetRaftTickInterval().count());
   runtime_.Schedule(phase, lifetime_.Guard([this] { HandleTick(); }));
   ScheduleFlush();
 }
@@ -37,9 +40,21 @@ RaftConfig Replica::MakeRaftConfig() {
   return {runtime_.GetAddress().node,
           context_.known_members,
           runtime_.GetRandom() | 1,
+<<<<<<< HEAD
           std::bind_front(&HistoryGuard::PermitsRecovery, &history_guard_),
           std::bind_front(&HistoryGuard::CompleteTimeline, &history_guard_),
           std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority)};
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  return {runtime_.GetAddress().node, context_.known_members, runtime_.GetRandom() | 1,
+          context_.options.force_recovery,
+          std::bind_front(&HistoryGuard::ReviewRecovery, &history_guard_)};
+=======
+          context_.options.force_recovery,
+          std::bind_front(&HistoryGuard::ReviewRecovery, &history_guard_),
+          AnnotateTimeline,
+          std::bind_front(&MemberWatcher::IsProcessAlive, &member_watcher_),
+          std::bind_front(&MemberWatcher::CountSilentTicks, &member_watcher_)};
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 bool Replica::CheckHistory() {
@@ -53,13 +68,8 @@ bool Replica::CheckHistory() {
 }
 
 void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
-  if (!CheckHistory()) return;
-  if (message.has_raft()) {
-    HandleRaftMessage(caller.address.node, std::move(*message.mutable_raft()));
-  } else if (message.has_raft_fragment()) {
-    HandleRaftMessage(caller.address.node,
-                      transport_.ReceiveFragment(std::move(*message.mutable_raft_fragment())));
-  } else if (message.has_proposal()) {
+  if (!CheckHistory() || transport_.HandleMessage(caller, message)) return;
+  if (message.has_proposal()) {
     HandleProposal(caller, std::move(*message.mutable_proposal()));
   } else if (message.has_read_request()) {
     HandleRead(caller, message.read_request());
@@ -78,6 +88,7 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
   }
 }
 
+<<<<<<< HEAD
 std::string Replica::DescribeWait() const {
   std::string reason = log_comparison_.GetConflict();
   if (reason.empty()) reason = history_guard_.DescribeWait(raft_);
@@ -85,6 +96,15 @@ std::string Replica::DescribeWait() const {
   return fmt::format("the disk of {} is full, so its log cannot store a vote: free space on it{}{}",
                      context_.authority.DescribeNodes(std::array{runtime_.GetAddress().node}),
                      reason.empty() ? "" : "; ", reason);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+void Replica::RepairScrubbedFiles() {
+  if (!scrubber_.has_found_corruption()) return;
+  runtime_.Schedule(Duration(0), lifetime_.Guard([this] {
+    if (sequencer_) sequencer_->RedirectAll({});
+    context_.restart_replica(LogValidity::kMustRejoin);
+  }));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 bool Replica::IsServingLeader() const {
@@ -95,19 +115,30 @@ LogStatus Replica::GetStatus() const {
   LogStatus status{"candidate", raft_.term(), raft_.commit_index(), disk_.byte_count(),
                    committed_.sessions().size()};
   status.epoch_lag = epoch_lag_;
+<<<<<<< HEAD
   status.entry_header_bytes =
       (raft_.log().GetLastIndex() - raft_.log().GetSnapshotIndex()) * sizeof(Entry) +
       raft_.log().write_effects_bytes();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  status.fetched_bytes = distributor_.exchange().GetFetchedBytes();
+  status.has_corrupt_file = scrubber_.has_found_corruption();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   status.min_slot_version = committed_.min_slot_version();
   status.site_name_bytes = committed_.catalog().CountSiteNameBytes();
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
+<<<<<<< HEAD
     status.stalled_members = raft_.ListStalledMembers();
     status.is_quorum_stalled = raft_.IsQuorumStalled();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
     status.is_between_bulk_runs = sequencer_ && sequencer_->IsBetweenBulkRuns();
     status.majority_time = majority_time_;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+    status.match_indexes = raft_.GetMatchIndexes();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {
@@ -128,6 +159,7 @@ void Replica::UseRaft(const std::function<void(Raft&)>& operation) {
 
 void Replica::HandleTick() {
   if (!CheckHistory()) return;
+<<<<<<< HEAD
   runtime_.Schedule(kRaftTickInterval, lifetime_.Guard([this] { HandleTick(); }));
   UpdateStorageState();
   // On a slow link, even one fragment can take longer than an election timeout.
@@ -136,6 +168,17 @@ void Replica::HandleTick() {
       rpc_.IsTransferring({*leader, ServiceKind::kLog}, kRaftTickInterval)) {
     raft_.HandleMessage(*leader, MakeHeartbeat(raft_.term()));
   }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  runtime_.Schedule(kRaftTickInterval, lifetime_.Guard([this] { HandleTick(); }));
+  raft_.SetDiskNearlyFull(is_disk_full_ || runtime_.GetFileSystem().GetFreeBytes() <
+                                               context_.options.min_free_disk_bytes);
+=======
+  runtime_.Schedule(context_.failure_monitor.timeouts().GetRaftTickInterval(),
+                    lifetime_.Guard([this] { HandleTick(); }));
+  raft_.SetDiskNearlyFull(is_disk_full_ || runtime_.GetFileSystem().GetFreeBytes() <
+                                               context_.options.min_free_disk_bytes);
+  member_watcher_.HandleTick(raft_);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   raft_.HandleTick();
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();
@@ -185,7 +228,13 @@ void Replica::ReportCorruption() const {
 }
 
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
+<<<<<<< HEAD
   if (!log_comparison_.AdmitMessage(sender, message)) return;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  if (!CheckHistory()) return;
+  member_watcher_.RecordMessage(sender, message);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   raft_.HandleMessage(sender, std::move(message));
   if (!CheckHistory()) return;
   TrackLeadership();
@@ -195,9 +244,43 @@ void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
 
 void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (!replay_filter_.Admit(proposal.client_id(), proposal.send_number())) return;
+<<<<<<< HEAD
   // The successor will have the space that this leader lacks. A delta needs none.
   if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership() &&
       (proposal.has_delta() || !raft_.MustYieldToFollowers())) {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership()) {
+=======
+  if (!AcceptsProposal(proposal)) return SequenceProposal(caller, std::move(proposal));
+  const Address source =
+      proposal.has_reference()
+          ? Address{proposal.source_node(), static_cast<ServiceKind>(proposal.source_service())}
+          : caller.address;
+  const auto sequence = [this, caller](Result<wire::Message> resolved) {
+    if (!resolved) return rpc_.ReplyWithError(caller, resolved.error());
+    wire::Proposal& body = *resolved->mutable_log()->mutable_proposal();
+    const size_t write_bytes = body.write().encoded_updates().size();
+    throttle_.AdmitWrite(write_bytes, [this, caller, body = std::move(body)]() mutable {
+      SequenceProposal(caller, std::move(body));
+    });
+  };
+  wire::Message message;
+  *message.mutable_log()->mutable_proposal() = std::move(proposal);
+  distributor_.exchange().resolver().ResolveMessage(source, std::move(message), sequence);
+}
+
+bool Replica::AcceptsProposal(const wire::Proposal& proposal) const {
+  return sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership();
+}
+
+void Replica::SequenceProposal(const Caller& caller, wire::Proposal proposal) {
+  if (AcceptsProposal(proposal)) {
+    if (proposal.has_reference()) {
+      distributor_.RecordReference(
+          proposal.has_write() ? proposal.write().payload_hash() : proposal.delta().payload_hash(),
+          proposal.reference(), /*is_proposed=*/true);
+    }
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     sequencer_->HandleProposal(caller, std::move(proposal));
     ScheduleFlush();
     return;
@@ -214,6 +297,7 @@ void Replica::HandleRead(const Caller& caller, const wire::LogReadRequest& reque
 
 // Follows every input to raft_ that can change its role.
 void Replica::TrackLeadership() {
+  distributor_.exchange().SetLeaderTerm(raft_.IsLeader() ? raft_.term() : 0);
   if (sequencer_ && !(raft_.IsLeader() && sequencer_->term() == raft_.term())) {
     LogInfo(runtime_, "stopped leading the log in term {}", sequencer_->term());
     sequencer_->RedirectAll(MakeLeaderHint(raft_));
@@ -236,17 +320,17 @@ void Replica::ApplyCommittedEntries() {
   }
   while (committed_.last_header().index < raft_.commit_index()) {
     const Entry& entry = log.GetEntry(committed_.last_header().index + 1);
-    if (sequencer_ && entry.header.kind == EntryKind::kDelta) RecordEpochLag(entry.header);
+    if (sequencer_ && entry.header.kind == kDeltaEntry) RecordEpochLag(ToLogHeader(entry.header));
     committed_.Apply(entry);
   }
   read_server_.ResumeReads();
 }
 
-void Replica::RecordEpochLag(const EntryHeader& delta) {
+void Replica::RecordEpochLag(const LogHeader& delta) {
   const RaftLog& log = raft_.log();
-  for (LogIndex index = log.FindFirstIndexAfter(committed_.last_header().epoch_version);
-       index < delta.index && log.GetHeader(index).version <= delta.epoch_version; ++index) {
-    const EntryHeader& header = log.GetHeader(index);
+  for (LogIndex index = FindFirstIndexAfter(log, committed_.last_header().epoch_version);
+       index < delta.index && GetLogHeader(log, index).version <= delta.epoch_version; ++index) {
+    const LogHeader header = GetLogHeader(log, index);
     if (header.bulk_role != BulkRole::kNone) continue;
     epoch_lag_.RecordDuration(delta.log_time - header.log_time, header.update_count);
   }
@@ -258,12 +342,12 @@ void Replica::CompactLog() {
   if (is_compacting_) return;
   const RaftLog& log = raft_.log();
   const LogIndex first_retained_index =
-      std::min(log.FindFirstIndexAfter(committed_.truncated_version()),
-               log.FindFirstIndexAfter(committed_.truncated_epoch()));
+      std::min(FindFirstIndexAfter(log, committed_.truncated_version()),
+               FindFirstIndexAfter(log, committed_.truncated_epoch()));
   const LogIndex index = std::min(first_retained_index - 1, committed_.last_header().index);
-  const EntryHeader& base = log.snapshot().last_header;
+  const LogHeader base = ToLogHeader(log.snapshot().last_header);
   if (std::min(index, log.durable_index()) <= base.index) return;
-  const EntryHeader& last = log.GetHeader(std::min(index, log.durable_index()));
+  const LogHeader last = GetLogHeader(log, std::min(index, log.durable_index()));
   if (last.version == base.version && last.epoch == base.epoch &&
       last.index - base.index < kMinCompactedCommands) {
     return;
@@ -304,9 +388,16 @@ void Replica::ScheduleFlush() {
 
 void Replica::Flush() {
   if (!CheckHistory()) return;
+<<<<<<< HEAD
   if (sequencer_) sequencer_->RecordCommits();
   RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
   if (output.next_round_time) ScheduleRound(*output.next_round_time);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
+  if (output.next_round_time) ScheduleRound(*output.next_round_time);
+=======
+  RaftOutput output = raft_.TakeOutput();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   for (RaftOutput::Message& message : output.messages) {
     transport_.Send(message.destination, std::move(message.body));
   }
@@ -320,14 +411,6 @@ void Replica::Flush() {
   StartWrite();
   if (sequencer_) sequencer_->SendFinalReplies();
   has_caught_up_ = has_caught_up_ || raft_.IsCurrent();
-}
-
-void Replica::ScheduleRound(TimePoint time) {
-  if (std::exchange(is_round_scheduled_, true)) return;
-  runtime_.Schedule(std::max(time - runtime_.GetTime(), Duration(0)), lifetime_.Guard([this] {
-    is_round_scheduled_ = false;
-    Flush();
-  }));
 }
 
 void Replica::StartWrite() {

@@ -6,17 +6,21 @@
 #include "log/history_guard.h"
 #include "log/log_comparison.h"
 #include "log/log_disk.h"
+#include "log/log_scrubber.h"
 #include "log/log_service.h"
+#include "log/member_watcher.h"
 #include "log/peer_transport.h"
 #include "log/read_server.h"
 #include "log/replay_filter.h"
 #include "log/sequencer.h"
+#include "log/write_throttle.h"
 
 namespace spantree {
 
 // The part of a LogService that outlives its replicas.
 struct ReplicaContext {
   Rpc& rpc;
+  FailureMonitor& failure_monitor;
   Witness& witness;
   RecoveryAuthority& authority;
   wire::LogMembers known_members;
@@ -33,8 +37,13 @@ class Replica {
 
   void HandleMessage(const Caller& caller, wire::LogMessage message);
   void UpdateKnownMembers() { raft_.UpdateKnownMembers(context_.known_members); }
+<<<<<<< HEAD
   // Once it returns false, the replica does nothing more and is about to be restarted.
   bool CheckHistory();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  void RepairScrubbedFiles();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   const Raft& raft() const { return raft_; }
   void SetStopping() { raft_.SetStopping(); }
@@ -56,14 +65,15 @@ class Replica {
   std::string DescribeWait() const;
   void HandleRaftMessage(NodeId sender, wire::RaftMessage message);
   void HandleProposal(const Caller& caller, wire::Proposal proposal);
+  bool AcceptsProposal(const wire::Proposal& proposal) const;
+  void SequenceProposal(const Caller& caller, wire::Proposal proposal);
   void HandleRead(const Caller& caller, const wire::LogReadRequest& request);
   void TrackLeadership();
   void ApplyCommittedEntries();
-  void RecordEpochLag(const EntryHeader& delta);
+  void RecordEpochLag(const LogHeader& delta);
   void CompactLog();
   void ScheduleFlush();
   void Flush();
-  void ScheduleRound(TimePoint time);
   void StartWrite();
   void LoadPayloads(std::vector<Entry> entries, std::function<void(std::vector<Entry>)> callback);
 
@@ -75,13 +85,19 @@ class Replica {
   const bool has_records_without_origin_;
   HistoryGuard history_guard_;
   LogValidity validity_ = LogValidity::kValid;
+  MemberWatcher member_watcher_{context_.failure_monitor};
   Raft raft_;
   LogComparison log_comparison_{rpc_, raft_, context_.witness, context_.authority,
                                 has_records_without_origin_};
   LogState committed_;
+  PayloadDistributor distributor_;
+  WriteThrottle throttle_{runtime_, context_.failure_monitor, raft_, distributor_.exchange(),
+                          distributor_.subscribers()};
   PeerTransport transport_;
   ReadServer read_server_;
   ReplayFilter replay_filter_;
+  LogScrubber scrubber_{runtime_, raft_.log(), [this] { return !raft_.is_rejoining(); },
+                        context_.options.scrub_interval};
   std::optional<Sequencer> sequencer_;  // Present while raft_ leads.
   std::optional<Term> first_led_term_;
   TimePoint majority_time_ = TimePoint::min();  // As in LogStatus.
@@ -94,7 +110,6 @@ class Replica {
   bool is_disk_full_ = false;
   bool is_disk_stalled_ = false;
   uint64_t tick_count_ = 0;
-  bool is_round_scheduled_ = false;
   LatencyHistogram<> epoch_lag_;
   Lifetime lifetime_;
 };

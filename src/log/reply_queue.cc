@@ -1,8 +1,12 @@
 #include "log/reply_queue.h"
 
-#include "log/leader_caller.h"
 #include "log/messages.h"
+<<<<<<< HEAD
 #include "log/version_gap.h"
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+#include "rpc/timeouts.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
@@ -46,7 +50,7 @@ void ReplyQueue::HandleCommitRecord() {
 }
 
 void ReplyQueue::AcknowledgeWrite(const Caller& caller, VersionRange versions) {
-  const TimePoint deadline = rpc_.runtime().GetTime() + kLeaderCallTimeout;
+  const TimePoint deadline = rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout;
   writes_.emplace(versions.last, PendingWrite{caller, versions.first, deadline});
 }
 
@@ -97,6 +101,7 @@ void ReplyQueue::RemoveFirstRead() {
 }
 
 void ReplyQueue::SendFinalReplies(const LogState& committed) {
+<<<<<<< HEAD
   const uint64_t round = reads_.empty() && majority_checks_.empty() ? 0 : raft_.GetConfirmedRound();
   for (; !majority_checks_.empty() && majority_checks_.front().round <= round;
        majority_checks_.pop_front()) {
@@ -104,6 +109,11 @@ void ReplyQueue::SendFinalReplies(const LogState& committed) {
   }
 
   const EntryHeader& header = committed.last_header();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  const EntryHeader& header = committed.last_header();
+=======
+  const LogHeader& header = committed.last_header();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   if (header.term != raft_.term()) return;
   for (; !replies_.empty() && replies_.front().index <= header.index; replies_.pop_front()) {
     rpc_.Reply(replies_.front().caller, std::move(replies_.front().reply));

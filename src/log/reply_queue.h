@@ -7,7 +7,7 @@
 #include "io/rpc.h"
 #include "log/log_options.h"
 #include "log/log_state.h"
-#include "log/raft.h"
+#include "raft/raft.h"
 
 namespace spantree {
 

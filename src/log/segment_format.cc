@@ -77,7 +77,7 @@ std::optional<Entry> DecodeRecord(std::string_view bytes, EntryLocation location
     return std::nullopt;
   }
   const auto header = DecodeStruct<EntryHeader>(header_bytes);
-  if (header.kind == EntryKind::kSyncMarker) return Entry{header, nullptr, location};
+  if (header.kind == kSyncMarkerEntry) return Entry{header, nullptr, location};
   const std::string_view payload = bytes.substr(kRecordHeaderBytes, header.payload_bytes);
   if (ComputeChecksum(payload) != header.payload_hash) return std::nullopt;
   return Entry{header, std::make_shared<const std::string>(payload), location};
@@ -87,12 +87,20 @@ std::string EncodeSyncMarker(LogPosition last_position, EntryLocation location,
                              const SegmentOrigin& origin) {
   return EncodeRecordHeader({.term = last_position.term,
                              .index = last_position.index,
+<<<<<<< HEAD
                              .kind = EntryKind::kSyncMarker,
                              .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic),
                              .session = SessionId(origin.owner.cluster_id),
                              .sequence = origin.previous_segment_bytes,
                              .update_count = 1,
                              .coordinator = origin.owner.node},
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+                             .kind = EntryKind::kSyncMarker,
+                             .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic)},
+=======
+                             .kind = kSyncMarkerEntry,
+                             .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic)},
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                             location);
 }
 
@@ -108,7 +116,7 @@ std::optional<Entry> FindLastSyncMarker(std::string_view bytes, uint64_t segment
        match = bytes.rfind(kSyncMarkerMagic, match - 1)) {
     const uint64_t offset = match - kMagicOffset;
     std::optional<Entry> record = DecodeRecord(bytes.substr(offset), {segment, offset});
-    if (record && record->header.kind == EntryKind::kSyncMarker) return record;
+    if (record && record->header.kind == kSyncMarkerEntry) return record;
   }
   return std::nullopt;
 }

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "log/entry.h"
+#include "log/log_header.h"
 
 namespace spantree {
 

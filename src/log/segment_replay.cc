@@ -26,7 +26,7 @@ uint64_t ReplaySegment(std::string_view bytes, EntryLocation start, ReplayedLog&
                  .first_offset = start.offset});
   while (const std::optional<Entry> record =
              DecodeRecord(bytes.substr(segment.byte_count), {segment.number, segment.byte_count})) {
-    if (record->header.kind != EntryKind::kSyncMarker) {
+    if (record->header.kind != kSyncMarkerEntry) {
       if (!ReplayEntry(*record, replayed.log)) break;
       segment.max_index = std::max(segment.max_index, record->header.index);
     } else if (!DecodeSegmentOrigin(record->header)) {

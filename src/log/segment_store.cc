@@ -1,5 +1,6 @@
 #include "log/segment_store.h"
 
+#include "graph/check.h"
 #include "io/temporary_file.h"
 #include "log/segment_format.h"
 
@@ -173,6 +174,9 @@ void SegmentStore::AppendEntries(std::span<Entry> entries) {
   LogSegment& segment = segment_list_.segments.back();
   std::string bytes;
   for (Entry& entry : entries) {
+    // The hash is from the proposing node. A mismatch would make the record unreadable.
+    SPANTREE_CHECK(ComputeChecksum(*entry.payload) == entry.header.payload_hash, "index={}",
+                   entry.header.index);
     entry.location = {segment.number, segment.byte_count + bytes.size()};
     bytes.append(EncodeRecordHeader(entry.header, entry.location)).append(*entry.payload);
   }

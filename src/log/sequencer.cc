@@ -31,7 +31,7 @@ Sequencer::Sequencer(Rpc& rpc, Raft& raft, const LogState& committed, const LogO
       options_(options),
       put_refusal_(put_refusal),
       term_(raft.term()),
-      log_time_origin_(rpc.runtime().GetTime() - raft.log().GetLastHeader().log_time),
+      log_time_origin_(rpc.runtime().GetTime() - GetLastLogHeader(raft.log()).log_time),
       tail_(committed),
       bulk_admission_(raft.log(), committed, options, rpc.runtime().GetFileSystem()),
       replies_(rpc, raft, options, bulk_admission_.GetAcknowledgementBound()) {}
@@ -136,15 +136,32 @@ const LogState& Sequencer::UpdateTailState() {
   return tail_;
 }
 
-void Sequencer::AppendEntry(Entry entry) {
-  entry.header.log_time = GetLogTime();
-  raft_.Propose(std::move(entry));
+LogHeader Sequencer::MakeNextHeader(EntryKind kind, uint64_t payload_hash) const {
+  const LogHeader last = GetLastLogHeader(raft_.log());
+  return {.index = last.index + 1,
+          .log_time = GetLogTime(),
+          .version = last.version,
+          .epoch = last.epoch,
+          .epoch_version = last.epoch_version,
+          .kind = kind,
+          .payload_hash = payload_hash};
+}
+
+void Sequencer::AppendEntry(LogHeader header, std::string payload) {
+  header.payload_bytes = payload.size();
+  // A delta is on the critical path of every update.
+  raft_.Propose({ToEntryHeader(header), std::make_shared<const std::string>(std::move(payload))},
+                /*is_urgent=*/header.kind == kDeltaEntry);
   UpdateTailState();
 }
 
 void Sequencer::AppendCommand(const wire::LogCommand& command) {
-  AppendEntry(
-      MakeEntry(raft_.log().GetLastHeader(), EntryKind::kCommand, command.SerializeAsString()));
+  std::string payload = command.SerializeAsString();
+  LogHeader header = MakeNextHeader(EntryKind::kCommand, ComputeChecksum(payload));
+  if (command.has_restore() && header.version == Version(0)) {
+    header.version = header.epoch_version = Version(command.restore().base_version());
+  }
+  AppendEntry(header, std::move(payload));
 }
 
 void Sequencer::RefuseFinally(const Caller& caller, const Error& error) {
@@ -213,9 +230,8 @@ void Sequencer::EvictSessions() {
 }
 
 void Sequencer::CommitDelta(const Caller& caller, wire::DeltaRecord delta) {
-  const EntryHeader last = UpdateTailState().last_header();
-  Entry entry = MakeEntry(last, EntryKind::kDelta, std::move(*delta.mutable_payload()));
-  EntryHeader& header = entry.header;
+  const LogHeader last = UpdateTailState().last_header();
+  LogHeader header = MakeNextHeader(kDeltaEntry, delta.payload_hash());
   header.epoch = Epoch(delta.epoch());
   header.epoch_version = Version(delta.version());
   header.coordinator = delta.coordinator();
@@ -233,9 +249,15 @@ void Sequencer::CommitDelta(const Caller& caller, wire::DeltaRecord delta) {
                    fmt::format("version={} of epoch={} is outside [{}, {}]", header.epoch_version,
                                header.epoch, last.epoch_version, last.version)});
     }
+<<<<<<< HEAD
     const bool is_bulk_delta = entry.payload->starts_with(kBulkDeltaMarker);
     AppendEntry(std::move(entry));
     bulk_admission_.RecordDelta(tail_.last_header(), is_bulk_delta);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    AppendEntry(std::move(entry));
+=======
+    AppendEntry(header, std::move(*delta.mutable_payload()));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   replies_.ReplyAfterCommit(caller, MakeProposalReply());
 }

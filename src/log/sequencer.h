@@ -79,7 +79,9 @@ class Sequencer {
   // sequencer.cc
   Duration GetLogTime() const { return rpc_.runtime().GetTime() - log_time_origin_; }
   const LogState& UpdateTailState();
-  void AppendEntry(Entry entry);
+  // Returns the header of the next entry, which changes neither version nor epoch.
+  LogHeader MakeNextHeader(EntryKind kind, uint64_t payload_hash) const;
+  void AppendEntry(LogHeader header, std::string payload);
   void AppendCommand(const wire::LogCommand& command);
   void RefuseFinally(const Caller& caller, const Error& error);
   std::optional<Error> CheckStorage() const;

@@ -11,7 +11,7 @@ size_t SlotPartitionCache::Partition::GetByteCount() const {
          end_offsets.capacity() * sizeof(end_offsets[0]);
 }
 
-void SlotPartitionCache::AppendUpdates(const Entry& entry, Slot slot, uint32_t slot_count,
+void SlotPartitionCache::AppendUpdates(const Entry& entry, uint32_t slot, uint32_t slot_count,
                                        std::string& output) {
   const auto [position, is_new] = partitions_.try_emplace({entry.header.index, slot_count});
   auto& [encoded_updates, end_offsets] = position->second;
@@ -20,7 +20,7 @@ void SlotPartitionCache::AppendUpdates(const Entry& entry, Slot slot, uint32_t s
     slot_buffers_.resize(slot_count);
     AppendUpdatesBySlot(encoded_updates, slot_buffers_);
     encoded_updates.clear();
-    for (Slot each = 0; each < slot_count; ++each) {
+    for (uint32_t each = 0; each < slot_count; ++each) {
       if (slot_buffers_[each].empty()) continue;
       encoded_updates += slot_buffers_[each];
       end_offsets.emplace_back(each, encoded_updates.size());

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "log/entry.h"
+#include "log/log_header.h"
 
 namespace spantree {
 
@@ -18,7 +18,7 @@ class SlotPartitionCache {
   }
   // Appends the encoded updates of `slot` to `output`. `entry` must be committed, and needs its
   // payload unless ContainsEntry.
-  void AppendUpdates(const Entry& entry, Slot slot, uint32_t slot_count, std::string& output);
+  void AppendUpdates(const Entry& entry, uint32_t slot, uint32_t slot_count, std::string& output);
   // Evicts the oldest entries down to the byte limit.
   void EvictEntries();
 
@@ -27,7 +27,7 @@ class SlotPartitionCache {
   struct Partition {
     std::string encoded_updates;  // By slot, then by version.
     // Where the updates of each slot that has any end.
-    std::vector<std::pair<Slot, uint32_t>> end_offsets;
+    std::vector<std::pair<uint32_t, uint32_t>> end_offsets;
 
     size_t GetByteCount() const;
   };

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "io/file_system.h"
-#include "log/entry.h"
+#include "raft/entry.h"
 
 namespace spantree {
 

@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "io/result.h"
-#include "log/history.h"
+#include "log/timeline_state.h"
 
 namespace spantree {
 

@@ -41,7 +41,7 @@ EncodedAddress EncodeAddress(Address address) {
 }
 
 Address DecodeAddress(EncodedAddress encoded) {
-  if (encoded.service > static_cast<uint32_t>(ServiceKind::kGateway)) {
+  if (encoded.service > static_cast<uint32_t>(ServiceKind::kMonitor)) {
     throw ProtocolError(fmt::format("unknown service {}", encoded.service));
   }
   return {encoded.node, static_cast<ServiceKind>(encoded.service)};

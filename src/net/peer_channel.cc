@@ -16,9 +16,10 @@ using boost::system::error_code;
 constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
 // A message that has waited this long for a connection is dropped.
 constexpr Duration kConnectTimeout = std::chrono::seconds(2);
-// After this many consecutive retransmission timeouts (0.6 s on a LAN) the connection is replaced,
-// because TCP's exponential backoff would otherwise extend a partition far beyond its end.
+// A connection is replaced once it has reached both limits (0.6 to 1.2 s on a LAN), because TCP's
+// exponential backoff would otherwise extend a partition far beyond its end.
 constexpr int kMaxRetransmissions = 2;
+constexpr uint32_t kMaxRetransmissionTimeoutUs = 600'000;
 // TCP_USER_TIMEOUT also expires while the peer's window is zero, so it must exceed the time for
 // which a healthy service can be busy. It frees the queue of a paused peer.
 constexpr int kUserTimeoutMs = 10'000;
@@ -258,7 +259,8 @@ void PeerChannel::ScheduleCheck() {
 void PeerChannel::CheckConnection() {
   if (SelectWriter() != nullptr) {
     const tcp_info info = GetTcpInfo(writer_->socket());
-    if (info.tcpi_retransmits < kMaxRetransmissions) {
+    if (info.tcpi_retransmits < kMaxRetransmissions ||
+        info.tcpi_rto < kMaxRetransmissionTimeoutUs) {
       if (info.tcpi_unacked > 0 || !queue_.empty()) ScheduleCheck();
       return WriteFrames();  // The previous connection may have failed since the last write.
     }

@@ -28,15 +28,31 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
       local_services_(local_services),
       random_engine_(CreateRandomEngine()),
       boot_id_(random_engine_()),
-      file_system_(OpenPosixFileSystem(options.data_directory / GetServiceName(kind))),
+      file_system_(std::ranges::count(kServiceKinds, kind) == 0
+                       ? nullptr
+                       : OpenPosixFileSystem(options.data_directory / GetServiceName(kind))),
       lanes_{CreateLane(kind, "urgent"),
              CreateLane(kind, "bulk"),
              CreateLane(kind, "compute", /*is_background=*/true),
              CreateLane(kind, "compute2", /*is_background=*/true),
              CreateLane(kind, "query", /*is_background=*/true),
+<<<<<<< HEAD
              CreateLane(kind, "index"),
              CreateLane(kind, "path", /*is_background=*/true)},
       local_{{options.node, kind}, options.tls, options.get_generation_id} {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+             CreateLane(kind, "index")},
+      local_{{options.node, kind}, options.tls} {
+=======
+             CreateLane(kind, "step", /*is_background=*/true),
+             CreateLane(kind, "slot", /*is_background=*/true),
+             CreateLane(kind, "export", /*is_background=*/true),
+             CreateLane(kind, "index"),
+             CreateLane(kind, "epoch"),
+             CreateLane(kind, "routing"),
+             CreateLane(kind, "label")},
+      local_{{options.node, kind}, options.tls} {
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   reactor_.Post([this, create_service] {
     local_.service = create_service(*this);
     CloseIdleConnections();

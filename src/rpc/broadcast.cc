@@ -7,17 +7,23 @@
 namespace spantree {
 
 void Broadcast(Runtime& runtime, std::span<const NodeId> nodes, ServiceKind service,
-               const wire::Message& message) {
+               const wire::Message& message, size_t stripe_count) {
+  if (stripe_count == 0) {
+    for (const NodeId node : nodes) runtime.Send({node, service}, message);
+    return;
+  }
+  stripe_count = std::min(stripe_count, nodes.size());
   const std::string bytes = message.SerializeAsString();
   const uint64_t id = runtime.GetRandom();
-  const auto get_offset = [&](size_t index) { return bytes.size() * index / nodes.size(); };
-  for (size_t index = 0; index < nodes.size(); ++index) {
+  const auto get_offset = [&](size_t index) { return bytes.size() * index / stripe_count; };
+  for (size_t index = 0; index < stripe_count; ++index) {
     wire::Message envelope;
     wire::BroadcastStripe& stripe = *envelope.mutable_broadcast_stripe();
     stripe.set_message_id(id);
     stripe.set_service(static_cast<uint32_t>(service));
     stripe.mutable_nodes()->Assign(nodes.begin(), nodes.end());
     stripe.set_index(index);
+    stripe.set_stripe_count(stripe_count);
     stripe.set_content(bytes.substr(get_offset(index), get_offset(index + 1) - get_offset(index)));
     runtime.Send({nodes[index], ServiceKind::kGateway}, std::move(envelope));
   }
@@ -29,7 +35,7 @@ void BroadcastRelay::HandleStripe(wire::BroadcastStripe stripe) {
   const NodeId self = runtime_.GetAddress().node;
   if (stripe.nodes().at(static_cast<int>(stripe.index())) == self) ForwardStripe(stripe);
   stripes[stripe.index()] = std::move(*stripe.mutable_content());
-  if (std::cmp_less(stripes.size(), stripe.nodes_size())) return;
+  if (stripes.size() < stripe.stripe_count()) return;
 
   std::string bytes;
   for (auto& [index, content] : stripes) bytes += std::exchange(content, {});

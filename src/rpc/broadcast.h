@@ -13,9 +13,10 @@
 
 namespace spantree {
 
-// The service `service` of each of `nodes` gets `message` from its own node's gateway.
+// The service `service` of each of `nodes` gets `message` from its own node's gateway. Only the
+// first `stripe_count` nodes get a stripe, which saves messages. With 0, all get a direct copy.
 void Broadcast(Runtime& runtime, std::span<const NodeId> nodes, ServiceKind service,
-               const wire::Message& message);
+               const wire::Message& message, size_t stripe_count = SIZE_MAX);
 
 // Runs on the gateway's thread of every node.
 class BroadcastRelay {

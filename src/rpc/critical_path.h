@@ -23,11 +23,12 @@ enum class PathStage : uint8_t {
   kShardMerge,
   kCellMerge,
   kPlan,
-  kApplyAndCommit,
+  kCommitWait,
+  kApply,
 };
 inline constexpr auto kPathStageNames = std::to_array<std::string_view>(
     {"cell_transit", "cell_wait", "cut", "poll_wait", "shard_transit", "broadcast_wait", "advance",
-     "search", "shard_merge", "cell_merge", "plan", "apply_and_commit"});
+     "search", "shard_merge", "cell_merge", "plan", "commit_wait", "apply"});
 
 inline std::string GetPathMetricName(size_t stage) {
   return "path_" + std::string(kPathStageNames.at(stage)) + "_microseconds_total";

@@ -40,6 +40,10 @@ class JoiningApi : public Joiner, public Api {
                    Callback<ExportPage> callback) override {
     callback(MakeError());
   }
+  void StartLinkExport(const LinkSelection& /*selection*/, std::optional<Version> /*min_version*/,
+                       Callback<ExportPage> callback) override {
+    callback(MakeError());
+  }
   void ContinueExport(ExportCursor /*cursor*/, Callback<ExportPage> callback) override {
     callback(MakeError());
   }

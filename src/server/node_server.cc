@@ -59,6 +59,11 @@ FileDescriptor OpenDataDirectory(const NodeServerOptions& options) {
   return lock;
 }
 
+uint64_t ChooseMemoryLimit(const NodeServerOptions& options) {
+  const uint64_t limit_bytes = options.runtime.memory_limit_bytes;
+  return limit_bytes > 0 ? limit_bytes : GetMemoryLimitBytes();
+}
+
 wire::JoinRequest CompleteIdentity(const NodeServerOptions& options,
                                    const NodeCredentials& credentials) {
   wire::JoinRequest identity = options.identity;
@@ -66,8 +71,7 @@ wire::JoinRequest CompleteIdentity(const NodeServerOptions& options,
   wire::PeerAddress http_address = node.address();
   http_address.set_port(options.http_port);
   node.set_http_url((credentials.https_tls ? "https://" : "http://") + FormatAddress(http_address));
-  const uint64_t memory_limit_bytes = options.runtime.memory_limit_bytes;
-  node.set_memory_bytes(memory_limit_bytes > 0 ? memory_limit_bytes : GetMemoryLimitBytes());
+  node.set_memory_bytes(ChooseMemoryLimit(options));
   return identity;
 }
 
@@ -119,7 +123,8 @@ Membership CompleteMembership(Membership membership, const NodeServerOptions& op
 size_t ChooseHttpThreadCount() { return std::min(GetCoreCount(), kMaxHttpThreadCount); }
 
 HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
-                                 const NodeCredentials& credentials, NodeId node) {
+                                 const NodeCredentials& credentials, NodeId node,
+                                 uint64_t cluster_id = 0) {
   std::vector<std::string> allowed_hosts = options.security.allowed_hosts;
   allowed_hosts.push_back(options.identity.node().address().host());
   return {.listen_address = options.runtime.listen_address,
@@ -127,9 +132,11 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .thread_count =
               options.http_thread_count > 0 ? options.http_thread_count : ChooseHttpThreadCount(),
           .node = node,
+          .cluster_id = cluster_id,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
           .allowed_hosts = std::move(allowed_hosts),
+<<<<<<< HEAD
           .url_replacements = options.url_replacements};
 }
 
@@ -145,6 +152,14 @@ HttpServerOptions GetMemberHttpOptions(const NodeServerOptions& options,
                               &wire::Timeline::id) > 0;
   };
   return http_options;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+          .allowed_hosts = std::move(allowed_hosts)};
+=======
+          .max_buffered_read_bytes =
+              std::clamp<size_t>(ChooseMemoryLimit(options) / 16, 128 << 20, 1 << 30),
+          .max_change_bytes =
+              std::clamp<size_t>(ChooseMemoryLimit(options) / 32, 128 << 20, 512 << 20)};
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,
@@ -170,10 +185,26 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
                                  GetJoiningHttpOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
       node_(options.cluster, identity_, CompleteMembership(membership_, options)),
+<<<<<<< HEAD
       runtime_(GetMemberRuntimeOptions(options, credentials_, membership_, node_.witness()),
                kServiceKinds, [this](Runtime& runtime) { return node_.CreateService(runtime); }),
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+      runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
+               [this](Runtime& runtime) { return node_.CreateService(runtime); }),
+=======
+      runtime_(GetRuntimeOptions(options, credentials_, membership_), kAllServiceKinds,
+               [this](Runtime& runtime) { return node_.CreateService(runtime); }),
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
       http_server_(
+<<<<<<< HEAD
           GetMemberHttpOptions(options, credentials_, membership_, node_.witness()), WaitForApi(),
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+          GetHttpOptions(options, credentials_, membership_.node), WaitForApi(),
+=======
+          GetHttpOptions(options, credentials_, membership_.node,
+                         membership_.placement.cluster_id()),
+          WaitForApi(),
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());

@@ -1,6 +1,5 @@
 #include "shard/cut_search.h"
 
-#include "shard/full_scan.h"
 #include "shard/index_search.h"
 
 namespace spantree {
@@ -15,13 +14,6 @@ std::optional<CutSearchResult> TrySearchWithoutFullScan(std::span<const Tier> ti
   std::optional<CutSearchResult> result = SearchIndex(tiers, attempt, fragments, budget_ns);
   if (!result) policy.RecordAbandonedIndexSearch();
   return result;
-}
-
-CutSearchResult SearchCuts(std::span<const Tier> tiers, const NetChanges& attempt,
-                           const Fragments& fragments, SearchMode mode) {
-  SearchPolicy policy;
-  auto result = TrySearchWithoutFullScan(tiers, attempt, fragments, mode, policy);
-  return result ? std::move(*result) : ScanAllLinks(tiers, attempt, fragments);
 }
 
 }  // namespace spantree

@@ -1,4 +1,4 @@
-// A slot's certificate (docs/algorithm.md), by the position index or else by the full scan.
+// A slot's certificate (docs/algorithm.md), if the position index finds it within its budget.
 #pragma once
 
 #include "shard/cut_search_result.h"
@@ -12,9 +12,5 @@ std::optional<CutSearchResult> TrySearchWithoutFullScan(std::span<const Tier> ti
                                                         const NetChanges& attempt,
                                                         const Fragments& fragments, SearchMode mode,
                                                         SearchPolicy& policy);
-
-// Changes no tier.
-CutSearchResult SearchCuts(std::span<const Tier> tiers, const NetChanges& attempt,
-                           const Fragments& fragments, SearchMode mode);
 
 }  // namespace spantree

@@ -34,6 +34,15 @@ class LinkBitmap {
     return count;
   }
 
+  // Returns the first set bit from `begin` on, or SIZE_MAX.
+  size_t FindSetBit(size_t begin) const {
+    for (size_t word = begin / kWordBits; word < words_.size(); ++word) {
+      const uint64_t bits = GetMaskedWord(word, begin, SIZE_MAX);
+      if (bits != 0) return word * kWordBits + std::countr_zero(bits);
+    }
+    return SIZE_MAX;
+  }
+
   // Calls `visit(index)` for each set bit in [begin, end), in increasing order.
   template <class Visit>
   void VisitSetBits(size_t begin, size_t end, Visit visit) const {

@@ -5,6 +5,7 @@
 #include "graph/parallel_algorithms.h"
 #include "shard/cut_search.h"
 #include "shard/full_scan.h"
+#include "shard/link_set.h"
 #include "shard/merge_policy.h"
 #include "shard/splice_queue.h"
 #include "shard/tier_merge.h"
@@ -122,6 +123,9 @@ struct LinkStore::Compaction {
 };
 
 LinkStore::LinkStore() : splices_since_pinning_(std::make_shared<SpliceQueue>()) {}
+LinkStore::LinkStore(Segment segment) : LinkStore() {
+  if (!segment.links().empty()) tiers_.emplace_back(GetIdentitySplice(), std::move(segment));
+}
 LinkStore::~LinkStore() = default;
 
 void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
@@ -243,6 +247,7 @@ std::optional<BackgroundJob> LinkStore::StartCompaction() {
   if (pinned_tier_count_ > 0) return std::nullopt;
   const auto plan =
       SelectCompaction(tiers_, {.search_overhead_ns = search_overhead_ns_,
+                                .pieces_per_epoch = policy_.mean_piece_count(),
                                 .is_eager = policy_.IsEager(),
                                 .is_relabelled_by_search = policy_.IsRelabelledBySearch(),
                                 .has_snapshot = !last_snapshot_.expired()});
@@ -299,23 +304,16 @@ std::shared_ptr<const LinkSnapshot> LinkStore::TakeSnapshot() {
   return snapshot;
 }
 
-SearchSnapshot LinkStore::TakeSearchSnapshot() const {
-  return [tiers = tiers_](std::span<const Update> updates, const Fragments& fragments) {
-    return SearchCuts(tiers, NetChanges(tiers, updates), fragments, SearchMode::kAutomatic)
-        .certificate;
-  };
+std::unique_ptr<LinkStore> LinkStore::Fork() const {
+  auto store = std::make_unique<LinkStore>();
+  store->tiers_ = tiers_;
+  return store;
 }
 
+std::span<const Tier> LinkStore::tiers() const { return tiers_; }
+
 std::vector<Link> LinkStore::FindLinks(std::span<const LinkId> ids) const {
-  std::vector<uint64_t> hashes(ids.size());
-  std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
-  std::vector<Link> links;
-  for (const Tier& tier : tiers_) {
-    tier.FindLinks(ids, hashes, [&](size_t /*index*/, uint32_t link_index) {
-      links.push_back(tier.segment().links()[link_index]);
-    });
-  }
-  return links;
+  return FindLiveLinks(tiers_, ids);
 }
 
 uint64_t LinkStore::GetLinkCount() const {

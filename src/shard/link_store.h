@@ -23,6 +23,7 @@ class NetChanges;
 class SpliceQueue;
 class Tier;
 struct CutSearchResult;
+struct Segment;
 
 struct SearchResult {
   // The minimum spanning forest over the fragments of the links whose Change is kNone or kDearer,
@@ -45,14 +46,10 @@ class LinkSnapshot {
   virtual void WriteBlocks(size_t links_per_block, const BlockSink& sink) const = 0;
 };
 
-// Returns the certificate that LinkStore::Search would have returned when the snapshot was taken.
-// Call it on any thread, but copy and destroy it on the store's (RelabelTiers).
-using SearchSnapshot =
-    std::function<std::vector<CrossingLink>(std::span<const Update>, const Fragments&)>;
-
 class LinkStore {
  public:
   LinkStore();
+  explicit LinkStore(Segment segment);
   LinkStore(const LinkStore&) = delete;
   LinkStore& operator=(const LinkStore&) = delete;
   ~LinkStore();
@@ -79,8 +76,10 @@ class LinkStore {
   std::optional<BackgroundJob> StartCompaction();
   // Takes a few milliseconds at most.
   std::shared_ptr<const LinkSnapshot> TakeSnapshot();
-  // Copies one bit per link. While the result exists, the next relabelling also copies the labels.
-  SearchSnapshot TakeSearchSnapshot() const;
+  // Returns an independent store for use on another thread. It shares the arrays and copies one bit
+  // per link. While it exists, the next relabelling writes a new array of labels.
+  std::unique_ptr<LinkStore> Fork() const;
+  std::span<const Tier> tiers() const;
   // Whether a job is replacing all tiers. A snapshot taken then keeps the old links in memory.
   bool IsRebuilding() const { return is_rebuilding_; }
 

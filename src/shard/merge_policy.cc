@@ -19,6 +19,9 @@ constexpr uint64_t kOverdueFactor = 3;
 constexpr uint64_t kMinLinksPerPiece = 16;
 // Without a position index, composing splices costs less than relabelling up to this ratio.
 constexpr uint64_t kMinLinksPerDeferredPiece = 8;
+// But pending pieces slow the search of a standby that is hedged or takes over, so it also
+// relabels at this interval. That costs it this fraction of a primary's time.
+constexpr uint64_t kMaxDeferredEpochCount = 12;
 // Relabelling is overdue beyond both of these limits.
 constexpr uint64_t kMinLinksPerOverduePiece = 4;
 constexpr uint64_t kMaxPendingSpliceCount = 3;
@@ -65,7 +68,8 @@ bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& c
   const uint64_t link_count = CountStoredLinks(tiers);
   if (conditions.is_eager) {
     return !conditions.is_relabelled_by_search &&
-           kMinLinksPerDeferredPiece * piece_count > link_count;
+           piece_count > std::min(link_count / kMinLinksPerDeferredPiece,
+                                  kMaxDeferredEpochCount * conditions.pieces_per_epoch);
   }
   // Ski rental: index again once the searches have lost as much time as that takes.
   return (piece_count > 0 && conditions.search_overhead_ns >= kIndexNsPerLink * link_count) ||

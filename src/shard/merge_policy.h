@@ -23,6 +23,7 @@ struct CompactionConditions {
   // The estimated time that searches have lost to outdated coordinates since the last relabelling.
   uint64_t search_overhead_ns = 0;
   // The next splice would drop a new position index, so none is built for its own sake.
+  uint64_t pieces_per_epoch = 0;
   bool is_eager = false;
   // The next search is expected to apply the pending splices.
   bool is_relabelled_by_search = false;

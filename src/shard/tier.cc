@@ -103,7 +103,8 @@ void RelabelTiers(std::span<Tier> tiers, const std::function<void(LabelOutputs)>
     if (tiers[index].splice().piece_count() > 1) moved_count = index;
   }
   for (size_t index = 0; index < tiers.size(); ++index) {
-    // Another thread reads the labels only while a copy exists that the owner's thread destroys.
+    // Another thread reads the labels only while it has a copy. The copy below synchronizes with
+    // the release of that one, since libstdc++ changes a use count with acq_rel.
     const bool is_shared = tiers[index].segment().labels.use_count() > 1;
     Segment& segment = segments.emplace_back(tiers[index].segment());
     if (index >= moved_count) continue;

@@ -75,6 +75,17 @@ def make_feature_operations():
         "non_tree_link": make_tolerance(LINK_2, "non_tree", LINK_3, True),
         "bridge": make_tolerance(LINK_1, "bridge", None, None, version=2, start=1.2),
         "named": make_answer(["named_path_max", 1, 2, "a", "b"], connected=True, link=named_link),
+        "what_if": make_answer(
+            ["what_if", "delete,3,,,", "delete,3,,,", "reprice,1,,,0.5"],
+            before=totals,
+            after={**totals, "total_cost": "8"},
+            entered=[LINK_2],
+            left=[LINK_3],
+            repriced=[{**LINK_1, "cost": "0.5", "old_cost": LINK_1["cost"]}],
+            no_op_indexes=[1],
+        ),
+        "graph": make_answer(["link_export"], links=[LINK_1, LINK_2, LINK_3]),
+        "site_links": make_answer(["link_export", 2, 2], links=[LINK_1, LINK_2]),
         "no_ops": make_request("no_ops", 4, {**bounds, "no_op_versions": [4]}, **bounds),
         "addition": make_addition("ab", {"sites": make_sites("ab")}, 200),
         "unknown_addition": make_addition("cd", make_error("outcome_unknown"), 504),
@@ -119,6 +130,16 @@ DOCTORED_CASES = [
     ("tolerance_exact", "tree_link", update_response(swaps_at_equal_cost=False)),
     ("tolerance_exact", "non_tree_link", update_response(swap_link=LINK_1)),
     ("tolerance_exact", "bridge", update_response(kind="tree")),
+    *(
+        ("what_if_exact", "what_if", update_response(**{name: []}))
+        for name in ("entered", "left", "repriced", "no_op_indexes")
+    ),
+    ("what_if_exact", "what_if", update_member("after", component_count=2)),
+    ("what_if_exact", "what_if", update_response(version=2)),
+    ("link_export_exact", "graph", update_response(links=[LINK_1, LINK_3])),
+    ("link_export_exact", "graph", update_response(version=2)),
+    ("link_export_exact", "site_links", update_response(links=[LINK_1, LINK_2, LINK_2])),
+    ("link_export_exact", "site_links", update_response(links=[LINK_1, LINK_2, LINK_3])),
     ("named_path_max_exact", "named", update_response(link=LINK_1)),
     ("no_ops_exact", "no_ops", update_response(no_op_versions=[])),
     ("no_ops_exact", "no_ops", update_response(no_op_versions=[3, 4])),
@@ -144,6 +165,7 @@ DOCTORED_CASES = [
     ("linearizable_reads", "backup", update_response(version=2)),
     ("restore_skips_versions", "backup", reuse_restored_version),
     ("restore_skips_versions", "backup", update_member("restored", watch={})),
+    ("watch_exact", "second_epoch", update_response(repriced_ids=["2"])),
     ("watch_gapless", "watch_probe", update_member("line", from_version=0)),
     ("watch_summary_exact", "watch_probe", update_member("line", added_count=0)),
     ("watch_summary_exact", "watch_probe", update_member("line", added=[LINK_3])),
@@ -174,6 +196,17 @@ def test_only_another_writers_version_may_or_may_not_be_a_no_op(versions, violat
     assert report.violation_counts["no_ops_exact"] == violation_count
 
 
+@pytest.mark.parametrize("link_count, violation_count", [(7, 0), (8, 1)])
+def test_what_if_totals_include_other_writers_links(link_count, violation_count):
+    operations = make_feature_operations()
+    response = operations["what_if"].response
+    response["before"] = {**response["before"], "link_count": 7}
+    response["after"]["link_count"] = link_count
+    report = check_operations(operations, exclusive=False)
+    assert report.violation_counts["what_if_exact"] == violation_count
+    assert report.violation_counts["totals_agree"] > 0
+
+
 def test_every_promise_has_a_doctored_history():
     timing_promises = {  # In test_timing_checks.py.
         "acknowledgements_withheld",
@@ -186,6 +219,7 @@ def test_every_promise_has_a_doctored_history():
     covered = {promise for promise, _, _ in CORE_CASES + DOCTORED_CASES} | timing_promises
     # These are observations of the local processes, not of the record.
     assert set(MINIMUM_COUNTS) - covered == {
+        "bench_exact",
         "no_crash",
         "resize_completes",
         "member_changes_complete",

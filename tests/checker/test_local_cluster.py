@@ -14,6 +14,10 @@ FLAGS = {
     "selected": ["--fault-kinds", *FAULT_KINDS],
     "drawn": [],
     "bulk": ["--bulk", "--binary-bodies"],
+    "relays": (
+        "--large-requests --bench tree-burst"
+        " --fault-kinds partition_partial partition_flapping kill_in_partition"
+    ).split(),
 }
 
 

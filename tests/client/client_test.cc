@@ -400,6 +400,28 @@ TEST_F(ClientTest, ExportIsCompleteOrFails) {
   EXPECT_THAT(Export(links).error().message, HasSubstr("incomplete"));
 }
 
+TEST_F(ClientTest, LinkExportSendsItsSitesAndIsCancelledAfterAFailure) {
+  ASSERT_TRUE(Write(GenerateUpdates(100, 1)));
+  size_t link_count = 0;
+  const auto export_links = [&](const LinkSelection& selection) {
+    return RunUntilComplete<Version>(io_context, [&](auto callback) {
+      client->ExportLinks(
+          selection, [&](auto page) { link_count += page.size(); }, std::move(callback));
+    });
+  };
+  for (const LinkSelection& selection :
+       {LinkSelection{{{SiteId(7), SiteId(UINT64_MAX)}}}, LinkSelection()}) {
+    EXPECT_EQ(GetValue(export_links(selection)), Version(100));
+    EXPECT_EQ(api.GetState().last_selection.sites, selection.sites);
+    EXPECT_EQ(std::exchange(link_count, 0), api.GetState().links.size());
+  }
+  EXPECT_EQ(export_links({std::vector<SiteId>(kMaxSitesPerQuery + 1)}).error().code,
+            wire::TOO_LARGE);
+  api.FailCalls("Export", wire::UNAVAILABLE, 1, 1);
+  EXPECT_THAT(export_links({}).error().message, HasSubstr("incomplete"));
+  EXPECT_EQ(api.GetState().cancelled_export_count, 1);
+}
+
 TEST_F(ClientTest, WatchResumesWithoutGapsOrRepetitions) {
   for (int i = 0; i < 20; ++i) ASSERT_TRUE(Write(GenerateUpdates(2, i)));
   StartClient();
@@ -439,6 +461,20 @@ TEST_F(ClientTest, BulkWriteFillsTheSessionWindowWithSmallRequests) {
   });
   EXPECT_EQ(WriteRows(updates).stored_row_count, updates.size());
   EXPECT_TRUE(api.GetState().updates == updates);
+}
+
+TEST_F(ClientTest, RepeatsOnlyTheFirstBulkRequestWhileItIsRefused) {
+  constexpr int kRequestCount = 10;
+  api.FailCalls("Write", wire::OVERLOADED, 0, 2 * kRequestCount);
+  for (int index = 0; index < kRequestCount; ++index) {
+    client->WriteInBulk(GenerateUpdates(1, index), "", BulkRole::kContinuation,
+                        [](const Result<VersionRange>& range) { EXPECT_TRUE(range); });
+  }
+  io_context.run();
+  EXPECT_EQ(api.GetState().updates.size(), kRequestCount);
+  const std::vector<uint64_t> sequences = api.GetState().attempted_sequences;
+  EXPECT_GT(std::count(sequences.begin(), sequences.begin() + 2L * kRequestCount, 1),
+            kRequestCount);
 }
 
 TEST_F(ClientTest, BulkWriteReportsExactlyTheStoredRows) {

@@ -11,7 +11,7 @@ TEST(NoOpLogTest, DropsOldestBatchesAndReportsWhereItStarts) {
     log.AddBatch(Version(version), Version(version + 1000), /*update_count=*/1000,
                  std::vector<uint32_t>(1000));
   }
-  wire::SlotQueryResult::Slot result;
+  wire::NoOpReport::Slot result;
   log.FillResult({Version(1), Version(4000)}, result);
   EXPECT_EQ(result.first_version(), 3001U);
   ASSERT_EQ(result.no_ops_size(), 1);

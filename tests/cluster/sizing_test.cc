@@ -25,6 +25,43 @@ TEST(SizingTest, AgreesWithTheMeasuredClusters) {
   EXPECT_LT(forest.memory_bytes, uint64_t{16} << 30);
 }
 
+TEST(SizingTest, FullGraphFitsEightNodesOf32Gibibytes) {
+  const SizingRequest request{40'000'000, 408'000'000, 8, uint64_t{32} << 30, 8};
+  for (const NodeGroup& group : SizeCluster(request)) {
+    EXPECT_TRUE(group.roles.shard);
+    EXPECT_LE(group.memory_bytes, request.memory_bytes);
+  }
+}
+
+TEST(SizingTest, AnotherLargeNodeNeverReducesTheShardNodes) {
+  const auto count_shards = [](size_t node_count) {
+    return std::ranges::count(ChooseRoles(node_count, 8), true, &NodeRoles::shard);
+  };
+  for (size_t count = 1; count < 100; ++count)
+    EXPECT_LE(count_shards(count), count_shards(count + 1)) << count;
+  EXPECT_THAT((std::array{count_shards(8), count_shards(16), count_shards(32), count_shards(64)}),
+              testing::ElementsAre(8, 13, 28, 51));
+}
+
+TEST(SizingTest, RateNeedsItsShareOfAComparableRun) {
+  for (const MeasuredRate& run : kMeasuredRates) {
+    SizingRequest request{run.site_count,        1,  run.core_count,
+                          uint64_t{64} << 30,    {}, run.GetSustainedRate(),
+                          run.has_only_tree_hits};
+    const MeasuredRate basis = FindRateBasis(request);
+    EXPECT_LE(basis.core_count, run.core_count);
+    EXPECT_GE(basis.site_count, run.site_count);
+    EXPECT_GE(basis.has_only_tree_hits, run.has_only_tree_hits);
+    const size_t count = CountNodes(SizeCluster(request));
+    EXPECT_LE(count, run.node_count);
+    EXPECT_GE(count * basis.GetSustainedRate(), basis.node_count * run.GetSustainedRate());
+    request.node_count = count - 1;
+    EXPECT_THROW(SizeCluster(request), InputError);
+  }
+  EXPECT_THROW(SizeCluster({.site_count = 1, .link_count = 1, .updates_per_second = 100'000'000}),
+               InputError);
+}
+
 TEST(SizingTest, OneNodeLessThanTheResultIsRefused) {
   std::mt19937_64 random(1);
   for (int i = 0; i < 30; ++i) {

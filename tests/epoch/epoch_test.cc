@@ -6,6 +6,7 @@
 #include <set>
 
 #include "epoch/update_generator.h"
+#include "graph/change_kinds.h"
 #include "graph/small_tasks.h"
 #include "shard/link_store.h"
 
@@ -69,10 +70,10 @@ class EpochHarness {
     return replicas_[generator_.DrawBelow(replicas_.size())].forest->GetView();
   }
 
-  std::vector<Update> SelectUpdates(std::span<const Update> updates, Slot slot) const {
+  std::vector<Update> SelectUpdates(std::span<const Update> updates, uint32_t slot) const {
     std::vector<Update> selected;
     for (const Update& update : updates) {
-      if (GetSlot(update.link.id, stores_.size()) == slot) selected.push_back(update);
+      if (GetSlotIndex(update.link.id, stores_.size()) == slot) selected.push_back(update);
     }
     return selected;
   }
@@ -81,7 +82,7 @@ class EpochHarness {
   std::string RunAttempt(std::span<const Update> updates) {
     const EpochCuts cuts = FindCuts(*DrawView(), updates);
     Candidates candidates;
-    for (Slot slot = 0; slot < stores_.size(); ++slot) {
+    for (uint32_t slot = 0; slot < stores_.size(); ++slot) {
       const SearchResult result =
           stores_[slot].Search(SelectUpdates(updates, slot), cuts.fragments, mode_);
       do {
@@ -119,7 +120,7 @@ class EpochHarness {
   }
 
   void CommitToStores(std::span<const Update> updates, const Splice& splice) {
-    for (Slot slot = 0; slot < stores_.size(); ++slot) {
+    for (uint32_t slot = 0; slot < stores_.size(); ++slot) {
       const std::vector<Update> selected = SelectUpdates(updates, slot);
       std::vector<SiteId> sites;
       for (const auto& [operation, link] : selected) {
@@ -182,6 +183,13 @@ class EpochHarness {
       }
       return difference;
     };
+    const auto is_repriced = [&](const Link& removed) {
+      const std::optional<Link> link = model_.FindLink(removed.id);
+      return link && link->site_a == removed.site_a && link->site_b == removed.site_b &&
+             std::ranges::binary_search(model_.tree(), *link, IsLighter);
+    };
+    EXPECT_TRUE(std::ranges::all_of(SplitByKind(change).repriced_at_old_costs, is_repriced));
+    EXPECT_TRUE(std::ranges::none_of(SplitByKind(change).left, is_repriced));
     std::ranges::sort(change.removed, IsLighter);
     std::ranges::sort(change.added, IsLighter);
     EXPECT_EQ(change.removed, subtract_links(old_tree, model_.tree()));

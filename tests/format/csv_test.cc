@@ -7,6 +7,7 @@
 #include "format/csv_writer.h"
 #include "format/random_updates.h"
 #include "graph/check.h"
+#include "graph/parallel_for.h"
 
 namespace spantree {
 namespace {
@@ -117,6 +118,44 @@ TEST(CsvTest, SkipRowsAcceptsAndRejectsWhatReadUpdatesDoes) {
     text += std::array{"", "1,2,3,0.5\n", "1,2,3,\"0,5\"\n"}[random() % 3] + row;
     for (int count = 0; count < 16; ++count) text += "1,2,3,4\n";
     ASSERT_EQ(describe_outcome(text, skip_rows), describe_outcome(text, read_rows)) << text;
+  }
+}
+
+TEST(CsvTest, RowsAndErrorsDoNotDependOnTheThreadCount) {
+  struct Outcome {
+    std::vector<std::vector<Update>> batches;
+    std::string error;
+  };
+  const auto read_batches = [](const std::string& text, size_t batch_size, size_t thread_count) {
+    SetComputeThreadCount(thread_count);
+    std::istringstream input(text);
+    CsvReader reader(input);
+    Outcome outcome;
+    try {
+      while (!reader.IsAtEnd()) outcome.batches.push_back(reader.ReadUpdates(batch_size));
+    } catch (const InputError& error) {
+      outcome.error = error.what();
+    }
+    return outcome;
+  };
+  const std::array special_rows = {"put,1,2,3,\"\n4\n\"\n", "\n", "put, 1,2,3,-4\r", "delete,7\n"};
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    std::mt19937_64 random(seed);
+    std::string text(kUpdatesCsvHeader);
+    // The row length changes, so that the estimate of a batch's bytes errs in both directions.
+    for (int row = 0; row < 120'000; ++row) {
+      const uint64_t id = random() >> (row / 20'000 % 2 * 50);
+      text += fmt::format("put,{0},{0},{0},{1}.5\n", id, row);
+      if (random() % 15'000 == 0) text += special_rows[random() % special_rows.size()];
+    }
+    text.insert(text.rfind('\n', text.size() - random() % 500'000) + 1, "put,1,2,3,x\n");
+    const size_t batch_size = 3000 + random() % 40'000;
+    const Outcome actual = read_batches(text, batch_size, 3);
+    const Outcome expected = read_batches(text, batch_size, 1);
+    ASSERT_GT(expected.batches.size(), 1);
+    EXPECT_TRUE(actual.batches == expected.batches) << "seed=" << seed;
+    EXPECT_TRUE(expected.error.starts_with("line "));
+    EXPECT_EQ(actual.error, expected.error) << "seed=" << seed;
   }
 }
 

@@ -95,7 +95,7 @@ TEST(JsonTest, ResponsesRoundTrip) {
 
 TEST(TreeChangeFormatterTest, PartsOfAnySizeFormTheSameLine) {
   const TreeChange change{
-      Version(1), Version(2), {{LinkId(3)}, {LinkId(1)}}, {{LinkId(4)}, {LinkId(1)}, {LinkId(2)}}};
+      Version(1), Version(2), {{LinkId(3)}, {LinkId(1)}}, {{LinkId(4)}, {LinkId(2)}, {LinkId(1)}}};
   for (const std::optional<size_t> max_link_count : {std::optional<size_t>(), {3}, {0}}) {
     TreeChange expected = change;
     const auto is_omitted = [&](const Link& link) {
@@ -103,18 +103,34 @@ TEST(TreeChangeFormatterTest, PartsOfAnySizeFormTheSameLine) {
     };
     std::erase_if(expected.removed, is_omitted);
     std::erase_if(expected.added, is_omitted);
-    for (size_t max_bytes = 1; max_bytes < 400; ++max_bytes) {
+    std::string expected_line;
+    TreeChangeFormatter(change, max_link_count).AppendPart(SIZE_MAX, expected_line);
+    for (size_t max_bytes = 1; max_bytes < 600; ++max_bytes) {
       TreeChangeFormatter formatter(change, max_link_count);
       std::string line;
       for (bool is_complete = false; !is_complete;) {
         std::string part;
         is_complete = formatter.AppendPart(max_bytes, part);
-        ASSERT_LT(part.size(), max_bytes + 100);
+        ASSERT_LT(part.size(), max_bytes + 150);
         line += part;
       }
       ASSERT_TRUE(*ParseWatchLine(line) == expected) << line;
+      ASSERT_EQ(line, expected_line);
     }
   }
+}
+
+TEST(TreeChangeFormatterTest, ListsTheIdsOfSwapsAndRepricesSeparately) {
+  const TreeChange change{
+      .removed = {MakeLink(9, 1, 2, "1"), MakeLink(2, 2, 3, "1"), MakeLink(1, 3, 4, "1")},
+      .added = {MakeLink(2, 2, 5, "1"), MakeLink(1, 3, 4, "2")}};
+  EXPECT_THAT(
+      FormatTreeChange(change),
+      testing::HasSubstr(R"("entered_ids":["2"],"left_ids":["9","2"],"repriced_ids":["1"])"));
+  std::string line;
+  TreeChangeFormatter(change, 2).AppendPart(SIZE_MAX, line);
+  EXPECT_THAT(line, testing::HasSubstr(R"("entered_count":1,"left_count":2,"repriced_count":1)"));
+  EXPECT_THAT(line, testing::HasSubstr(R"("entered_ids":[],"left_ids":[],"repriced_ids":["1"])"));
 }
 
 }  // namespace

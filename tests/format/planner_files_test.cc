@@ -14,6 +14,7 @@
 #include "format/random_updates.h"
 #include "format/site_fields.h"
 #include "graph/check.h"
+#include "graph/parallel_for.h"
 
 namespace spantree {
 namespace {
@@ -131,6 +132,18 @@ TEST(DistinctLinkIdsTest, RefusesEveryEarlierIdAndNoOther) {
                                           kRepeatedLinkIdRemedy));
     }
   }
+}
+
+TEST(DistinctLinkIdsTest, NamesTheFirstRepeatedRowOnSeveralThreads) {
+  std::vector<LinkId> ids(30'000);
+  for (size_t index = 0; index < ids.size(); ++index) ids[index] = LinkId(index % 20'000);
+  SetComputeThreadCount(3);
+  for (size_t first_id = 0; first_id < 10; ++first_id) {
+    EXPECT_THAT([&] { DistinctLinkIds().AddIds(std::span(ids).subspan(first_id)); },
+                testing::ThrowsMessage<InputError>(
+                    testing::StartsWith(fmt::format("row 20001: link_id {} ", first_id))));
+  }
+  SetComputeThreadCount(1);
 }
 
 // Returns the geometry of a link, or the error.

@@ -44,7 +44,7 @@ std::string GenerateSegment(Random& random) {
     last_index = random() % (last_index + 1);  // A new leader may replace a suffix.
     WriteBatch batch;
     for (int count = 0; count < 2; ++count, ++last_index) {
-      batch.entries.push_back(MakeEntry({.term = term, .index = last_index}, EntryKind::kUpdates,
+      batch.entries.push_back(MakeEntry({.term = term, .index = last_index}, kUpdatesEntry,
                                         MakePayload(last_index + 1)));
     }
     store.Write(batch, /*reserved_bytes=*/0);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "graph/slot.h"
+
 namespace spantree {
 namespace {
 
@@ -55,7 +57,7 @@ TEST_P(KeepSpanningForestTest, MergedCertificatesEqualCertificateOfAllLinks) {
   constexpr uint32_t kSlotCount = 4;
   std::array<std::vector<CrossingLink>, kSlotCount> slots;
   for (const CrossingLink& link : input_links)
-    slots[GetSlot(link.link.id, kSlotCount)].push_back(link);
+    slots[GetSlotIndex(link.link.id, kSlotCount)].push_back(link);
   std::vector<CrossingLink> certificates;
   for (const auto& slot_links : slots) {
     std::ranges::copy(GetSpanningForest(slot_links, fragment_count),

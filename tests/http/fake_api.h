@@ -20,11 +20,18 @@ class FakeApi : public Api {
     std::vector<TreeChange> changes;
     std::map<SessionId, std::vector<VersionRange>> sessions;
     uint64_t session_count = 0;
+<<<<<<< HEAD
     std::vector<std::string> source_offsets;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+    std::vector<uint64_t> attempted_sequences;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     std::optional<Version> last_min_version;
     uint64_t skipped_version_count = 0;
     std::optional<Version> lost_version;
     size_t links_per_page = 2;
+    LinkSelection last_selection;
+    size_t cancelled_export_count = 0;
     // Receives the name of a method, or "Acknowledge" after a write is applied. If it returns an
     // error, the call fails with it.
     std::function<std::optional<Error>(std::string_view)> inject_error;
@@ -84,6 +91,7 @@ class FakeApi : public Api {
   }
 
   void Write(WriteRequest request, Callback<VersionRange> callback) override {
+    state_.attempted_sequences.push_back(request.sequence);
     if (InjectError("Write", callback)) return;
     const Result<VersionRange> range = ApplyOnce(request);
     if (!InjectError("Acknowledge", callback)) callback(range);
@@ -108,6 +116,15 @@ class FakeApi : public Api {
   void StartExport(std::optional<Version>, Callback<ExportPage> callback) override {
     ContinueExport({}, std::move(callback));
   }
+
+  // It ignores the selection, apart from recording it.
+  void StartLinkExport(const LinkSelection& selection, std::optional<Version>,
+                       Callback<ExportPage> callback) override {
+    state_.last_selection = selection;
+    callback(ExportPage{.version = GetVersion(), .next = ExportCursor()});
+  }
+
+  void CancelExport(ExportCursor /*cursor*/) override { ++state_.cancelled_export_count; }
 
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override {
     if (InjectError(cursor.cancels ? "CancelExport" : "Export", callback)) return;

@@ -241,9 +241,10 @@ TEST_F(HttpServerTest, WatchRetriesAndEndsWithAnErrorLine) {
       return std::nullopt;
     };
   });
-  EXPECT_EQ(Call("GET /v1/watch?from_version=0"),
-            R"(200 {"from_version":0,"version":1,"removed":[],"added":[],"total_cost":"0"}
-{"from_version":1,"version":2,"removed":[],"added":[],"total_cost":"0"}
+  EXPECT_EQ(
+      Call("GET /v1/watch?from_version=0"),
+      R"(200 {"from_version":0,"version":1,"removed":[],"added":[],"entered_ids":[],"left_ids":[],"repriced_ids":[],"total_cost":"0"}
+{"from_version":1,"version":2,"removed":[],"added":[],"entered_ids":[],"left_ids":[],"repriced_ids":[],"total_cost":"0"}
 {"error":{"code":"history_truncated","message":"gone"}}
 )");
   EXPECT_THAT(Call("GET /v1/watch?from_version=0"), StartsWith("410"));

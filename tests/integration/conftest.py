@@ -12,6 +12,8 @@ from postgres_processes import PostgresServer  # noqa: E402
 from synced_table import SyncedTable  # noqa: E402
 from verified_cluster import VerifiedCluster  # noqa: E402
 
+SANITIZER_REPORT = ".*runtime error: .*|.*Sanitizer: .*"
+
 
 @pytest.fixture
 def start_cluster(tmp_path):
@@ -28,13 +30,14 @@ def start_cluster(tmp_path):
         cluster.stop()
     logs = "".join(cluster.read_logs() for cluster in clusters)
     print(logs)
-    assert not re.findall(r"^error: .*|.*runtime error: .*|.*Sanitizer: .*", logs, re.MULTILINE)
+    assert not re.findall(f"^error: .*|{SANITIZER_REPORT}", logs, re.MULTILINE)
 
 
 @pytest.fixture
 def nodes(tmp_path):
     nodes = Nodes(tmp_path)
     yield nodes
+<<<<<<< HEAD
     for index, process in nodes.processes.items():
         process.kill()
         process.wait()
@@ -52,3 +55,15 @@ def sync(request, tmp_path, start_cluster):
         print(connector.read_log())
     table.server.stop()
     shutil.rmtree(table.server.directory)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    for index, process in nodes.processes.items():
+        process.kill()
+        process.wait()
+        print((tmp_path / f"{index}.log").read_text())
+=======
+    for index in nodes.processes:
+        nodes.kill_node(index)
+    logs = "".join((tmp_path / f"{index}.log").read_text() for index in nodes.processes)
+    print(logs)
+    assert not re.findall(SANITIZER_REPORT, logs)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any, Sequence
 
 from api_client import ApiClient
-from cluster_processes import BINARY, find_free_ports, run_command, wait_until
+from cluster_processes import BINARY, Cluster, find_free_ports, run_command, wait_until
 
 MAX_NODE_COUNT = 8
 
@@ -24,16 +24,44 @@ class Nodes:
     def get_url(self, index: int) -> str:
         return f"http://127.0.0.1:{self.base_port + index}"
 
+<<<<<<< HEAD
     def start_node(
         self, index: int, seeds: Sequence[int], *flags: str, seeds_text: str = ""
     ) -> None:
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    def start_node(self, index: int, seeds: Sequence[int], *flags: str) -> None:
+=======
+    def start_node(self, index: int, seeds: Sequence[int], *flags: str) -> None:
+        self._start_process(index, *flags, "--seeds", ",".join(map(self.get_address, seeds)))
+
+    def _start_process(self, index: int, *flags: str) -> None:
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         command = [str(BINARY), "node", "--data-dir", f"{self.directory}/{index}", *flags]
+<<<<<<< HEAD
         command += ["--seeds", seeds_text or ",".join(map(self.get_address, seeds))]
         command += ["--http-threads", "1"]
         command += ["--http-port", str(self.base_port + index)]
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        command += ["--seeds", ",".join(map(self.get_address, seeds)), "--http-threads", "1"]
+        command += ["--http-port", str(self.base_port + index)]
+=======
+        command += ["--http-threads", "1", "--http-port", str(self.base_port + index)]
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         command += ["--peer-port", str(self.base_port + MAX_NODE_COUNT + index)]
         with (self.directory / f"{index}.log").open("w") as log_file:
             self.processes[index] = subprocess.Popen(command, stderr=log_file)
+
+    def join_cluster(self, cluster: Cluster, node_count: int, *flags: str) -> list[int]:
+        """Adds `node_count` nodes. Returns the primary count of each shard node once settled."""
+        seed = cluster.run_json_command("nodes", "list")["nodes"][0]["address"]
+        command = cluster.nodes[0]["command"]
+        if "--cluster-name" in command:
+            flags += ("--cluster-name", command[command.index("--cluster-name") + 1])
+        for index in range(node_count):
+            self._start_process(index, "--seeds", seed, *flags)
+        arguments = ("list", "--wait", "--expect-nodes", cluster.node_count + node_count)
+        entries = cluster.run_json_command("nodes", *arguments)["nodes"]
+        return [entry["primary_slots"] for entry in entries if "shard" in entry["roles"]]
 
     def kill_node(self, index: int) -> None:
         self.processes[index].kill()

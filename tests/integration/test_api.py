@@ -92,6 +92,13 @@ def test_watch_replays_into_the_current_tree(start_cluster):
         for link in change["removed"]:
             assert mirror.pop(link["link_id"]) == link
         mirror.update(index_links(change["added"]))
+        removed, added = (
+            {(link["link_id"], link["site_a"], link["site_b"]) for link in change[key]}
+            for key in ("removed", "added")
+        )
+        kinds = {"entered": added - removed, "left": removed - added, "repriced": added & removed}
+        for kind, links in kinds.items():
+            assert sorted(change[f"{kind}_ids"]) == sorted(link[0] for link in links)
         expected_tree = ExpectedTree(cluster.model)
         assert mirror == expected_tree.links
         assert change["total_cost"] == expected_tree.answer_query({"type": "total"})["total_cost"]

@@ -100,6 +100,14 @@ def test_import_into_a_graph_that_has_links(start_cluster, node_count):
     assert has_applied_bulk_run(cluster)
 
 
+def test_cluster_is_available_as_soon_as_the_import_answers(start_cluster):
+    cluster = start_cluster(3, *BULK_FLAGS)
+    path = write_graph(cluster, generate_links(cluster))
+    cluster.run_json_command("import", path, "--bulk", "--batch-rows", 1000)
+    assert cluster.client.fetch_json("/v1/status")["available"]
+    assert has_applied_bulk_run(cluster)
+
+
 @pytest.mark.parametrize("duplicate_count", [1, 30, LINK_COUNT // 2])
 def test_last_put_of_a_link_id_wins(start_cluster, duplicate_count):
     cluster = start_cluster(3, *BULK_FLAGS)

@@ -160,6 +160,21 @@ def test_watch_starts_once_its_future_version_is_visible(start_cluster):
     assert process.communicate(timeout=TIMEOUT_S)[0].startswith("version 0 to 10")
 
 
+def test_watch_distinguishes_swaps_from_reprices(start_cluster):
+    cluster = start_cluster(1)
+    path = cluster.directory / "graph.csv"
+    for rows in ("1,A,B,1\n2,A,B,2\n3,B,C,3\n", "1,A,B,5\n3,B,C,6\n"):
+        path.write_text("link_id,site_a,site_b,cost\n" + rows)
+        cluster.run_json_command("import", path)
+    result = cluster.run_client_command("watch", "--from-version", 3, "--until-version", 5)
+    assert result.stdout.splitlines() == [
+        "version 3 to 5: total_cost 8 (1 entered, 1 left, 1 repriced)",
+        "- 1,A,B,1",
+        "+ 2,A,B,2",
+        "~ 3,B,C,6 (was 3)",
+    ]
+
+
 def test_integer_with_a_leading_zero_is_decimal():
     result = run_command("plan", "--sites", 10, "--links", 10, "--nodes", "010", "--json")
     assert json.loads(result.stdout)["nodes"] == 10

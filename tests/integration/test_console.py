@@ -34,7 +34,7 @@ def put_links(cluster, *rows):
 def open_console(browser, cluster):
     browser.driver.get(cluster.endpoints[0])
     browser.wait_for_text("#health", "healthy")
-    browser.wait_for_text("#change-summary", "0 changes")
+    browser.wait_for_text("#change-summary", "0 entered, 0 left, 0 repriced")
 
 
 def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
@@ -44,7 +44,7 @@ def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
     put_links(cluster, (1, 10, 20, "0.25"), (large_id, 20, 30, "9007199254740993"))
     put_links(cluster, (3, 10, 30, "1e17"))
     browser.wait_for_text("#total-cost .value", "9,007,199,254,740,993.25")
-    browser.wait_for_text("#change-rows", f"added\t{large_id}\t20\t30")
+    browser.wait_for_text("#change-rows", f"entered\t{large_id}\t20\t30")
 
     browser.enter_text("#link-id", "3")
     browser.enter_text("#site-a", "10")
@@ -60,10 +60,10 @@ def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
 
     browser.click_element("#pause")
     put_links(cluster, (1, 10, 20, "0.5"))
-    browser.wait_for_text("#change-summary", "4 changes")
+    browser.wait_for_text("#change-summary", "2 entered, 0 left, 1 repriced")
     assert len(browser.read_texts("#change-rows tr")) == 2
     browser.click_element("#pause")
-    browser.wait_for_text("#change-rows tr:first-child", "4\trepriced\t1\t10\t20\t0.5")
+    browser.wait_for_text("#change-rows tr:first-child", "4\trepriced\t1\t10\t20\t0.25 → 0.5")
     browser.click_element("#change-rows tr")
     browser.wait_for_text("#answer", "Link 1 is in the tree")
 
@@ -79,7 +79,7 @@ def test_page_shows_totals_answers_changes_and_failures(start_cluster, browser):
     assert browser.read_texts("#node-rows .good, #node-rows .accent") == []
     put_links(cluster, (4, 30, 40, 7))
     cluster.restart_node(0)
-    browser.wait_for_text("#change-rows tr:first-child", "5\tadded\t4\t30\t40\t7")
+    browser.wait_for_text("#change-rows tr:first-child", "5\tentered\t4\t30\t40\t7")
     browser.wait_for_text("#health", "healthy")
 
 
@@ -134,9 +134,24 @@ def test_changes_are_listed_or_marked_as_omitted(start_cluster, browser):
 
     for cost in (2, 1):
         put_links(cluster, *((index, index, index + 1, cost) for index in range(18)))
-    browser.wait_for_text("#change-summary", "54 changes")
-    expected = [f"38\trepriced\t{index}\t{index}\t{index + 1}\t1" for index in range(18)]
+    browser.wait_for_text("#change-summary", "18 entered, 0 left, 18 repriced")
+    expected = [f"38\trepriced\t{index}\t{index}\t{index + 1}\t2 → 1" for index in range(18)]
     assert browser.read_texts("#change-rows tr") == expected
+
+
+def test_swaps_are_distinguished_from_reprices(start_cluster, browser):
+    cluster = start_cluster(1)
+    put_links(cluster, (1, 10, 20, 1), (2, 10, 20, 2), (3, 20, 30, 3), (4, 30, 40, 4))
+    open_console(browser, cluster)
+    put_links(cluster, (1, 10, 20, 5), (3, 20, 30, 6), (4, 20, 40, 4))
+    browser.wait_for_text("#change-summary", "2 entered, 2 left, 1 repriced")
+    assert browser.read_texts("#change-rows tr") == [
+        "7\tleft\t1\t10\t20\t1",
+        "7\tentered\t2\t10\t20\t2",
+        "7\trepriced\t3\t20\t30\t3 → 6",
+        "7\tmoved\t4\t20\t40\t4",
+    ]
+    browser.wait_for_text("#change-rate .caption", "entered or left; 0 repriced")
 
 
 def test_eight_windows_share_the_connections_to_one_node(start_cluster, browser):
@@ -149,7 +164,7 @@ def test_eight_windows_share_the_connections_to_one_node(start_cluster, browser)
     put_links(cluster, (1, 10, 20, 5))
     for window in set(browser.driver.window_handles) - {first_window}:
         browser.driver.switch_to.window(window)
-        browser.wait_for_text("#change-rows", "added\t1\t10\t20\t5")
+        browser.wait_for_text("#change-rows", "entered\t1\t10\t20\t5")
         browser.driver.close()
     browser.driver.switch_to.window(first_window)
 
@@ -161,7 +176,7 @@ def test_hidden_tab_misses_no_change(start_cluster, browser):
     for link_id in (1, 2, 3):
         put_links(cluster, (link_id, 0, link_id, 1))
         browser.wait_for_text("#cluster-summary", f"Version {link_id}")
-    browser.wait_for_text("#change-summary", "3 changes")
+    browser.wait_for_text("#change-summary", "3 entered")
 
 
 @pytest.mark.parametrize("window_width", [800, 1280])
@@ -224,9 +239,9 @@ def test_large_epoch_is_counted_but_not_transferred(start_cluster, browser):
     open_console(browser, cluster)
     for cost in (2, 1):
         put_links(cluster, *((index, index, index + 1, cost) for index in range(40_000)))
-    browser.wait_for_text("#change-summary", "120,000 changes")
+    browser.wait_for_text("#change-summary", "40,000 entered, 0 left, 40,000 repriced")
     assert len(browser.read_texts("#change-rows tr")) == 18
-    assert "80,000 changes; only the lowest" in browser.read_texts("#change-rows tr")[0]
+    assert "40,000 changes; only the lowest" in browser.read_texts("#change-rows tr")[0]
 
     connection = open_connection(cluster.endpoints[0])
     connection.request("GET", "/v1/watch?from_version=40000&max_links=5")

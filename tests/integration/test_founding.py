@@ -115,6 +115,8 @@ def test_request_of_an_ended_command_founds_no_cluster(nodes):
     assert_error(nodes.run_init(0, "--timeout", 0.3), "waiting for seed")
     nodes.start_node(1, [0, 1], *NO_DELAY)
     wait_for_health_message(nodes, 0, f"{nodes.get_address(1)}: it is waiting too")
+    # Node 1 opens its HTTP port after its peer port.
+    wait_for_health_message(nodes, 1, "it is waiting too")
 
     nodes.processes[1].send_signal(signal.SIGSTOP)
     os.waitid(os.P_PID, nodes.processes[1].pid, os.WSTOPPED)

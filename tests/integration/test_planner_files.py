@@ -59,6 +59,15 @@ def test_damaged_file_stores_nothing_and_gzip_is_read_from_a_file_or_a_pipe(
     assert json.loads(run_with_pipe(cluster, path, "import", "-")[0])["version"] == 2000
 
 
+def test_long_gzip_pipe_with_a_wrong_checksum_stores_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    path = tmp_path / "graph"
+    path.write_bytes(gzip.compress(format_path_graph(400_000).encode(), 1)[:-8] + bytes(8))
+    errors = run_with_pipe(cluster, path, "import", "-", "--no-bulk")[1]
+    assert "incorrect data check" in errors and "no row was stored" in errors
+    assert get_stored_version(cluster) == 0
+
+
 def test_large_pipe_takes_one_epoch(start_cluster, tmp_path):
     cluster = start_cluster(1)
     path = tmp_path / "graph.csv"

@@ -290,3 +290,14 @@ with spantree.Client() as client:
 """
     environment = {"SPANTREE_ENDPOINTS": ",".join(start_cluster(3).endpoints)}
     assert run_program(python, "-I", "-c", program, env=environment) == "11.5 3 A C 9\n"
+
+
+def test_change_distinguishes_swaps_from_reprices(start_cluster):
+    with spantree.Client(start_cluster(1).endpoints) as client:
+        client.put_links([(1, 10, 20, 1), (2, 10, 20, 2), (3, 20, 30, 3), (4, 30, 40, 4)])
+        changes = client.watch_tree()
+        client.put_links([(1, 10, 20, 5), (3, 20, 30, 6), (4, 20, 40, 4)])
+        change = next(changes)
+    assert sorted(change.entered) == [(2, 10, 20, 2), (4, 20, 40, 4)]
+    assert sorted(change.left) == [(1, 10, 20, 1), (4, 30, 40, 4)]
+    assert change.repriced == [spantree.RepricedLink(3, 20, 30, cost=6, old_cost=3)]

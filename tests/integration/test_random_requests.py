@@ -44,6 +44,7 @@ def generate_body(generator, path):
     put = {"op": "put", "link_id": link_id, **sites, "cost": generator.choice(COSTS)}
     bodies = {
         "/v1/updates": {"updates": [put]},
+        "/v1/what-if": {"updates": [put]},
         "/v1/queries": {"queries": [{"type": "path_max", **sites}] * generator.randrange(3)},
         "/v1/link-queries": {"links": [{"link_id": link_id}] * generator.randrange(3)},
         "/v1/sites": {"sites": [{"name": str(generator.choice(TEXTS))}] * generator.randrange(3)},

@@ -186,6 +186,7 @@ def test_only_log_member_waits_while_its_segment_is_truncated_or_missing(start_c
         cluster.restart_node(0)
         message = f"log/{segment.name} {cause}"
         wait_until(lambda: message in cluster.read_logs(), f"the node logs '{message}'")
+        cluster.client.fetch_json("/livez")  # The HTTP port can open after that log message.
         assert send_request(cluster.endpoints[0], "/v1/tree").status == 503
         cluster.kill_node(0)
 

@@ -38,6 +38,26 @@ TEST_F(CatalogTest, ResumedJobCountsUnacknowledgedWritesAndRefusesDelayedOnes) {
   EXPECT_EQ(ResumeJob(7), 0);
 }
 
+TEST_F(CatalogTest, LostReplyGivesUnknownOutcomeOnlyForRequestsThatChangeState) {
+  session = cluster.CreateSession().value();
+  cluster.network().SetFilter([](const sim::Envelope& envelope) {
+    return envelope.message.log().has_catalog_reply() ? sim::Verdict::kDrop
+                                                      : sim::Verdict::kDeliver;
+  });
+  EXPECT_EQ(GetErrorCode(AddNames("Aachen\n")), wire::OUTCOME_UNKNOWN);
+  EXPECT_EQ(GetErrorCode(StartJob(7, session)), wire::OUTCOME_UNKNOWN);
+  wire::CatalogRequest request;
+  request.set_close_session(session.value);
+  EXPECT_EQ(GetErrorCode(CallCatalog(request)), wire::OUTCOME_UNKNOWN);
+
+  request.set_add_site_names("Wesel\n");
+  request.set_is_dry_run(true);
+  EXPECT_EQ(GetErrorCode(CallCatalog(request)), wire::UNAVAILABLE);
+  EXPECT_EQ(GetErrorCode(FindAllNames()), wire::UNAVAILABLE);
+  cluster.network().SetFilter(nullptr);
+  EXPECT_EQ(FindAllNames().value().site_names(), "Aachen\n");
+}
+
 TEST_F(CatalogTest, OtherUpdatesAreCountedFromTheFirstUpdateOfAJob) {
   const SessionId other_session = cluster.CreateSession().value();
   ASSERT_EQ(ResumeJob(7), 0);

@@ -1,5 +1,5 @@
 // Compares the functions on histories with explicit logs, whose entries have unique ids.
-#include "log/history.h"
+#include "raft/history.h"
 
 #include <gtest/gtest.h>
 

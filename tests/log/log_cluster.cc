@@ -13,15 +13,36 @@
 namespace spantree {
 namespace {
 
+// Returns the version of the last record.
+Version AppendLinkIds(const ReadResult& result, Version after_version,
+                      std::vector<uint64_t>& link_ids) {
+  for (const UpdateRecord& record : result.updates) {
+    SPANTREE_CHECK(record.from_version == after_version, "from_version={} after_version={}",
+                   record.from_version, after_version);
+    for (const Update& update : DecodeUpdates(record.encoded_updates)) {
+      link_ids.push_back(update.link.id.value);
+    }
+    after_version = record.version;
+  }
+  return after_version;
+}
+
 // The members are the only nodes, so a recovery or a member change waits for no other.
 struct MemberService : Service, RecoveryAuthority {
   MemberService(Runtime& runtime, const wire::LogMembers& members, const wire::History& history,
                 NodeId client, const LogOptions& options)
       : rpc(runtime),
+<<<<<<< HEAD
         witness(history, /*is_confirmed=*/true),
         log(rpc, witness, *this, members, {{client, ServiceKind::kGateway}}, options) {}
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        log(rpc, witness, *this, members, {{client, ServiceKind::kGateway}}, options) {}
+=======
+        log(rpc, monitor, witness, *this, members, {{client, ServiceKind::kGateway}}, options) {}
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   void HandleMessage(Address sender, wire::Message message) override {
+    if (rpc.HandleReply(message)) return;
     log.HandleMessage({sender, message.request_id()}, std::move(*message.mutable_log()));
     log.SetWitnessedIndex(UINT64_MAX);
   }
@@ -34,20 +55,44 @@ struct MemberService : Service, RecoveryAuthority {
   }
 
   Rpc rpc;
+<<<<<<< HEAD
   Witness witness;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  Witness witness{{}, /*is_confirmed=*/true};
+=======
+  FailureMonitor monitor{rpc.runtime().GetAddress().node, {}};  // Idle, so it knows no node.
+  Witness witness{{}, /*is_confirmed=*/true};
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   LogService log;
 };
 
 struct ClientService : Service {
-  ClientService(Runtime& runtime, const wire::LogMembers& members)
-      : rpc(runtime), client(rpc, members) {}
+  ClientService(Runtime& runtime, const wire::LogMembers& members, const RelayOptions& options)
+      : rpc(runtime), client(rpc, monitor, members, options) {}
 
   void HandleMessage(Address sender, wire::Message message) override {
-    if (!rpc.HandleReply(message)) client.HandleMessage(sender, message.log());
+    if (rpc.HandleReply(message)) return;
+    client.HandleMessage({sender, message.request_id()}, *message.mutable_log());
   }
 
   Rpc rpc;
+  FailureMonitor monitor{rpc.runtime().GetAddress().node, {}};  // Idle, so it knows no node.
   LogClient client;
+};
+
+struct SubscriberService : ClientService {
+  using ClientService::ClientService;
+
+  void ReadRecords() {
+    client.Read(
+        {.after_version = Version(link_ids.size()), .subscription = SubscriptionKind::kIdle},
+        [this](const Result<ReadResult>& result) {
+          if (result) AppendLinkIds(*result, Version(link_ids.size()), link_ids);
+          ReadRecords();
+        });
+  }
+
+  std::vector<uint64_t> link_ids;
 };
 
 }  // namespace
@@ -92,7 +137,7 @@ LogCluster::LogCluster(size_t founder_count, const LogOptions& options, uint64_t
     });
   }
   world_.AddMachine({ServiceKind::kGateway}, [this](Runtime& runtime) {
-    return std::make_unique<ClientService>(runtime, known_members_);
+    return std::make_unique<ClientService>(runtime, known_members_, options_.relay);
   });
   for (NodeId node = 0; node <= GetClientNode(); ++node) GetMachine(node).Start();
   WaitUntilSettled();
@@ -105,6 +150,22 @@ LogService& LogCluster::GetService(NodeId member) {
 LogClient& LogCluster::GetClient() {
   Service& service = *GetMachine(GetClientNode()).FindService(ServiceKind::kGateway);
   return dynamic_cast<ClientService&>(service).client;
+}
+
+NodeId LogCluster::AddSubscriber() {
+  const NodeId node = GetClientNode() + ++subscriber_count_;
+  world_.AddMachine({ServiceKind::kForest, ServiceKind::kGateway}, [this](Runtime& runtime) {
+    auto service = std::make_unique<SubscriberService>(runtime, known_members_, options_.relay);
+    if (runtime.GetAddress().service == ServiceKind::kForest) service->ReadRecords();
+    return service;
+  });
+  GetMachine(node).Start();
+  return node;
+}
+
+const std::vector<uint64_t>& LogCluster::GetReadLinkIds(NodeId subscriber) {
+  Service& service = *GetMachine(subscriber).FindService(ServiceKind::kForest);
+  return dynamic_cast<SubscriberService&>(service).link_ids;
 }
 
 std::optional<NodeId> LogCluster::FindLeader() {
@@ -228,15 +289,8 @@ std::vector<uint64_t> LogCluster::ReadLinkIds(Version after_version) {
   const Version last_version = ReadBounds().value().last_version;
   std::vector<uint64_t> link_ids;
   while (after_version < last_version) {
-    const ReadResult result = Read({.after_version = after_version}).value();
-    for (const UpdateRecord& record : result.updates) {
-      SPANTREE_CHECK(record.from_version == after_version, "from_version={} after_version={}",
-                     record.from_version, after_version);
-      for (const Update& update : DecodeUpdates(record.encoded_updates)) {
-        link_ids.push_back(update.link.id.value);
-      }
-      after_version = record.version;
-    }
+    after_version =
+        AppendLinkIds(Read({.after_version = after_version}).value(), after_version, link_ids);
   }
   return link_ids;
 }

@@ -55,6 +55,10 @@ class LogCluster {
   // `member` must be up.
   LogService& GetService(NodeId member);
   LogClient& GetClient();
+  // Starts a node after the client's, which reads all updates as a forest replica does.
+  NodeId AddSubscriber();
+  // In version order.
+  const std::vector<uint64_t>& GetReadLinkIds(NodeId subscriber);
 
   // The serving leader with the highest term.
   std::optional<NodeId> FindLeader();
@@ -127,7 +131,12 @@ class LogCluster {
   LogOptions options_;
   std::vector<NodeId> members_;
   wire::LogMembers known_members_;
+<<<<<<< HEAD
   uint64_t plan_count_ = 0;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  NodeId subscriber_count_ = 0;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 // The defaults, except that acknowledgements do not wait for epochs.

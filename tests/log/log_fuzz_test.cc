@@ -13,13 +13,17 @@ using namespace std::chrono_literals;
 class LogFuzzer {
  public:
   // With spare nodes, the leaders also change the members and transfer leadership.
-  LogFuzzer(uint64_t seed, size_t spare_count)
+  LogFuzzer(uint64_t seed, size_t spare_count, const RelayOptions& relay = {},
+            size_t subscriber_count = 0)
       : random_(seed),
         cluster_(random_.DrawElement<size_t>({1, 2, 3, 3, 3, 5, 5}),
-                 {.segment_bytes = random_.DrawElement<uint64_t>({1, 500, 5000, 1 << 20})}, seed,
-                 spare_count),
+                 {.segment_bytes = random_.DrawElement<uint64_t>({1, 500, 5000, 1 << 20}),
+                  .relay = relay},
+                 seed, spare_count),
         founder_count_(cluster_.members().size() - spare_count),
-        session_(cluster_.CreateSession().value()) {}
+        session_(cluster_.CreateSession().value()) {
+    while (subscribers_.size() < subscriber_count) subscribers_.push_back(cluster_.AddSubscriber());
+  }
 
   void Run() {
     sim::NetworkOptions& network = cluster_.network().options();
@@ -52,6 +56,10 @@ class LogFuzzer {
     const Version last_version = cluster_.ReadBounds().value().last_version;
     cluster_.WaitUntil([&] { return mirror_.size() == last_version.value; });
     CheckReplies();
+    for (const NodeId node : subscribers_) {
+      cluster_.WaitUntil([&] { return cluster_.GetReadLinkIds(node).size() >= mirror_.size(); });
+      EXPECT_EQ(cluster_.GetReadLinkIds(node), mirror_);
+    }
   }
 
  private:
@@ -103,6 +111,9 @@ class LogFuzzer {
   }
 
   void ProposeTruncation() {
+    for (const NodeId node : subscribers_) {
+      if (cluster_.GetReadLinkIds(node).size() < epoch_version_.value) return;
+    }
     if (const std::optional<NodeId> leader = cluster_.FindLeader()) {
       cluster_.GetService(*leader).ProposeTruncation(epoch_version_, epoch_, 0);
     }
@@ -219,6 +230,7 @@ class LogFuzzer {
   LogCluster cluster_;
   const size_t founder_count_;  // No list has fewer voters.
   SessionId session_;
+  std::vector<NodeId> subscribers_;
   uint64_t next_sequence_ = 1;
   uint64_t next_sessionless_id_ = kFirstSessionlessId;
   std::set<uint64_t> open_sequences_;
@@ -238,6 +250,25 @@ TEST(LogFuzzTest, RepliesMatchTheLogThroughRandomFaults) {
 
 TEST(LogFuzzTest, RepliesMatchTheLogThroughMemberChanges) {
   RunSeeds(100, [](uint64_t seed) { LogFuzzer(seed, /*spare_count=*/3).Run(); });
+}
+
+// A write has 33 bytes, and a delta 5.
+RelayOptions DrawRelayOptions(uint64_t seed) {
+  sim::Random random(~seed);
+  return {.min_round_bytes = random.DrawElement<uint64_t>({1, 1, 50}),
+          .min_proposal_bytes = random.DrawElement<uint64_t>({1, 10, 1000}),
+          .max_chunk_bytes = random.DrawElement<uint64_t>({8, 20, 1000})};
+}
+
+TEST(LogFuzzTest, StreamedPayloadsMatchTheLogThroughRandomFaults) {
+  RunSeeds(60, [](uint64_t seed) {
+    LogFuzzer(seed, /*spare_count=*/0, DrawRelayOptions(seed), /*subscriber_count=*/3).Run();
+  });
+}
+
+TEST(LogFuzzTest, StreamedPayloadsMatchTheLogThroughMemberChanges) {
+  RunSeeds(40,
+           [](uint64_t seed) { LogFuzzer(seed, /*spare_count=*/3, DrawRelayOptions(seed)).Run(); });
 }
 
 }  // namespace

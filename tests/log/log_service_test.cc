@@ -89,8 +89,9 @@ TEST_F(LogServiceTest, ReadHonorsItsRangeAndFilter) {
   EXPECT_EQ(GetErrorCode(cluster.Read({Version(50)})), wire::INVALID_ARGUMENT);
 
   std::vector<Update> expected = DecodeUpdates(MakeWrite(0, 300).encoded_updates);
-  std::erase_if(expected, [](const Update& update) { return GetSlot(update.link.id, 4) != 3; });
-  const ReadResult filtered = cluster.Read({.filter = SlotFilter{3, 4}}).value();
+  std::erase_if(expected,
+                [](const Update& update) { return GetSlotIndex(update.link.id, 4) != 3; });
+  const ReadResult filtered = cluster.Read({.filter = Slot(3, 4)}).value();
   ASSERT_THAT(filtered.updates, SizeIs(1));
   EXPECT_EQ(filtered.updates[0].version, Version(300));
   EXPECT_EQ(DecodeUpdates(filtered.updates[0].encoded_updates), expected);

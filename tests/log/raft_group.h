@@ -5,7 +5,7 @@
 #include <functional>
 #include <set>
 
-#include "log/raft.h"
+#include "raft/raft.h"
 
 namespace spantree {
 

@@ -1,39 +1,39 @@
-#include "log/round_pacer.h"
+#include "raft/round_pacer.h"
 
 #include <gtest/gtest.h>
 
 #include "log/log_cluster.h"
+#include "log/log_header.h"
 
 namespace spantree {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Entry 1 was released at kStartTime, and entry 2 waits.
-constexpr TimePoint kStartTime(1s);
-RoundPacer MakePacer(EntryKind kind, size_t payload_bytes) {
+// Entry 1 is released, and entry 2 is recorded. Returns the released index after that.
+LogIndex ReleaseSecondEntry(size_t payload_bytes, bool is_urgent, LogIndex commit_index,
+                            bool sends_heartbeat) {
   RoundPacer pacer;
-  pacer.RecordEntry(MakeEntry({}, EntryKind::kUpdates, "x"));
-  pacer.StartRound(kStartTime);
-  pacer.RecordEntry(MakeEntry({.index = 1}, kind, std::string(payload_bytes, 'y')));
-  return pacer;
+  pacer.RecordEntry(MakeEntry({}, kUpdatesEntry, "x"), /*is_urgent=*/false);
+  pacer.StartRoundIfDue(/*commit_index=*/0, /*sends_heartbeat=*/false);
+  pacer.RecordEntry(MakeEntry({.index = 1}, kUpdatesEntry, std::string(payload_bytes, 'y')),
+                    is_urgent);
+  pacer.StartRoundIfDue(commit_index, sends_heartbeat);
+  return pacer.released_index();
 }
 
-TEST(RoundPacerTest, SmallEntryWaitsForTheCommitAndDuringAnEpochForTheInterval) {
-  const RoundPacer pacer = MakePacer(EntryKind::kUpdates, 1);
-  EXPECT_EQ(pacer.released_index(), 1);
-  EXPECT_EQ(pacer.GetNextRoundTime({.index = 0}, false), std::nullopt);
-  EXPECT_EQ(pacer.GetNextRoundTime({.index = 1}, false), TimePoint::min());
-  EXPECT_EQ(pacer.GetNextRoundTime({.index = 1, .version = Version(1)}, false), kStartTime + 10ms);
+TEST(RoundPacerTest, SmallEntryWaitsForTheCommitOfThePreviousRound) {
+  EXPECT_EQ(ReleaseSecondEntry(1, false, /*commit_index=*/0, false), 1);
+  EXPECT_EQ(ReleaseSecondEntry(1, false, /*commit_index=*/1, false), 2);
 }
 
-TEST(RoundPacerTest, DeltaManyBytesOrAHeartbeatStartARoundAtOnce) {
-  EXPECT_EQ(MakePacer(EntryKind::kDelta, 1).GetNextRoundTime({}, false), TimePoint::min());
-  EXPECT_EQ(MakePacer(EntryKind::kUpdates, 64 << 10).GetNextRoundTime({}, false), TimePoint::min());
-  EXPECT_EQ(MakePacer(EntryKind::kUpdates, 1).GetNextRoundTime({}, true), TimePoint::min());
+TEST(RoundPacerTest, UrgentEntryManyBytesOrAHeartbeatStartARoundAtOnce) {
+  EXPECT_EQ(ReleaseSecondEntry(1, /*is_urgent=*/true, 0, false), 2);
+  EXPECT_EQ(ReleaseSecondEntry(/*payload_bytes=*/64 << 10, false, 0, false), 2);
+  EXPECT_EQ(ReleaseSecondEntry(1, false, 0, /*sends_heartbeat=*/true), 2);
 }
 
-TEST(RoundPacerTest, LeaderWithABacklogReplicatesOncePerIntervalAndHoldsNoEntryLonger) {
+TEST(RoundPacerTest, LeaderWithABacklogCommitsAWriteInTwoRoundTripsAndOneSync) {
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
   // The messages between a write's majority check and its entry add to the interval.
   cluster.network().options().max_latency = cluster.network().options().min_latency;
@@ -41,9 +41,43 @@ TEST(RoundPacerTest, LeaderWithABacklogReplicatesOncePerIntervalAndHoldsNoEntryL
   const Duration start_time = cluster.world().GetTime();
   for (uint64_t link_id = 1; link_id <= 100; ++link_id)
     ASSERT_TRUE(cluster.Write(MakeWrite(link_id)));
-  // A heartbeat starts at most one more round in 50 ms.
-  EXPECT_GT(cluster.world().GetTime() - start_time, 800ms);
-  EXPECT_LT(cluster.world().GetTime() - start_time, 1100ms);
+  EXPECT_LT(cluster.world().GetTime() - start_time, 400ms);
+}
+
+// The members' disks are slow, so the first write's round stays open.
+class OpenRoundTest : public testing::Test {
+ protected:
+  OpenRoundTest() {
+    EXPECT_TRUE(cluster.ReadBounds());
+    for (const NodeId member : cluster.members()) {
+      cluster.GetMachine(member).SetMaxBackgroundDelay(1000s);
+    }
+    cluster.StartWrite(MakeWrite(1));
+    cluster.world().RunFor(2ms);
+  }
+
+  LogCluster cluster{3, MakeOptionsWithoutEpochs()};
+};
+
+TEST_F(OpenRoundTest, ReadIndexTakesTwoRoundTrips) {
+  for (int index = 0; index < 50; ++index) {
+    const Duration start_time = cluster.world().GetTime();
+    ASSERT_EQ(cluster.ReadBounds().value().last_version, Version(0));
+    ASSERT_LE(cluster.world().GetTime() - start_time, 4 * cluster.network().options().max_latency);
+  }
+}
+
+TEST_F(OpenRoundTest, DeltaIsSentAtOnce) {
+  int entry_count = 0;
+  cluster.network().SetFilter([&](const sim::Envelope& envelope) {
+    entry_count += envelope.message.log().raft().append_request().entries_size();
+    return sim::Verdict::kDeliver;
+  });
+  for (int epoch = 1; epoch <= 3; ++epoch) {
+    cluster.StartCall<Epoch>(&LogClient::CommitDelta, DeltaRecord{Epoch(epoch)});
+    cluster.world().RunFor(2ms);
+    EXPECT_EQ(entry_count, 2 * epoch);
+  }
 }
 
 TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostOneIntervalDespiteJitter) {

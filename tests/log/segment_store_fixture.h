@@ -13,7 +13,7 @@ namespace spantree {
 inline constexpr uint64_t kSegmentBytes = 500;
 
 inline Entry MakeTestEntry(Term term, LogIndex index) {
-  return MakeEntry({.term = term, .index = index - 1}, EntryKind::kUpdates,
+  return MakeEntry({.term = term, .index = index - 1}, kUpdatesEntry,
                    fmt::format("term {} index {}", term, index));
 }
 

@@ -2,6 +2,7 @@
 
 #include "graph/parallel_for.h"
 #include "shard/cut_search.h"
+#include "shard/full_scan.h"
 #include "shard/index_search.h"
 #include "shard/link_store_model.h"
 
@@ -70,8 +71,7 @@ TEST(IndexBudgetTest, PriceRegionsAbandonTheIndexAndMakeSmallSplicesEager) {
   const NetChanges attempt(tiers, {});
   ASSERT_TRUE(
       CanSearchIndex(tiers, fragments, GetIndexBudgetNs(SearchMode::kAutomatic, kLinkCount)));
-  EXPECT_EQ(SearchCuts(tiers, attempt, fragments, SearchMode::kAutomatic).certificate.size(),
-            kRegionCount);
+  EXPECT_EQ(ScanAllLinks(tiers, attempt, fragments).certificate.size(), kRegionCount);
 
   SearchPolicy searching_policy;
   SearchPolicy standby_policy;

@@ -1,8 +1,11 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <set>
 
 #include "graph/array_codec.h"
+#include "graph/slot.h"
+#include "shard/link_set.h"
 #include "shard/link_store_model.h"
 
 namespace spantree {
@@ -70,10 +73,43 @@ class RandomHistory {
     const std::vector<Update> updates =
         model_.MakeUpdates(model_.DrawSize(scenario_.max_update_count));
     const Fragments fragments = model_.MakeFragments(model_.DrawSize(scenario_.max_boundary_count));
-    check_search_snapshot_ = [updates, fragments, search = store_.TakeSearchSnapshot(),
+    check_search_snapshot_ = [updates, fragments, fork = std::shared_ptr(store_.Fork()),
                               expected = model_.Search(updates, fragments).certificate] {
-      EXPECT_EQ(search(updates, fragments), expected);
+      EXPECT_EQ(fork->Search(updates, fragments).certificate, expected);
     };
+    CheckLinkSet(updates);
+  }
+
+  // Applies `updates` to a LinkSet, and reads the links of all sites or of some, page by page.
+  void CheckLinkSet(std::span<const Update> updates) {
+    std::map<LinkId, std::optional<Link>> graph;
+    for (const Link& link : model_.GetLinks()) graph[link.id] = link;
+    for (const Update& update : updates) ApplyUpdate(update, graph[update.link.id]);
+    LinkSet link_set(store_.tiers());
+    link_set.ApplyUpdates(updates);
+
+    const bool selects_sites = model_.DrawBelow(2) == 0;
+    std::set<SiteId> sites;
+    for (const auto& [id, link] : graph) {
+      if (link && (!selects_sites || model_.DrawBelow(20) == 0)) sites.insert(link->site_a);
+    }
+    if (selects_sites) link_set.SelectSites({sites.begin(), sites.end()});
+    const uint64_t first_hash = model_.DrawBelow(2) * kSlotHashCount / 3;
+    std::vector<Link> expected;
+    for (const auto& [id, link] : graph) {
+      if (!link || GetSlotHash(id) < first_hash) continue;
+      if (sites.contains(link->site_a) || sites.contains(link->site_b)) expected.push_back(*link);
+    }
+    std::ranges::sort(expected, IsLighter);
+
+    const size_t page_size = 1 + model_.DrawSize(1000);
+    std::vector<Link> links;
+    for (LinkKey last_key{Cost::FromKey(INT64_MIN), {}};; last_key = GetKey(links.back())) {
+      const std::vector<Link> page = link_set.ReadLinks(last_key, first_hash, page_size);
+      links.insert(links.end(), page.begin(), page.end());
+      if (page.size() < page_size) break;
+    }
+    EXPECT_EQ(links, expected);
   }
 
   // An idle store must stop asking for compaction.

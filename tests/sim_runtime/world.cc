@@ -21,8 +21,10 @@ Machine& World::AddMachine(std::vector<ServiceKind> service_kinds, ServiceFactor
 }
 
 void World::Isolate(const std::vector<NodeId>& nodes) {
+  // A machine that is added later would otherwise reach both sides, and relay between them.
+  constexpr size_t kMaxAddedMachineCount = 32;
   std::vector<NodeId> other_nodes;
-  for (NodeId node = 0; node < machines_.size(); ++node) {
+  for (NodeId node = 0; node < machines_.size() + kMaxAddedMachineCount; ++node) {
     if (std::ranges::find(nodes, node) == nodes.end()) other_nodes.push_back(node);
   }
   network_.Partition(nodes, other_nodes);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulator/what_if_model.h"
+
 namespace spantree::sim {
 namespace {
 
@@ -45,6 +47,13 @@ AnalysisResult AnswerAnalysisByModel(Model& model, const AnalysisQuery& query, V
     const QueryResult maximum = forest.AnswerQuery(PathMaxQuery{path->site_a, path->site_b});
     result.path.connected = std::get<PathMaxResult>(maximum).connected;
     ExtendPath(forest, path->site_a, path->site_b, result.path.links);
+  } else if (const auto* what_if = std::get_if<WhatIfQuery>(&query)) {
+    auto [graph_links, no_op_indexes] =
+        ApplyScenario(IndexLinksById(forest.graph_links()), what_if->updates);
+    const ModelForest changed(std::move(graph_links));
+    result.what_if =
+        CompareTrees(version, forest.summary(), ListLinks(forest.links()), changed.summary(),
+                     ListLinks(changed.links()), std::move(no_op_indexes));
   } else if (const auto* links = std::get_if<LinksQuery>(&query)) {
     for (const LinkId id : links->link_ids) {
       result.links.push_back(FindDetails(forest, id, links->needs_tolerance));

@@ -28,6 +28,12 @@ LinksQuery MakeTreeToleranceQuery(Scenario& scenario) {
   return query;
 }
 
+bool IsRequestToShard(const Envelope& envelope, wire::SlotRequest::Action action) {
+  const wire::ClusterMessage& message = envelope.message.cluster();
+  return message.has_slot_request() && message.slot_request().action() == action &&
+         message.slot_request().hop() != wire::SlotRequest::TO_RELAY;
+}
+
 // Epochs follow each other without a pause, so the slots are never all at one epoch for long.
 void ExpectAnswersDuringUpdates(Scenario& scenario) {
   constexpr int kQueryCount = 300;
@@ -49,7 +55,8 @@ void ExpectAnswersDuringUpdates(Scenario& scenario) {
 TEST(AnalysisTest, AnswersDuringContinuousUpdates) {
   Scenario scenario(MakeConfig(), /*seed=*/1, {.site_count = 40, .link_count = 80});
   ExpectAnswersDuringUpdates(scenario);
-  for (const char* name : {"replacement", "eviction", "bridge", "no_op", "path_link"}) {
+  for (const char* name :
+       {"replacement", "eviction", "bridge", "no_op", "path_link", "what_if_link"}) {
     EXPECT_GT(scenario.cluster().counters()[fmt::format("check.analysis.{}", name)], 5) << name;
   }
 }
@@ -95,16 +102,56 @@ TEST(AnalysisTest, RepeatedTolerancesFinishWithoutDelayingEpochs) {
   EXPECT_GE(std::ranges::min(answer_counts), 2);
 }
 
-// Runs `inject_fault` 100 ms after the first search task, which it gets as its second argument.
-void ExpectAnswerDespiteFault(const std::function<void(Scenario&, const Envelope&)>& inject_fault) {
+TEST(AnalysisTest, ReadsDoNotWaitForTheForestService) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
+  const LinksQuery query = MakeTreeToleranceQuery(scenario);
+  const Version version = scenario.client().floor();
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.destination.service == ServiceKind::kForest ? Verdict::kHold
+                                                                : Verdict::kDeliver;
+  });
+  int answer_count = 0;
+  const auto count_answer = [&](const auto& result) { answer_count += result ? 1 : 0; };
+  scenario.client().AnswerQueries(0, scenario.generator().DrawQueries(), version, count_answer);
+  scenario.client().AnswerAnalysis(0, query, version, count_answer);
+  scenario.client().Export(0, version, count_answer);
+  scenario.client().ExportLinks(0, {}, version, count_answer);
+  scenario.client().ReadChanges(0, Version(0), count_answer);
+  scenario.world().RunFor(100ms);
+  EXPECT_EQ(answer_count, 5);
+}
+
+TEST(AnalysisTest, LookupDoesNotWaitForASearch) {
+  Scenario scenario(MakeConfig());
+  const LinksQuery query = MakeTreeToleranceQuery(scenario);
+  SetSearchDuration(scenario, query, 2s);
+  scenario.client().AnswerAnalysis(0, query, std::nullopt, kIgnoreResponse);
+  scenario.world().RunFor(100ms);
+  const Duration start_time = scenario.world().GetTime();
+  EXPECT_TRUE(AwaitAnswer(scenario, LinksQuery{{LinkId(123'456)}}));
+  EXPECT_LT(scenario.world().GetTime() - start_time, 100ms);
+}
+
+struct TaskRoute {
+  NodeId origin = 0;
+  NodeId cell = 0;
+  NodeId shard = 0;
+};
+
+// Runs `inject_fault` 100 ms after the first search task, with the route of that task.
+void ExpectAnswerDespiteFault(const std::function<void(Scenario&, TaskRoute)>& inject_fault) {
   Scenario scenario(MakeConfig());
   const LinksQuery query = MakeTreeToleranceQuery(scenario);
   SetSearchDuration(scenario, query, 400ms);
   bool has_injected_fault = false;
+  NodeId origin = 0;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-    if (envelope.message.cluster().slot_task().is_search() &&
+    if (envelope.message.cluster().forest_request().has_analysis())
+      origin = envelope.destination.node;
+    if (IsRequestToShard(envelope, wire::SlotRequest::RUN) &&
         !std::exchange(has_injected_fault, true)) {
-      scenario.world().Schedule(100ms, [&, envelope] { inject_fault(scenario, envelope); });
+      const TaskRoute route{origin, envelope.sender.node, envelope.destination.node};
+      scenario.world().Schedule(100ms, [&, route] { inject_fault(scenario, route); });
     }
     return Verdict::kDeliver;
   });
@@ -113,27 +160,23 @@ void ExpectAnswerDespiteFault(const std::function<void(Scenario&, const Envelope
 }
 
 TEST(AnalysisTest, AnswersAlthoughAShardStopsDuringItsSearch) {
-  ExpectAnswerDespiteFault([](Scenario& scenario, const Envelope& task) {
-    scenario.GetMachine(task.destination.node).CutPower();
-  });
+  ExpectAnswerDespiteFault(
+      [](Scenario& scenario, TaskRoute route) { scenario.GetMachine(route.shard).CutPower(); });
 }
 
 TEST(AnalysisTest, AnswersAlthoughAShardLosesItsSnapshot) {
-  ExpectAnswerDespiteFault([](Scenario& scenario, const Envelope& task) {
-    scenario.RestartWithEmptyDisk(task.destination.node);
-  });
+  ExpectAnswerDespiteFault(
+      [](Scenario& scenario, TaskRoute route) { scenario.RestartWithEmptyDisk(route.shard); });
 }
 
 TEST(AnalysisTest, AnswersAlthoughACellStopsDuringTheSearch) {
-  ExpectAnswerDespiteFault([](Scenario& scenario, const Envelope& task) {
-    scenario.GetMachine(task.sender.node).CutPower();
-  });
+  ExpectAnswerDespiteFault(
+      [](Scenario& scenario, TaskRoute route) { scenario.GetMachine(route.cell).CutPower(); });
 }
 
 TEST(AnalysisTest, AnswersAlthoughTheOriginStopsDuringTheSearch) {
-  ExpectAnswerDespiteFault([](Scenario& scenario, const Envelope& task) {
-    scenario.GetMachine(task.message.cluster().slot_task().origin()).CutPower();
-  });
+  ExpectAnswerDespiteFault(
+      [](Scenario& scenario, TaskRoute route) { scenario.GetMachine(route.origin).CutPower(); });
 }
 
 TEST(AnalysisTest, SearchMayTakeUpToTheRoundTimeout) {
@@ -150,8 +193,13 @@ TEST(AnalysisTest, ReplyTimeoutIncludesTheWaitForTheLog) {
   const LinksQuery query = MakeTreeToleranceQuery(scenario);
   SetSearchDuration(scenario, query, 5500ms);
   const Duration start_time = scenario.world().GetTime();
-  scenario.GetMachine(0).Pause();
-  scenario.world().Schedule(1200ms, [&] { scenario.GetMachine(0).Resume(); });
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.sender.service == ServiceKind::kLog ? Verdict::kHold : Verdict::kDeliver;
+  });
+  scenario.world().Schedule(1200ms, [&] {
+    scenario.cluster().SetMessageFilter(nullptr);
+    scenario.world().network().ReleaseHeldMessages();
+  });
   const auto result = scenario.Await<AnalysisResult>([&](auto callback) {
     scenario.client().AnswerAnalysis(kFirstShard, query, std::nullopt, std::move(callback));
   });
@@ -196,13 +244,14 @@ TEST(AnalysisTest, SendsNoMessageAfterTheAnswer) {
   scenario.world().RunFor(3s);  // At start-up, a shard may have polled several cells.
   int task_count = 0;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-    task_count += envelope.message.cluster().has_slot_task() ? 1 : 0;
+    const bool is_to_shard = envelope.destination.node >= kFirstShard;
+    task_count += is_to_shard && envelope.message.cluster().has_slot_request() ? 1 : 0;
     return Verdict::kDeliver;
   });
   ASSERT_TRUE(AwaitAnswer(scenario, MakeTreeToleranceQuery(scenario)));
   scenario.world().RunFor(20ms);
   scenario.CommitRandomRequests(10);
-  EXPECT_EQ(task_count, 2 * kShardCount);  // One for each phase.
+  EXPECT_EQ(task_count, 3 * kShardCount);  // The pin, the search and the release.
 }
 
 TEST(AnalysisTest, NoOpsNeedOneReplicaOfEachSlotThatHasNotRestarted) {
@@ -239,7 +288,7 @@ TEST(AnalysisTest, RefusesQueriesAboveTheQueueLimit) {
   int refusal_count = 0;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
     refusal_count += envelope.message.error().code() == wire::OVERLOADED ? 1 : 0;
-    return envelope.message.cluster().has_slot_task() ? Verdict::kHold : Verdict::kDeliver;
+    return IsRequestToShard(envelope, wire::SlotRequest::PIN) ? Verdict::kHold : Verdict::kDeliver;
   });
   // One query is in the round, and 512 wait.
   for (int index = 0; index < 520; ++index) {

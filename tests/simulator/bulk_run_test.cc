@@ -146,6 +146,44 @@ TEST(BulkRunTest, CandidateOfALargeClusterCommitsALongerRunThanTheCellsHave) {
   scenario.CheckAllLinks();
 }
 
+TEST(BulkRunTest, LogIsTruncatedBeforeTheSlotsAreLabelled) {
+  BulkScenario scenario;
+  scenario.StoreNewLinks(20);
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.cluster().has_label_request() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.WaitUntilTruncated(scenario.EndRun());
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.CheckAllLinks();
+}
+
+TEST(BulkRunTest, ReplicasOfASlotShareTheirLabelsButDoNotNeedTo) {
+  const auto measure_label_bytes = [](Verdict shared_labels_verdict) {
+    ClusterConfig config = MakeBulkConfig();
+    config.options.links_per_checkpoint_block = 4;
+    BulkScenario scenario(std::move(config));
+    std::vector<Update> puts;
+    puts.reserve(1000);
+    for (uint64_t index = 0; index < 1000; ++index) {
+      puts.push_back(Update::MakePut({LinkId(900'000 + index), SiteId(MixBits(index) % 100),
+                                      SiteId(index % 100), Cost::FromDecimal(index % 7)}));
+    }
+    scenario.StorePuts(puts);
+    size_t byte_count = 0;
+    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+      const wire::ClusterMessage& message = envelope.message.cluster();
+      byte_count += message.label_reply().labels().size();
+      return message.has_shared_labels() ? shared_labels_verdict : Verdict::kDeliver;
+    });
+    scenario.WaitUntilVisible(scenario.EndRun());
+    scenario.WaitUntilHealthy();
+    scenario.cluster().SetMessageFilter(nullptr);
+    scenario.CheckAllLinks();
+    return byte_count;
+  };
+  EXPECT_LT(2 * measure_label_bytes(Verdict::kDeliver), measure_label_bytes(Verdict::kDrop));
+}
+
 TEST(BulkRunTest, EndsWhenItsClientStops) {
   BulkScenario scenario;
   scenario.WaitUntilVisible(scenario.StoreNewLinks(10), 11s);

@@ -142,6 +142,7 @@ void CheckedClient::CheckAnalysis(const AnalysisQuery& query, const AnalysisResu
                  "wrong answer at version={} to analysis_type={}", result.version, query.index());
   Counters& counters = cluster_.counters();
   counters["check.analysis.path_link"] += result.path.links.size();
+  counters["check.analysis.what_if_link"] += result.what_if.change.added.size();
   counters["check.analysis.no_op"] += result.no_op_versions.size();
   for (const LinkDetails& details : result.links) {
     if (details.swap_link) {
@@ -160,38 +161,79 @@ void CheckedClient::Export(NodeId node, std::optional<Version> min_version,
       [min_version](Node& target, auto respond) {
         target.GetApi().StartExport(min_version, std::move(respond));
       },
-      [this, invocation, callback = std::move(callback)](const Result<ExportPage>& page) {
-        if (!page) {
-          CheckReadError(invocation, page.error());
-          return callback(page.error());
-        }
-        CheckSuccess(invocation, page->version);
-        HandleExportPage(invocation, *page, {page->version}, callback);
-      });
+      ReadPages(invocation, {}, [this, callback = std::move(callback)](Result<TreeSnapshot> tree) {
+        if (tree) CheckTree(*tree);
+        callback(std::move(tree));
+      }));
 }
 
-void CheckedClient::HandleExportPage(const Invocation& invocation, const ExportPage& page,
-                                     TreeSnapshot snapshot,
-                                     const Callback<TreeSnapshot>& callback) {
-  SPANTREE_CHECK(page.version == snapshot.version, "an export at version={} has a page at {}",
-                 snapshot.version, page.version);
-  InsertLinks(page.links, snapshot.links);
-  if (!page.next) {
-    CheckTree(snapshot);
-    return callback(std::move(snapshot));
-  }
-  ++cluster_.counters()["client.export.continued"];
+void CheckedClient::ExportLinks(NodeId node, const LinkSelection& selection,
+                                std::optional<Version> min_version, Callback<TreeSnapshot> callback,
+                                Duration page_delay) {
   cluster_.Call<ExportPage>(
-      invocation.node,
-      [cursor = *page.next](Node& target, auto respond) {
-        target.GetApi().ContinueExport(cursor, std::move(respond));
+      node,
+      [selection, min_version](Node& target, auto respond) {
+        target.GetApi().StartLinkExport(selection, min_version, std::move(respond));
       },
-      [this, invocation, snapshot = std::move(snapshot),
-       callback](const Result<ExportPage>& next_page) {
-        if (next_page) return HandleExportPage(invocation, *next_page, snapshot, callback);
-        CheckReadError({"export_page", invocation.node, invocation.time}, next_page.error());
-        callback(next_page.error());
-      });
+      ReadPages(BeginRead("link_export", node, min_version), page_delay,
+                [this, selection, callback = std::move(callback)](Result<TreeSnapshot> links) {
+                  if (links) CheckLinks(selection, *links);
+                  callback(std::move(links));
+                }));
+}
+
+void CheckedClient::CheckLinks(const LinkSelection& selection, const TreeSnapshot& snapshot) {
+  const auto is_selected = [&](SiteId site) {
+    return !selection.sites || std::ranges::count(*selection.sites, site) > 0;
+  };
+  LinkMap expected;
+  for (const Link& link : history_.model().GetForest(snapshot.version).graph_links()) {
+    if (is_selected(link.site_a) || is_selected(link.site_b)) expected[link.id] = link;
+  }
+  SPANTREE_CHECK(snapshot.links == expected,
+                 "wrong links at version={}: missing_count={} surplus_count={}", snapshot.version,
+                 SubtractLinks(expected, snapshot.links).size(),
+                 SubtractLinks(snapshot.links, expected).size());
+  cluster_.counters()[selection.sites ? "check.site_link" : "check.graph_link"] += expected.size();
+}
+
+Callback<ExportPage> CheckedClient::ReadPages(const Invocation& invocation, Duration page_delay,
+                                              Callback<TreeSnapshot> callback) {
+  const auto state =
+      std::make_shared<ExportState>(ExportState{invocation, page_delay, std::move(callback)});
+  return [this, state](const Result<ExportPage>& page) {
+    if (!page) {
+      CheckReadError(state->invocation, page.error());
+      return state->callback(page.error());
+    }
+    CheckSuccess(state->invocation, page->version);
+    state->snapshot.version = page->version;
+    HandleExportPage(state, *page);
+  };
+}
+
+void CheckedClient::HandleExportPage(const std::shared_ptr<ExportState>& state,
+                                     const ExportPage& page) {
+  SPANTREE_CHECK(page.version == state->snapshot.version,
+                 "an export at version={} has a page at {}", state->snapshot.version, page.version);
+  InsertLinks(page.links, state->snapshot.links);
+  if (!page.next) return state->callback(std::move(state->snapshot));
+  ++cluster_.counters()["client.export.continued"];
+  const auto read_page = [this, state, cursor = *page.next] {
+    cluster_.Call<ExportPage>(
+        state->invocation.node,
+        [cursor](Node& target, auto respond) {
+          target.GetApi().ContinueExport(cursor, std::move(respond));
+        },
+        [this, state](const Result<ExportPage>& next_page) {
+          if (next_page) return HandleExportPage(state, *next_page);
+          CheckReadError({"export_page", state->invocation.node, state->invocation.time},
+                         next_page.error());
+          state->callback(next_page.error());
+        });
+  };
+  if (state->page_delay == Duration(0)) return read_page();
+  cluster_.world().Schedule(state->page_delay, read_page);
 }
 
 void CheckedClient::ReadChanges(NodeId node, Version from_version,
@@ -336,7 +378,8 @@ void CheckedClient::CheckReadError(const Invocation& invocation, const Error& er
     return;
   }
   // After a bulk run all replicas of a slot load at once, so slot queries have none to ask.
-  if ((invocation.operation == "analysis" || invocation.operation == "no_ops") &&
+  if ((invocation.operation == "analysis" || invocation.operation == "no_ops" ||
+       invocation.operation == "link_export") &&
       (error.code == wire::UNAVAILABLE || error.code == wire::OVERLOADED) &&
       has_sent_bulk_request_ &&
       cluster_.last_slot_load_time() + kMaxSlotQueryDelay >= invocation.time) {

@@ -51,6 +51,9 @@ class CheckedClient {
                       Callback<AnalysisResult> callback);
   // Reads all pages.
   void Export(NodeId node, std::optional<Version> min_version, Callback<TreeSnapshot> callback);
+  // The same for candidate links. It waits for `page_delay` before each further page.
+  void ExportLinks(NodeId node, const LinkSelection& selection, std::optional<Version> min_version,
+                   Callback<TreeSnapshot> callback, Duration page_delay = {});
   void ReadChanges(NodeId node, Version from_version, Callback<std::vector<TreeChange>> callback);
   void CheckReadiness(NodeId node, Callback<Version> callback);
   void GetStatus(NodeId node, Callback<ClusterStatus> callback);
@@ -79,6 +82,13 @@ class CheckedClient {
     Version min_version;
   };
 
+  struct ExportState {
+    Invocation invocation;
+    Duration page_delay;
+    Callback<TreeSnapshot> callback;
+    TreeSnapshot snapshot;
+  };
+
   Invocation BeginRead(std::string_view operation, NodeId node, std::optional<Version> min_version);
   bool HasBeenInMinority(const Invocation& invocation) const;
   void CheckSuccess(const Invocation& invocation, Version version);
@@ -87,8 +97,11 @@ class CheckedClient {
   void CheckLocalAnswer(NodeId node, Version version);
   void CheckChange(const TreeChange& change);
   void CheckAnalysis(const AnalysisQuery& query, const AnalysisResult& result);
-  void HandleExportPage(const Invocation& invocation, const ExportPage& page, TreeSnapshot snapshot,
-                        const Callback<TreeSnapshot>& callback);
+  void CheckLinks(const LinkSelection& selection, const TreeSnapshot& snapshot);
+  // Returns the callback for the first page of an export.
+  Callback<ExportPage> ReadPages(const Invocation& invocation, Duration page_delay,
+                                 Callback<TreeSnapshot> callback);
+  void HandleExportPage(const std::shared_ptr<ExportState>& state, const ExportPage& page);
 
   SimulatedCluster& cluster_;
   WriteHistory history_;

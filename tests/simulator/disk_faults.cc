@@ -94,14 +94,19 @@ bool FaultInjector::ShortenLogFile(NodeId node) {
   return true;
 }
 
-bool FaultInjector::FlipBit(NodeId node) {
+// The delay covers a pass of the scrub and the repair turns of five log members.
+bool FaultInjector::FlipBitUntilScrubbed(NodeId node) {
+  return FlipBitAndRestartLater(node, cluster_.config().options.checkpoint_interval + 5000ms);
+}
+
+bool FaultInjector::FlipBitAndRestartLater(NodeId node, Duration min_restart_delay) {
   const std::vector<ServiceKind> services =
       BeginDamage(node, [&](auto kinds) { return fault_model_.TryBeginLatentDamage(node, kinds); });
   if (services.empty()) return false;
   nodes_with_disk_errors_.insert(node);
   for (const ServiceKind service : services)
     cluster_.GetMachine(node).disk().FlipRandomBit(service);
-  ScheduleEndOfDamage(node);
+  ScheduleStep(min_restart_delay, [this, node] { ScheduleEndOfDamage(node); });
   return true;
 }
 

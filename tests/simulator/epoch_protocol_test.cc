@@ -29,24 +29,150 @@ bool IsDeltaOf(const Envelope& envelope, NodeId node) {
   return envelope.sender.node == node && envelope.message.log().proposal().has_delta();
 }
 
+// A reply that advances a slot replica to an uncommitted delta.
+bool IsSpeculativeWork(const Envelope& envelope) {
+  const wire::WorkReply& reply = envelope.message.cluster().work_reply();
+  return reply.base().committed_version() < reply.base().version() && !reply.slots().empty();
+}
+
 TEST(EpochProtocolTest, PreparedDeltaThatLosesIsDiscarded) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
   bool has_planned = false;
+  std::set<NodeId> speculating_shards;
+  std::set<NodeId> reloading_shards;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::ClusterMessage& message = envelope.message.cluster();
     has_planned |= IsDeltaOf(envelope, kFirstForest);
-    // The successor lacks the first attempt, so it chooses a later version.
-    const bool is_lost =
-        IsDeltaOf(envelope, kFirstForest) || (envelope.destination.node == kFirstForest + 1 &&
-                                              envelope.message.cluster().has_epoch_request());
+    if (IsSpeculativeWork(envelope)) speculating_shards.insert(envelope.destination.node);
+    if (std::ranges::any_of(message.work_reply().slots(), &wire::WorkReply::Slot::must_reload)) {
+      reloading_shards.insert(envelope.destination.node);
+    }
+    // The successor lacks the first attempt and its delta, so it chooses a later version.
+    const bool is_lost = envelope.message.log().proposal().delta().coordinator() == kFirstForest ||
+                         (envelope.destination.node == kFirstForest + 1 &&
+                          (message.has_epoch_request() || message.has_delta_proposal()));
     return is_lost ? Verdict::kDrop : Verdict::kDeliver;
   });
   scenario.StartWrites(0, 1);
   scenario.WaitUntil("a delta is planned", [&] { return has_planned; });
-  scenario.CommitRandomRequests(3);
+  scenario.CommitUpdates({Update::MakePut({LinkId(1234), SiteId(1234), SiteId(1235), Cost()})});
   scenario.ReadTree();
-  EXPECT_EQ(GetCounter(scenario, "forest.discarded_deltas_total"), 3);
+  EXPECT_EQ(GetCounter(scenario, "forest.discarded_deltas_total"), 2);
+  EXPECT_EQ(speculating_shards.size(), 2);
+  EXPECT_EQ(reloading_shards, speculating_shards);
   scenario.cluster().SetMessageFilter(nullptr);
+  scenario.CommitRandomRequests(3);
   scenario.CheckAllLinks();
+}
+
+TEST(EpochProtocolTest, CellCommitsTheDeltaOfACoordinatorThatDiesAfterItsProposal) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
+  bool has_planned = false;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    has_planned |= IsDeltaOf(envelope, kFirstForest);
+    return IsDeltaOf(envelope, kFirstForest) ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  bool is_acknowledged = false;
+  scenario.client().Write(
+      0, scenario.client().history().AddRequest(MakeLargeRequest(1)),
+      [&](const Result<VersionRange>& result) { is_acknowledged = static_cast<bool>(result); });
+  scenario.WaitUntil("a delta is planned", [&] { return has_planned; });
+  scenario.GetMachine(kFirstForest).Pause();
+  scenario.WaitUntil("the write is acknowledged", [&] { return is_acknowledged; }, 200ms);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.GetMachine(kFirstForest).Resume();
+  EXPECT_EQ(GetCounter(scenario, "forest.discarded_deltas_total"), 0);
+  scenario.CheckAllLinks();
+}
+
+TEST(EpochProtocolTest, NextEpochRunsDuringACommitAndNeitherIsVisible) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
+  const Version version = scenario.ReadTree().version;
+  std::set<uint64_t> proposed_epochs;
+  std::set<uint32_t> searched_slots;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::SlotResult& result = envelope.message.cluster().slot_result();
+    if (proposed_epochs.contains(result.attempt().base_epoch()))
+      searched_slots.insert(result.slot());
+    const wire::Proposal& proposal = envelope.message.log().proposal();
+    if (!proposal.has_delta()) return Verdict::kDeliver;
+    proposed_epochs.insert(proposal.delta().epoch());
+    return Verdict::kHold;
+  });
+  scenario.StartWrites(0, 1);
+  scenario.WaitUntil("a delta is planned", [&] { return !proposed_epochs.empty(); });
+  scenario.StartWrites(0, 1);
+  scenario.world().RunFor(100ms);
+  EXPECT_EQ(searched_slots.size(), 3);
+  EXPECT_EQ(proposed_epochs.size(), 1);
+  for (NodeId node = kFirstForest; node < kFirstForest + 3; ++node) {
+    EXPECT_EQ(scenario.Export(node, version)->version, version);
+  }
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.world().network().ReleaseHeldMessages();
+  scenario.world().RunFor(1s);
+  scenario.CheckAllLinks();
+}
+
+TEST(EpochProtocolTest, SlotsRecoverFromADeltaThatEveryForestReplicaHasLost) {
+  for (const bool restarts_shards : {false, true}) {
+    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 3, 3));
+    config.options.checkpoint_interval_updates = 1;
+    Scenario scenario(config);
+    std::set<NodeId> speculating_shards;
+    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+      if (IsSpeculativeWork(envelope)) speculating_shards.insert(envelope.destination.node);
+      return envelope.message.log().proposal().has_delta() ? Verdict::kDrop : Verdict::kDeliver;
+    });
+    scenario.StartWrites(0, 1);
+    scenario.world().RunFor(3s);
+    ASSERT_EQ(speculating_shards.size(), 3);
+    for (NodeId node = kFirstForest; node < kFirstForest + (restarts_shards ? 6 : 3); ++node) {
+      scenario.GetMachine(node).Crash();
+      scenario.GetMachine(node).Start();
+    }
+    scenario.cluster().SetMessageFilter(nullptr);
+    scenario.CommitUpdates({Update::MakeDelete(LinkId(1234))});
+    scenario.CheckAllLinks();
+  }
+}
+
+TEST(EpochProtocolTest, ForestThreadAnswersPollsDuringEveryComputation) {
+  using enum Computation;
+  for (const Computation computation : {kCut, kClassify, kMerge, kPlan, kTreeChange}) {
+    SCOPED_TRACE(static_cast<int>(computation));
+    Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
+    const LinkId tree_link_id = scenario.ReadTree().links.begin()->first;
+    scenario.GetMachine(kFirstForest).SetComputationCost(computation, 600ms);
+    const Duration start_time = scenario.world().GetTime();
+    Duration reply_time = start_time;
+    Duration max_interval{};
+    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+      max_interval = std::max(max_interval, scenario.world().GetTime() - reply_time);
+      if (envelope.message.cluster().has_work_reply()) reply_time = scenario.world().GetTime();
+      return Verdict::kDeliver;
+    });
+    scenario.CommitUpdates({Update::MakeDelete(tree_link_id)});
+    scenario.ReadTree();
+    EXPECT_GT(scenario.world().GetTime() - start_time, 600ms);
+    EXPECT_LT(max_interval, 150ms);
+    scenario.cluster().SetMessageFilter(nullptr);
+  }
+}
+
+TEST(EpochProtocolTest, SuccessorReplacesARestartedCoordinatorThatIsNotCurrent) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const bool is_lost =
+        envelope.sender.node == kFirstForest && envelope.message.log().has_read_request();
+    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.GetMachine(kFirstForest).Crash();
+  scenario.GetMachine(kFirstForest).Start();
+  const Duration start_time = scenario.world().GetTime();
+  EXPECT_TRUE(scenario.WriteOnce(0, MakeLargeRequest(1)));
+  EXPECT_LT(scenario.world().GetTime() - start_time, 250ms);
+  scenario.cluster().SetMessageFilter(nullptr);
 }
 
 TEST(EpochProtocolTest, IdleReplicaPublishesItsRebuiltBaseAndFreesTheOldOne) {
@@ -74,14 +200,10 @@ TEST(EpochProtocolTest, PausedCoordinatorOfLargeEpochIsReplacedSoon) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
   scenario.GetMachine(kFirstForest).Pause();
   bool has_committed = false;
-  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-    has_committed |= IsDeltaOf(envelope, kFirstForest + 1);
-    return Verdict::kDeliver;
-  });
-  scenario.client().Write(0, scenario.client().history().AddRequest(MakeLargeRequest()),
-                          kIgnoreResponse);
+  scenario.client().Write(
+      0, scenario.client().history().AddRequest(MakeLargeRequest()),
+      [&](const Result<VersionRange>& result) { has_committed = static_cast<bool>(result); });
   scenario.WaitUntil("the successor commits", [&] { return has_committed; }, 600ms);
-  scenario.cluster().SetMessageFilter(nullptr);
 }
 
 TEST(EpochProtocolTest, BusyCoordinatorOfLargeEpochGetsNoRival) {
@@ -161,15 +283,19 @@ TEST(EpochProtocolTest, ResultsThatPrecedeTheCoordinatorsUpdatesAreSentAgain) {
   scenario.cluster().SetMessageFilter(nullptr);
 }
 
-TEST(EpochProtocolTest, LargeDeltaIsRelayedOnlyToCellsAndOmittedByTheLog) {
+TEST(EpochProtocolTest, LargeDeltaIsBroadcastInStripesAndOmittedByTheLog) {
   auto config = MakeScenarioConfig(MakeSeparateRoles(1, 4, 3));
-  config.options.max_epoch_updates = 1;  // Every delta is large.
+  config.options.max_epoch_updates = 1;
+  config.options.min_broadcast_saving_bytes = 1;  // Every delta is large.
   Scenario scenario(config);
+  scenario.world().RunFor(1s);  // For the list of the serving replicas.
   std::set<NodeId> proposal_receivers;
   uint64_t omitted_count = 0;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-    if (envelope.message.cluster().has_delta_proposal())
+    if (envelope.message.cluster().has_delta_proposal()) {
+      EXPECT_EQ(envelope.sender, (Address{envelope.destination.node, ServiceKind::kGateway}));
       proposal_receivers.insert(envelope.destination.node);
+    }
     omitted_count += std::ranges::count_if(envelope.message.log().read_reply().deltas(),
                                            &wire::DeltaRecord::omits_payload);
     return Verdict::kDeliver;
@@ -182,7 +308,7 @@ TEST(EpochProtocolTest, LargeDeltaIsRelayedOnlyToCellsAndOmittedByTheLog) {
   scenario.world().RunFor(3s);
   scenario.CheckAllLinks();
   scenario.cluster().SetMessageFilter(nullptr);
-  EXPECT_EQ(proposal_receivers, (std::set{kFirstForest + 1, kFirstForest + 2}));
+  EXPECT_EQ(proposal_receivers, (std::set{kFirstForest + 1, kFirstForest + 2, kFirstForest + 3}));
   EXPECT_GT(omitted_count, 0);
 }
 
@@ -201,7 +327,9 @@ TEST(EpochProtocolTest, CellReplacesCoordinatorWithoutShardsAndHandsBack) {
   scenario.GetMachine(kCandidate).Start();
   scenario.WaitUntilHealthy();
   for (int epoch = 0; epoch < 100; ++epoch) {
+    const Duration start_time = scenario.world().GetTime();
     scenario.CommitRandomRequests(1);
+    EXPECT_LT(scenario.world().GetTime() - start_time, 30ms) << "epoch=" << epoch;
     scenario.world().RunFor(100ms);
   }
   wait_for_coordinator(kCandidate);
@@ -225,7 +353,7 @@ TEST(EpochProtocolTest, OnlyPrimariesAdvanceWhileACellExpectsALargeAttempt) {
     }
     if (!base_epoch) return Verdict::kDeliver;
     const wire::WorkReply& reply = message.work_reply();
-    if (envelope.sender.node == kCell && reply.committed().epoch() > *base_epoch) {
+    if (envelope.sender.node == kCell && reply.base().epoch() > *base_epoch) {
       for (const wire::WorkReply::Slot& work : reply.slots()) {
         if (work.from().label_epoch() <= *base_epoch)
           ++advance_counts.at(work.from().is_secondary() ? 1 : 0);

@@ -2,6 +2,8 @@
 // the first send of a session's write until a read includes it. Computation takes no time here.
 #include <gtest/gtest.h>
 
+#include "cluster/member/member.h"
+#include "cluster/topology/cell_layout.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -25,12 +27,12 @@ class LagProbe {
     }
   }
 
+  // Covers the writes since the previous call.
   Duration AwaitMaxLag() {
     scenario_.WaitUntil("all writes are visible", [&] { return visible_count_ == last_sequence_; });
-    return max_lag_;
+    return std::exchange(max_lag_, {});
   }
 
- private:
   void SendWrite() {
     CheckedClient& client = scenario_.client();
     const Duration send_time = scenario_.world().GetTime();
@@ -48,6 +50,7 @@ class LagProbe {
     });
   }
 
+ private:
   static constexpr uint64_t kMaxOpenWrites = 32;
 
   Scenario& scenario_;
@@ -110,6 +113,102 @@ INSTANTIATE_TEST_SUITE_P(Sizes, FailoverLagTest,
                                          std::pair(70, 1)),
                          [](const auto& info) { return std::to_string(info.param.first); });
 
+// The parameter is the node count.
+class LargeClusterLagTest : public testing::TestWithParam<NodeId> {
+ protected:
+  struct Traffic {
+    std::set<NodeId> peers;
+    size_t byte_count = 0;
+  };
+
+  LargeClusterLagTest() {
+    scenario.world().network().options() = {.min_latency = 1ms, .max_latency = 2ms};
+    for (const NodeId node : {20, 21, 22, 23}) probes.emplace_back(scenario, node);
+    scenario.cluster().SetMessageFilter([this](const Envelope& envelope) {
+      const NodeId sender = envelope.sender.node;
+      if (sender == envelope.destination.node) return Verdict::kDeliver;
+      traffic[sender].peers.insert(envelope.destination.node);
+      // The monitor requests the full status, which grows with the cluster.
+      if (envelope.message.cluster().has_status_reply()) return Verdict::kDeliver;
+      traffic[sender].byte_count += envelope.message.ByteSizeLong();
+      return Verdict::kDeliver;
+    });
+  }
+
+  // Each probe writes every 20 ms for 600 ms, and starts with a burst of 12 requests.
+  void RunRound(std::string_view description, std::optional<NodeId> dead_node) {
+    traffic.assign(GetParam(), {});
+    if (dead_node) scenario.GetMachine(*dead_node).CutPower();
+    for (int step = -12; step < 30; ++step) {
+      for (LagProbe& probe : probes) probe.SendWrite();
+      if (step >= 0) scenario.world().RunFor(20ms);
+    }
+    Duration max_lag{};
+    for (LagProbe& probe : probes) max_lag = std::max(max_lag, probe.AwaitMaxLag());
+    const auto most_peers =
+        std::ranges::max_element(traffic, {}, [](const auto& each) { return each.peers.size(); });
+    const auto most_bytes = std::ranges::max_element(traffic, {}, &Traffic::byte_count);
+    fmt::print("{}: lag {} ms; node {} sent to {} peers; node {} sent {} kB\n", description,
+               max_lag / 1ms, most_peers - traffic.begin(), most_peers->peers.size(),
+               most_bytes - traffic.begin(), most_bytes->byte_count / 1000);
+    EXPECT_LE(max_lag / 1ms, 380) << description;
+    EXPECT_LE(most_peers->peers.size(), 60) << description;
+    EXPECT_LE(most_bytes->byte_count, 1'500'000) << description;
+    // The next node dies once the reports have shown this death.
+    scenario.world().RunFor(4 * GetReportInterval(scenario.cluster().GetPlacement()));
+  }
+
+  Scenario scenario{{ChooseRoles(GetParam())}, 1, {.site_count = 300, .link_count = 1000}};
+  std::deque<LagProbe> probes;
+  std::vector<Traffic> traffic;
+};
+
+TEST_P(LargeClusterLagTest, LagPeersAndBytesStayBoundedWhileTenNodesDie) {
+  const auto get_parent = [&](NodeId node) {
+    return CellLayout(scenario.cluster().GetPlacement(), {}, node).tree_position().parents.at(0);
+  };
+  RunRound("no fault", std::nullopt);
+  for (const NodeId node : {10, 11, 30, 47, 48}) RunRound("shard", node);
+  RunRound("parent of a client's node", get_parent(20));
+  RunRound("other cell", get_parent(26));
+  const NodeId coordinator = scenario.monitor().status().coordinator.value();
+  RunRound("coordinator", coordinator);
+  RunRound("follower", (scenario.monitor().status().leader + 1) % 5);
+  RunRound("leader", scenario.monitor().status().leader);
+}
+
+INSTANTIATE_TEST_SUITE_P(Quick, LargeClusterLagTest, testing::Values(70));
+// Takes about four minutes.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Full, LargeClusterLagTest, testing::Values(1000));
+
+// The nodes learn of the move at different times, so they disagree about the cells meanwhile.
+TEST(JobMoveTest, MoveOfALostCellOrCoordinatorDelaysNoEpoch) {
+  for (const int job_index : {0, 3}) {
+    for (uint64_t seed = 1; seed <= 3; ++seed) {
+      Scenario scenario({MakeSeparateRoles(3, 8, 9)}, seed);
+      scenario.world().network().options() = {.min_latency = 1ms, .max_latency = 2ms};
+      const auto get_holder = [&] {
+        return scenario.cluster().GetPlacement().forest().home_nodes(job_index);
+      };
+      const NodeId lost_node = get_holder();
+      scenario.GetMachine(lost_node).CutPower();
+      LagProbe failover_probe(scenario, 0);
+      failover_probe.RunFor(2500ms);
+      failover_probe.AwaitMaxLag();
+      ASSERT_EQ(get_holder(), lost_node);
+
+      LagProbe probe(scenario, 0);
+      probe.RunFor(5000ms);
+      const NodeId successor = get_holder();
+      EXPECT_NE(successor, lost_node);
+      scenario.GetMachine(lost_node).Start();
+      probe.RunFor(3000ms);
+      EXPECT_EQ(get_holder(), successor);
+      EXPECT_LE(probe.AwaitMaxLag() / 1ms, 100) << "seed=" << seed << " job_index=" << job_index;
+    }
+  }
+}
+
 TEST(ElectionTest, FollowersOfADeadLeaderHaveOneCandidate) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Scenario scenario({MakeSeparateRoles(5, 1, 3)}, seed);
@@ -142,6 +241,31 @@ TEST(ElectionTest, LeaderThatHasBeenLateMayStallLonger) {
   EXPECT_EQ(scenario.monitor().status().leader, leader);
   stall_leader(450ms);
   EXPECT_NE(scenario.monitor().status().leader, leader);
+}
+
+// Held messages stand for a log thread that computes, or whose connections carry large frames.
+TEST(ElectionTest, BusyLogServicesCauseNoElectionButStuckOnesDo) {
+  for (const bool is_leader_busy : {true, false}) {
+    Scenario scenario({MakeSeparateRoles(5, 1, 3)});
+    const NodeId leader = scenario.monitor().status().leader;
+    bool is_busy = false;
+    bool has_election = false;
+    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+      has_election |= envelope.message.log().raft().has_vote_request();
+      const bool is_held = is_busy && envelope.sender.service == ServiceKind::kLog &&
+                           (envelope.sender.node == leader) == is_leader_busy;
+      return is_held ? Verdict::kHold : Verdict::kDeliver;
+    });
+    for (const Duration duration : {500ms, 1500ms, 3000ms}) {
+      scenario.world().RunFor(500ms);
+      EXPECT_FALSE(has_election) << "is_leader_busy=" << is_leader_busy;
+      is_busy = true;
+      scenario.world().RunFor(duration);
+      is_busy = false;
+      scenario.world().network().ReleaseHeldMessages();
+    }
+    EXPECT_TRUE(has_election);
+  }
 }
 
 TEST(LogReaderTest, DoesNotReturnToADeadMemberUntilItHasRestarted) {

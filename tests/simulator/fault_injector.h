@@ -13,6 +13,8 @@ class FaultInjector {
   // Call it for each machine that is added later.
   void MonitorMachine(NodeId node);
   void Start();
+  // Makes deltas compete until Stop, in addition to the other faults.
+  void PartitionCoordinatorsPeriodically();
   // Ends all faults at once. From then on a node that terminates is a violation.
   void Stop();
 
@@ -33,6 +35,7 @@ class FaultInjector {
   // process_faults.cc
   bool CrashNode(NodeId node);
   bool StopUntilReplaced(NodeId node);
+  bool ChangeLeadersDuringOutage(NodeId node);
   bool PauseNode(NodeId node);
   bool CutPower(NodeId node);
   bool CutPowerBetweenFileOperations(NodeId node);
@@ -48,6 +51,7 @@ class FaultInjector {
   bool DegradeNetwork(NodeId node);
   bool DeposeWhilePaused(NodeId node);
   bool DuplicateAcrossRestart(NodeId node);
+  bool PreventCatchUp(NodeId node);
   void RestoreNetworkQuality();
 
   // disk_faults.cc
@@ -58,7 +62,9 @@ class FaultInjector {
   bool EraseDisk(NodeId node);
   bool RollBackDisk(NodeId node);
   bool RestoreEarlierCopy(NodeId node);
-  bool FlipBit(NodeId node);
+  bool FlipBit(NodeId node) { return FlipBitAndRestartLater(node, {}); }
+  bool FlipBitUntilScrubbed(NodeId node);
+  bool FlipBitAndRestartLater(NodeId node, Duration min_restart_delay);
   bool ShortenLogFile(NodeId node);
   bool EraseAllForests(NodeId node);
   bool FormMajorityWithOldDisk(NodeId node);

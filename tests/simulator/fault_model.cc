@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/members.h"
+#include "raft/members.h"
 
 namespace spantree::sim {
 namespace {

@@ -127,5 +127,15 @@ TEST_P(FreshnessTest, ResumedReplicaDoesNotAnswerFromItsViewBeforeThePause) {
   EXPECT_TRUE(AnswersLocally(kReadReplica));
 }
 
+TEST(CatchUpTest, ReplicaWhoseJobsWaitLongerThanAnEpochKeepsUp) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 4, 3)));
+  constexpr NodeId kSlowReplica = 4;
+  scenario.GetMachine(kSlowReplica).SetMaxBackgroundDelay(10ms);
+  scenario.CommitRandomRequests(1000);
+  scenario.world().RunFor(1s);
+  scenario.world().Isolate({kSlowReplica});
+  EXPECT_TRUE(scenario.Export(kSlowReplica, scenario.client().floor()));
+}
+
 }  // namespace
 }  // namespace spantree::sim

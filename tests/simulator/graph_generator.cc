@@ -63,6 +63,13 @@ std::vector<Query> GraphGenerator::DrawQueries() {
   return queries;
 }
 
+LinkSelection GraphGenerator::DrawLinkSelection() {
+  if (random_.DrawBool()) return {};
+  std::vector<SiteId> sites(random_.DrawBelow(6));
+  for (SiteId& site : sites) site = DrawSite();
+  return {std::move(sites)};
+}
+
 AnalysisQuery GraphGenerator::DrawAnalysisQuery(Version max_version) {
   if (random_.DrawBool(0.2)) return PathQuery{DrawSite(), DrawSite()};
   if (max_version > Version(0) && random_.DrawBool(0.3)) {
@@ -73,6 +80,7 @@ AnalysisQuery GraphGenerator::DrawAnalysisQuery(Version max_version) {
     const Version last_version = draw_version(max_version);
     return NoOpsQuery{{draw_version(last_version), last_version}};
   }
+  if (random_.DrawBool(0.3)) return WhatIfQuery{DrawUpdates()};
   LinksQuery query{std::vector<LinkId>(random_.DrawElement({0, 1, 1, 1, 3, 12})),
                    random_.DrawBool(0.7)};
   std::ranges::generate(query.link_ids, [this] { return DrawLinkId(); });

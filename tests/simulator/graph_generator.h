@@ -32,6 +32,7 @@ class GraphGenerator {
   std::vector<Query> DrawQueries();
   // A query for no-ops ends at `max_version` or earlier.
   AnalysisQuery DrawAnalysisQuery(Version max_version);
+  LinkSelection DrawLinkSelection();
 
  private:
   Update DrawUpdate();

@@ -199,6 +199,29 @@ TEST_F(HubTest, NodeLeavesHubThatCannotReachTheLog) {
   }
 }
 
+TEST_F(HubTest, ChunksBypassTheHubOnlyDuringAnImport) {
+  ClusterConfig config = MakeConfig();
+  config.options.log.relay.min_proposal_bytes = 1;
+  Scenario streaming(config);
+  std::set<ServiceKind> receivers;
+  streaming.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (envelope.sender.node == kFirstShard && envelope.message.log().has_chunk()) {
+      receivers.insert(envelope.destination.service);
+    }
+    return Verdict::kDeliver;
+  });
+  for (const BulkRole role : {BulkRole::kEnd, BulkRole::kNone}) {
+    for (int index = 0; index < 2; ++index) {
+      receivers.clear();
+      ASSERT_TRUE(streaming.Write(
+          kFirstShard,
+          streaming.client().history().AddRequest(streaming.generator().DrawPuts(0), {}, 0, role)));
+    }
+    EXPECT_EQ(receivers,
+              std::set{role == BulkRole::kNone ? ServiceKind::kGateway : ServiceKind::kLog});
+  }
+}
+
 TEST_F(HubTest, ReadIndexRequestsOfOneCellAreShared) {
   size_t sent_count = 0;
   size_t received_count = 0;

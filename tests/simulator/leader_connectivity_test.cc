@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxOutage = 7s;
+constexpr Duration kMaxOutage = 500ms;
 constexpr Duration kReplacementTimeout = 10s;
 
 enum class Targets : uint8_t {
@@ -102,7 +102,13 @@ void ExpectOnlySlotsOfNodeMoved(const wire::Placement& before, const wire::Place
 // The parameter is the node count.
 class LeaderPartitionTest : public testing::TestWithParam<NodeId> {};
 
+<<<<<<< HEAD
 TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoWorkingReplicaIsReplaced) {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoNodeIsReplaced) {
+=======
+TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneElectionAndNoNodeIsReplaced) {
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   uint64_t seed = GetParam();
   Duration max_outage{};
   for (const Targets targets :
@@ -176,18 +182,19 @@ TEST(LeaderConnectivityTest, LeaderStaysIfTheBetterVoterLacksAMajority) {
   EXPECT_EQ(scenario.leaders().size(), 1);
 }
 
-TEST(LeaderConnectivityTest, VoterThatReachesTheForestOutranksThoseThatReachMoreNodes) {
+TEST(LeaderConnectivityTest, OneVoterThatReachesTheForestSuffices) {
   ConnectivityScenario scenario(16, 1);
   const NodeId leader = scenario.leaders().front();
-  const NodeId successor = (leader + 1) % 5;
+  const NodeId relay = (leader + 1) % 5;
   const std::vector<NodeId> forests = scenario.SelectNodes(Targets::kForestReplicas);
   for (NodeId voter = 0; voter < 5; ++voter) {
-    scenario.BlockMessages(
-        voter, voter == successor ? std::vector<NodeId>{5, 6, 8, 9, forests[0]} : forests);
+    scenario.BlockMessages(voter,
+                           voter == relay ? std::vector<NodeId>{5, 6, 8, 9, forests[0]} : forests);
   }
-  EXPECT_LE(scenario.MeasureOutage(successor), kMaxOutage);
+  EXPECT_LE(scenario.MeasureOutage(relay), kMaxOutage);
   scenario.world().RunFor(30s);
-  EXPECT_EQ(scenario.leaders(), (std::vector{leader, successor}));
+  EXPECT_EQ(scenario.leaders(), std::vector{leader});
+  EXPECT_LE(scenario.MeasureOutage(relay), 100ms);
 }
 
 }  // namespace

@@ -106,9 +106,11 @@ int main(int argc, char** argv) {
   app.add_flag("--bulk", options.mode.has_bulk_writes, "Send most writes as bulk requests");
   app.add_flag("--resize", options.mode.resizes_cluster,
                "Add, drain and remove nodes during the faults");
+  app.add_flag("--competing-deltas", options.mode.has_competing_deltas,
+               "Also partition the coordinators, so that slots follow deltas that lose");
   app.add_flag("--old-disks", options.mode.returns_old_disks,
                "Return old and empty disks after member changes, also beyond the fault model")
-      ->excludes("--bulk", "--resize");
+      ->excludes("--bulk", "--resize", "--competing-deltas");
   CLI11_PARSE(app, argc, argv);
 
   spantree::SetMinimumSeverity(options.is_verbose ? spantree::Severity::kInfo

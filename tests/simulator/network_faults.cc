@@ -1,4 +1,6 @@
 // The faults of FaultInjector that concern the network.
+#include "simulator/catch_up_filter.h"
+#include "simulator/competing_deltas_filter.h"
 #include "simulator/fault_injector.h"
 
 namespace spantree::sim {
@@ -65,6 +67,23 @@ bool FaultInjector::DuplicateAcrossRestart(NodeId node) {
     cluster_.GetMachine(node).Start();
   });
   return true;
+}
+
+// It can outlast the shortest catch-up timeout, of 10 s.
+bool FaultInjector::PreventCatchUp(NodeId node) {
+  cluster_.SetMessageFilter(MakeCatchUpFilter(
+      {node, random_.DrawElement({ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard})}));
+  ScheduleStep(12'000ms + DrawFaultDuration(), [this] { cluster_.SetMessageFilter(nullptr); });
+  return true;
+}
+
+void FaultInjector::PartitionCoordinatorsPeriodically() {
+  if (is_stopped_) return cluster_.SetMessageFilter(nullptr);
+  const auto forests = cluster_.GetPlacement().forest().nodes();
+  const NodeId victim = forests[static_cast<int>(random_.DrawBelow(forests.size()))];
+  cluster_.SetMessageFilter(MakeCompetingDeltasFilter(victim, random_.DrawBool()));
+  ScheduleStep(random_.DrawDuration(300ms, 1500ms),
+               [this] { PartitionCoordinatorsPeriodically(); });
 }
 
 void FaultInjector::RestoreNetworkQuality() {

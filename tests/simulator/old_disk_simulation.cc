@@ -1,6 +1,6 @@
 #include "simulator/old_disk_simulation.h"
 
-#include "log/members.h"
+#include "raft/members.h"
 
 namespace spantree::sim {
 namespace {

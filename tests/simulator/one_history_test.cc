@@ -142,8 +142,39 @@ TEST(OneHistoryTest, MemberChangeWaitsForAMajorityOfAllNodes) {
   scenario.AddNode();
   scenario.world().RunFor(20s);
   EXPECT_EQ(scenario.GetVoters(), voters);
+  const auto names_nodes = ElementsAre(HasSubstr("start or remove the nodes 0, 4, 5, 6"));
+  EXPECT_THAT(scenario.monitor().status().problems, names_nodes);
+  EXPECT_THAT(scenario.Administer({}, 1)->problems(), names_nodes);
   scenario.StartNodes({gateways[0]});
   scenario.WaitUntilVotersAre({1, 2, 3, 7, 8});
+  scenario.WaitUntil("no problem remains",
+                     [&] { return scenario.monitor().status().problems.empty(); });
+}
+
+TEST(OneHistoryTest, StatusNamesASupersededNode) {
+  ReturningDiskScenario scenario(MakeScenarioConfig(MakeSeparateRoles(3, 3, 18)));
+  constexpr NodeId kNode = 12;
+  scenario.world().RunFor(2s);
+  scenario.StopNodes({kNode});
+  // Its history leaves that of the cluster after the first entry.
+  Disk& disk = scenario.GetMachine(kNode).disk();
+  Membership membership = ReadMembership(*disk.OpenDirectory(ServiceKind::kGateway)).value();
+  const uint64_t term = membership.history.last_position().term();
+  wire::Timeline& timeline = *membership.history.add_timelines();
+  timeline.set_number(2);
+  timeline.set_id(7);
+  *timeline.mutable_base_position() = EncodePosition({term, 1});
+  *membership.history.mutable_last_position() = EncodePosition({term + 1, 2});
+  disk.Erase();
+  WriteMembership(*disk.OpenDirectory(ServiceKind::kGateway), membership);
+  scenario.StartNodes({kNode});
+  scenario.ExpectRefusals({kNode}, HasSubstr("is superseded"));
+  scenario.world().RunFor(30s);
+  EXPECT_THAT(scenario.monitor().status().problems,
+              ElementsAre(HasSubstr("node 12 has a superseded history")));
+  scenario.RestartWithEmptyDisk(kNode);
+  scenario.CheckFinalState();
+  EXPECT_THAT(scenario.monitor().status().problems, ElementsAre());
 }
 
 wire::AdminRequest MakeRemoveRequest(const NodeList& nodes) {

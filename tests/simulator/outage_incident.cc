@@ -3,7 +3,7 @@
 // Within the fault model the cluster must recover by itself. Beyond it, one node with current
 // evidence keeps running, and the log must wait unless it has every acknowledged write.
 #include "io/diverged_file.h"
-#include "log/members.h"
+#include "raft/members.h"
 #include "simulator/fault_model.h"
 #include "simulator/old_disk_simulation.h"
 

@@ -18,6 +18,18 @@ bool FaultInjector::StopUntilReplaced(NodeId node) {
   return true;
 }
 
+bool FaultInjector::ChangeLeadersDuringOutage(NodeId node) {
+  for (int index = 1; index <= 3; ++index) {
+    ScheduleStep(index * cluster_.config().options.replacement_timeout / 3, [this] {
+      Machine& leader = cluster_.GetMachine(monitor_.status().leader);
+      if (!leader.IsUp()) return;
+      leader.Crash();
+      leader.Start();
+    });
+  }
+  return StopUntilReplaced(node);
+}
+
 bool FaultInjector::PauseNode(NodeId node) {
   Machine& machine = cluster_.GetMachine(node);
   machine.Pause();

@@ -17,7 +17,8 @@ constexpr Duration kResponseLatency{20};
 SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterConfig config)
     : config_(std::move(config)), nodes_(config_.nodes.size()), world_(seed) {
   for (NodeId node = 0; node < GetNodeCount(); ++node) {
-    world_.AddMachine(kServiceKinds, [this](Runtime& runtime) { return CreateService(runtime); });
+    world_.AddMachine(kAllServiceKinds,
+                      [this](Runtime& runtime) { return CreateService(runtime); });
   }
   world_.network().SetFilter([this](const Envelope& envelope) { return InspectMessage(envelope); });
   StopRemovedNodes();
@@ -48,7 +49,7 @@ NodeId SimulatedCluster::StartNewNode(std::optional<NodeRoles> fixed_roles) {
     if (node < GetNodeCount()) return CreateService(runtime);
     return CreateJoiner(runtime, CreateIdentity(node, fixed_roles, node - 1));
   };
-  world_.AddMachine(kServiceKinds, create_service).Start();
+  world_.AddMachine(kAllServiceKinds, create_service).Start();
   return node;
 }
 

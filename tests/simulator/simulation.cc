@@ -49,6 +49,14 @@ ClusterOptions DrawClusterOptions(Random& random) {
   return options;
 }
 
+Timeouts DrawTimeouts(Random& random) {
+  const Duration probe_interval = random.DrawDuration(20ms, 80ms);
+  return {.probe_interval = probe_interval,
+          .failure_timeout = random.DrawDuration(3 * probe_interval, 6 * probe_interval),
+          .retry_delay = random.DrawDuration(5ms, 80ms),
+          .call_timeout = random.DrawDuration(1500ms, 4500ms)};
+}
+
 void DrawBulkOptions(Random& random, ClusterOptions& options) {
   options.log.max_bulk_run_updates = random.DrawElement({30, 64'000'000});
   options.log.bulk_quiet_time = random.DrawElement({0ms, 100ms});
@@ -61,8 +69,12 @@ void DrawHardware(SimulatedCluster& cluster) {
   Random& random = cluster.random();
   cluster.world().network().options().max_latency = random.DrawElement({1ms, 1ms, 8ms});
   for (NodeId node = 0; node < cluster.GetNodeCount(); ++node) {
-    cluster.GetMachine(node).SetMaxBackgroundDelay(
-        random.DrawElement<Duration>({Duration(100), 1ms, 10ms}));
+    const auto delay = random.DrawElement<Duration>({Duration(100), 1ms, 10ms});
+    cluster.GetMachine(node).SetMaxBackgroundDelay(delay);
+    using enum Computation;
+    for (const Computation stage : {kCut, kRouting, kClassify, kMerge, kPlan, kTreeChange}) {
+      cluster.GetMachine(node).SetComputationCost(stage, delay / 200);
+    }
   }
 }
 
@@ -100,6 +112,7 @@ void RunPhases(TestBed& bed, SimulationMode mode) {
   // Faults also hit the bootstrap of the log.
   if (random.DrawBool(0.8)) bed.WaitUntilHealthy();
   injector.Start();
+  if (mode.has_competing_deltas) injector.PartitionCoordinatorsPeriodically();
   if (mode.resizes_cluster) resizer.Start();
   // A long run has time to recover from damage, and to be damaged elsewhere.
   const Duration max_duration =
@@ -120,6 +133,8 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
   Random random(seed);
   ClusterConfig config{DrawRoles(random), DrawClusterOptions(random)};
   if (mode.has_bulk_writes) DrawBulkOptions(random, config.options);
+  // In some runs, payloads of a few updates travel as streams of several chunks.
+  if (seed % 3 == 0) config.options.log.relay = {1 + seed % 100, 1 + seed % 400, 40 + seed % 200};
   if (mode.resizes_cluster) {
     // The roles separate at 16 nodes.
     config.nodes = ChooseRoles(random.DrawElement({1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 8, 15}));
@@ -135,7 +150,9 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
     // Beyond the fault model, any one node must be heard. In a large cluster few send notices.
     config.options.max_direct_node_count = ClusterOptions().max_direct_node_count;
   }
-  TestBed bed(random.DrawBits(), std::move(config));
+  const uint64_t world_seed = random.DrawBits();
+  if (random.DrawBool()) config.options.timeouts = DrawTimeouts(random);
+  TestBed bed(world_seed, std::move(config));
   if (is_verbose) bed.cluster().EnableTracing();
   TraceConfig(bed.cluster());
 
@@ -149,6 +166,12 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
   result.counters = bed.cluster().counters();
   if (const uint64_t revision = bed.cluster().observer().placement_revision()) {
     result.counters["status.placement_changed"] = revision;
+  }
+  if (const uint64_t count = bed.cluster().observer().split_count()) {
+    result.counters["resize.slots_split"] = count;
+  }
+  if (const uint64_t count = bed.cluster().observer().merge_count()) {
+    result.counters["resize.slots_merged"] = count;
   }
   result.counters["simulation.events"] = bed.world().GetEventCount();
   result.counters["simulation.time_ms"] = bed.world().GetTime() / 1ms;

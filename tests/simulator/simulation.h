@@ -9,6 +9,7 @@ struct SimulationMode {
   bool has_bulk_writes = false;
   bool resizes_cluster = false;
   bool returns_old_disks = false;
+  bool has_competing_deltas = false;
 };
 
 struct SimulationResult {

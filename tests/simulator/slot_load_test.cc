@@ -97,6 +97,7 @@ TEST_F(SlotLoadTest, WaitsForASlowLabelSourceIfNoOtherHasTheSplices) {
       20);
 }
 
+<<<<<<< HEAD
 TEST(LaggingShardTest, ServesAlthoughItsRoundTripOutlastsASmallHistory) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, kSlotCount));
   config.options.history_bytes = 1;
@@ -161,6 +162,33 @@ TEST(LaggingShardTest, ShortLagNeedsOneReplyHoweverSmallTheEpochs) {
   scenario.GetMachine(kLoadingNode).Resume();
   scenario.WaitUntilTruncated(scenario.client().floor());
   EXPECT_EQ(label_request_count, 0);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+// The observer rejects a reply whose history starts after its labels.
+TEST(LabelServerTest, ABulkRunCanEndDuringALookup) {
+  ClusterConfig config = MakeConfig();
+  config.options.log.bulk_quiet_time = config.options.log.bulk_backoff = 0ms;
+  config.options.bulk_idle_timeout = 20ms;
+  Scenario scenario(config);
+  for (const NodeId node : {1, 2}) scenario.GetMachine(node).SetMaxBackgroundDelay(20ms);
+  Workload workload(scenario.client(), {.max_write_delay = 2s, .bulk_probability = 1});
+  workload.Start();
+  wire::Message request;
+  request.mutable_cluster()->mutable_label_request();
+  request.set_request_id(1);
+  size_t reply_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    reply_count += envelope.message.cluster().has_label_reply() ? 1 : 0;
+    return Verdict::kDeliver;
+  });
+  for (int index = 0; index < 3000; ++index) {
+    scenario.world().network().Send(
+        {{kLoadingNode, ServiceKind::kShard}, {1, ServiceKind::kForest}, request});
+    ASSERT_NO_THROW(scenario.world().RunFor(5ms));
+  }
+  ASSERT_NO_THROW(scenario.world().RunFor(1s));
+  EXPECT_GT(reply_count, 10);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ void Workload::Start() {
   RunPeriodically(options_.max_read_delay, &Workload::SendRead);
   if (options_.has_analysis_queries) {
     RunPeriodically(2 * options_.max_read_delay, &Workload::SendAnalysisQuery);
+    RunPeriodically(6 * options_.max_read_delay, &Workload::SendLinkExport);
   }
   mirror_.Start();
 }
@@ -99,6 +100,12 @@ void Workload::SendAnalysisQuery() {
   const NodeId node = cluster_.DrawNode();
   const AnalysisQuery query = generator_.DrawAnalysisQuery(client_.floor());
   client_.AnswerAnalysis(node, query, DrawMinVersion(), kIgnoreResponse);
+}
+
+void Workload::SendLinkExport() {
+  const NodeId node = cluster_.DrawNode();
+  const LinkSelection selection = generator_.DrawLinkSelection();
+  client_.ExportLinks(node, selection, DrawMinVersion(), kIgnoreResponse);
 }
 
 std::optional<Version> Workload::DrawMinVersion() {

@@ -16,7 +16,7 @@ struct WorkloadOptions {
   Duration max_read_delay = std::chrono::milliseconds(150);
   Duration max_watch_delay = std::chrono::milliseconds(500);
   double burst_probability = 0.02;
-  bool has_analysis_queries = false;
+  bool has_analysis_queries = false;  // And link exports.
   double bulk_probability = 0;
   double replacement_probability = 0;  // Of a put in a bulk request.
 };
@@ -41,6 +41,7 @@ class Workload {
   BulkRole DrawBulkRole();
   void SendRead();
   void SendAnalysisQuery();
+  void SendLinkExport();
   std::optional<Version> DrawMinVersion();
 
   CheckedClient& client_;

@@ -3,6 +3,7 @@
 from ._batching import BatchReader, BatchWriter, PendingResult
 from ._client import Client
 from ._errors import SpantreeError, WriteError
+from ._link_stream import LinkStream
 from ._model import (
     Delete,
     InTree,
@@ -14,6 +15,7 @@ from ._model import (
     PathMaxQuery,
     Put,
     Reprice,
+    RepricedLink,
     Site,
     Source,
     Tolerance,
@@ -21,6 +23,8 @@ from ._model import (
     TotalQuery,
     Tree,
     TreeChange,
+    TreeSummary,
+    WhatIf,
     WriteResult,
 )
 from ._source_writer import SourceWriter
@@ -34,12 +38,14 @@ __all__ = [
     "InTreeQuery",
     "Link",
     "LinkDetails",
+    "LinkStream",
     "Path",
     "PathMax",
     "PathMaxQuery",
     "PendingResult",
     "Put",
     "Reprice",
+    "RepricedLink",
     "Site",
     "Source",
     "SourceWriter",
@@ -49,6 +55,8 @@ __all__ = [
     "TotalQuery",
     "Tree",
     "TreeChange",
+    "TreeSummary",
+    "WhatIf",
     "WriteError",
     "WriteResult",
 ]

@@ -210,17 +210,18 @@ class _BatchQueue:
 class _UpdateQueue(_BatchQueue):
     """After a failure it sends nothing more, so the stored updates are always a prefix."""
 
-    def __init__(self, writer: Writer) -> None:
+    def __init__(self, writer: Writer, literal_names: bool) -> None:
         super().__init__(self._write_batch)
         self.error: WriteError | None = None
         self._writer = writer
+        self._literal_names = literal_names
         self._stored_count = 0
         self._last_version = 0
 
     def _write_batch(self, rows: list[str]) -> range:
         if self.error is None:
             try:
-                versions = self._writer.write_rows(rows).version_ranges[0]
+                versions = self._writer.write_rows(rows, self._literal_names).version_ranges[0]
                 self._stored_count += len(rows)
                 self._last_version = versions[-1]
                 return versions
@@ -266,9 +267,17 @@ class _Batcher(abc.ABC):
 class BatchWriter(_Batcher):
     """Applies updates exactly once, in the order of their submission."""
 
+<<<<<<< HEAD
     def __init__(self, writer: Writer, write_order: WriteOrder) -> None:
         self._queue = ProcessLocal(lambda: _UpdateQueue(writer))
         self._write_order = write_order
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    def __init__(self, writer: Writer) -> None:
+        self._queue = ProcessLocal(lambda: _UpdateQueue(writer))
+=======
+    def __init__(self, writer: Writer, literal_names: bool) -> None:
+        self._queue = ProcessLocal(lambda: _UpdateQueue(writer, literal_names))
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
     def submit_update(self, update: model.Update) -> PendingResult[int]:
         """The result is the update's version. Raises the WriteError of an earlier update."""

@@ -6,14 +6,21 @@ from . import _model as model
 from ._batching import BatchReader, BatchWriter, WriteOrder
 from ._credentials import Credentials
 from ._endpoint import parse_url
+<<<<<<< HEAD
 from ._model import Consistency
 from ._reader import Reader, ReadOptions, convert_sites, encode_query
 from ._source_writer import SourceWriter, decode_source, format_source_path
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+from ._reader import Reader, convert_sites, encode_query
+=======
+from ._link_stream import LinkStream, encode_sites, open_link_stream
+from ._reader import Reader, convert_sites, encode_query
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from ._sources import Columns
 from ._transport import Transport
 from ._updates import EncodedUpdates
 from ._values import Answer, convert_id, encode_json, make_decoder
-from ._writer import Writer
+from ._writer import MAX_ROWS_PER_REQUEST, Writer
 
 
 class Client:
@@ -63,7 +70,7 @@ class Client:
         uses_tls = any(url.scheme == "https" for url in urls)
         token_file = os.fspath(token_file) if token_file else None
         credentials = Credentials(token, token_file, ca_file, uses_tls)
-        transport = Transport(urls, credentials, discover_nodes)
+        self._transport = transport = Transport(urls, credentials, discover_nodes)
         self._reader = Reader(transport, timeout_s, linearizable, site_names)
         self._writer = Writer(transport, timeout_s, self._reader)
         self._write_order = WriteOrder()
@@ -92,13 +99,16 @@ class Client:
         columns: Columns | None = None,
         first_link_id: int | None = None,
         replace: bool = False,
+        literal_names: bool = False,
     ) -> model.WriteResult:
         """Stores a graph: tuples, mappings, a pandas DataFrame or a NetworkX graph.
 
         A tuple is (link_id, site_a, site_b, cost) or (site_a, site_b, cost). `columns` maps a field
         to its title, as in {"cost": "Length km"}. Links without ids are numbered from
         `first_link_id`; if such an id is in use, that is an error unless `replace` is set.
+        `literal_names` accepts new site names that resemble a missing value or an id, such as NA.
         """
+<<<<<<< HEAD
         first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
         updates = EncodedUpdates(links, columns or {}, first_id)
         if first_link_id is not None and updates.numbered_count < len(updates.objects):
@@ -108,17 +118,63 @@ class Client:
         unused_ids = range(first_id, first_id + (0 if replace else updates.numbered_count))
         self._write_order.select_queue(None)
         return self._writer.write_graph(updates, unused_ids)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
+        updates = EncodedUpdates(links, columns or {}, first_id)
+        if first_link_id is not None and updates.numbered_count < len(updates.objects):
+            raise ValueError(
+                "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
+            )
+        if updates.numbered_count and not replace:
+            self._writer.check_unused_ids(range(first_id, first_id + updates.numbered_count))
+        return self._writer.write_graph(updates)
+=======
+        updates = self._encode_graph(links, columns, first_link_id, replace)
+        return self._writer.write_graph(updates, literal_names)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
     def apply_updates(
-        self, updates: Iterable[Any], *, columns: Columns | None = None
+        self, updates: Iterable[Any], *, columns: Columns | None = None, literal_names: bool = False
     ) -> model.WriteResult:
         """Applies Put, Delete and Reprice objects, or rows or a DataFrame with an op field.
 
         They apply in order and exactly once, and each 100,000 atomically. Raises WriteError.
         """
         encoded = EncodedUpdates(updates, columns or {}, None)
+<<<<<<< HEAD
         self._write_order.select_queue(None)
         return self._writer.write_rows(encoded.objects, encoded.site_texts)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        return self._writer.write_rows(encoded.objects, encoded.site_texts)
+=======
+        return self._writer.write_rows(encoded.objects, literal_names, encoded.site_texts)
+
+    def run_what_if(
+        self,
+        updates: Iterable[Any],
+        *,
+        columns: Columns | None = None,
+        first_link_id: int | None = None,
+        replace: bool = False,
+        literal_names: bool = False,
+        min_version: int | None = None,
+    ) -> model.WhatIf:
+        """Returns the effect that up to 100,000 updates would have, and stores nothing.
+
+        `updates` is an input of apply_updates or, with `first_link_id`, a graph without link ids
+        as for put_links.
+        """
+        max_count = MAX_ROWS_PER_REQUEST
+        if first_link_id is None:
+            scenario = EncodedUpdates(updates, columns or {}, None, max_count + 1)
+        else:
+            scenario = self._encode_graph(updates, columns, first_link_id, replace, max_count + 1)
+        if not scenario.objects:
+            raise ValueError("updates is empty; expected at least one row")
+        if len(scenario.objects) > max_count:
+            raise ValueError(f"updates has more than {max_count} rows, the limit of a what-if")
+        return self._reader.run_what_if(scenario, literal_names, min_version)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
     def open_source(self, name: str) -> SourceWriter:
         """Returns the writer of a feed, with its stored offset, and fences the previous writer."""
@@ -145,9 +201,15 @@ class Client:
             first_index += len(versions)
         return indices
 
-    def create_batch_writer(self) -> BatchWriter:
+    def create_batch_writer(self, *, literal_names: bool = False) -> BatchWriter:
         """Returns a writer that combines single updates into requests."""
+<<<<<<< HEAD
         return BatchWriter(self._writer, self._write_order)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        return BatchWriter(self._writer)
+=======
+        return BatchWriter(self._writer, literal_names)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
     def create_batch_reader(self) -> BatchReader:
         """Returns a reader that combines single queries into requests."""
@@ -255,9 +317,26 @@ class Client:
     ) -> model.Tree:
         return self._reader.export_tree(ReadOptions(min_version, consistency))
 
+<<<<<<< HEAD
     def watch_tree(
         self, from_version: int | None = None, *, consistency: Consistency | None = None
     ) -> Iterator[model.TreeChange]:
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    def watch_tree(self, from_version: int | None = None) -> Iterator[model.TreeChange]:
+=======
+    def export_graph(self, *, min_version: int | None = None) -> LinkStream:
+        """Streams all links, also those outside the tree, at one version."""
+        return open_link_stream(self._reader, self._transport, None, min_version)
+
+    def export_site_links(
+        self, sites: Iterable[model.Site], *, min_version: int | None = None
+    ) -> LinkStream:
+        """Streams the links with an end among up to 100,000 `sites`, at one version."""
+        body = encode_sites(self._reader, sites)
+        return open_link_stream(self._reader, self._transport, body, min_version)
+
+    def watch_tree(self, from_version: int | None = None) -> Iterator[model.TreeChange]:
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         """Yields every change after `from_version`, or after this call, across node failures.
 
         Raises SpantreeError with the code history_truncated if the reader falls too far behind.
@@ -266,6 +345,24 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         return dict(self._reader.fetch_json("/v1/status"))
+
+    def _encode_graph(
+        self,
+        links: Iterable[Any],
+        columns: Columns | None,
+        first_link_id: int | None,
+        replace: bool,
+        max_count: int | None = None,
+    ) -> EncodedUpdates:
+        first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
+        updates = EncodedUpdates(links, columns or {}, first_id, max_count)
+        if first_link_id is not None and updates.numbered_count < len(updates.objects):
+            raise ValueError(
+                "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
+            )
+        if updates.numbered_count and not replace:
+            self._writer.check_unused_ids(range(first_id, first_id + updates.numbered_count))
+        return updates
 
     def _read_links(
         self, answer_type: type[Answer], path: str, options: ReadOptions, **parameters: Any

@@ -19,6 +19,14 @@ class Link(NamedTuple):
     cost: Decimal
 
 
+class RepricedLink(NamedTuple):
+    link_id: int
+    site_a: Site
+    site_b: Site
+    cost: Decimal
+    old_cost: Decimal
+
+
 class Put(NamedTuple):
     link_id: int
     site_a: Site
@@ -137,11 +145,59 @@ class Tolerance(LinkDetails):
 
 @dataclass(slots=True)
 class TreeChange:
+    """A repriced link is in both `removed` and `added`, but in neither `left` nor `entered`.
+
+    A moved link leaves with its old sites and enters with its new ones.
+    """
+
     from_version: int
     version: int
     removed: list[Link]
     added: list[Link]
     total_cost: Decimal
+
+    @property
+    def entered(self) -> list[Link]:
+        return _subtract_ignoring_costs(self.added, self.removed)
+
+    @property
+    def left(self) -> list[Link]:
+        return _subtract_ignoring_costs(self.removed, self.added)
+
+    @property
+    def repriced(self) -> list[RepricedLink]:
+        costs = {link[:3]: link.cost for link in self.removed}
+        return [RepricedLink(*link, costs[link[:3]]) for link in self.added if link[:3] in costs]
+
+
+def _subtract_ignoring_costs(links: list[Link], other_links: list[Link]) -> list[Link]:
+    other_keys = {link[:3] for link in other_links}
+    return [link for link in links if link[:3] not in other_keys]
+
+
+@dataclass(slots=True)
+class TreeSummary:
+    total_cost: Decimal
+    link_count: int
+    site_count: int
+    component_count: int
+
+
+@dataclass(slots=True)
+class WhatIf:
+    """The effect that updates would have on the tree at `version`. Links are ordered by id.
+
+    A moved link leaves with its old sites and enters with its new ones. `no_op_indexes` are those
+    of the updates that would delete or reprice an absent link.
+    """
+
+    version: int
+    before: TreeSummary
+    after: TreeSummary
+    entered: list[Link]
+    left: list[Link]
+    repriced: list[RepricedLink]
+    no_op_indexes: list[int]
 
 
 @dataclass(slots=True)

@@ -16,10 +16,12 @@ from . import _model as model
 from ._errors import LostVersionError, Retention, RetryableError, SpantreeError
 from ._process import ProcessLocal, get_process_key
 from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
+from ._updates import EncodedUpdates, encode_updates_body
 from ._values import (
     convert_id,
     convert_site,
     decode_csv_site,
+    decode_site,
     encode_json,
     make_decoder,
     replace_site_names,
@@ -104,10 +106,15 @@ class Reader:
         self.version_floor: int | None = None
         self.names_flag = "true" if has_site_names else "false"
         self._floor_lock = ProcessLocal(threading.RLock)
+<<<<<<< HEAD
         # Of the last cluster that is known to have every update up to the floor.
         self._floor_cluster_id: str | None = None
         # The floor before each jump that may be the gap of a recovery.
         self._unverified_floors: set[int] = set()
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+        self._floor_cluster_id: str | None = None
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         self._transport = transport
         self._timeout_s = timeout_s
         self._is_linearizable = is_linearizable
@@ -181,6 +188,19 @@ class Reader:
             self._await_version(floor)
         self._floor_cluster_id = cluster_id
 
+    def check_cluster(self, headers: Any, version: int | None = None) -> None:
+        """Raises history_truncated if a restore has lost the version floor.
+
+        A restored cluster has a new id, and its versions exceed the floor, so a request without
+        min_version would succeed. `headers` and `version` are those of a response.
+        """
+        cluster_id, floor = headers["Spantree-Cluster-Id"], self.version_floor
+        if floor and cluster_id != self._floor_cluster_id:
+            if (self.fetch_json("/v1/tree")["version"] if version is None else version) < floor:
+                return  # The restore may start later.
+            self.fetch_json(f"/v1/tree?min_version={floor}", may_be_stale=True)
+        self._floor_cluster_id = cluster_id
+
     def fetch_json(self, target: str, content: object = None, may_be_stale: bool = False) -> Any:
         """Sends a request that neither uses nor raises the version floor."""
         body = None if content is None else encode_json(content).encode()
@@ -209,7 +229,26 @@ class Reader:
             for query, result in zip(queries, response["results"], strict=True)
         ]
 
+<<<<<<< HEAD
     def export_tree(self, options: ReadOptions) -> model.Tree:
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    def export_tree(self, min_version: int | None) -> model.Tree:
+=======
+    def run_what_if(
+        self, scenario: EncodedUpdates, literal_names: bool, min_version: int | None
+    ) -> model.WhatIf:
+        body = encode_updates_body(scenario.objects)
+        if len(body) > MAX_BODY_BYTES:
+            sites = self.fetch_json("/v1/sites")["sites"]
+            updates = replace_site_names(json.loads(body)["updates"], sites)
+            body = encode_json({"updates": updates}).encode()
+        flags = {"names": self.names_flag, "literal_names": encode_json(bool(literal_names))}
+        if any(isinstance(decode_site(text), str) for text in scenario.site_texts):
+            flags["names"] = "true"
+        return make_decoder(model.WhatIf)(self.read_json("/v1/what-if", min_version, body, **flags))
+
+    def export_tree(self, min_version: int | None) -> model.Tree:
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         version, body = self._send_read(
             "/v1/tree/links", {"names": self.names_flag}, None, options, _parse_export_response
         )
@@ -259,7 +298,12 @@ class Reader:
                         if not (line := response.readline()).endswith(b"\n"):
                             raise RetryableError("unavailable", "the node has ended the watch")
                         if message := _parse_watch_line(line):
+<<<<<<< HEAD
                             self.check_cluster(response.headers)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+                            self.check_cluster(response.headers, message["version"])
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                             self.raise_floor(version := message["version"])
                             self.check_version_gap()
                             yield decode_change(message)
@@ -278,6 +322,21 @@ class Reader:
         options: ReadOptions,
         parse_response: ParseResponse,
     ) -> tuple[int, Any]:
+        def fetch_answer(request: Request, state: RetryState) -> tuple[Any, int, Any]:
+            headers, text = self._transport.send_request(request, state)
+            return headers, *parse_response(headers, text)
+
+        return self.read_above_floor(path, parameters, body, min_version, fetch_answer)
+
+    def read_above_floor(
+        self,
+        path: str,
+        parameters: dict[str, object],
+        body: bytes | None,
+        min_version: int | None,
+        fetch_answer: Callable[[Request, RetryState], tuple[Any, int, Any]],
+    ) -> tuple[int, Any]:
+        """`fetch_answer` returns the headers, the version and the content of a response."""
         floor = self.version_floor
         if options.min_version is not None:
             # The node must see the caller's value, which may be lost although the floor is not.
@@ -293,12 +352,25 @@ class Reader:
                 parameters["consistency"] = "local"
                 parameters.setdefault("min_version", floor or 0)
             target = f"{path}?{urlencode(parameters, quote_via=quote)}"
+<<<<<<< HEAD
             request = Request("POST" if body else "GET", target, body, is_local)
             headers, version, content = self._transport.fetch_response(
                 request, state, parse_response
             )
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+            request = Request("POST" if body else "GET", target, body, may_be_stale)
+            version, content = parse_response(*self._transport.send_request(request, state))
+=======
+            request = Request("POST" if body else "GET", target, body, may_be_stale)
+            headers, version, content = fetch_answer(request, state)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
             if version >= (floor or 0):
+<<<<<<< HEAD
                 self.check_cluster(headers)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+                self.check_cluster(headers, version)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                 self.raise_floor(version)
                 self.check_version_gap()
                 return version, content

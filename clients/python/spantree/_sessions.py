@@ -6,12 +6,19 @@ prevents it from applying later, so each write first closes such sessions.
 
 import json
 import multiprocessing.util
+<<<<<<< HEAD
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlencode
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+from typing import NamedTuple
+=======
+from collections.abc import Callable
+from typing import Any, NamedTuple
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 from ._errors import LostVersionError, SpantreeError
 from ._idle_pool import IdlePool
@@ -109,6 +116,7 @@ def _parse_new_session(headers: Any, body: bytes) -> tuple[Any, Session]:
 class SessionPool:
     """The sessions of one client in one process."""
 
+<<<<<<< HEAD
     def __init__(
         self,
         transport: Transport,
@@ -116,11 +124,21 @@ class SessionPool:
         check_cluster: Callable[[Any], None],
         check_lost_version: Callable[[int, float], None],
     ) -> None:
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    def __init__(self, transport: Transport) -> None:
+=======
+    def __init__(self, transport: Transport, check_cluster: Callable[[Any], None]) -> None:
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         """`check_cluster` gets the response headers of each new session, before its first write."""
         self._transport = transport
+<<<<<<< HEAD
         self._unacknowledged = unacknowledged
         self._check_cluster = check_cluster
         self._check_lost_version = check_lost_version
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+        self._check_cluster = check_cluster
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         # A session is reused only after a success, so its next sequence is always known.
         self._idle_sessions = IdlePool[Session]()
         self._resources = transport, self._idle_sessions, unacknowledged
@@ -216,6 +234,7 @@ class SessionPool:
         for session, idle_s in self._idle_sessions.take_items():
             if idle_s < _MAX_SESSION_IDLE_S:
                 return session
+<<<<<<< HEAD
             _close_session(self._transport, session.session_id, state)
         return self._open_session(state)
 
@@ -228,3 +247,17 @@ class SessionPool:
             _close_session(self._transport, session.session_id, state)
             raise
         return session
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+            self._abandoned_sessions.add_item(session)
+        _, text = self._transport.send_request(Request("POST", "/v1/sessions", b""), state)
+        # The cluster has just responded, so this is unlikely to wait.
+        _close_sessions(self._transport, self._abandoned_sessions)
+        return _Session(json.loads(text)["session"], 1)
+=======
+            self._abandoned_sessions.add_item(session)
+        headers, text = self._transport.send_request(Request("POST", "/v1/sessions", b""), state)
+        # The cluster has just responded, so this is unlikely to wait.
+        _close_sessions(self._transport, self._abandoned_sessions)
+        self._check_cluster(headers)
+        return _Session(json.loads(text)["session"], 1)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)

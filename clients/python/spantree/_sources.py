@@ -10,7 +10,12 @@ from types import NoneType
 from typing import Any
 
 from ._columns import read_column
+<<<<<<< HEAD
 from ._extra_columns import ExtraColumn, map_titles_to_kinds
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+from ._conversions import check_float_widths, check_not_multigraph_keys
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from ._model import Delete, Link, Put, Reprice
 from ._row_checks import EdgeKeyCheck, FieldCountCheck, TableError, WidenedFloatCheck
 from ._values import decode_site
@@ -204,6 +209,7 @@ class _MappingReader:
             column.check_value(values[column.title], fields[0], fields[4])
         return fields
 
+<<<<<<< HEAD
     def _select_columns(self, titles: Sequence[Any]) -> dict[str, Any]:
         columns = dict(self._columns)
         # A delete or a reprice need not have the keys of the other fields.
@@ -306,12 +312,17 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
     key_check, float_check = EdgeKeyCheck(), WidenedFloatCheck()
     field_count_check = FieldCountCheck(is_dict_reader=isinstance(rows, csv.DictReader))
     row_count, has_put_object, is_from_pandas = 0, False, False
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+    triples = []
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     for row in rows:
         fields: Sequence[Any]
         is_bare = type(row) in (tuple, list) and len(row) > 0
         if type(row) is Delete:
             fields = "delete", row.link_id, None, None, None
         elif type(row) is Reprice:
+<<<<<<< HEAD
             fields = "reprice", row.link_id, None, None, row.cost
         elif is_bare and 3 <= len(row) <= 4 and isinstance(row[-1], dict):
             fields = edges.read_edge(row)
@@ -327,6 +338,30 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
             has_put_object |= not is_bare
             if type(row) is tuple and len(row) == 3:
                 key_check.add_tuple(row)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+            yield "reprice", row.link_id, None, None, row.cost
+        elif type(row) in (tuple, list, Put, Link) and 3 <= len(row) <= 5:
+            if isinstance(row[-1], dict) and len(row) < 5:  # (u, v, [key,] attributes)
+                fields = read_mapping(row[-1], edge_columns, edge_layouts)
+                yield "put", fields[1], row[0], row[1], fields[4]
+            elif ignores_link_ids:
+                yield row[0] if len(row) == 5 else "put", NO_LINK_ID, *row[-3:]
+            else:
+                yield *_ABSENT_FIELD_VALUES[: 5 - len(row)], *row
+=======
+            yield "reprice", row.link_id, None, None, row.cost
+        elif type(row) in (tuple, list, Put, Link) and 3 <= len(row) <= 5:
+            if isinstance(row[-1], dict) and len(row) < 5:  # (u, v, [key,] attributes)
+                fields = read_mapping(row[-1], edge_columns, edge_layouts)
+                yield "put", fields[1], row[0], row[1], fields[4]
+            elif len(row) == 3:
+                triples.append(row)
+                yield "put", NO_LINK_ID, *row
+            elif ignores_link_ids:
+                yield row[0] if len(row) == 5 else "put", NO_LINK_ID, *row[-3:]
+            else:
+                yield *_ABSENT_FIELD_VALUES[: 5 - len(row)], *row
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         elif isinstance(row, (dict, Mapping)):
             fields = mappings.read_fields(row)
             field_count_check.add_row(row, fields[0], mappings.last_field_titles)
@@ -338,6 +373,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
                 _check_no_untitled_ids(row, row_count, titles)
         else:
             raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
+<<<<<<< HEAD
         float_check.add_row(fields)
         row_count += 1
         yield fields
@@ -346,6 +382,10 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
     field_count_check.check_rows()
     key_check.check_rows(row_count)
     float_check.check_rows(is_from_pandas)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+    check_not_multigraph_keys(triples)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 
 def _check_distinct_sites(nodes: Collection[Any]) -> None:
@@ -359,7 +399,14 @@ def _is_edge_view(source: Any) -> bool:
     return views is not None and isinstance(source, (views.OutEdgeView, views.OutEdgeDataView))
 
 
+<<<<<<< HEAD
 def _read_edge_view(view: Any, columns: Columns) -> Iterator[tuple[Any, Any, dict[Any, Any]]]:
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+def _read_edge_view(view: Any) -> Iterator[tuple[Any, Any, Any]]:
+    """Yields (u, v, cost or attributes), without the key that a multigraph's view may have."""
+=======
+def _read_edge_view(view: Any, cost_title: Any) -> Iterator[tuple[Any, Any, Any]]:
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     """Yields (u, v, attributes), without the key that a multigraph's view may have."""
     # The pickle state is the only public record of a view's arguments.
     state = (view(data=True) if callable(view) else view).__getstate__()
@@ -369,10 +416,19 @@ def _read_edge_view(view: Any, columns: Columns) -> Iterator[tuple[Any, Any, dic
     for edge in edges:
         if edge[2] is None:
             raise ValueError(f"edge {edge[:2]} has no attribute {data!r} to use as its cost")
+<<<<<<< HEAD
         if data is True:
             yield edge if type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
         else:
             yield edge[0], edge[1], {data if "cost" in columns else "cost": edge[2]}
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        yield edge if data is not True or type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
+=======
+        if data is not True:
+            yield edge[0], edge[1], {cost_title: edge[2]}
+        else:
+            yield edge if type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 
 def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
@@ -386,10 +442,16 @@ def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Seque
         if source.ndim == 2:
             return _read_data_frame(source, columns, is_graph)
     elif _is_edge_view(edges := getattr(source, "edges", source)):
+<<<<<<< HEAD
         source = _read_edge_view(edges, columns)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        source = _read_edge_view(edges)
+=======
+        source = _read_edge_view(edges, columns.get("cost", "cost"))
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     elif isinstance(source, Mapping):
         raise ValueError(
             f"the rows are one {type(source).__name__}, whose values would be ignored; pass an "
             "iterable of rows, a DataFrame or a graph"
         )
-    return _read_rows(source, columns, is_graph)
+    return check_float_widths(_read_rows(source, columns, is_graph))

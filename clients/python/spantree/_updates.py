@@ -1,7 +1,9 @@
 """Validates updates, and encodes each as a JSON object."""
 
+import itertools
 from typing import Any
 
+from ._conversions import ConversionError
 from ._model import Delete, Put, Reprice, Update
 from ._row_checks import TableError
 from ._sources import NO_LINK_ID, Columns, read_source
@@ -34,6 +36,10 @@ def encode_single_update(update: Update) -> str:
     raise ValueError(f"{update!r} is not a Put, a Delete or a Reprice")
 
 
+def encode_updates_body(rows: list[str]) -> bytes:
+    return f'{{"updates":[{",".join(rows)}]}}'.encode()
+
+
 def _check_unused(operation: str, **values: Any) -> None:
     for name, value in values.items():
         if value is not None and str(value) not in ("", "nan", "<NA>"):
@@ -41,8 +47,13 @@ def _check_unused(operation: str, **values: Any) -> None:
 
 
 class EncodedUpdates:
-    def __init__(self, source: Any, columns: Columns, first_link_id: int | None) -> None:
-        """With `first_link_id` the source is a graph: only puts, with distinct ids or none."""
+    def __init__(
+        self, source: Any, columns: Columns, first_link_id: int | None, max_count: int | None = None
+    ) -> None:
+        """With `first_link_id` the source is a graph: only puts, with distinct ids or none.
+
+        Rows after the first `max_count` are not read.
+        """
         self.objects: list[str] = []
         self.site_texts: dict[str, str] = {}
         self.numbered_count = 0
@@ -50,10 +61,16 @@ class EncodedUpdates:
         self._link_ids: set[int] = set()
         rows = read_source(source, columns, is_graph=first_link_id is not None)
         try:
-            for row in rows:
+            for row in itertools.islice(rows, max_count):
                 self.objects.append(self._encode_row(*row))
+<<<<<<< HEAD
         except TableError as error:
             raise ValueError(str(error)) from None
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+        except ConversionError:
+            raise
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         except ValueError as error:
             raise ValueError(f"row at index {len(self.objects)}: {error}") from None
 
@@ -78,7 +95,9 @@ class EncodedUpdates:
 
     def _convert_link_id(self, value: Any) -> int:
         if self._first_link_id is None:
-            return convert_id("link_id", None if value is NO_LINK_ID else value)
+            if value is NO_LINK_ID:
+                raise ValueError("link_id is missing; only a graph is numbered, by first_link_id")
+            return convert_id("link_id", value)
         if self._link_ids if value is NO_LINK_ID else self.numbered_count:
             raise ValueError("only some rows have a link_id")
         if value is NO_LINK_ID:

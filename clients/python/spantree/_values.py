@@ -5,12 +5,14 @@ import json
 import math
 import re
 import unicodedata
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from decimal import Decimal
+from functools import partial
 from numbers import Integral, Real
+from operator import itemgetter
 from typing import Any, TypeVar
 
-from ._model import Link, Site
+from ._model import Link, RepricedLink, Site, TreeSummary
 
 Answer = TypeVar("Answer")
 
@@ -115,9 +117,33 @@ def _decode_link(link: dict[str, str]) -> Link:
     return Link(int(link["link_id"]), site_a, site_b, Decimal(link["cost"]))
 
 
+def _decode_sites(texts: list[str]) -> Iterable[Site]:
+    digits = "".join(texts)
+    # Text order puts a name with a leading zero first.
+    if digits.isascii() and digits.encode().isdigit() and not min(texts).startswith("0"):
+        if max(site_ids := list(map(int, texts))) < _ID_LIMIT:
+            return site_ids
+    return map(decode_site, texts)
+
+
+def _decode_links(link_type: type[Link | RepricedLink], links: list[dict[str, str]]) -> list[Any]:
+    """Column by column, so that no Python function is called per link."""
+    ids, sites_a, sites_b, *costs = (
+        list(map(itemgetter(name), links)) for name in link_type._fields
+    )
+    columns = map(int, ids), _decode_sites(sites_a), _decode_sites(sites_b)
+    rows = zip(*columns, *(map(Decimal, texts) for texts in costs))
+    return list(map(partial(tuple.__new__, link_type), rows))
+
+
 _FIELD_DECODERS: dict[str, Callable[[Any], object]] = {
     **dict.fromkeys(["link", "swap_link"], _decode_link),
-    **dict.fromkeys(["links", "removed", "added"], lambda links: list(map(_decode_link, links))),
+    **dict.fromkeys(
+        ["links", "removed", "added", "entered", "left"],
+        partial(_decode_links, Link),
+    ),
+    "repriced": partial(_decode_links, RepricedLink),
+    **dict.fromkeys(["before", "after"], lambda summary: make_decoder(TreeSummary)(summary)),
     **dict.fromkeys(["total_cost", "swap_cost"], Decimal),
 }
 

@@ -10,10 +10,22 @@ from urllib.parse import quote
 from . import _model as model
 from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
+<<<<<<< HEAD
 from ._reader import Reader, make_local_total_request
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
 from ._transport import MAX_BODY_BYTES, RetryState, Transport
 from ._updates import EncodedUpdates
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+from ._reader import Reader
+from ._sessions import SessionPool
+from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
+from ._updates import EncodedUpdates
+=======
+from ._reader import Reader
+from ._sessions import SessionPool
+from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
+from ._updates import EncodedUpdates, encode_updates_body
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
 
 MAX_ROWS_PER_REQUEST = 100_000
@@ -29,6 +41,7 @@ class Writer:
         self._timeout_s = timeout_s
         self._reader = reader
         self._sessions = ProcessLocal(
+<<<<<<< HEAD
             functools.partial(
                 SessionPool,
                 transport,
@@ -36,11 +49,17 @@ class Writer:
                 reader.check_cluster,
                 reader.check_lost_version,
             )
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        self._sessions = ProcessLocal(functools.partial(SessionPool, transport))
+=======
+            functools.partial(SessionPool, transport, reader.check_cluster)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         )
 
     def release_resources(self) -> None:
         self._sessions.get_value().release_resources()
 
+<<<<<<< HEAD
     def open_source(self, path: str) -> AbstractContextManager[tuple[Session, Any]]:
         return self._sessions.get_value().open_dedicated_session(path, RetryState(self._timeout_s))
 
@@ -85,6 +104,37 @@ class Writer:
                 if guard["version"] > 0:
                     self._check_unused_ids(unused_ids, session, guard["version"])
             result = self.write_puts(updates, session)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    def write_graph(self, updates: EncodedUpdates) -> model.WriteResult:
+        """A graph that is large relative to the tree is sent as a bulk run."""
+        row_count = len(updates.objects)
+        is_bulk = (
+            row_count >= _MIN_BULK_ROW_COUNT
+            and row_count >= self._reader.read_json("/v1/tree")["site_count"]
+        )
+        result = self.write_rows(updates.objects, updates.site_texts, is_bulk)
+        if is_bulk:
+            request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
+            try:
+                self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
+            finally:
+                self._reader.raise_floor(result.version)
+=======
+    def write_graph(self, updates: EncodedUpdates, literal_names: bool) -> model.WriteResult:
+        """A graph that is large relative to the tree is sent as a bulk run."""
+        row_count = len(updates.objects)
+        is_bulk = (
+            row_count >= _MIN_BULK_ROW_COUNT
+            and row_count >= self._reader.read_json("/v1/tree")["site_count"]
+        )
+        result = self.write_rows(updates.objects, literal_names, updates.site_texts, is_bulk)
+        if is_bulk:
+            request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
+            try:
+                self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
+            finally:
+                self._reader.raise_floor(result.version)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         return result
 
     def write_puts(
@@ -134,15 +184,24 @@ class Writer:
     def write_rows(
         self,
         all_rows: list[str],
+<<<<<<< HEAD
         site_texts: Iterable[str] = (),
         is_bulk: bool = False,
         session: Session | None = None,
         offset: str | None = None,
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        self, all_rows: list[str], site_texts: Iterable[str] = (), is_bulk: bool = False
+=======
+        literal_names: bool,
+        site_texts: Iterable[str] = (),
+        is_bulk: bool = False,
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     ) -> model.WriteResult:
         """After a successful bulk run, the caller raises the version floor and checks for gaps."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
         result = model.WriteResult([])
         stored_count = 0
+        name_option = f"literal_names={encode_json(bool(literal_names))}"
         rows: list[str] = []
         state = RetryState(timeout_s)
         pool = self._sessions.get_value()
@@ -153,17 +212,37 @@ class Writer:
             self._reader.check_version_gap()
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
+<<<<<<< HEAD
                 self._validate_site_names(site_texts)
             offset_parameter = "" if offset is None else f"&offset={quote(offset, safe='')}"
             if offset_parameter and not all_rows:
                 send_write(f"bulk=false{offset_parameter}", self._encode_body([])[0], state)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+                self._validate_site_names(site_texts)
+=======
+                self._validate_site_names(site_texts, name_option)
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
             while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
                 is_last = stored_count + len(rows) == len(all_rows)
+<<<<<<< HEAD
                 bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
                 body, parameters = self._encode_body(rows)
                 parameters += offset_parameter if is_last else ""
                 state.restart_timeout()
                 versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+                bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
+                body, parameters = self._encode_body(rows)
+                versions = self._sessions.get_value().send_write(
+                    f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s)
+                )
+=======
+                bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
+                body, parameters = self._encode_body(rows, name_option)
+                versions = self._sessions.get_value().send_write(
+                    f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s)
+                )
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                 result.version_ranges.append(versions)
                 # A floor inside a bulk run would block other threads' reads until the run ends.
                 if not is_bulk:
@@ -183,21 +262,24 @@ class Writer:
             self._check_version_gaps(result, stored_count)
         return result
 
-    def _encode_body(self, rows: list[str]) -> tuple[bytes, str]:
+    def _encode_body(self, rows: list[str], name_option: str) -> tuple[bytes, str]:
         """Returns the body and the URL parameters that describe it."""
-        body = f'{{"updates":[{",".join(rows)}]}}'.encode()
+        body = encode_updates_body(rows)
         if len(body) <= MAX_BODY_BYTES:
-            return body, "names=true"
+            return body, f"names=true&{name_option}"
         # Only long names exceed the limit. Splitting the request would break its atomicity.
         updates = json.loads(body)["updates"]
-        sites = self._validate_site_names(collect_site_texts(updates))
+        sites = self._validate_site_names(collect_site_texts(updates), name_option)
         names = "".join(f"{site['name']}\n" for site in sites).encode()
         body = encode_json({"updates": replace_site_names(updates, sites)}).encode()
         return body + names, f"name_bytes={len(names)}&check_appended_names=true"
 
-    def _validate_site_names(self, site_texts: Iterable[str]) -> list[dict[str, str]]:
+    def _validate_site_names(
+        self, site_texts: Iterable[str], name_option: str
+    ) -> list[dict[str, str]]:
         """Returns the names with their ids, and stores nothing."""
         sites = [{"name": text} for text in site_texts if isinstance(decode_site(text), str)]
         if sites:
-            sites = self._reader.fetch_json("/v1/sites/add?dry_run=true", {"sites": sites})["sites"]
+            target = f"/v1/sites/add?dry_run=true&{name_option}"
+            sites = self._reader.fetch_json(target, {"sites": sites})["sites"]
         return sites

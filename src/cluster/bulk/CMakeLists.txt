@@ -1,1 +1,1 @@
-spantree_add_library(bulk DEPENDS spantree_member)
+spantree_add_library(bulk DEPENDS spantree_member spantree_rpc)

@@ -1,33 +1,30 @@
-// Asks the shards to stage a bulk run, and commits its epoch once they cover every slot.
+// Commits the delta of a bulk run once staged replicas cover every slot.
 //
-// Every forest replica has one. Later replicas in takeover order ask less often until they have a
-// delta. In a large cluster only the candidates ask, unless their requests stop. Rival deltas are
-// harmless: the log commits one per epoch.
+// Every forest replica has one as soon as it has built the run's forest. They start in takeover
+// order. Competing deltas are harmless: the log commits one per epoch.
 #pragma once
 
 #include "cluster/member/member.h"
+#include "rpc/scatter_gather.h"
 
 namespace spantree {
 
+// It repeats the commit until it is destroyed, since only the log's next delta ends the run.
 class BulkCommitter {
  public:
-  BulkCommitter(Member& member, Version base_version);
+  BulkCommitter(Member& member, wire::StagingRequest request, DeltaRecord delta);
 
-  // Both are called often, and send only what is due.
-  void RequestStaging(Version version);
-  void CommitIfCovered(const DeltaRecord& delta);
+  Version version() const { return delta_.version; }
 
  private:
-  Duration GetRequestInterval() const;
-  bool ShouldActivate() const;
+  void SendDueRequests();
+  void HandleReply(const Result<wire::Message>& reply);
+  void CommitDelta();
 
   Member& member_;
-  const Version base_version_;
-  const TimePoint start_time_ = member_.runtime().GetTime();
-  bool is_active_ = false;
-  std::vector<Version> staged_versions_;  // By slot: the highest of its replicas.
-  TimePoint next_request_time_;
-  TimePoint next_commit_time_;
+  const wire::StagingRequest request_;
+  const DeltaRecord delta_;
+  std::optional<ScatterGather> staged_slots_;  // Absent before this replica's turn.
   Lifetime lifetime_;
 };
 

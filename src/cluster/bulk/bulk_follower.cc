@@ -8,7 +8,7 @@ namespace spantree {
 namespace {
 
 // A slot that falls behind the feed makes a log member decode the whole run for it.
-constexpr uint64_t kFeedBytesPerSite = 8;
+constexpr uint64_t kFeedBytesPerQueuedPut = 16;
 
 std::string EncodeBulkDelta(const Forest& forest) {
   return kBulkDeltaMarker + std::string(GetStructBytes(forest.GetView()->GetTourHash()));
@@ -21,8 +21,7 @@ bool IsBulkDelta(const DeltaRecord& delta) { return delta.payload.starts_with(kB
 BulkFollower::ActiveRun::ActiveRun(Member& member, Version base_version,
                                    std::optional<Version> committed_version)
     : run(member, base_version, committed_version),
-      feed(base_version, member.slot_count()),
-      committer(member, base_version) {}
+      feed(base_version, member.slots().front().count()) {}
 
 void BulkFollower::LimitRead(const ForestView& view, ReadRequest& request) const {
   if (active_) {
@@ -65,8 +64,9 @@ void BulkFollower::FilterUpdates(Version history_version, std::vector<UpdateReco
       has_unlimited_backlog_ = record.bulk_role != BulkRole::kNone;
       ++kept_count;
     } else if (active_->run.IncludesRecord(record)) {
-      active_->feed.AddRecord(record, std::max(member_.options().history_bytes / 2,
-                                               kFeedBytesPerSite * active_->run.site_count()));
+      active_->feed.AddRecord(record,
+                              std::max(member_.options().history_bytes / 2,
+                                       kFeedBytesPerQueuedPut * active_->run.GetMaxQueueSize()));
       active_->run.AddRecord(std::move(record));
     } else {
       active_->run.EndRun();
@@ -112,14 +112,19 @@ void BulkFollower::AdvanceRun(const std::shared_ptr<const ForestView>& view,
   if (view->GetVersion() != run.base_version()) return;
   const bool is_idle = bounds.last_version == run.version() && run.HasIdleTimeoutExpired();
   run.StartJobIfDue(view, is_idle);
-  if (bounds.last_epoch > view->GetEpoch()) return;
+  std::optional<BulkCommitter>& committer = active_->committer;
+  if (bounds.last_epoch > view->GetEpoch()) return committer.reset();
 
-  active_->committer.RequestStaging(run.version());
+  wire::StagingRequest request;
+  request.set_base_version(run.base_version().value);
+  request.set_version(run.version().value);
+  staging_relay_.RecordRun(request);
   const Epoch epoch = view->GetEpoch() + 1;
   const Forest* forest = run.FindForest(epoch);
-  if (forest == nullptr || !(run.has_ended() || is_idle)) return;
-  active_->committer.CommitIfCovered(
-      {epoch, run.version(), member_.node(), EncodeBulkDelta(*forest)});
+  if (forest == nullptr || !(run.has_ended() || is_idle)) return committer.reset();
+  if (committer && committer->version() == run.version()) return;
+  committer.emplace(member_, request,
+                    DeltaRecord{epoch, run.version(), member_.node(), EncodeBulkDelta(*forest)});
 }
 
 void BulkFollower::AbandonRun() {
@@ -138,12 +143,43 @@ std::unique_ptr<Forest> BulkFollower::TakeForest(const DeltaRecord& delta) {
   return forest;
 }
 
-wire::RunUpdatesReply BulkFollower::GetRunUpdates(const wire::RunUpdatesRequest& request,
-                                                  Version history_version) const {
+void BulkFollower::AnnounceRun(const ForestView& view, Address shard) const {
+  const wire::StagingRequest* request = staging_relay_.FindAnnouncement(view.GetVersion());
+  if (request == nullptr) return;
+  wire::Message message;
+  *message.mutable_cluster()->mutable_staging_request() = *request;
+  member_.runtime().Send(shard, std::move(message));
+}
+
+void BulkFollower::HandleStagingRequest(const Caller& caller, const wire::StagingRequest& request) {
+  staging_relay_.RecordRun(request);
+  wire::Message reply;
+  *reply.mutable_cluster()->mutable_staging_reply() = staging_relay_.ListStagedSlots();
+  member_.rpc().Reply(caller, std::move(reply));
+}
+
+void BulkFollower::HandleRunUpdatesRequest(const Caller& caller,
+                                           const wire::RunUpdatesRequest& request,
+                                           Version history_version) {
+  staging_relay_.RecordProgress(request);
+  Result<wire::RunUpdatesReply> updates = GetRunUpdates(request, history_version);
+  if (!updates) return member_.rpc().ReplyWithError(caller, updates.error());
+  wire::Message reply;
+  *reply.mutable_cluster()->mutable_run_updates_reply() = std::move(*updates);
+  member_.rpc().Reply(caller, std::move(reply));
+}
+
+Result<wire::RunUpdatesReply> BulkFollower::GetRunUpdates(const wire::RunUpdatesRequest& request,
+                                                          Version history_version) const {
   const Version base_version(request.base_version());
   wire::RunUpdatesReply reply;
   if (active_ && active_->run.base_version() == base_version) {
-    reply = active_->feed.GetUpdates(request.slot(), Version(request.after_version()));
+    // After a restart this replica reads the run again, and its shards must not wait for that.
+    if (!active_->run.has_ended() && active_->run.version() < Version(request.after_version())) {
+      return Error{wire::UNAVAILABLE,
+                   fmt::format("the bulk run is read up to version {}", active_->run.version())};
+    }
+    reply = active_->feed.GetUpdates(Slot(request.slot()), Version(request.after_version()));
     // The run of the replica that commits can be longer.
     if (active_->run.has_ended() && reply.version() == request.after_version()) {
       reply.set_is_missing(true);

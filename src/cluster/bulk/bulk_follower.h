@@ -8,6 +8,7 @@
 #include "cluster/bulk/bulk_committer.h"
 #include "cluster/bulk/bulk_feed.h"
 #include "cluster/bulk/bulk_run.h"
+#include "cluster/bulk/staging_relay.h"
 
 namespace spantree {
 
@@ -32,12 +33,24 @@ class BulkFollower {
 
   // Of the active run's tree, or 0.
   uint64_t GetSiteCount() const { return active_ ? active_->run.site_count() : 0; }
+<<<<<<< HEAD
   // GetSiteCount includes the sites of the active run's puts through this version.
   std::optional<Version> GetCountedVersion() const {
     return active_ ? std::optional(active_->run.counted_version()) : std::nullopt;
   }
   wire::RunUpdatesReply GetRunUpdates(const wire::RunUpdatesRequest& request,
                                       Version history_version) const;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  wire::RunUpdatesReply GetRunUpdates(const wire::RunUpdatesRequest& request,
+                                      Version history_version) const;
+=======
+
+  // Tells a shard node to stage the run that awaits its epoch, if there is one.
+  void AnnounceRun(const ForestView& view, Address shard) const;
+  void HandleStagingRequest(const Caller& caller, const wire::StagingRequest& request);
+  void HandleRunUpdatesRequest(const Caller& caller, const wire::RunUpdatesRequest& request,
+                               Version history_version);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
  private:
   struct ActiveRun {
@@ -45,7 +58,7 @@ class BulkFollower {
 
     BulkRun run;
     BulkFeed feed;
-    BulkCommitter committer;
+    std::optional<BulkCommitter> committer;
   };
 
   void FilterUpdates(Version history_version, std::vector<UpdateRecord>& updates);
@@ -55,8 +68,11 @@ class BulkFollower {
   bool PrepareForest(const ForestView& view, const DeltaRecord& delta);
   void AdvanceRun(const std::shared_ptr<const ForestView>& view, const LogBounds& bounds);
   void AbandonRun();
+  Result<wire::RunUpdatesReply> GetRunUpdates(const wire::RunUpdatesRequest& request,
+                                              Version history_version) const;
 
   Member& member_;
+  StagingRelay staging_relay_;
   std::optional<ActiveRun> active_;
   std::optional<Version> abandoned_base_version_;  // Ordinary epochs take that run.
   // The history ends with writes of a run, which the log admitted without a backlog limit.

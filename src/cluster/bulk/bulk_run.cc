@@ -2,22 +2,21 @@
 
 #include "cluster/member/stage_timer.h"
 #include "forest/streaming_kruskal.h"
+#include "graph/encoded_puts.h"
 
 namespace spantree {
 namespace {
 
 using ReplacedLinks = StreamingKruskal::ReplacedLinks;
 
+constexpr size_t kMaxQueueFactor = 4;
 constexpr size_t kLinksPerRead = 1 << 16;
 // Building the forest in vain costs more in a larger graph, so the idle timeout grows with it.
 constexpr uint64_t kSitesPerIdleTimeout = 12'000'000;
 
-constexpr uint64_t kMaxFullBatchSize = 10'000'000;
-
-// A merge takes O(sites) time, and so does a batch of that size. A large graph has smaller batches,
-// to save memory.
+// A merge takes O(sites) time, and so does a batch of that size.
 uint64_t GetBatchSize(uint64_t min_batch_size, uint64_t site_count) {
-  return std::max({min_batch_size, std::min(site_count, kMaxFullBatchSize), site_count / 2});
+  return std::max(min_batch_size, site_count);
 }
 
 }  // namespace
@@ -50,17 +49,16 @@ struct BulkRun::Tree {
   void AddPuts(const ForestView& base, std::vector<std::string> records, Version version) {
     if (!kruskal) StartKruskal(forest ? *std::exchange(forest, nullptr)->GetView() : base);
     if (kruskal->batch_size() == 0) {
-      kruskal->ReserveBatch(
-          std::max(version - merged_version,
-                   GetBatchSize(/*min_batch_size=*/0, kruskal->site_count()) * 9 / 8));
+      kruskal->ReserveBatch(std::max(version - merged_version, kruskal->site_count() * 9 / 8));
     }
-    std::vector<Link> links;
+    UninitializedVector<Link> links;
     for (std::string& encoded_puts : records) {
-      links.clear();
-      for (const Update& put : DecodeUpdates(std::exchange(encoded_puts, {}))) {
-        links.push_back(put.link);
-      }
+      AppendGenerated(encoded_puts.size() / kEncodedPutBytes, links,
+                      [&](size_t index) { return DecodePut(encoded_puts, index); });
+      std::string().swap(encoded_puts);
+      if (links.size() < kLinksPerRead && &encoded_puts != &records.back()) continue;
       kruskal->AddLinks(links);
+      links.clear();
     }
   }
 
@@ -92,9 +90,15 @@ bool BulkRun::HasIdleTimeoutExpired() const {
          member_.options().bulk_idle_timeout * factor;
 }
 
+// A replica that stops reading leaves the log's streams. The first jobs are the slowest, since all
+// their sites and memory pages are new, and the rate of a run grows with the cores.
+uint64_t BulkRun::GetMaxQueueSize() const {
+  const size_t factor = std::clamp<size_t>(GetComputeThreadCount(), 1, kMaxQueueFactor);
+  return GetBatchSize(factor * member_.options().min_bulk_batch_updates, site_count_);
+}
+
 bool BulkRun::NeedsRecords() const {
-  return !has_ended_ && version_ - queue_start_version_ <
-                            GetBatchSize(member_.options().min_bulk_batch_updates, site_count_);
+  return !has_ended_ && version_ - queue_start_version_ < GetMaxQueueSize();
 }
 
 bool BulkRun::IncludesRecord(const UpdateRecord& record) const {

@@ -25,7 +25,8 @@ class BulkRun {
   Version counted_version() const { return counted_version_; }
   bool HasIdleTimeoutExpired() const;
 
-  // The queue holds up to one batch, so that reading continues during a merge.
+  // In puts. The queue holds at least one batch, so that reading continues during a merge.
+  uint64_t GetMaxQueueSize() const;
   bool NeedsRecords() const;
   // True if the record that follows version() belongs to the run.
   bool IncludesRecord(const UpdateRecord& record) const;

@@ -1,33 +1,27 @@
-// In a large cluster, passes the staging requests of a bulk run on to the shard nodes that use this
-// forest replica, and answers with what they have staged so far.
+// A forest replica's part in staging a bulk run. It announces the run to the shard nodes that call
+// this replica, and learns from their requests what they have staged. It works even if this replica
+// has abandoned the run, which another may still commit.
 #pragma once
 
 #include <map>
 
-#include "cluster/member/member.h"
+#include "graph/slot.h"
+#include "wire/bulk.pb.h"
 
 namespace spantree {
 
-// The services to which `member`, a forest replica, sends its staging requests.
-std::vector<Address> ListStagingTargets(const Member& member);
-
 class StagingRelay {
  public:
-  explicit StagingRelay(Member& member)
-      : member_(member), next_request_time_(member.runtime().GetTime()) {}
+  void RecordRun(const wire::StagingRequest& request);
+  // The request for a shard node, or null if the last run has its first epoch.
+  const wire::StagingRequest* FindAnnouncement(Version committed_version) const;
 
-  void RecordShardRequest(NodeId node) { request_times_[node] = member_.runtime().GetTime(); }
-  void HandleRequest(const Caller& caller, const wire::StagingRequest& request);
+  void RecordProgress(const wire::RunUpdatesRequest& request);
+  wire::StagingReply ListStagedSlots() const;
 
  private:
-  void ForwardRequest();
-
-  Member& member_;
-  std::map<NodeId, TimePoint> request_times_;  // Of each shard node's last request.
-  wire::StagingRequest request_;               // With the highest version of the current run.
-  std::map<Slot, uint64_t> staged_versions_;   // In that run: the highest of each slot's replicas.
-  TimePoint next_request_time_;
-  Lifetime lifetime_;
+  wire::StagingRequest run_;                  // The last run, with its highest known version.
+  std::map<Slot, uint64_t> staged_versions_;  // The highest of each slot's replicas.
 };
 
 }  // namespace spantree

@@ -1,5 +1,6 @@
 #include "cluster/codec/analysis_codec.h"
 
+#include "cluster/codec/what_if_codec.h"
 #include "io/struct_codec.h"
 
 namespace spantree {
@@ -19,6 +20,8 @@ wire::AnalysisRequest EncodeAnalysisQuery(const AnalysisQuery& query) {
   wire::AnalysisRequest request;
   if (const auto* path = std::get_if<PathQuery>(&query)) {
     *request.mutable_path() = GetStructBytes(*path);
+  } else if (const auto* what_if = std::get_if<WhatIfQuery>(&query)) {
+    request.set_what_if_updates(EncodeUpdates(what_if->updates));
   } else if (const auto* links = std::get_if<LinksQuery>(&query)) {
     request.set_link_ids(EncodeArray(links->link_ids));
     request.set_needs_tolerance(links->needs_tolerance);
@@ -29,6 +32,7 @@ wire::AnalysisRequest EncodeAnalysisQuery(const AnalysisQuery& query) {
 }
 
 AnalysisQuery DecodeAnalysisQuery(const wire::AnalysisRequest& request) {
+  if (request.has_what_if_updates()) return WhatIfQuery{DecodeUpdates(request.what_if_updates())};
   if (request.has_path()) return DecodeStruct<PathQuery>(request.path());
   if (request.has_no_ops()) return DecodeStruct<NoOpsQuery>(request.no_ops());
   return LinksQuery{DecodeArray<LinkId>(request.link_ids()), request.needs_tolerance()};
@@ -46,6 +50,7 @@ wire::AnalysisReply EncodeAnalysisResult(const AnalysisResult& result) {
     encoded.set_swap_link(EncodeLink(details.swap_link));
   }
   reply.set_no_op_versions(EncodeArray(result.no_op_versions));
+  reply.set_what_if(EncodeWhatIfResult(result.what_if));
   return reply;
 }
 
@@ -57,6 +62,7 @@ AnalysisResult DecodeAnalysisResult(const wire::AnalysisReply& reply) {
     result.links.push_back(
         {DecodeLink(encoded.link()), encoded.in_tree(), DecodeLink(encoded.swap_link())});
   }
+  result.what_if = DecodeWhatIfResult(reply.what_if());
   return result;
 }
 

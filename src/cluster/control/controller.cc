@@ -5,12 +5,18 @@
 #include "cluster/control/bulk_version_limit.h"
 #include "cluster/member/checkpointer.h"
 #include "io/logging.h"
+<<<<<<< HEAD
 #include "log/members.h"
 #include "log/put_admission.h"
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+#include "raft/members.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
 
+<<<<<<< HEAD
 // The entries of a retained log stay within the memory that a node keeps free.
 constexpr uint64_t kMemoryPerRetainedByte = 32;
 // A leader with outages sends a notice in every report interval.
@@ -28,6 +34,21 @@ ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
   }
   return totals;
 }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
+  ApplyTotals totals;
+  for (const wire::Metric& metric : report.metrics()) {
+    if (metric.name() == "apply_microseconds_total") totals.duration = Duration(metric.value());
+    if (metric.name() == "tree_changes_total") totals.change_count = metric.value();
+  }
+  return totals;
+}
+=======
+// Every replica looks unavailable to a new leader until it has reported.
+constexpr Duration kMinReportedUnavailability = std::chrono::seconds(2);
+// The outage of a member that has begun its repair is known by the next turn.
+constexpr uint64_t kIntervalsPerRepairTurn = 4;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 bool IsRestoring(const LogService& log) {
   const LogBounds bounds = log.GetBounds();
@@ -52,6 +73,7 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconcil
 }
 
 void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& message) {
+<<<<<<< HEAD
   if (message.has_outage_notice()) {
     const wire::OutageNotice& notice = message.outage_notice();
     if (notice.term() != log_.GetStatus().term) return;
@@ -59,6 +81,13 @@ void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& messa
     reports_.capacities().HandleNotice(notice);
     intervals_without_notice_ = 0;
     return ApplyOutages();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+  if (message.has_outage_list()) {
+    const wire::OutageList& list = message.outage_list();
+    if (outages_.AdoptOutages(list, rpc_.runtime().GetTime())) RepairLogInTurn(list.sequence());
+    return;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   if (!RefreshLeadership()) return log_.RedirectToLeader(caller);
   if (message.has_report_batch()) {
@@ -79,7 +108,12 @@ bool Controller::RefreshLeadership() {
     inherited_version_ = log_.GetBounds().last_version;
     reports_.StartTerm(term);
     health_.reset();
+<<<<<<< HEAD
     leaving_nodes_.clear();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+    available_time_ = rpc_.runtime().GetTime();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   context_.map.Update(rpc_.runtime(), log_.GetPlacement());
   reports_.SetPlacement(context_.map.GetPlacement());
@@ -110,12 +144,13 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   for (const NodeId node : reports_.placement().forest().nodes()) {
     const Address forest{node, ServiceKind::kForest};
     // A new leader must not send all shards to the first cells that report to it.
-    if (reports_.IsServing(forest, 0) || reports_.AwaitsFirstReport(forest)) {
-      wire::ReportReply::Forest& serving = *reply.add_serving_forests();
-      serving.set_node(node);
-      serving.set_apply_duration(
-          static_cast<float>(reconciler_.cell_ranking().GetApplyDuration(node)));
+    if (reports_.IsServing(forest, Slot()) || reports_.AwaitsFirstReport(forest)) {
+      reply.add_serving_forests(node);
     }
+  }
+  if (rpc_.runtime().GetTime() - available_time_ > kMinReportedUnavailability &&
+      !RefreshHealth().is_available) {
+    reply.set_unavailability_cause(health_->problems.front());
   }
   rpc_.Reply(caller, std::move(message));
 }
@@ -124,6 +159,7 @@ void Controller::RunPeriodicTasks() {
   rpc_.runtime().Schedule(GetReportInterval(*context_.map.GetPlacement()),
                           [this] { RunPeriodicTasks(); });
   PublishOwnStatus();
+<<<<<<< HEAD
   const bool is_leader = RefreshLeadership();
   if (!is_leader) {
     // A follower needs it for the first writes after its election.
@@ -131,7 +167,18 @@ void Controller::RunPeriodicTasks() {
     return ExpireOutages();
   }
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  if (!RefreshLeadership()) return;
+  UpdatePutRefusal();
+=======
+  outages_.RecordLogProgress(log_.GetBounds().last_epoch_version, log_.GetStatus().commit_index,
+                             rpc_.runtime().GetTime());
+  if (!RefreshLeadership()) return;
+  if (RefreshHealth().is_available) available_time_ = rpc_.runtime().GetTime();
+  UpdatePutRefusal();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   TruncateLog();
+<<<<<<< HEAD
   reports_.UpdateProvenCapacities();
   reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
                         std::bind_front(&Controller::GetCondition, this));
@@ -233,6 +280,35 @@ void Controller::UpdateLeavingNodes() {
   }
   std::erase_if(leaving_nodes_,
                 [](const auto& entry) { return entry.second > kIntervalsToReleaseReplica; });
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this));
+=======
+  ShareOutages();
+  reconciler_.Reconcile(reports_.placement(), {std::bind_front(&Controller::GetNodeHealth, this),
+                                               std::bind_front(&Controller::GetCondition, this)});
+}
+
+void Controller::ShareOutages() {
+  Runtime& runtime = rpc_.runtime();
+  wire::Message message;
+  const wire::OutageList& list = *message.mutable_cluster()->mutable_outage_list() =
+      outages_.UpdateOutages(reports_, log_.GetStatus(), runtime.GetTime());
+  for (const NodeId node : log_.GetMembers().voters()) {
+    if (node != runtime.GetAddress().node) runtime.Send({node, ServiceKind::kLog}, message);
+  }
+  RepairLogInTurn(list.sequence());
+}
+
+// A member does not vote during its repair, so only one starts at a time, and only while a majority
+// remains without it.
+void Controller::RepairLogInTurn(uint64_t sequence) {
+  const auto& voters = log_.GetMembers().voters();
+  if (std::cmp_less(voters.size(), kReplicaCount) || sequence % kIntervalsPerRepairTurn != 0 ||
+      outages_.HasLogOutage())
+    return;
+  const auto index = static_cast<int>(sequence / kIntervalsPerRepairTurn % voters.size());
+  if (voters[index] == rpc_.runtime().GetAddress().node) log_.RepairScrubbedFiles();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void Controller::UpdatePutRefusal() {
@@ -314,6 +390,7 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
   const ReportTable::ServiceState& state = entry->second;
   const wire::ReplicaReport* report = reports_.FindReport(address, slot);
   const wire::ReplicaReport* claim = reports_.FindClaim(address, slot);
+<<<<<<< HEAD
   const bool is_in_crash_loop = state.restarts.is_in_crash_loop();
   const bool has_timed_out = report != nullptr && reports_.IsReachable(state)
                                  ? IsStalledForTimeout(address, *report)
@@ -337,6 +414,46 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
                           ? std::optional(GetApplyTotals(state.report))
                           : std::nullopt,
       .proven_capacity = reports_.GetProvenCapacity(address)};
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  return {
+      .is_failed =
+          rpc_.runtime().GetTime() - state.healthy_time > context_.options.replacement_timeout,
+      .is_healthy = reports_.IsReachable(state) && !state.report.has_storage_failure(),
+      .free_memory_bytes = state.report.free_memory_bytes(),
+      .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
+                     Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
+      .memory_bytes = report != nullptr ? report->memory_bytes() : 0,
+      .apply_totals = address.service == ServiceKind::kForest && reports_.IsServing(address, slot)
+                          ? std::optional(GetApplyTotals(state.report))
+                          : std::nullopt};
+=======
+  const bool is_replica_failed = outages_.IsReplicaFailed(address, slot);
+  const bool is_healthy = reports_.IsHealthy(address);
+  return {.is_failed = is_replica_failed || (!is_healthy && outages_.IsServiceFailed(address)),
+          .is_healthy = is_healthy && !is_replica_failed,
+          .free_memory_bytes = state.report.free_memory_bytes(),
+          .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
+                         Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
+          .memory_bytes = report != nullptr ? report->memory_bytes() : 0,
+          .is_lost = is_replica_failed ||
+                     (!reports_.IsReachable(state) &&
+                      outages_.GetDownTime(address) > context_.options.timeouts.GetJobTimeout()),
+          .apply_ns_per_change = report != nullptr ? report->apply_ns_per_change() : 0};
+}
+
+NodeHealth Controller::GetNodeHealth(NodeId node) const {
+  const Address log{node, ServiceKind::kLog};
+  const bool is_log_behind = outages_.IsReplicaFailed(log, Slot());
+  ReplicaCondition condition = GetCondition({node, ServiceKind::kForest}, Slot());
+  const wire::NodeInfo* info = FindNode(reports_.placement(), node);
+  if (info != nullptr && GetRoles(*info).log) {
+    condition.is_healthy = std::ranges::count(log_.GetStatus().active_members, node) > 0 ||
+                           reports_.IsHealthy({node, ServiceKind::kGateway});
+    condition.is_failed = is_log_behind || outages_.IsServiceFailed(log);
+  }
+  if (condition.is_healthy && !is_log_behind) return NodeHealth::kHealthy;
+  return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace spantree

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "cluster/control/controller.h"
+#include "cluster/control/problems.h"
 #include "cluster/member/member.h"
 #include "io/logging.h"
 #include "io/struct_codec.h"
@@ -10,9 +11,19 @@
 namespace spantree {
 namespace {
 
+<<<<<<< HEAD
 // Health checks and scrapes then cost the leader O(1) each. In a small cluster a report ends it
 // too.
 constexpr Duration kMaxHealthAge = std::chrono::milliseconds(250);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+// In a large cluster, every node's health checks and scrapes then cost the leader O(1) each.
+constexpr Duration kMaxHealthAge = std::chrono::milliseconds(250);
+=======
+// The health takes time linear in the nodes. This age per node bounds the leader's load from the
+// health checks and scrapes of all nodes.
+constexpr Duration kHealthAgePerNode = std::chrono::microseconds(250);
+constexpr size_t kMaxProblemCount = 16;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 auto& AddService(wire::StatusReply& status, Address address, std::string_view state) {
   wire::StatusReply::Service& service = *status.add_services();
@@ -163,6 +174,7 @@ Controller::Health Controller::ComputeHealth() const {
       serving_count += is_replica_serving ? 1 : 0;
       health.is_serving.try_emplace({node, service}, true).first->second &= is_replica_serving;
     }
+<<<<<<< HEAD
     if (serving_count == 0) {
       health.unserved_sets.push_back({service, slot});
       if (health.wait_reason.empty()) {
@@ -172,9 +184,23 @@ Controller::Health Controller::ComputeHealth() const {
         return reports_.AwaitsFirstReport({node, service});
       });
     }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    if (serving_count == 0) health.is_available = false;
+=======
+    if (serving_count == 0 && replicas.state() == wire::ReplicaSet::ACTIVE) {
+      health.is_available = false;
+      health.problems.push_back(DescribeLostSet(reports_, replicas, service));
+    }
+    const size_t required_count = service == ServiceKind::kForest
+                                      ? CountRequiredForests(reports_.placement(), context_.options)
+                                      : replicas.home_nodes_size();
+    const size_t home_count = std::ranges::count_if(replicas.home_nodes(), [&](NodeId node) {
+      return FindReplica(replicas, node).has_value();
+    });
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     // A larger set is about to lose its substitutes, and with them the exports that they serve.
     if (serving_count < replicas.nodes_size() ||
-        replicas.nodes_size() != replicas.home_nodes_size()) {
+        std::cmp_not_equal(replicas.nodes_size(), std::max(required_count, home_count))) {
       health.is_healthy = false;
     }
   };
@@ -191,7 +217,19 @@ Controller::Health Controller::ComputeHealth() const {
     // A dropped forest replica accepts exports until it learns of the new placement.
     if (!health.is_serving.contains(address)) health.is_healthy = false;
   }
+  if (!reconciler_.blocked_change().empty())
+    health.problems.push_back(reconciler_.blocked_change());
+  AppendNodeProblems(reports_, outages_, health.problems);
+  health.problems.resize(std::min(health.problems.size(), kMaxProblemCount));
   return health;
+}
+
+const Controller::Health& Controller::RefreshHealth() {
+  if (!health_ || rpc_.runtime().GetTime() - health_->time >
+                      kHealthAgePerNode * reports_.placement().nodes_size()) {
+    health_ = ComputeHealth();
+  }
+  return *health_;
 }
 
 void Controller::AddOwnStatus(wire::StatusReply& status) const {
@@ -201,6 +239,8 @@ void Controller::AddOwnStatus(wire::StatusReply& status) const {
   AddMetric(metrics, "commit_index", log_status.commit_index);
   AddMetric(metrics, "disk_bytes", log_status.disk_bytes);
   AddMetric(metrics, "sessions", log_status.session_count);
+  AddMetric(metrics, "has_corrupt_file", log_status.has_corrupt_file ? 1 : 0);
+  AddMetric(metrics, "fetched_bytes_total", log_status.fetched_bytes);
   AddResourceMetrics(metrics, rpc_.runtime().GetResourceUsage());
 }
 
@@ -217,6 +257,15 @@ void Controller::PublishOwnStatus() {
 wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) const {
   wire::StatusReply status;
   const wire::Placement& placement = reports_.placement();
+<<<<<<< HEAD
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  if (!health_ || !IsLargeCluster(placement, context_.options) ||
+      rpc_.runtime().GetTime() - health_->time > kMaxHealthAge) {
+    health_ = ComputeHealth();
+  }
+=======
+  for (const std::string& problem : RefreshHealth().problems) status.add_problems(problem);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   status.set_leader(rpc_.runtime().GetAddress().node);
   if (health_->coordinator) status.set_coordinator(*health_->coordinator);
   status.set_bounds(std::string(GetStructBytes(log_.GetBounds())));
@@ -249,6 +298,7 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   for (const auto& [address, state] :
        std::ranges::subrange(services.lower_bound({request.node()}), services.end())) {
     if (request.has_node() && request.node() != address.node) break;
+    if (address.service == ServiceKind::kGateway) continue;
     const bool is_forest = address.service == ServiceKind::kForest;
     const auto entry = health_->is_serving.find(address);
     const bool is_assigned = entry != health_->is_serving.end();

@@ -4,7 +4,7 @@
 
 #include "io/checkpoint_file.h"
 #include "io/struct_codec.h"
-#include "log/history.h"
+#include "raft/history.h"
 
 namespace spantree {
 namespace {

@@ -59,7 +59,8 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
   std::erase_if(services_,
                 [&](const auto& entry) { return !IsServiceActive(*placement, entry.first); });
   for (const wire::NodeInfo& node : placement->nodes()) {
-    for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
+    for (const ServiceKind kind :
+         {ServiceKind::kForest, ServiceKind::kShard, ServiceKind::kGateway}) {
       if (!IsServiceActive(*placement, {node.id(), kind})) continue;
       const TimePoint now = runtime_.GetTime();
       services_.try_emplace(
@@ -110,15 +111,33 @@ bool ReportTable::IsReachable(const ServiceState& state) const {
          batch_times_.at(*state.hub) - *state.report_time < GetReportTimeout() * 3 / 2;
 }
 
+<<<<<<< HEAD
 bool ReportTable::IsNodeReachable(Address address) const {
   const auto service = services_.find(address);
   if (service != services_.end() && IsReachable(service->second)) return true;
   const auto node = node_report_times_.find(address.node);
   return node != node_report_times_.end() && runtime_.GetTime() - node->second < GetReportTimeout();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+bool ReportTable::IsHealthy(Address address) const {
+  const auto entry = services_.find(address);
+  return entry != services_.end() && IsReachable(entry->second) &&
+         !entry->second.report.has_storage_failure();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 const wire::ReplicaReport* ReportTable::FindReport(Address address, Slot slot) const {
+<<<<<<< HEAD
   return FindReplicaReport(services_.at(address).report.replicas(), slot);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  const wire::ServiceReport& report = services_.at(address).report;
+  const auto found = std::ranges::find(report.replicas(), slot, &wire::ReplicaReport::slot);
+  return found == report.replicas().end() ? nullptr : &*found;
+=======
+  const wire::ServiceReport& report = services_.at(address).report;
+  const auto found = std::ranges::find(report.replicas(), slot.value, &wire::ReplicaReport::slot);
+  return found == report.replicas().end() ? nullptr : &*found;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 const wire::ReplicaReport* ReportTable::FindClaim(Address address, Slot slot) const {

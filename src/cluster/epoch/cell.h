@@ -1,79 +1,75 @@
-// A forest replica's part in an epoch: it hands the attempt to the shards that poll it, classifies
-// and merges their results, and forwards them to whichever coordinators asked.
+// A forest replica's part in an attempt: it finds the cuts, hands them to the shards that poll it,
+// and forwards their merged results to whichever coordinators asked.
 //
-// A cell has one attempt at a time. Of rival attempts on one base epoch the highest version wins,
-// so that all cells and coordinators converge on the same one.
+// A cell has one attempt at a time. Of competing attempts on one base the highest version wins, so
+// that all cells and coordinators converge on the same one.
 //
 // After an idle period a cell starts the attempt at the first request by itself, which saves the
 // hop from the coordinator.
 #pragma once
 
-#include "cluster/epoch/result_forwarder.h"
 #include "cluster/epoch/work_dispatcher.h"
 
 namespace spantree {
 
 class Cell {
  public:
-  // `on_coverage` is called when the attempt may cover further slots.
-  Cell(Member& member, const ForestReplica& replica, Task on_coverage);
+  explicit Cell(EpochContext& context) : context_(context) {}
 
-  // Null unless there is an attempt on the current epoch.
-  const Attempt* attempt() const { return state_.attempt.get(); }
-  // True until a coordinator requests an attempt on the base epoch of this one.
-  bool is_anticipated_attempt() const { return is_anticipated_attempt_; }
-  // From the request of the attempt to the last result that covered a slot.
-  const CriticalPath& result_path() const { return result_path_; }
-  bool is_large_attempt() const { return state_.is_large; }
+  // Null until the cuts are found.
+  std::shared_ptr<const Attempt> GetAttempt() const {
+    return state_.forwarder ? state_.forwarder->attempt() : nullptr;
+  }
+  // The highest version that a coordinator has requested on the current base.
+  std::optional<Version> FindRequestedVersion() const;
+  // See WorkDispatcher.
+  bool IsLargeAttempt(uint64_t update_count) const;
+  // True if a node other than `coordinator` may have got results on `base_epoch` from this cell.
+  bool HasServedCompetitor(NodeId coordinator, Epoch base_epoch) const;
 
-  // Of the highest attempt that any coordinator has requested on the current epoch, or 0.
-  uint64_t CountRequestedUpdates() const;
-
-  // For this node's coordinator. Starts that attempt as soon as the replica has its base epoch and
-  // its updates. The attempt of another coordinator also needs a shard that polls this cell.
-  void RequestOwnAttempt(const wire::EpochRequest& request);
-  // The replica has new updates or epochs.
+  // The ForestState has changed.
   void HandleProgress();
-  void AdvanceIdleShards() { dispatcher_.AdvanceIdleShards(); }
-
-  void HandleEpochRequest(NodeId coordinator, const wire::EpochRequest& request);
-  void HandleCellResult(const wire::CellResult& result);
+  void HandleRequest(NodeId coordinator, const wire::EpochRequest& request);
   void HandleWorkRequest(const Caller& caller, wire::WorkRequest request);
-  void HandleSlotResult(NodeId shard, const wire::SlotResult& result);
-  void HandleLabelRequest(const Caller& caller, const wire::LabelRequest& request);
+  void HandleSlotResult(NodeId shard, wire::SlotResult result);
+  // Call it after each event.
+  void AdvanceState();
+  TimePoint GetDeadline() const;
 
   void FillReport(wire::ServiceReport& report) const;
 
  private:
-  void RequestAttempt(const wire::EpochRequest& request);
-  void AnticipateAttempt();
-  bool IsLargeAttempt(Version version) const;
-  void StartAttempt();
-  void ApplyHedges();
-  void ForwardResults();
+  // The highest attempt of one coordinator.
+  struct Request {
+    wire::AttemptId id;
+    TimePoint arrival_time;
+    std::set<Slot> hedged_slots;
+    bool is_assumed = false;  // The coordinator has not sent it.
+  };
 
-  Member& member_;
-  const ForestReplica& replica_;
-  const Task on_coverage_;
-  ShardFeed feed_;
-  AttemptState state_;  // Its hedged slots are on the base epoch of `requested_attempt_`.
-  WorkDispatcher dispatcher_{member_, replica_, feed_, state_};
-  ResultForwarder forwarder_{member_};
-  std::pair<Epoch, Version> requested_attempt_;  // The highest so far.
-  std::optional<Epoch> own_base_epoch_;
+  bool HasShards() const;
+  bool HasRequestSinceBase() const;
+  bool IsOnBase(const Request& request) const { return base_ && HasBase(request.id, *base_); }
+  void ChangeBase(std::shared_ptr<const ForestView> base);
+  void AnnounceShards();
+  void AssumeRequest();
+  void StartRequestedAttempt();
+  void StartAttempt(const Request& request);
+  void ApplyRequests();
+
+  EpochContext& context_;
+  AttemptState state_;
+  WorkDispatcher dispatcher_{context_, state_};
+  std::shared_ptr<const ForestView> base_;                  // As of the last HandleProgress.
+  TimePoint base_time_;                                     // Of its last change.
+  std::map<NodeId, Request> requests_;                      // By coordinator.
+  std::optional<Version> started_version_;                  // Of the attempt on `base_`.
+  std::set<std::pair<Epoch, NodeId>> served_coordinators_;  // From the committed epoch on.
   std::optional<TimePoint> last_poll_time_;
-  TimePoint request_time_;  // Of `requested_attempt_`.
-  CriticalPath cut_path_;   // From then until the cuts were found.
-  CriticalPath result_path_;
-  TimePoint attempt_start_time_;
-  TimePoint attempt_end_time_;
+  CriticalPath cut_path_;  // From the request until the cuts were found.
   uint64_t last_cut_count_ = 0;
-  bool is_anticipated_attempt_ = false;
-  bool is_forwarding_scheduled_ = false;
   uint64_t attempt_count_ = 0;
-  Duration cut_duration_{};
-  Duration classify_duration_{};
-  Lifetime forwarding_lifetime_;
+  Lifetime cut_lifetime_;
 };
 
 }  // namespace spantree

@@ -1,113 +1,104 @@
 #include "cluster/epoch/coordinator.h"
 
+<<<<<<< HEAD
 #include <algorithm>
 #include <numeric>
 
 #include "cluster/member/stage_timer.h"
 #include "cluster/topology/sizing.h"
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+#include <algorithm>
+#include <numeric>
+
+#include "cluster/member/stage_timer.h"
+=======
+#include "cluster/member/metrics.h"
+#include "graph/link_codec.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
 
-using std::chrono::microseconds;
-using std::chrono::milliseconds;
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
 
-constexpr Duration kProbeInterval = milliseconds(50);
-constexpr Duration kMinHedgeDelay = milliseconds(1);
-constexpr Duration kCommitRetryDelay = milliseconds(20);
-// Timeouts stop growing here, since larger epochs cost less per update.
-constexpr uint64_t kMaxTimedUpdateCount = 70'000;
-
-// How long a step of an epoch may take before it is repeated.
-Duration GetRetryTimeout(uint64_t update_count) {
-  return milliseconds(125) + microseconds(30 * std::min(update_count, kMaxTimedUpdateCount));
+template <class Element>
+void AppendDecodedList(std::string_view encoded, std::vector<Element>& output) {
+  const std::vector<Element> elements = DecodeList<Element>(encoded);
+  output.insert(output.end(), elements.begin(), elements.end());
 }
 
-// How long a coordinator that answers probes may take for an epoch. It is generous, because a
-// rival adds to the load of a cluster that is merely slow.
-Duration GetStallTimeout(uint64_t update_count) {
-  return milliseconds(1000) + microseconds(100 * std::min(update_count, kMaxTimedUpdateCount));
+void AppendCandidates(const wire::CellResult& result, Candidates& candidates) {
+  AppendDecodedList(result.crossing_links(), candidates.crossing);
+  AppendDecodedList(result.light_links(), candidates.light);
+  AppendDecodedList(result.unlabelled_light_links(), candidates.unlabelled_light);
 }
 
 }  // namespace
 
-Coordinator::Coordinator(Member& member, const ForestReplica& replica, Cell& cell,
-                         DeltaRelay& relay)
-    : member_(member),
-      replica_(replica),
-      cell_(cell),
-      relay_(relay),
-      epoch_(replica.view()->GetEpoch()),
-      detector_(member),
-      directory_(member),
-      limit_(member.options().max_epoch_updates) {}
+void Coordinator::HandleRequest(NodeId coordinator, const wire::EpochRequest& request) {
+  contact_times_[coordinator] = context_.now;
+  choice_.HandleRequest(coordinator, request);
+}
 
-void Coordinator::HandleProgress() {
-  const ForestView& view = *replica_.view();
-  if (epoch_ != view.GetEpoch()) {
-    if (phase_ == Phase::kCommitting) {
-      const TimePoint now = member_.runtime().GetTime();
-      commit_duration_ += now - phase_start_time_;
-      path_.EndStage(PathStage::kApplyAndCommit, now);
-      std::ranges::transform(path_durations_, path_.durations(), path_durations_.begin(),
-                             std::plus());
-      limit_.RecordEpoch(view.GetVersion() - base_version_, now - collect_start_time_);
-    }
-    epoch_ = view.GetEpoch();
-    phase_ = Phase::kIdle;
-    is_watching_incumbent_ = false;
-    lifetime_.Renew();
-    directory_.AnnounceCandidate(GetIncumbent(), epoch_, view.GetTourHash());
+void Coordinator::AdvanceState() {
+  const std::shared_ptr<const ForestView> base = context_.forest.GetAttemptBase();
+  if (round_ && !(base && HasBase(round_->id, *base))) round_.reset();
+  if (proposed_epoch_ && base && !HasBase(proposed_epoch_->id, *base)) RecordProposedEpoch();
+
+  if (round_ || proposed_epoch_ || !base ||
+      context_.forest.history.last_version() == base->GetVersion() ||
+      !context_.is_available(context_.node)) {
+    choice_.StopWaiting();
+  } else if (const Version version = ChooseVersion(*base);
+             choice_.ShouldStartAttempt(base->GetEpoch(), version - base->GetVersion())) {
+    StartRound(MakeAttemptId(*base, version));
   }
-  if (phase_ != Phase::kIdle || !replica_.IsCurrent()) return;
-  const int rank = member_.layout().GetTakeoverRank(GetIncumbent());
-  // If the incumbent's node also led the log, no update arrives until the election has ended.
-  if (rank == 1) WatchIncumbent();
-  if (replica_.history().last_version() == view.GetVersion()) return;
-
-  if (rank == 0) return StartCollecting();
-  phase_ = Phase::kAwaitingTakeover;
-  phase_start_time_ = member_.runtime().GetTime();
-  awaited_update_count_ = CountEpochUpdates();
-  WatchIncumbent();
+  if (round_) AdvanceRound();
 }
 
-void Coordinator::HandleRival(NodeId coordinator, Epoch base_epoch) {
-  if (base_epoch == epoch_ && coordinator != detector_.target()) detector_.SetTarget(coordinator);
+TimePoint Coordinator::GetDeadline() const {
+  return round_ ? round_->gather.GetDeadline() : choice_.GetDeadline();
 }
 
-void Coordinator::WatchIncumbent() {
-  if (std::exchange(is_watching_incumbent_, true)) return;
-  // A delta can commit after its coordinator has died, so the first successor keeps its count.
-  if (detector_.target() != GetIncumbent() ||
-      member_.layout().GetTakeoverRank(GetIncumbent()) != 1) {
-    detector_.SetTarget(GetIncumbent());
+Version Coordinator::ChooseVersion(const ForestView& base) const {
+  // The attempt of another coordinator is continued, since the cells already have its results.
+  if (const std::optional<Version> version = cell_.FindRequestedVersion()) return *version;
+  return context_.forest.history.FindBoundary(base.GetVersion(),
+                                              limit_.GetUpdateLimit(base.GetSummary().site_count));
+}
+
+void Coordinator::StartRound(wire::AttemptId id) {
+  const bool is_large = cell_.IsLargeAttempt(CountUpdates(id));
+  const ScatterGather::Timing timing = {
+      kMinHedgeDelay, hedge_policy_.GetLatencyFactor(is_large),
+      context_.options.timeouts.GetEpochRetryTimeout(CountUpdates(id))};
+  round_.emplace(std::move(id), timing, context_.now);
+  round_->is_large = is_large;
+  if (context_.forest.pending && !context_.forest.pending->is_committed) ++speculative_count_;
+  SendRequest({hedge_policy_.late_slots()});
+}
+
+void Coordinator::AdvanceRound() {
+  // Competing coordinators converge on the highest version.
+  if (const std::optional<Version> version = cell_.FindRequestedVersion();
+      version > Version(round_->id.version()) && !(round_->is_computing || round_->payload)) {
+    StartRound(MakeAttemptId(*context_.forest.GetAttemptBase(), *version));
   }
-  ScheduleTakeoverCheck();
-}
-
-void Coordinator::ScheduleTakeoverCheck() {
-  member_.runtime().Schedule(kProbeInterval, lifetime_.Guard([this] {
-    if (phase_ == Phase::kAwaitingTakeover) TakeOverIfDue();
-    detector_.SendProbe();
-    if (phase_ <= Phase::kAwaitingTakeover) ScheduleTakeoverCheck();
-  }));
-}
-
-void Coordinator::TakeOverIfDue() {
-  if (detector_.HasTargetFailed()) {
-    ++failure_takeover_count_;
-    return StartCollecting();
+  if (const auto due = round_->gather.TakeDueRequest(context_.topology.slots, context_.now)) {
+    if (!due->is_retry) ++hedge_count_;
+    round_->has_hedged = true;
+    SendRequest(*due);
   }
-  const Duration timeout =
-      GetStallTimeout(std::max(awaited_update_count_, cell_.CountRequestedUpdates()));
-  if (member_.runtime().GetTime() - phase_start_time_ >=
-      member_.layout().GetTakeoverRank(GetIncumbent()) * timeout) {
-    ++stall_takeover_count_;
-    StartCollecting();
+  const std::shared_ptr<const Attempt> attempt = cell_.GetAttempt();
+  if (!round_->is_computing && !round_->unmerged_results.empty() && attempt &&
+      IsSameAttempt(attempt->id, round_->id)) {
+    MergeResults(attempt);
   }
+  const std::optional<PendingEpoch>& pending = context_.forest.pending;
+  if (round_->payload && (!pending || pending->is_committed)) ProposeDelta();
 }
 
+<<<<<<< HEAD
 Version Coordinator::ChooseVersion() const {
   // The attempt of a failed coordinator is continued, since the cells already have its results.
   const Attempt* attempt = cell_.attempt();
@@ -116,8 +107,25 @@ Version Coordinator::ChooseVersion() const {
   const uint64_t update_count = std::min(limit_.GetUpdateLimit(view.GetSummary().site_count),
                                          GetMaxEpochUpdateCount(member_.placement()));
   return replica_.history().FindBoundary(view.GetVersion(), update_count);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+Version Coordinator::ChooseVersion() const {
+  // The attempt of a failed coordinator is continued, since the cells already have its results.
+  const Attempt* attempt = cell_.attempt();
+  if (attempt != nullptr && !cell_.is_anticipated_attempt()) return attempt->version();
+  const ForestView& view = *replica_.view();
+  return replica_.history().FindBoundary(view.GetVersion(),
+                                         limit_.GetUpdateLimit(view.GetSummary().site_count));
+=======
+bool Coordinator::NeedsRequest(NodeId node) const {
+  const EpochTopology& topology = context_.topology;
+  const auto contact = contact_times_.find(node);
+  return topology.IsCell(node) || topology.GetRank(node) < topology.GetRank(context_.node) ||
+         (contact != contact_times_.end() &&
+          context_.now - contact->second < context_.options.timeouts.GetCellContactTimeout());
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
+<<<<<<< HEAD
 NodeId Coordinator::GetIncumbent() const {
   return replica_.last_coordinator().value_or(member_.layout().takeover_order().front());
 }
@@ -174,81 +182,171 @@ void Coordinator::RequestResults(const std::vector<Slot>& hedged_slots, bool is_
   for (const NodeId node : member_.placement().forest().nodes()) {
     if (node != member_.node() && (is_broadcast || directory_.NeedsRequest(node, epoch_))) {
       member_.rpc().Send({node, ServiceKind::kForest}, message);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+NodeId Coordinator::GetIncumbent() const {
+  return replica_.last_coordinator().value_or(member_.layout().takeover_order().front());
+}
+
+void Coordinator::StartCollecting() {
+  phase_ = Phase::kCollecting;
+  phase_start_time_ = collect_start_time_ = member_.runtime().GetTime();
+  base_version_ = replica_.view()->GetVersion();
+  is_hedge_scheduled_ = false;
+  ScheduleRetry();
+  RequestResults(std::exchange(late_slots_, {}), /*is_retry=*/false);
+}
+
+void Coordinator::ScheduleRetry() {
+  member_.runtime().Schedule(GetRetryTimeout(CountEpochUpdates()), lifetime_.Guard([this] {
+    if (phase_ != Phase::kCollecting) return;
+    ScheduleRetry();
+    RequestResults(ListMissingSlots(), /*is_retry=*/true);
+  }));
+}
+
+// Called at the median slot's result. The delay scales with its latency, and so with the epoch. In
+// a large one, a secondary has yet to advance and search, so it overtakes only a very late primary.
+void Coordinator::ScheduleHedge() {
+  const Duration latency = member_.runtime().GetTime() - phase_start_time_;
+  const Duration delay = kMinHedgeDelay + (cell_.is_large_attempt() ? 3 : 1) * latency / 4;
+  member_.runtime().Schedule(delay, lifetime_.Guard([this] {
+    // Results that arrived while this thread was busy are handled first.
+    member_.runtime().Schedule(Duration(0), lifetime_.Guard([this] {
+      if (phase_ != Phase::kCollecting) return;
+      ++hedge_count_;
+      RequestResults(ListMissingSlots(), /*is_retry=*/false);
+    }));
+  }));
+}
+
+std::vector<Slot> Coordinator::ListMissingSlots() const {
+  if (const Attempt* attempt = cell_.attempt()) return attempt->ListMissingSlots();
+  // A rival has asked the cell for a later attempt.
+  std::vector<Slot> slots(member_.slot_count());
+  std::iota(slots.begin(), slots.end(), 0);
+  return slots;
+}
+
+void Coordinator::RequestResults(const std::vector<Slot>& hedged_slots, bool is_retry) {
+  wire::Message message;
+  wire::EpochRequest& request = *message.mutable_cluster()->mutable_epoch_request();
+  replica_.FillBase(request);
+  request.mutable_attempt()->set_version(ChooseVersion().value);
+  request.mutable_hedged_slots()->Assign(hedged_slots.begin(), hedged_slots.end());
+  if (is_retry) *request.mutable_missing_slots() = request.hedged_slots();
+  // A takeover is announced to all replicas, so that they watch this node instead.
+  const bool is_broadcast = is_retry || GetIncumbent() != member_.node();
+  for (const NodeId node : member_.placement().forest().nodes()) {
+    if (node != member_.node() && (is_broadcast || directory_.NeedsRequest(node, epoch_))) {
+      member_.runtime().Send({node, ServiceKind::kForest}, message);
+=======
+void Coordinator::SendRequest(const ScatterGather::Request& due) {
+  wire::ClusterMessage message;
+  wire::EpochRequest& request = *message.mutable_epoch_request();
+  *request.mutable_attempt() = round_->id;
+  request.set_map_revision(context_.topology.revision);
+  for (const Slot slot : due.missing_slots) request.add_hedged_slots(slot.value);
+  if (due.is_retry) *request.mutable_missing_slots() = request.hedged_slots();
+  // Any replica may be the previous coordinator, or have the shards of a failed cell.
+  const bool is_for_all = due.is_retry || context_.forest.last_coordinator != context_.node;
+  for (const NodeId node : context_.topology.takeover_order) {
+    if (node != context_.node && (is_for_all || NeedsRequest(node))) {
+      context_.SendToForest(node, message);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     }
   }
-  cell_.RequestOwnAttempt(request);
-  HandleCoverage();
+  context_.SendToForest(context_.node, std::move(message));
 }
 
-void Coordinator::HandleCellResult(NodeId cell, const wire::CellResult& result) {
-  directory_.RecordResult(cell, result);
-  cell_.HandleCellResult(result);
-}
-
-void Coordinator::HandleCoverage() {
-  const Attempt* attempt = cell_.attempt();
-  if (phase_ != Phase::kCollecting || attempt == nullptr) return;
-  if (attempt->CoversAllSlots()) return PlanAndCommit(*attempt);
-  if (2 * attempt->GetCoveredCount() >= member_.slot_count() &&
-      !std::exchange(is_hedge_scheduled_, true)) {
-    ScheduleHedge();
+void Coordinator::HandleCellResult(NodeId cell, wire::CellResult result) {
+  contact_times_[cell] = context_.now;
+  const std::shared_ptr<const ForestView> base = context_.forest.GetAttemptBase();
+  if (!round_ || !base || !HasBase(result.attempt(), *base)) return;
+  if (result.attempt().version() > round_->id.version() && !round_->gather.IsComplete()) {
+    StartRound(result.attempt());
   }
+  if (!IsSameAttempt(result.attempt(), round_->id)) return;
+  bool is_new = false;
+  for (const wire::CellResult::Slot& slot : result.slots()) {
+    is_new |= round_->gather.AddResult(Slot(slot.slot()), GetReplicaRole(slot.is_from_secondary()),
+                                       context_.now);
+  }
+  if (!is_new) return;
+  round_->path = CriticalPath(round_->start_time);
+  round_->path.EndRemoteStages(result.path(), PathStage::kCellTransit, context_.now);
+  round_->unmerged_results.push_back(std::move(result));
 }
 
-void Coordinator::PlanAndCommit(const Attempt& attempt) {
-  phase_ = Phase::kCommitting;
-  late_slots_ = attempt.ListLateSlots();
-  late_slot_count_ += late_slots_.size();
-  const Runtime& runtime = member_.runtime();
-  collect_duration_ += runtime.GetTime() - phase_start_time_;
-  Candidates candidates =
-      MeasureStage(runtime, merge_duration_, [&] { return attempt.MergeCandidates(); });
-  const NodeId successor = directory_.ChooseSuccessor(epoch_);
-  if (successor != member_.node()) ++handover_count_;
-  const DeltaRecord delta{attempt.base_epoch() + 1, attempt.version(), successor,
-                          MeasureStage(runtime, plan_duration_,
-                                       [&] { return attempt.PlanDelta(std::move(candidates)); })};
+// The results of the faster cells are merged while the slowest one works.
+void Coordinator::MergeResults(std::shared_ptr<const Attempt> attempt) {
+  const bool is_complete = round_->gather.IsComplete();
+  const uint64_t cut_count = attempt->cuts.links.size();
+  round_->is_computing = true;
+  context_.StartComputation(
+      is_complete ? Computation::kPlan : Computation::kMerge,
+      is_complete ? CountUpdates(round_->id) : cut_count,
+      [attempt = std::move(attempt), is_complete, candidates = round_->candidates,
+       results = std::exchange(round_->unmerged_results, {})]() -> std::optional<std::string> {
+        for (const wire::CellResult& result : results) AppendCandidates(result, *candidates);
+        if (is_complete) return PlanDelta(*attempt->base, attempt->cuts, std::move(*candidates));
+        if (candidates->crossing.size() > attempt->cuts.links.size()) {
+          KeepSpanningForest(candidates->crossing, attempt->cuts.fragments);
+        }
+        return std::nullopt;
+      },
+      round_->lifetime.Guard([this, cut_count](std::optional<std::string> payload) {
+        round_->is_computing = false;
+        round_->payload = std::move(payload);
+        if (!round_->payload) return;
+        round_->path.EndStage(PathStage::kPlan, context_.now);
+        cut_count_ += cut_count;
+      }));
+}
+
+void Coordinator::ProposeDelta() {
+  hedge_policy_.RecordEpoch(round_->is_large, round_->has_hedged, round_->gather.ListLateSlots());
+  late_slot_count_ += hedge_policy_.late_slots().size();
   ++planned_count_;
-  planned_update_count_ += attempt.update_count();
-  cut_count_ += attempt.fragments().count - 1;
-  delta_bytes_ += delta.payload.size();
-  phase_start_time_ = runtime.GetTime();
-  path_ = cell_.result_path();
-  path_.EndStage(PathStage::kPlan, phase_start_time_);
-  Commit(delta);
-  relay_.ProposeDelta(delta);
+  planned_update_count_ += CountUpdates(round_->id);
+  delta_bytes_ += round_->payload->size();
+  round_->path.EndStage(PathStage::kCommitWait, context_.now);
+  proposed_epoch_ = {round_->id, round_->start_time, round_->path};
+  relay_.ProposeDelta(round_->id, std::move(*round_->payload));
+  round_.reset();
 }
 
-// The delta takes effect when it comes back from the log, like that of any other coordinator.
-void Coordinator::Commit(const DeltaRecord& delta) {
-  member_.log().CommitDelta(delta, lifetime_.Guard([this, delta](const Result<Epoch>& result) {
-    if (result) return;
-    // STALE_EPOCH is retried too: the rival delta may be uncommitted and may yet be lost.
-    member_.runtime().Schedule(result.error().code == wire::STALE_EPOCH
-                                   ? GetRetryTimeout(CountEpochUpdates())
-                                   : kCommitRetryDelay,
-                               lifetime_.Guard([this, delta] { Commit(delta); }));
-  }));
+void Coordinator::RecordProposedEpoch() {
+  auto [id, start_time, path] = *std::exchange(proposed_epoch_, std::nullopt);
+  path.EndStage(PathStage::kApply, context_.now);
+  std::ranges::transform(path_durations_, path.durations(), path_durations_.begin(), std::plus());
+  limit_.RecordEpoch(CountUpdates(id), context_.now - start_time);
+}
+
+std::vector<NodeId> Coordinator::ListWatchedNodes() const {
+  std::vector<NodeId> nodes = choice_.ListWatchedNodes();
+  if (!round_) return nodes;
+  // The failure monitor finds another route to a watched node that only this one cannot reach.
+  std::ranges::copy_if(context_.topology.cells, std::back_inserter(nodes), [this](NodeId cell) {
+    const auto contact = contact_times_.find(cell);
+    return cell != context_.node &&
+           (contact == contact_times_.end() || context_.now - contact->second > kIdleDuration);
+  });
+  return nodes;
 }
 
 void Coordinator::FillReport(wire::ServiceReport& report) const {
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "planned_epochs_total", planned_count_);
-  AddMetric(metrics, "collect_microseconds_total", collect_duration_.count());
   AddMetric(metrics, "planned_updates_total", planned_update_count_);
-  AddMetric(metrics, "handovers_total", handover_count_);
+  AddMetric(metrics, "speculative_attempts_total", speculative_count_);
   AddMetric(metrics, "hedges_total", hedge_count_);
   AddMetric(metrics, "late_slots_total", late_slot_count_);
   AddMetric(metrics, "cuts_total", cut_count_);
   AddMetric(metrics, "delta_bytes_total", delta_bytes_);
-  AddMetric(metrics, "failure_takeovers_total", failure_takeover_count_);
-  AddMetric(metrics, "stall_takeovers_total", stall_takeover_count_);
-  AddMetric(metrics, "merge_microseconds_total", merge_duration_.count());
-  AddMetric(metrics, "commit_microseconds_total", commit_duration_.count());
-  AddMetric(metrics, "plan_microseconds_total", plan_duration_.count());
   for (size_t stage = 0; stage < kPathStageNames.size(); ++stage) {
     AddMetric(metrics, GetPathMetricName(stage), path_durations_[stage].count());
   }
+  choice_.FillReport(report);
 }
 
 }  // namespace spantree

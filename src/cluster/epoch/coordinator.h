@@ -1,84 +1,86 @@
-// Drives epochs: it chooses where an epoch ends, waits until the cells cover every slot, plans the
-// delta and commits it.
-//
-// There is no election. Each delta names the coordinator of the next epoch, usually its own,
-// and the others take over in turn if it fails or updates wait too long. The log commits a delta
-// only on its base epoch, so two coordinators cost duplicate work and nothing else.
+// Drives epochs: it chooses where an epoch ends, gathers the cells' results until they cover the
+// hash space, and plans the delta. The next attempt starts as soon as that delta is applied, but
+// its own delta is proposed only once its base is committed.
 #pragma once
 
-#include "cluster/epoch/cell.h"
-#include "cluster/epoch/cell_directory.h"
+#include "cluster/epoch/coordinator_choice.h"
 #include "cluster/epoch/delta_relay.h"
 #include "cluster/epoch/epoch_limit.h"
-#include "cluster/epoch/failure_detector.h"
+#include "cluster/epoch/hedge_policy.h"
 
 namespace spantree {
 
 class Coordinator {
  public:
-  Coordinator(Member& member, const ForestReplica& replica, Cell& cell, DeltaRelay& relay);
+  // This node's `cell` finds the cuts, also if it has no shards.
+  Coordinator(EpochContext& context, const Cell& cell, DeltaRelay& relay)
+      : context_(context), cell_(cell), relay_(relay) {}
 
-  // The replica has new updates or epochs.
-  void HandleProgress();
-  // The cell's attempt may cover further slots.
-  void HandleCoverage();
-  void HandleCellResult(NodeId cell, const wire::CellResult& result);
-  // Node `coordinator` is collecting results on `base_epoch`.
-  void HandleRival(NodeId coordinator, Epoch base_epoch);
+  void HandleRequest(NodeId coordinator, const wire::EpochRequest& request);
+  void HandleCellResult(NodeId cell, wire::CellResult result);
+  void HandleMessageLoss() {
+    if (round_) round_->gather.ExpireRetryTimer(context_.now);
+  }
+  // Call it after each event.
+  void AdvanceState();
+  TimePoint GetDeadline() const;
 
+  std::vector<NodeId> ListWatchedNodes() const;
   void FillReport(wire::ServiceReport& report) const;
 
  private:
-  enum class Phase : uint8_t { kIdle, kAwaitingTakeover, kCollecting, kCommitting };
+  // This node's part in one attempt.
+  struct Round {
+    Round(wire::AttemptId attempt_id, ScatterGather::Timing timing, TimePoint now)
+        : id(std::move(attempt_id)), start_time(now), gather(timing, now) {}
 
-  Version ChooseVersion() const;
-  uint64_t CountEpochUpdates() const { return ChooseVersion() - replica_.view()->GetVersion(); }
-  NodeId GetIncumbent() const;
-  void WatchIncumbent();
-  void ScheduleTakeoverCheck();
-  void TakeOverIfDue();
-  void StartCollecting();
-  void ScheduleRetry();
-  void ScheduleHedge();
-  std::vector<Slot> ListMissingSlots() const;
-  void RequestResults(const std::vector<Slot>& hedged_slots, bool is_retry);
-  void PlanAndCommit(const Attempt& attempt);
-  void Commit(const DeltaRecord& delta);
+    wire::AttemptId id;
+    TimePoint start_time;
+    ScatterGather gather;
+    CriticalPath path;                               // To the last result.
+    std::vector<wire::CellResult> unmerged_results;  // Not yet passed to the executor.
+    std::shared_ptr<Candidates> candidates = std::make_shared<Candidates>();  // The executor's.
+    bool is_large = false;
+    bool has_hedged = false;
+    bool is_computing = false;
+    std::optional<std::string> payload;  // The planned delta.
+    Lifetime lifetime;
+  };
 
-  Member& member_;
-  const ForestReplica& replica_;
-  Cell& cell_;
+  // An epoch from its proposal until the next attempt can start.
+  struct ProposedEpoch {
+    wire::AttemptId id;
+    TimePoint start_time;
+    CriticalPath path;
+  };
+
+  Version ChooseVersion(const ForestView& base) const;
+  void StartRound(wire::AttemptId id);
+  void AdvanceRound();
+  void SendRequest(const ScatterGather::Request& due);
+  bool NeedsRequest(NodeId node) const;
+  void MergeResults(std::shared_ptr<const Attempt> attempt);
+  void ProposeDelta();
+  void RecordProposedEpoch();
+
+  EpochContext& context_;
+  const Cell& cell_;
   DeltaRelay& relay_;
-  Epoch epoch_;  // The base epoch to which `phase_` and `lifetime_` apply.
-  Phase phase_ = Phase::kIdle;
-  TimePoint phase_start_time_;
-  FailureDetector detector_;
-  bool is_watching_incumbent_ = false;
-  uint64_t awaited_update_count_ = 0;  // At the start of Phase::kAwaitingTakeover.
-  CellDirectory directory_;
-  EpochLimit limit_;
-  // Of the last epoch for which this node collected results.
-  Version base_version_;
-  TimePoint collect_start_time_;
-  bool is_hedge_scheduled_ = false;
-  // Their primaries were late in the last epoch, so they are hedged from the start of the next.
-  std::vector<Slot> late_slots_;
-  CriticalPath path_;  // Of the epoch that is being committed.
+  CoordinatorChoice choice_{context_};
+  EpochLimit limit_{context_.options.max_epoch_updates};
+  std::optional<Round> round_;
+  std::optional<ProposedEpoch> proposed_epoch_;
+  // Of each node's last request or result. Shards can poll a replica that is no cell in this map.
+  std::map<NodeId, TimePoint> contact_times_;
+  HedgePolicy hedge_policy_;
   std::array<Duration, kPathStageNames.size()> path_durations_{};
-  Duration collect_duration_{};
-  Duration merge_duration_{};
-  Duration plan_duration_{};
-  Duration commit_duration_{};
   uint64_t planned_count_ = 0;
   uint64_t planned_update_count_ = 0;
-  uint64_t handover_count_ = 0;
+  uint64_t speculative_count_ = 0;
   uint64_t hedge_count_ = 0;
   uint64_t late_slot_count_ = 0;
   uint64_t cut_count_ = 0;
   uint64_t delta_bytes_ = 0;
-  uint64_t failure_takeover_count_ = 0;
-  uint64_t stall_takeover_count_ = 0;
-  Lifetime lifetime_;
 };
 
 }  // namespace spantree

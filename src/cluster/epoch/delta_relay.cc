@@ -3,58 +3,96 @@
 namespace spantree {
 namespace {
 
-constexpr size_t kFanOut = 4;
-// A large delta goes only to the nodes that the next epoch waits for, and each sends few copies.
-// The other replicas read it from the log's followers, which are less busy.
-constexpr size_t kMinLargeDeltaBytes = 16 << 10;
-constexpr size_t kLargeDeltaFanOut = 2;
-// A socket takes this much at once. The rest is written by this thread, which therefore must not
-// start a long computation before the transfer has had time to finish.
-constexpr size_t kSocketBufferBytes = 128 << 10;
-constexpr size_t kTransferBytesPerMicrosecond = 128;
+// A node sends this fraction of min_broadcast_saving_bytes in about the time of one hop.
+constexpr uint64_t kHopsPerBroadcastSaving = 8;
 
 }  // namespace
 
-// Small values of max_epoch_updates make every delta large, as they do every attempt.
-bool DeltaRelay::IsLarge(const wire::DeltaProposal& proposal) const {
-  return proposal.payload().size() >=
-         std::min(kMinLargeDeltaBytes, member_.options().max_epoch_updates);
+void DeltaRelay::ProposeDelta(const wire::AttemptId& attempt, std::string payload) {
+  wire::Message message;
+  wire::DeltaProposal& proposal = *message.mutable_cluster()->mutable_delta_proposal();
+  *proposal.mutable_attempt() = attempt;
+  proposal.set_coordinator(context_.node);
+  proposal.set_payload(std::move(payload));
+  BroadcastProposal(message);
+  context_.actions.emplace_back(PrepareAction{std::move(proposal)});
 }
 
-void DeltaRelay::ProposeDelta(const DeltaRecord& delta) {
-  wire::DeltaProposal proposal;
-  proposal.mutable_attempt()->set_base_epoch(replica_.view()->GetEpoch().value);
-  proposal.mutable_attempt()->set_tour_hash(replica_.view()->GetTourHash());
-  proposal.mutable_attempt()->set_version(delta.version.value);
-  proposal.set_payload(delta.payload);
-  for (const NodeId node : member_.placement().forest().nodes()) {
-    if (node != member_.node() && (!IsLarge(proposal) || member_.layout().HasEpochJob(node))) {
-      proposal.add_relay_nodes(node);
-    }
+void DeltaRelay::BroadcastProposal(const wire::Message& message) {
+  const EpochTopology& topology = context_.topology;
+  const auto count_stripes = [&, byte_count = message.ByteSizeLong()](size_t node_count) {
+    return kHopsPerBroadcastSaving * byte_count * node_count /
+           context_.options.min_broadcast_saving_bytes;
+  };
+  // One failed relay makes all miss the broadcast. They then read the delta from the log.
+  std::vector<NodeId> nodes = topology.serving_nodes;
+  std::erase_if(
+      nodes, [this](NodeId node) { return node == context_.node || !context_.is_available(node); });
+  if (count_stripes(topology.cells.size()) == 0) {
+    // The next epoch waits for the cells, so they get a small delta in one hop.
+    std::vector<NodeId> cells = topology.cells;
+    std::erase(cells, context_.node);
+    context_.actions.emplace_back(BroadcastAction{cells, ServiceKind::kForest, message, 0});
+    std::erase_if(nodes, std::bind_front(&EpochTopology::IsCell, &topology));
   }
-  HandleProposal(std::move(proposal));
+  if (nodes.empty()) return;
+  context_.actions.emplace_back(
+      BroadcastAction{nodes, ServiceKind::kForest, message, count_stripes(nodes.size())});
 }
 
-void DeltaRelay::HandleProposal(wire::DeltaProposal proposal) {
-  const std::vector<NodeId> nodes(proposal.relay_nodes().begin(), proposal.relay_nodes().end());
-  const size_t child_count =
-      std::min(IsLarge(proposal) ? kLargeDeltaFanOut : kFanOut, nodes.size());
-  for (size_t child = 0; child < child_count; ++child) {
-    proposal.clear_relay_nodes();
-    for (size_t index = child + child_count; index < nodes.size(); index += child_count) {
-      proposal.add_relay_nodes(nodes[index]);
-    }
-    wire::Message message;
-    *message.mutable_cluster()->mutable_delta_proposal() = proposal;
-    member_.runtime().Send({nodes[child], ServiceKind::kForest}, std::move(message));
-  }
+void DeltaRelay::AdvanceState() {
+  const std::optional<PendingEpoch>& pending = context_.forest.pending;
+  if (!pending || pending->is_committed) return delta_.reset();
+  if (std::exchange(delta_, pending->delta) != pending->delta) StartCommit();
+  if (context_.now < commit_time_) return;
+  commit_time_ = TimePoint::max();
+  has_sent_commit_ = true;
+  context_.actions.emplace_back(CommitAction{delta_});
+}
 
-  replica_.ExpectDelta(proposal);
-  const size_t queued_bytes = proposal.payload().size() / kSocketBufferBytes * kSocketBufferBytes;
-  const Duration delay(queued_bytes * child_count / kTransferBytesPerMicrosecond);
-  member_.runtime().Schedule(delay, lifetime_.Guard([this, proposal = std::move(proposal)] {
-    replica_.PrepareDelta(proposal);
-  }));
+void DeltaRelay::StartCommit() {
+  const EpochTopology& topology = context_.topology;
+  const NodeId coordinator = delta_->coordinator;
+  const bool is_own = coordinator == context_.node;
+  attempt_ = MakeAttemptId(*context_.forest.view, delta_->version);
+  const auto rank = static_cast<int>(topology.GetRank(context_.node));
+  commit_time_ =
+      context_.now + (is_own ? 0 : std::max(rank, 1)) *
+                         context_.options.timeouts.GetEpochRetryTimeout(CountUpdates(attempt_));
+  has_sent_commit_ = false;
+
+  const bool needs_receipt = topology.IsCell(coordinator) && topology.IsCell(context_.node);
+  if (needs_receipt && !is_own) {
+    wire::ClusterMessage receipt;
+    *receipt.mutable_delta_receipt() = attempt_;
+    context_.SendToForest(coordinator, std::move(receipt));
+  }
+  awaits_receipt_ = !cell_.HasServedCompetitor(coordinator, Epoch(attempt_.base_epoch()));
+  if (!needs_receipt || !is_own) HandleReceipt(attempt_);
+}
+
+void DeltaRelay::HandleReceipt(const wire::AttemptId& attempt) {
+  if (delta_ && IsSameAttempt(attempt, attempt_) && std::exchange(awaits_receipt_, false)) {
+    context_.actions.emplace_back(SpeculateAction{delta_});
+  }
+}
+
+// A competing coordinator lacks the delta, and needs longer for its own than a commit takes.
+void DeltaRelay::HandleRequest(NodeId coordinator, const wire::EpochRequest& request) {
+  if (delta_ && !has_sent_commit_ && coordinator != delta_->coordinator &&
+      request.attempt().base_epoch() == attempt_.base_epoch()) {
+    commit_time_ = context_.now;
+  }
+}
+
+void DeltaRelay::HandleCommitError(const std::shared_ptr<const DeltaRecord>& delta,
+                                   const Error& error) {
+  if (delta != delta_) return;
+  // STALE_EPOCH is retried too: the competing delta may be uncommitted and may yet be lost.
+  commit_time_ =
+      context_.now + (error.code == wire::STALE_EPOCH
+                          ? context_.options.timeouts.GetEpochRetryTimeout(CountUpdates(attempt_))
+                          : context_.options.timeouts.retry_delay);
 }
 
 }  // namespace spantree

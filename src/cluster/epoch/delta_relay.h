@@ -1,27 +1,43 @@
-// Distributes a planned delta to the forest replicas while the log commits it, so that they apply
-// it during the commit instead of afterwards. It is best effort: a replica that misses the proposal
-// applies the delta when it reads it from the log.
+// Sends a planned delta to the forest replicas, commits it, and decides whether the next epoch may
+// start on it before the commit.
+//
+// A slot replica cannot undo a delta, so it reloads if it has followed one that loses. Three rules
+// make that rare; none is needed for a correct result:
+//   - A replica that has a delta serves no other attempt on its base, and commits it if its
+//     coordinator does not.
+//   - A cell that has served a competing coordinator on that base waits for the commit. A delta
+//     therefore wins only with a replica of every slot that has not followed a loser.
+//   - A coordinator with shards waits until another cell has the delta, since it may be isolated.
 #pragma once
 
-#include "cluster/epoch/forest_replica.h"
+#include "cluster/epoch/cell.h"
 
 namespace spantree {
 
 class DeltaRelay {
  public:
-  DeltaRelay(Member& member, ForestReplica& replica) : member_(member), replica_(replica) {}
+  DeltaRelay(EpochContext& context, const Cell& cell) : context_(context), cell_(cell) {}
 
-  // `delta` was planned by this node on the replica's current view.
-  void ProposeDelta(const DeltaRecord& delta);
-  // Forwards `proposal` to its relay_nodes along a tree, then prepares it on this replica.
-  void HandleProposal(wire::DeltaProposal proposal);
+  // The base of `attempt` must be committed, since the receivers rely on that.
+  void ProposeDelta(const wire::AttemptId& attempt, std::string payload);
+  void HandleRequest(NodeId coordinator, const wire::EpochRequest& request);
+  void HandleReceipt(const wire::AttemptId& attempt);
+  void HandleCommitError(const std::shared_ptr<const DeltaRecord>& delta, const Error& error);
+  // Call it after each event.
+  void AdvanceState();
+  TimePoint GetDeadline() const { return delta_ ? commit_time_ : TimePoint::max(); }
 
  private:
-  bool IsLarge(const wire::DeltaProposal& proposal) const;
+  void BroadcastProposal(const wire::Message& message);
+  void StartCommit();
 
-  Member& member_;
-  ForestReplica& replica_;
-  Lifetime lifetime_;
+  EpochContext& context_;
+  const Cell& cell_;
+  std::shared_ptr<const DeltaRecord> delta_;  // The pending delta, until it is committed.
+  wire::AttemptId attempt_;                   // Of `delta_`.
+  TimePoint commit_time_;                     // TimePoint::max() during a call.
+  bool has_sent_commit_ = false;
+  bool awaits_receipt_ = false;
 };
 
 }  // namespace spantree

@@ -4,23 +4,15 @@
 #include <memory>
 
 #include "cluster/bulk/bulk_follower.h"
-#include "cluster/epoch/epoch_history.h"
-#include "cluster/epoch/maintained_forest.h"
+#include "cluster/epoch/delta_pipeline.h"
 #include "cluster/member/checkpointer.h"
 
 namespace spantree {
 
-// A delta with this payload keeps the tree and its version, and replaces the tour by the canonical
-// one. A forest that is recomputed from the shards commits it, since the old tour is lost.
-inline constexpr std::string_view kTourResetDelta;
-
-// After this long without updates, cells spend messages to shorten the next epoch.
-inline constexpr Duration kIdleDuration = std::chrono::milliseconds(100);
-
 class ForestReplica {
  public:
   struct Listener {
-    Task on_progress;          // After each read from the log, successful or not.
+    Task on_progress;          // After each read from the log, and each change of the ForestState.
     Task on_log_discontinued;  // The log no longer continues this forest. May destroy the replica.
   };
 
@@ -28,12 +20,10 @@ class ForestReplica {
   ForestReplica(Member& member, Checkpointer& checkpointer, std::unique_ptr<Forest> forest,
                 const LogBounds& start_bounds, Listener listener);
 
-  const std::shared_ptr<const ForestView>& view() const { return view_; }
-  const EpochHistory& history() const { return history_; }
-  const BulkFollower& bulk_follower() const { return bulk_follower_; }
-  // The node that committed the last delta, if this replica has applied any.
-  std::optional<NodeId> last_coordinator() const { return last_coordinator_; }
-  Duration apply_duration() const { return apply_duration_; }
+  const std::shared_ptr<const ForestView>& view() const { return pipeline_.state().view; }
+  const EpochHistory& history() const { return pipeline_.state().history; }
+  BulkFollower& bulk_follower() { return bulk_follower_; }
+  DeltaPipeline& pipeline() { return pipeline_; }
 
   // Caught up since start-up. A read also needs a lease (PublishedView).
   bool CanAnswerReads() const;
@@ -44,18 +34,8 @@ class ForestReplica {
   bool IsCurrent() const;
   bool HasLogContact() const;
 
-  // Keeps the payload of `proposal`, so that the log need not send it if it commits that delta.
-  void ExpectDelta(const wire::DeltaProposal& proposal);
-  // Applies an uncommitted delta on a view that stays private until the delta is committed, and is
-  // discarded if another one is. Does nothing unless the delta continues view().
-  void PrepareDelta(const wire::DeltaProposal& proposal);
-  // Names view() as the base of `request`.
-  void FillBase(wire::EpochRequest& request) const;
-  // Publishes the prepared delta if it leads to the base of `request`, which is a committed epoch.
-  void ConfirmPreparedDelta(NodeId coordinator, const wire::EpochRequest& request);
-
-  // A slot is loading, so the history retains more splices for a while.
-  void RecordLabelRequest();
+  // DeltaPipeline::AddProposal. The log then need not send the payload if it commits that delta.
+  void AddProposal(wire::DeltaProposal proposal);
 
   // Includes the sites of an open bulk run.
   uint64_t CountSites() const;
@@ -68,49 +48,37 @@ class ForestReplica {
     TimePoint time;
   };
 
-  struct PreparedDelta {
-    std::string payload;
-    AppliedDelta applied;
-  };
-
-  void ReplaceForest(std::unique_ptr<Forest> forest);
   bool PrefersLeader() const;
+<<<<<<< HEAD
   void ReadLog(Epoch after_epoch);
   void HandleReadResult(Result<ReadResult> records);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  void ReadLog(Epoch after_epoch);
+=======
+  void ReadLog();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   static bool ContinuesReplica(const Result<ReadResult>& records);
   void HandleRecords(ReadResult& records);
-  void ApplyDelta(const DeltaRecord& delta);
-  void PublishEpoch(const AppliedDelta& applied);
   void ApplyBulkDelta(const DeltaRecord& delta);
-  void TrackLag(Epoch last_epoch);
-  void StartCompactionIfDue();
+  void HandleProgress();
+  void TrackLag(Epoch last_epoch, bool has_next_delta);
   void WriteCheckpointIfDue();
 
   Member& member_;
   Checkpointer& checkpointer_;
   const LogBounds start_bounds_;
   const Listener listener_;
-  std::optional<MaintainedForest> forest_;  // Always set.
-  std::shared_ptr<const ForestView> view_;
-  std::optional<PreparedDelta> prepared_;  // If set, `forest_` is one epoch ahead of `view_`.
+  DeltaPipeline pipeline_;
+  BulkFollower bulk_follower_;
   std::shared_ptr<const KnownPayload> expected_payload_;
+  bool is_reading_ = false;  // If false, the pipeline has deltas that it has not started.
   uint64_t last_epoch_update_count_ = 0;
   TimePoint last_update_time_;
-  EpochHistory history_;
-  BulkFollower bulk_follower_;
-  std::optional<NodeId> last_coordinator_;
   std::optional<TimePoint> log_contact_time_;
-  std::optional<TimePoint> label_request_time_;
-  TimePoint publication_time_;  // Of the last ordinary epoch.
   std::optional<Milestone> next_milestone_;
   bool has_caught_up_ = false;
-  bool is_behind_ = false;
-  uint64_t tree_change_count_ = 0;
-  uint64_t prepared_count_ = 0;
-  uint64_t confirmed_count_ = 0;
-  uint64_t discarded_count_ = 0;
+  bool is_behind_ = true;
   uint64_t bulk_epoch_count_ = 0;
-  Duration apply_duration_{};
   Lifetime lifetime_;
 };
 

@@ -4,27 +4,39 @@
 
 namespace spantree {
 
-AppliedDelta MaintainedForest::ApplyDelta(std::string_view encoded_delta, Version version) {
-  // ApplyDelta waits for the index anyway, and in a series of deltas there is no other opportunity.
-  if (is_indexing_) AdvanceCompaction(/*is_idle=*/false);
-  AppliedDelta applied = forest_->ApplyDelta(encoded_delta, version);
-  is_indexing_ = true;
+void MaintainedForest::ModifyForest(std::function<void(Forest&)> apply_deltas, Task done) {
   view_lifetime_.Renew();
-  // The caller first uses the cores for the next epoch's cuts.
-  runtime_.Schedule(Duration(0), view_lifetime_.Guard([this] { StartIndexing(); }));
-  return applied;
+  if (std::exchange(phase_, Phase::kApplying) == Phase::kIndexing) {
+    // The delta needs the index anyway, and in a series of deltas there is no other opportunity.
+    return runtime_.RunInBackground(
+        Lane::kEpoch, [view = GetView()] { view->GetIndexedTree(); }, lifetime_.Guard([=, this] {
+          AdvanceCompaction(/*is_idle=*/false);
+          ModifyForest(apply_deltas, done);
+        }));
+  }
+  runtime_.RunInBackground(
+      Lane::kEpoch, [forest = forest_, work = std::move(apply_deltas)] { work(*forest); },
+      lifetime_.Guard([this, done = std::move(done)] {
+        phase_ = Phase::kIndexing;
+        runtime_.Schedule(Duration(0), view_lifetime_.Guard([this] {
+          // The caller first uses the cores for the next epoch's cuts.
+          runtime_.RunInBackground(
+              Lane::kEpoch, [] {}, view_lifetime_.Guard([this] { StartIndexing(); }));
+        }));
+        done();
+      }));
 }
 
 void MaintainedForest::StartIndexing() {
   runtime_.RunInBackground(
       Lane::kIndex, [view = GetView()] { view->GetIndexedTree(); }, view_lifetime_.Guard([this] {
-        is_indexing_ = false;
+        phase_ = Phase::kIndexed;
         AdvanceCompaction(/*is_idle=*/false);
       }));
 }
 
 void MaintainedForest::StartCompactionIfDue(bool is_idle) {
-  if (!is_indexing_) AdvanceCompaction(is_idle);
+  if (phase_ == Phase::kIndexed) AdvanceCompaction(is_idle);
 }
 
 bool MaintainedForest::IsRebuildOverdue() {

@@ -1,5 +1,6 @@
-// A Forest whose path index and compaction run on the lanes of a runtime. Used on the service's
-// thread, which starts and installs a compaction only when that needs no wait for the index.
+// A Forest whose deltas, path index and compaction run on the lanes of a runtime. Used on the
+// service's thread, which starts and installs a compaction only between deltas, and only when that
+// needs no wait for the index.
 #pragma once
 
 #include <memory>
@@ -17,21 +18,25 @@ class MaintainedForest {
   MaintainedForest(Runtime& runtime, std::unique_ptr<Forest> forest, Task on_compacted)
       : runtime_(runtime), forest_(std::move(forest)), on_compacted_(std::move(on_compacted)) {}
 
+  // Neither may be called between ModifyForest and its `done`.
   std::shared_ptr<const ForestView> GetView() const { return forest_->GetView(); }
-  AppliedDelta ApplyDelta(std::string_view encoded_delta, Version version);
+  void ModifyForest(std::function<void(Forest&)> apply_deltas, Task done);
+
   void StartCompactionIfDue(bool is_idle);
   // Starts a due job first. Waits for the index, as the next ApplyDelta would.
   bool IsRebuildOverdue();
 
  private:
+  enum class Phase : uint8_t { kIndexed, kApplying, kIndexing };
+
   void StartIndexing();
   // Installs the results of finished jobs, and starts a job if one is due.
   void AdvanceCompaction(bool is_idle);
 
   Runtime& runtime_;
-  const std::unique_ptr<Forest> forest_;
+  const std::shared_ptr<Forest> forest_;  // Lane::kEpoch has it during Phase::kApplying.
   const Task on_compacted_;
-  bool is_indexing_ = false;
+  Phase phase_ = Phase::kIndexed;
   std::vector<Task> finished_jobs_;  // BackgroundJob::finish of each.
   Lifetime lifetime_;
   Lifetime view_lifetime_;

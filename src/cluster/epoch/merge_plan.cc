@@ -4,13 +4,19 @@
 
 namespace spantree {
 
-MergePlan::MergePlan(const std::map<Slot, NodeId>& primaries, size_t max_member_count) {
+MergePlan::MergePlan(std::map<Slot, NodeId> primaries, size_t max_member_count) {
   if (max_member_count < kMinMemberCount) return;
+  SlotCoverage coverage;
+  std::erase_if(primaries, [&](const auto& entry) {
+    if (coverage.OverlapsSlot(entry.first)) return true;
+    coverage.AddSlot(entry.first);
+    return false;
+  });
   merges_.resize((primaries.size() + max_member_count - 1) / max_member_count);
   size_t index = 0;
   for (const auto& [slot, node] : primaries) {
     wire::MergeMembers& members = merges_[index++ * merges_.size() / primaries.size()];
-    members.add_slots(slot);
+    members.add_slots(slot.value);
     members.add_nodes(node);
   }
   std::erase_if(merges_, [](const wire::MergeMembers& members) {
@@ -21,7 +27,7 @@ MergePlan::MergePlan(const std::map<Slot, NodeId>& primaries, size_t max_member_
 const wire::MergeMembers* MergePlan::FindMembers(Slot slot, NodeId node) const {
   for (const wire::MergeMembers& members : merges_) {
     for (int rank = 0; rank < members.slots_size(); ++rank) {
-      if (members.slots(rank) == slot && members.nodes(rank) == node) return &members;
+      if (members.slots(rank) == slot.value && members.nodes(rank) == node) return &members;
     }
   }
   return nullptr;

@@ -1,42 +1,47 @@
 #include "cluster/epoch/payload_broadcaster.h"
 
-#include "cluster/codec/shared_payloads.h"
-#include "io/checksum.h"
-#include "rpc/broadcast.h"
-
 namespace spantree {
 
-void PayloadBroadcaster::OmitPayloads(NodeId receiver, wire::WorkReply& work) {
-  const std::vector<std::string*> payloads = ListSharedPayloads(work);
-  for (size_t index = 0; index < payloads.size(); ++index) {
-    const SentPayload* sent = BroadcastOnce(*payloads[index]);
-    if (sent == nullptr || !std::ranges::binary_search(sent->receivers, receiver)) continue;
-    wire::WorkReply::OmittedPayload& omitted = *work.add_omitted_payloads();
+void PayloadBroadcaster::OmitPayloads(WorkOrder& order) {
+  // `index` is that of ListSharedPayloads.
+  const auto omit_payload = [&](uint32_t index, std::shared_ptr<const SharedPayload>& payload) {
+    const SentPayload* sent = BroadcastOnce(*payload);
+    if (sent == nullptr ||
+        !std::ranges::binary_search(sent->receivers, order.caller.address.node)) {
+      return;
+    }
+    wire::WorkReply::OmittedPayload& omitted = *order.reply.add_omitted_payloads();
     omitted.set_index(index);
     omitted.set_checksum(sent->checksum);
-    omitted.set_byte_count(payloads[index]->size());
-    payloads[index]->clear();
-  }
+    omitted.set_byte_count(payload->bytes.size());
+    payload.reset();
+  };
+  if (order.fragments) omit_payload(0, order.fragments);
+  if (!order.splices.empty()) omit_payload(1, order.splices.back());
+}
+
+void PayloadBroadcaster::RemoveReceiver(NodeId node) {
+  for (SentPayload& sent : sent_payloads_) std::erase(sent.receivers, node);
 }
 
 const PayloadBroadcaster::SentPayload* PayloadBroadcaster::BroadcastOnce(
-    const std::string& payload) {
-  const uint64_t checksum = ComputeChecksum(payload);
-  const auto sent = std::ranges::find(sent_payloads_, checksum, &SentPayload::checksum);
+    const SharedPayload& payload) {
+  const auto sent = std::ranges::find(sent_payloads_, payload.checksum, &SentPayload::checksum);
   if (sent != sent_payloads_.end()) return &*sent;
 
   std::vector<NodeId> receivers = pollers_.ListNodes();
-  std::erase(receivers, member_.node());
+  std::erase(receivers, context_.node);
   // A broadcast takes as long as two copies.
   if (receivers.size() <= 2 ||
-      payload.size() * (receivers.size() - 2) < member_.options().min_broadcast_saving_bytes) {
+      payload.bytes.size() * (receivers.size() - 2) < context_.options.min_broadcast_saving_bytes) {
     return nullptr;
   }
   wire::Message message;
-  message.mutable_cluster()->set_shared_payload(payload);
-  Broadcast(member_.runtime(), receivers, ServiceKind::kShard, message);
+  message.mutable_cluster()->set_shared_payload(payload.bytes);
+  context_.actions.emplace_back(
+      BroadcastAction{receivers, ServiceKind::kShard, std::move(message)});
   if (sent_payloads_.size() == kRecentSharedPayloadCount) sent_payloads_.pop_front();
-  return &sent_payloads_.emplace_back(checksum, std::move(receivers));
+  return &sent_payloads_.emplace_back(payload.checksum, std::move(receivers));
 }
 
 }  // namespace spantree

@@ -5,17 +5,20 @@
 
 #include <deque>
 
+#include "cluster/epoch/epoch_context.h"
 #include "cluster/epoch/recent_pollers.h"
-#include "cluster/member/member.h"
+#include "cluster/epoch/work_order.h"
 
 namespace spantree {
 
 class PayloadBroadcaster {
  public:
-  PayloadBroadcaster(Member& member, const RecentPollers& pollers)
-      : member_(member), pollers_(pollers) {}
+  PayloadBroadcaster(EpochContext& context, const RecentPollers& pollers)
+      : context_(context), pollers_(pollers) {}
 
-  void OmitPayloads(NodeId receiver, wire::WorkReply& work);
+  void OmitPayloads(WorkOrder& order);
+  // `node` has missed a broadcast. Later epochs can have the same payload, and must not omit it.
+  void RemoveReceiver(NodeId node);
 
  private:
   struct SentPayload {
@@ -24,9 +27,9 @@ class PayloadBroadcaster {
   };
 
   // Returns null if `payload` has not been broadcast, and is not worth that.
-  const SentPayload* BroadcastOnce(const std::string& payload);
+  const SentPayload* BroadcastOnce(const SharedPayload& payload);
 
-  Member& member_;
+  EpochContext& context_;
   const RecentPollers& pollers_;
   std::deque<SentPayload> sent_payloads_;
 };

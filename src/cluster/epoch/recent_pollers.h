@@ -2,10 +2,11 @@
 // involves only those in exchanges that wait for every participant.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
-#include "graph/ids.h"
+#include "graph/slot.h"
 #include "io/runtime.h"
 
 namespace spantree {
@@ -15,10 +16,16 @@ class RecentPollers {
   void RecordPoll(NodeId node, const wire::WorkRequest& request) {
     Poller& poller = pollers_[node];
     poller.has_polled = true;
+    poller.is_busy = false;
     poller.primary_slots.clear();
     for (const wire::WorkRequest::Slot& replica : request.slots()) {
-      if (!replica.is_secondary()) poller.primary_slots.push_back(replica.slot());
+      if (!replica.is_secondary()) poller.primary_slots.emplace_back(replica.slot());
     }
+  }
+
+  // Until its next poll, `node` has work that the next attempt does not need.
+  void MarkBusy(NodeId node) {
+    if (pollers_.contains(node)) pollers_.at(node).is_busy = true;
   }
 
   void StartAttempt() {
@@ -33,9 +40,13 @@ class RecentPollers {
     return nodes;
   }
 
+  // Omits the busy nodes, for which all others would wait, unless they are more than a quarter.
   std::map<Slot, NodeId> ListPrimaries() const {
+    const size_t busy_count =
+        std::ranges::count_if(pollers_, [](const auto& entry) { return entry.second.is_busy; });
     std::map<Slot, NodeId> primaries;
     for (const auto& [node, poller] : pollers_) {
+      if (poller.is_busy && 4 * busy_count <= pollers_.size()) continue;
       for (const Slot slot : poller.primary_slots) primaries[slot] = node;
     }
     return primaries;
@@ -44,6 +55,7 @@ class RecentPollers {
  private:
   struct Poller {
     bool has_polled = false;  // During the current attempt.
+    bool is_busy = false;
     std::vector<Slot> primary_slots;
   };
 

@@ -1,31 +1,38 @@
 #include "cluster/epoch/result_forwarder.h"
 
-#include "cluster/member/stage_timer.h"
+#include "graph/link_codec.h"
 
 namespace spantree {
+namespace {
 
-bool ResultForwarder::AddSubscriber(NodeId coordinator, Epoch base_epoch, bool resends_results) {
-  Subscriber& subscriber = subscribers_[coordinator];
-  if (base_epoch < subscriber.base_epoch) return false;
-  if (base_epoch > subscriber.base_epoch || resends_results) subscriber = {base_epoch, 0};
-  return true;
+constexpr Duration kMinForwardingDelay = std::chrono::microseconds(500);
+
+template <class Element>
+void AppendElements(const std::vector<Element>& elements, std::vector<Element>& output) {
+  output.insert(output.end(), elements.begin(), elements.end());
 }
 
-void ResultForwarder::RewindSubscriber(NodeId coordinator, const wire::EpochRequest& request,
-                                       const Attempt& attempt) {
-  const std::vector<Slot> missing_slots(request.missing_slots().begin(),
-                                        request.missing_slots().end());
-  size_t& sent_slot_count = subscribers_.at(coordinator).sent_slot_count;
-  // A coordinator on a lower version has none of this attempt's results.
-  sent_slot_count = attempt.version() == Version(request.attempt().version())
-                        ? std::min(sent_slot_count, attempt.CountSlotsCoveredBefore(missing_slots))
-                        : 0;
+}  // namespace
+
+ResultForwarder::ResultForwarder(EpochContext& context, std::shared_ptr<const Attempt> attempt,
+                                 TimePoint start_time)
+    : context_(context), attempt_(std::move(attempt)), relay_(kMinForwardingDelay, start_time) {}
+
+bool ResultForwarder::NeedsSearch(const wire::WorkRequest::Slot& replica) const {
+  const Slot slot(replica.slot());
+  if (relay_.coverage().ContainsSlot(slot)) return false;
+  return !replica.is_secondary() || hedged_slots_.contains(slot) ||
+         (replica.is_eager() && !spare_results_.contains(slot));
 }
 
-void ResultForwarder::RewindAllSubscribers() {
-  for (auto& [node, subscriber] : subscribers_) subscriber.sent_slot_count = 0;
+void ResultForwarder::RepeatResults(NodeId coordinator, Slot slot) {
+  const auto first = std::ranges::find_if(covered_slots_, std::bind_front(&Slot::Overlaps, slot),
+                                          &CoveredSlot::slot);
+  size_t& sent_count = sent_counts_.at(coordinator);
+  sent_count = std::min<size_t>(sent_count, first - covered_slots_.begin());
 }
 
+<<<<<<< HEAD
 void ResultForwarder::ForwardResults(const Attempt& attempt, CriticalPath path) {
   for (auto& [node, subscriber] : subscribers_) {
     if (subscriber.base_epoch != attempt.base_epoch()) continue;
@@ -39,14 +46,121 @@ void ResultForwarder::ForwardResults(const Attempt& attempt, CriticalPath path) 
     ++message_count_;
     byte_count_ += message.ByteSizeLong();
     member_.rpc().Send({node, ServiceKind::kForest}, std::move(message));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+void ResultForwarder::ForwardResults(const Attempt& attempt, CriticalPath path) {
+  for (auto& [node, subscriber] : subscribers_) {
+    if (subscriber.base_epoch != attempt.base_epoch()) continue;
+    if (subscriber.sent_slot_count == attempt.GetCoveredCount()) continue;
+    const StageTimer timer(member_.runtime(), forward_duration_);
+    wire::Message message;
+    *message.mutable_cluster()->mutable_cell_result() =
+        attempt.MergeResults(std::exchange(subscriber.sent_slot_count, attempt.GetCoveredCount()));
+    path.EndStage(PathStage::kCellMerge, member_.runtime().GetTime());
+    path.Encode(*message.mutable_cluster()->mutable_cell_result()->mutable_path());
+    ++message_count_;
+    byte_count_ += message.ByteSizeLong();
+    member_.runtime().Send({node, ServiceKind::kForest}, std::move(message));
+=======
+void ResultForwarder::HedgeSlot(Slot slot) {
+  if (!hedged_slots_.insert(slot).second) return;
+  if (const auto spare = spare_results_.extract(slot)) {
+    AddSlotResult(std::move(spare.mapped().first), spare.mapped().second);
+  }
+  due_count_ = covered_slots_.size();
+}
+
+void ResultForwarder::RecordSearch(const wire::WorkRequest::Slot& replica) {
+  const Slot slot(replica.slot());
+  if (replica.is_secondary() && !hedged_slots_.contains(slot)) return;
+  relay_.AwaitResult(slot, GetReplicaRole(replica.is_secondary()));
+}
+
+void ResultForwarder::AddSlotResult(wire::SlotResult result, const CriticalPath& path) {
+  const Slot slot(result.slot());
+  const bool is_from_secondary = result.is_from_secondary();
+  if (is_from_secondary && !hedged_slots_.contains(slot)) {
+    spare_results_.try_emplace(slot, std::move(result), path);
+    return;
+  }
+  if (result.part() == wire::SlotResult::CHANGED_LINKS) {
+    if (relay_.coverage().ContainsSlot(slot) || classified_links_.contains(slot)) return;
+    return ClassifyResult(std::move(result),
+                          classified_links_[slot] = std::make_shared<Candidates>());
+  }
+  const bool is_whole = result.part() == wire::SlotResult::WHOLE;
+  if (!is_whole && !classified_links_.contains(slot) && !relay_.coverage().ContainsSlot(slot))
+    return;
+  if (!relay_.AddResult(slot, GetReplicaRole(is_from_secondary), context_.now)) return;
+  path_ = path;
+  covered_slots_.push_back(
+      {slot, is_from_secondary,
+       is_whole ? std::make_shared<Candidates>() : classified_links_.at(slot)});
+  ClassifyResult(std::move(result), covered_slots_.back().candidates);
+}
+
+void ResultForwarder::ClassifyResult(wire::SlotResult result,
+                                     std::shared_ptr<Candidates> candidates) {
+  const uint64_t update_count = CountUpdates(attempt_->id) / Slot(result.slot()).count();
+  auto classify_links = [attempt = attempt_, result = std::move(result),
+                         candidates = std::move(candidates)] {
+    if (result.part() != wire::SlotResult::CERTIFICATE) {
+      ClassifyLinks(*attempt->base, attempt->cuts, DecodeList<Link>(result.changed_links()),
+                    *candidates);
+    }
+    if (result.part() != wire::SlotResult::CHANGED_LINKS) {
+      AppendElements(DecodeList<LabelledLink>(result.certificate()), candidates->crossing);
+    }
+  };
+  context_.actions.emplace_back(
+      ComputeAction{Computation::kClassify, update_count, std::move(classify_links), nullptr});
+}
+
+void ResultForwarder::AdvanceState() {
+  if (relay_.TakeDueForwarding(context_.now)) due_count_ = covered_slots_.size();
+  for (auto& [coordinator, sent_count] : sent_counts_) {
+    if (is_merging_ || sent_count >= due_count_) continue;
+    ForwardResults(coordinator, std::exchange(sent_count, covered_slots_.size()));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
 }
 
-void ResultForwarder::FillReport(wire::ServiceReport& report) const {
-  auto& metrics = *report.mutable_metrics();
-  AddMetric(metrics, "forward_microseconds_total", forward_duration_.count());
-  AddMetric(metrics, "forwarded_messages_total", message_count_);
-  AddMetric(metrics, "forwarded_bytes_total", byte_count_);
+void ResultForwarder::ForwardResults(NodeId coordinator, size_t first_index) {
+  is_merging_ = true;
+  const auto unsent = std::span(covered_slots_).subspan(first_index);
+  context_.StartComputation(
+      Computation::kMerge, attempt_->cuts.links.size(),
+      [attempt = attempt_, slots = std::vector(unsent.begin(), unsent.end())] {
+        return MergeResults(*attempt, slots);
+      },
+      lifetime_.Guard([this, coordinator, path = path_](wire::CellResult result) mutable {
+        is_merging_ = false;
+        path.EndStage(PathStage::kCellMerge, context_.now);
+        path.Encode(*result.mutable_path());
+        wire::ClusterMessage message;
+        *message.mutable_cell_result() = std::move(result);
+        context_.SendToForest(coordinator, std::move(message));
+      }));
+}
+
+wire::CellResult ResultForwarder::MergeResults(const Attempt& attempt,
+                                               std::span<const CoveredSlot> slots) {
+  wire::CellResult result;
+  *result.mutable_attempt() = attempt.id;
+  Candidates merged;
+  for (const auto& [slot, is_from_secondary, candidates] : slots) {
+    wire::CellResult::Slot& covered = *result.add_slots();
+    covered.set_slot(slot.value);
+    covered.set_is_from_secondary(is_from_secondary);
+    AppendElements(candidates->crossing, merged.crossing);
+    AppendElements(candidates->light, merged.light);
+    AppendElements(candidates->unlabelled_light, merged.unlabelled_light);
+  }
+  // Sparsification: the merged certificate has at most one link per cut.
+  KeepSpanningForest(merged.crossing, attempt.cuts.fragments);
+  result.set_crossing_links(EncodeList(merged.crossing));
+  result.set_light_links(EncodeList(merged.light));
+  result.set_unlabelled_light_links(EncodeList(merged.unlabelled_light));
+  return result;
 }
 
 }  // namespace spantree

@@ -1,43 +1,69 @@
-// Sends a cell's results to the coordinators that asked for them. A message has the slots that were
-// covered since the previous message to that coordinator.
+// Gathers the results of a cell's shards in one attempt, classifies and merges them, and sends them
+// to the subscribed coordinators. A message has the slots that were covered since the previous
+// message to that coordinator.
 #pragma once
 
 #include <map>
 
 #include "cluster/epoch/attempt.h"
-#include "cluster/member/member.h"
+#include "cluster/epoch/epoch_context.h"
+#include "io/lifetime.h"
 #include "rpc/critical_path.h"
+#include "rpc/scatter_gather.h"
 
 namespace spantree {
 
+inline ReplicaRole GetReplicaRole(bool is_secondary) {
+  return is_secondary ? ReplicaRole::kSecondary : ReplicaRole::kPrimary;
+}
+
 class ResultForwarder {
  public:
-  explicit ResultForwarder(Member& member) : member_(member) {}
+  ResultForwarder(EpochContext& context, std::shared_ptr<const Attempt> attempt,
+                  TimePoint start_time);
 
-  // Returns false if `coordinator` has asked for a later epoch. With `resends_results`, it gets the
-  // results on `base_epoch` again.
-  bool AddSubscriber(NodeId coordinator, Epoch base_epoch, bool resends_results);
-  // `coordinator` is a subscriber, and gets the results of request.missing_slots() again.
-  void RewindSubscriber(NodeId coordinator, const wire::EpochRequest& request,
-                        const Attempt& attempt);
-  // For a new attempt.
-  void RewindAllSubscribers();
-  // `path` leads to the last result.
-  void ForwardResults(const Attempt& attempt, CriticalPath path);
+  const std::shared_ptr<const Attempt>& attempt() const { return attempt_; }
+  // A secondary replica searches only if it is eager or its slot is hedged.
+  bool NeedsSearch(const wire::WorkRequest::Slot& replica) const;
+  bool AwaitsPrimaries() const { return relay_.AwaitsResults(ReplicaRole::kPrimary); }
 
-  void FillReport(wire::ServiceReport& report) const;
+  void AddSubscriber(NodeId coordinator) { sent_counts_.try_emplace(coordinator); }
+  // The subscriber `coordinator` gets the results that overlap `slot` again.
+  void RepeatResults(NodeId coordinator, Slot slot);
+  // Accepts the results of secondary replicas for `slot`, including one that has been set aside.
+  void HedgeSlot(Slot slot);
+  void RecordSearch(const wire::WorkRequest::Slot& replica);
+  // `result` belongs to this attempt, and `path` leads to it.
+  void AddSlotResult(wire::SlotResult result, const CriticalPath& path);
+  // Call it after each event.
+  void AdvanceState();
+  TimePoint GetDeadline() const { return relay_.GetDeadline(); }
 
  private:
-  struct Subscriber {
-    Epoch base_epoch;
-    size_t sent_slot_count = 0;
+  struct CoveredSlot {
+    Slot slot;
+    bool is_from_secondary = false;
+    std::shared_ptr<Candidates> candidates;  // Only the executor reads or writes them.
   };
 
-  Member& member_;
-  std::map<NodeId, Subscriber> subscribers_;
-  Duration forward_duration_{};
-  uint64_t message_count_ = 0;
-  uint64_t byte_count_ = 0;
+  static wire::CellResult MergeResults(const Attempt& attempt, std::span<const CoveredSlot> slots);
+  void ClassifyResult(wire::SlotResult result, std::shared_ptr<Candidates> candidates);
+  void ForwardResults(NodeId coordinator, size_t first_index);
+
+  EpochContext& context_;
+  const std::shared_ptr<const Attempt> attempt_;
+  GatherRelay relay_;
+  std::set<Slot> hedged_slots_;
+  // From the secondaries of slots that are not hedged.
+  std::map<Slot, std::pair<wire::SlotResult, CriticalPath>> spare_results_;
+  // Of split results that lack their certificate.
+  std::map<Slot, std::shared_ptr<Candidates>> classified_links_;
+  std::vector<CoveredSlot> covered_slots_;
+  size_t due_count_ = 0;                  // The first covered slots, which wait for no others.
+  std::map<NodeId, size_t> sent_counts_;  // By subscriber.
+  bool is_merging_ = false;
+  CriticalPath path_;  // To the last result that covered a slot.
+  Lifetime lifetime_;
 };
 
 }  // namespace spantree

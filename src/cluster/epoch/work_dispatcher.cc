@@ -1,117 +1,158 @@
 #include "cluster/epoch/work_dispatcher.h"
 
 namespace spantree {
-namespace {
-
-// An idle poll is answered after this long, which tells the shard that its cell is alive.
-constexpr Duration kPollDuration = std::chrono::milliseconds(100);
-
-}  // namespace
 
 void WorkDispatcher::HandleWorkRequest(const Caller& caller, wire::WorkRequest request) {
-  Poll poll{caller, std::move(request)};
+  if (request.has_missed_broadcast()) broadcaster_.RemoveReceiver(caller.address.node);
+  Poll poll{caller, std::move(request),
+            context_.now + context_.options.timeouts.GetWorkPollDuration()};
   if (!poll.request.slots().empty()) pollers_.RecordPoll(caller.address.node, poll.request);
-  if (poll.request.slots().empty() || HasWork(poll)) return AnswerPoll(poll);
+  if (poll.request.slots().empty() || HasWork(poll, state_.is_large)) return AnswerPoll(poll);
+  expiry_time_ = std::min(expiry_time_, poll.expiry_time);
   polls_[caller.address.node] = std::move(poll);
-  member_.runtime().Schedule(kPollDuration, lifetime_.Guard([this, caller] {
-    const auto entry = polls_.find(caller.address.node);
-    if (entry == polls_.end() || entry->second.caller.request_id != caller.request_id) return;
-    AnswerPoll(entry->second);
-    polls_.erase(entry);
-  }));
+}
+
+const Attempt* WorkDispatcher::FindAttempt() const {
+  if (!state_.forwarder) return nullptr;
+  const Attempt* attempt = state_.forwarder->attempt().get();
+  return attempt->base->GetEpoch() == context_.forest.GetShardView()->GetEpoch() ? attempt
+                                                                                 : nullptr;
 }
 
 // Before the attempt, a secondary would delay the search of its node's primary. During it, one that
 // is more than one epoch behind follows that search in the same reply, so that it cannot starve.
 bool WorkDispatcher::IsDeferred(const wire::WorkRequest::Slot& replica) const {
-  if (!state_.is_large || !replica.is_secondary() || state_.hedged_slots.contains(replica.slot())) {
+  if (!state_.is_large || !replica.is_secondary() ||
+      state_.hedged_slots.contains(Slot(replica.slot())) || !context_.forest.GetAttemptBase()) {
     return false;
   }
-  return !state_.attempt || (!have_primaries_finished_ &&
-                             Epoch(replica.label_epoch()) + 1 >= replica_.view()->GetEpoch());
+  const Attempt* attempt = FindAttempt();
+  return attempt == nullptr ||
+         (!have_primaries_finished_ && replica.label_epoch() + 1 >= attempt->id.base_epoch());
 }
 
-wire::WorkRequest WorkDispatcher::SelectReplicas(wire::WorkRequest request) const {
-  auto& slots = *request.mutable_slots();
-  const auto deferred =
-      std::ranges::remove_if(slots, std::bind_front(&WorkDispatcher::IsDeferred, this));
-  slots.erase(deferred.begin(), deferred.end());
-  return request;
+ShardFeed::Task WorkDispatcher::ChooseTask(const wire::WorkRequest::Slot& replica) const {
+  using enum ShardFeed::Task;
+  const bool needs_search = FindAttempt() != nullptr && state_.forwarder->NeedsSearch(replica);
+  if (feed_.IsAhead(replica)) {
+    return needs_search && stalled_slots_.contains(Slot(replica.slot())) ? kReload : kNone;
+  }
+  if (IsDeferred(replica)) return kNone;
+  return needs_search ? kSearch : kAdvance;
 }
 
-bool WorkDispatcher::HasWork(const Poll& poll) const {
-  const wire::WorkRequest request = SelectReplicas(poll.request);
-  return feed_.NeedsSearch(request, state_.attempt.get()) ||
-         feed_.NeedsAdvance(request, state_.is_large);
-}
-
-void WorkDispatcher::AnswerPollsWithWork() {
-  std::erase_if(polls_, [&](const auto& entry) {
-    if (!HasWork(entry.second)) return false;
-    AnswerPoll(entry.second);
-    return true;
+bool WorkDispatcher::HasWork(const Poll& poll, bool is_eager) const {
+  return std::ranges::any_of(poll.request.slots(), [&](const wire::WorkRequest::Slot& replica) {
+    const ShardFeed::Task task = ChooseTask(replica);
+    return task == ShardFeed::Task::kAdvance ? feed_.NeedsAdvance(replica, is_eager)
+                                             : task != ShardFeed::Task::kNone;
   });
 }
 
-void WorkDispatcher::AdvanceIdleShards() {
-  if (state_.attempt) return;
+void WorkDispatcher::AnswerPolls(bool is_eager) {
+  expiry_time_ = TimePoint::max();
   std::erase_if(polls_, [&](const auto& entry) {
-    if (!feed_.NeedsAdvance(SelectReplicas(entry.second.request), /*is_eager=*/true)) return false;
-    AnswerPoll(entry.second);
+    const Poll& poll = entry.second;
+    if (context_.now < poll.expiry_time && !HasWork(poll, is_eager)) {
+      expiry_time_ = std::min(expiry_time_, poll.expiry_time);
+      return false;
+    }
+    AnswerPoll(poll);
     return true;
   });
 }
 
 void WorkDispatcher::AnswerPoll(const Poll& poll) {
-  wire::Message reply;
-  wire::WorkReply& work_reply = *reply.mutable_cluster()->mutable_work_reply();
-  feed_.FillWork(SelectReplicas(poll.request), state_.attempt.get(), work_reply);
-  work_reply.set_splits_results(state_.is_large);
+  using enum ShardFeed::Task;
   const NodeId node = poll.caller.address.node;
-  if (!poll.request.has_missed_broadcast()) broadcaster_.OmitPayloads(node, work_reply);
-  for (wire::WorkReply::Slot& work : *work_reply.mutable_slots()) {
+  // The work of a secondary would keep the node from answering the other members of its merge.
+  const bool has_merge = std::ranges::any_of(poll.request.slots(), [&](const auto& replica) {
+    return !replica.is_secondary() && ChooseTask(replica) == kSearch &&
+           merge_plan_.FindMembers(Slot(replica.slot()), node) != nullptr;
+  });
+  const auto choose_task = [&](const wire::WorkRequest::Slot& replica) {
+    return has_merge && replica.is_secondary() ? kNone : ChooseTask(replica);
+  };
+  WorkOrder& order =
+      orders_.emplace_back(feed_.MakeOrder(poll.request, FindAttempt(), choose_task));
+  order.caller = poll.caller;
+  order.reply.set_splits_results(state_.is_large);
+  if (!poll.request.has_missed_broadcast()) broadcaster_.OmitPayloads(order);
+  for (wire::WorkReply::Slot& work : *order.reply.mutable_slots()) {
+    const bool advances = work.from().label_epoch() < order.reply.base().epoch();
+    if (work.has_attempt_updates() || (advances && work.from().is_secondary()))
+      pollers_.MarkBusy(node);
     if (!work.has_attempt_updates()) continue;
-    dispatch_times_[node] = member_.runtime().GetTime();
-    const Slot slot = work.from().slot();
-    if (const wire::MergeMembers* members = merge_plan_.FindMembers(slot, node)) {
+    if (const auto* members = merge_plan_.FindMembers(Slot(work.from().slot()), node)) {
       *work.mutable_merge_members() = *members;
     }
-    if (!work.from().is_secondary()) {
-      awaited_primaries_.insert(slot);
-    } else if (state_.attempt->IsHedged(slot)) {
-      awaited_secondaries_.insert(slot);
-    }
+    state_.forwarder->RecordSearch(work.from());
   }
-  member_.rpc().Reply(poll.caller, std::move(reply));
+}
+
+void WorkDispatcher::AdvanceState() {
+  if (context_.now >= expiry_time_) AnswerPollsWithWork();
+  SendOrders();
+}
+
+void WorkDispatcher::SendOrders() {
+  if (orders_.empty()) return;
+  context_.StartComputation(
+      Computation::kRouting, /*unit_count=*/0,
+      [orders = std::exchange(orders_, {})]() mutable {
+        std::vector<SendAction> replies;
+        replies.reserve(orders.size());
+        for (WorkOrder& order : orders) {
+          const Address shard = order.caller.address;
+          replies.push_back({shard, std::move(order).BuildReply()});
+        }
+        return replies;
+      },
+      [this](std::vector<SendAction> replies) {
+        for (SendAction& reply : replies) {
+          if (reply.message.cluster().work_reply().has_attempt()) {
+            dispatch_times_[reply.destination.node] = context_.now;
+          }
+          context_.actions.emplace_back(std::move(reply));
+        }
+      });
+}
+
+void WorkDispatcher::PartitionUpdates(Version from_version, Version version) {
+  SendOrders();
+  context_.actions.emplace_back(ComputeAction{
+      Computation::kRouting, version - from_version,
+      [partition = feed_.GetPartition(from_version, version),
+       slot = context_.topology.slots.front()] { partition->GetEncodedUpdates(slot); },
+      nullptr});
 }
 
 void WorkDispatcher::StartAttempt() {
   pollers_.StartAttempt();
   std::map<Slot, NodeId> primaries = pollers_.ListPrimaries();
   for (const Slot slot : state_.hedged_slots) primaries.erase(slot);
-  const uint64_t cut_count = state_.attempt->fragments().count - 1;
-  merge_plan_ = {primaries, cut_count / member_.options().cuts_per_merge_member};
+  const uint64_t cut_count = state_.forwarder->attempt()->cuts.links.size();
+  merge_plan_ = {primaries, cut_count / context_.options.cuts_per_merge_member};
+  attempt_start_time_ = context_.now;
   dispatch_times_.clear();
-  awaited_primaries_.clear();
-  awaited_secondaries_.clear();
+  stalled_slots_.clear();
   have_primaries_finished_ = false;
+}
+
+void WorkDispatcher::HandleResult() {
+  if (!state_.forwarder->AwaitsPrimaries() && !std::exchange(have_primaries_finished_, true)) {
+    AnswerPollsWithWork();
+  }
+}
+
+void WorkDispatcher::RecordMissingSlot(Slot slot) {
+  if (context_.now - attempt_start_time_ >= context_.options.timeouts.GetLostDeltaTimeout())
+    stalled_slots_.insert(slot);
 }
 
 std::optional<TimePoint> WorkDispatcher::FindDispatchTime(NodeId node) const {
   const auto entry = dispatch_times_.find(node);
   return entry == dispatch_times_.end() ? std::nullopt : std::optional(entry->second);
-}
-
-bool WorkDispatcher::FinishSearch(const wire::SlotResult& result) {
-  std::set<Slot>& awaited_slots =
-      result.is_from_secondary() ? awaited_secondaries_ : awaited_primaries_;
-  awaited_slots.erase(result.slot());
-  if (state_.is_large && awaited_primaries_.empty() &&
-      !std::exchange(have_primaries_finished_, true)) {
-    // The cell forwards its results first.
-    member_.runtime().Schedule(Duration(0), lifetime_.Guard([this] { AnswerPollsWithWork(); }));
-  }
-  return awaited_slots.empty();
 }
 
 }  // namespace spantree

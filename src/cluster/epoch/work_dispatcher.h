@@ -3,71 +3,79 @@
 //
 // A large attempt spends more messages to overlap its stages. The primaries advance while the cell
 // finds the cuts; the cell classifies their changed links while they search; and the secondaries
-// advance only after that, while the coordinator plans.
+// advance only after that, while the delta is planned and applied.
 #pragma once
 
 #include <map>
-#include <memory>
 #include <set>
 
 #include "cluster/epoch/merge_plan.h"
 #include "cluster/epoch/payload_broadcaster.h"
+#include "cluster/epoch/result_forwarder.h"
 #include "cluster/epoch/shard_feed.h"
 
 namespace spantree {
 
 // A cell's current attempt, or the one that it expects.
 struct AttemptState {
-  std::unique_ptr<Attempt> attempt;  // Null until its cuts are found.
+  std::optional<ResultForwarder> forwarder;  // Absent until the cuts are found.
   std::set<Slot> hedged_slots;
   bool is_large = false;
 };
 
 class WorkDispatcher {
  public:
-  WorkDispatcher(Member& member, const ForestReplica& replica, ShardFeed& feed,
-                 const AttemptState& state)
-      : member_(member), replica_(replica), feed_(feed), state_(state) {}
+  WorkDispatcher(EpochContext& context, AttemptState& state) : context_(context), state_(state) {}
 
   void HandleWorkRequest(const Caller& caller, wire::WorkRequest request);
-  // Call it after a change of the AttemptState.
-  void AnswerPollsWithWork();
-  // Between attempts, the shards would otherwise get the last epoch only when their polls expire.
-  void AdvanceIdleShards();
+  // Call it after a change of the AttemptState or the ForestState.
+  void AnswerPollsWithWork() { AnswerPolls(state_.is_large); }
 
+  // Divides an attempt's updates by slot while its cuts are found.
+  void PartitionUpdates(Version from_version, Version version);
+  // The cuts have been found.
   void StartAttempt();
+  // The forwarder has a new result.
+  void HandleResult();
+  // A coordinator has retried `slot`.
+  void RecordMissingSlot(Slot slot);
   // When `node` last got a search of this attempt.
   std::optional<TimePoint> FindDispatchTime(NodeId node) const;
-  // Returns true if `result` ends the last search of a primary, or of a secondary if it is from
-  // one.
-  bool FinishSearch(const wire::SlotResult& result);
+
+  // Call it after each event.
+  void AdvanceState();
+  TimePoint GetDeadline() const { return expiry_time_; }
 
  private:
   struct Poll {
     Caller caller;
     wire::WorkRequest request;
+    TimePoint expiry_time;
   };
 
+  // Null until the shards can get both the attempt and its base.
+  const Attempt* FindAttempt() const;
   bool IsDeferred(const wire::WorkRequest::Slot& replica) const;
-  // `request` without the deferred replicas.
-  wire::WorkRequest SelectReplicas(wire::WorkRequest request) const;
-  bool HasWork(const Poll& poll) const;
+  ShardFeed::Task ChooseTask(const wire::WorkRequest::Slot& replica) const;
+  bool HasWork(const Poll& poll, bool is_eager) const;
+  void AnswerPolls(bool is_eager);
   void AnswerPoll(const Poll& poll);
+  void SendOrders();
 
-  Member& member_;
-  const ForestReplica& replica_;
-  ShardFeed& feed_;
-  const AttemptState& state_;
+  EpochContext& context_;
+  AttemptState& state_;
+  ShardFeed feed_{context_.forest};
   RecentPollers pollers_;
-  PayloadBroadcaster broadcaster_{member_, pollers_};
+  PayloadBroadcaster broadcaster_{context_, pollers_};
+  std::map<NodeId, Poll> polls_;
+  TimePoint expiry_time_ = TimePoint::max();  // No poll expires earlier.
+  std::vector<WorkOrder> orders_;             // Of the current event.
+  // The rest belongs to the current attempt.
+  TimePoint attempt_start_time_;
   MergePlan merge_plan_;
   std::map<NodeId, TimePoint> dispatch_times_;
-  std::map<NodeId, Poll> polls_;
-  // The slots whose primaries, and the hedged slots whose secondaries, are searching for this cell.
-  std::set<Slot> awaited_primaries_;
-  std::set<Slot> awaited_secondaries_;
+  std::set<Slot> stalled_slots_;
   bool have_primaries_finished_ = false;
-  Lifetime lifetime_;
 };
 
 }  // namespace spantree

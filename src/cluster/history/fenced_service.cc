@@ -9,10 +9,12 @@ constexpr Duration kResetPollInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-FencedService::FencedService(Runtime& runtime, Witness& witness, bool holds_replicas,
-                             Factory create_service)
+FencedService::FencedService(Runtime& runtime, Witness& witness, FailureMonitor& failure_monitor,
+                             NodeStatusStore& status, bool holds_replicas, Factory create_service)
     : runtime_(runtime),
       witness_(witness),
+      failure_monitor_(failure_monitor),
+      status_(status),
       holds_replicas_(holds_replicas),
       create_service_(std::move(create_service)) {
   RestartService();
@@ -46,11 +48,23 @@ void FencedService::Send(Address destination, wire::Message message) {
     witness_.FillStamp(stamp);
     if (destination.node >= kFirstAliasId) stamp.set_cluster_id(witness_.cluster_id());
   }
+<<<<<<< HEAD
   // After FillStamp, so that no state from before a reset gets a stamp from after it.
   if (!IsOutdated()) runtime_.Send(destination, std::move(message));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // After FillStamp, so that no state of an earlier generation gets a stamp of the current one.
+  if (!IsOutdated()) runtime_.Send(destination, std::move(message));
+=======
+  // After FillStamp, so that no state of an earlier generation gets a stamp of the current one.
+  if (!IsOutdated()) failure_monitor_.SendMessage(runtime_, destination, std::move(message));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
-void FencedService::HandleMessage(Address sender, wire::Message message) {
+void FencedService::HandleMessage(Address last_hop, wire::Message message) {
+  const std::optional<Address> source =
+      failure_monitor_.ReceiveMessage(runtime_, last_hop, message);
+  if (!source) return;
+  const Address sender = *source;
   if (message.has_history_exchange()) return HandleExchange(sender, message.history_exchange());
   // Only a node that has not joined sends no stamp. Another generation can use this node's id.
   const bool is_stamped =
@@ -64,6 +78,7 @@ void FencedService::HandleMessage(Address sender, wire::Message message) {
 bool FencedService::CheckStamp(Address sender, const wire::HistoryStamp& stamp) {
   // Only the join protocol reaches another cluster, and it reports the difference.
   if (stamp.has_cluster_id() && stamp.cluster_id() != witness_.cluster_id()) return true;
+  if (stamp.is_superseded()) status_.RecordSupersededPeer(sender.node, GetTime());
   const StampMatch match = witness_.RecordStamp(stamp);
   if (match != StampMatch::kCurrent) SendHistory(sender, match == StampMatch::kUnknown);
   return match != StampMatch::kUnknown;
@@ -94,7 +109,7 @@ void FencedService::SendHistory(Address destination, bool needs_reply) {
   wire::Message message;
   *message.mutable_history_exchange()->mutable_history() = witness_.GetHistory();
   message.mutable_history_exchange()->set_needs_reply(needs_reply);
-  runtime_.Send(destination, std::move(message));
+  failure_monitor_.SendMessage(runtime_, destination, std::move(message));
 }
 
 }  // namespace spantree

@@ -6,8 +6,10 @@
 // their histories. That includes every message of another generation.
 #pragma once
 
+#include "cluster/topology/node_status.h"
 #include "io/lifetime.h"
 #include "log/witness.h"
+#include "rpc/failure_monitor.h"
 
 namespace spantree {
 
@@ -16,11 +18,22 @@ class FencedService : public Service, private Runtime {
   // `reset_count` is that of the Witness.
   using Factory = std::function<std::unique_ptr<Service>(Runtime&, uint64_t reset_count)>;
 
+<<<<<<< HEAD
   // With `holds_replicas`, the service is destroyed at each reset of the Witness, and is created
   // again unless the Witness is stopped.
   FencedService(Runtime& runtime, Witness& witness, bool holds_replicas, Factory create_service);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // With `holds_replicas`, the service is destroyed at the end of each generation, and is created
+  // again unless the Witness refuses service.
+  FencedService(Runtime& runtime, Witness& witness, bool holds_replicas, Factory create_service);
+=======
+  // With `holds_replicas`, the service is destroyed at the end of each generation, and is created
+  // again unless the Witness refuses service.
+  FencedService(Runtime& runtime, Witness& witness, FailureMonitor& failure_monitor,
+                NodeStatusStore& status, bool holds_replicas, Factory create_service);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
-  void HandleMessage(Address sender, wire::Message message) override;
+  void HandleMessage(Address last_hop, wire::Message message) override;
 
  private:
   bool IsOutdated() const { return holds_replicas_ && reset_count_ != witness_.reset_count(); }
@@ -60,6 +73,8 @@ class FencedService : public Service, private Runtime {
 
   Runtime& runtime_;
   Witness& witness_;
+  FailureMonitor& failure_monitor_;  // Routes all messages.
+  NodeStatusStore& status_;
   const bool holds_replicas_;
   const Factory create_service_;
   uint64_t reset_count_ = 0;

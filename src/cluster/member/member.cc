@@ -19,13 +19,6 @@ Duration GetReportInterval(const wire::Placement& placement) {
   return std::clamp<Duration>(2ms * node_count, std::clamp(8ms * node_count, 250ms, 500ms), 1000ms);
 }
 
-void AddMetric(google::protobuf::RepeatedPtrField<wire::Metric>& metrics, std::string name,
-               uint64_t value) {
-  wire::Metric& metric = *metrics.Add();
-  metric.set_name(std::move(name));
-  metric.set_value(value);
-}
-
 void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metrics,
                         const ResourceUsage& usage) {
   AddMetric(metrics, "process_cpu_microseconds_total", usage.process_cpu_time.count());
@@ -50,14 +43,23 @@ const wire::ReplicaReport* FindReplicaReport(const ReplicaReports& replicas, Slo
 Member::Member(Runtime& runtime, NodeContext& context)
     : context_(context),
       rpc_(runtime),
+<<<<<<< HEAD
       log_(rpc_, context.map.GetPlacement()->log_members()),
       checkpoint_server_(rpc_, std::bind_front(CanOfferCheckpoint, std::cref(context))),
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+      log_(rpc_, context.map.GetPlacement()->log_members()),
+      checkpoint_server_(rpc_, std::bind_front(IsInHistory, std::cref(context.witness))),
+=======
+      log_(rpc_, context.failure_monitor, context.map.GetPlacement()->log_members(),
+           context.options.log.relay),
+      checkpoint_server_(rpc_, std::bind_front(IsInHistory, std::cref(context.witness))),
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
       placement_(context.map.GetPlacement()),
       layout_(*placement_, context.options, node()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {
     context.status.BeginCatchUp(runtime.GetAddress().service);
     rpc_.SetForwarderChooser([this](const wire::Message& /*request*/) -> std::optional<Address> {
-      if (!layout_.is_large() || IsHub(*placement_, node())) return std::nullopt;
+      if (layout_.tree_position().parents.empty()) return std::nullopt;
       return Address{node(), ServiceKind::kGateway};
     });
     RunDiskTask<size_t>(
@@ -84,7 +86,7 @@ void Member::HandleMessage(Address sender, wire::Message message) {
   const Caller caller{sender, message.request_id()};
   if (message.has_log()) {
     if (message.has_forwarded_from()) sender = {message.forwarded_from(), ServiceKind::kLog};
-    log_.HandleMessage(sender, message.log());
+    log_.HandleMessage({sender, caller.request_id}, *message.mutable_log());
   } else if (message.has_checkpoint()) {
     checkpoint_server_.HandleRequest(caller, message.checkpoint());
   } else if (message.cluster().has_boot_probe()) {
@@ -107,10 +109,6 @@ std::optional<wire::History> Member::GetOwnHistory() const {
 }
 
 bool Member::IsForestServing(NodeId node) const { return serving_forests_.contains(node); }
-
-double Member::GetApplyDuration(NodeId node) const {
-  return IsForestServing(node) ? serving_forests_.at(node) : 0;
-}
 
 std::vector<NodeId> Member::ListNearbyForests(size_t count) const {
   std::vector<NodeId> forests = layout_.preferred_forests();
@@ -167,7 +165,9 @@ void Member::RelayMessage(NodeId sender, wire::Message message) {
 
 void Member::RefreshPlacement() {
   const std::shared_ptr<const wire::Placement> placement = context_.map.GetPlacement();
-  if (std::exchange(placement_, placement) != placement) layout_ = {*placement, options(), node()};
+  if (std::exchange(placement_, placement) == placement) return;
+  layout_ = {*placement, options(), node()};
+  slots_ = ListActiveSlots(*placement);
 }
 
 void Member::PublishStatus(const wire::ServiceReport& report) {
@@ -270,18 +270,31 @@ void Member::SendReport() {
     AddResourceMetrics(*report.mutable_metrics(), runtime().GetResourceUsage());
     AddMetric(*report.mutable_metrics(), "has_storage_failure",
               report.has_storage_failure() ? 1 : 0);
+<<<<<<< HEAD
     AddMetric(*report.mutable_metrics(), "free_disk_bytes",
               runtime().GetFileSystem().GetFreeBytes());
     AddMetric(*report.mutable_metrics(), "free_memory_bytes", report.free_memory_bytes());
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+    AddMetric(*report.mutable_metrics(), "corrupt_checkpoints_total", corrupt_checkpoint_count_);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   PublishStatus(report);
   if (report.replicas().empty()) report.clear_metrics();
   batch.set_is_idle(has_reported_ && report.replicas().empty());
 
+<<<<<<< HEAD
   report_send_time_ = runtime().GetTime();
   auto complete_report = std::bind_front(&Member::CompleteReport, this, report.replicas());
   rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * kLeaderCallTimeout,
             std::move(complete_report));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * kLeaderCallTimeout,
+            std::bind_front(&Member::CompleteReport, this));
+=======
+  rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * timeouts().call_timeout,
+            std::bind_front(&Member::CompleteReport, this));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::Message>& result) {
@@ -290,6 +303,7 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
   has_reported_ = true;
   const wire::ReportReply& reply = result->cluster().report_reply();
   last_reply_stamp_ = reply.stamp();
+<<<<<<< HEAD
   is_log_full_ = reply.is_log_full();
   wait_reason_ = reply.wait_reason();
   required_checkpoint_version_ = Version(reply.required_checkpoint_version());
@@ -303,6 +317,14 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
   for (const wire::ReportReply::Forest& forest : reply.serving_forests()) {
     serving_forests_[forest.node()] = forest.apply_duration();
   }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  serving_forests_.clear();
+  for (const wire::ReportReply::Forest& forest : reply.serving_forests()) {
+    serving_forests_[forest.node()] = forest.apply_duration();
+  }
+=======
+  serving_forests_ = {reply.serving_forests().begin(), reply.serving_forests().end()};
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   RefreshPlacement();
   HandleReportReply(reply);
   UpdateCatchUp(replicas, Version(reply.truncated_version()));
@@ -338,9 +360,9 @@ void Member::RemoveObsoleteCheckpoints(Version truncated_version) {
   truncated_version_ = truncated_version;
   std::set<std::string> assigned_names;
   if (FindReplica(placement_->forest(), node())) assigned_names.emplace(kForestCheckpointName);
-  for (Slot slot = 0; slot < slot_count(); ++slot) {
-    if (FindReplica(placement_->slots(slot), node())) {
-      assigned_names.insert(GetSlotCheckpointName(slot));
+  for (const wire::ReplicaSet& replicas : placement_->slots()) {
+    if (FindReplica(replicas, node())) {
+      assigned_names.insert(GetSlotCheckpointName(*placement_, Slot(replicas.slot())));
     }
   }
   runtime().RunInBackground(

@@ -7,6 +7,7 @@
 
 #include "forest/forest_view.h"
 #include "io/runtime.h"
+#include "log/log_client.h"
 #include "log/witness.h"
 
 namespace spantree {
@@ -17,6 +18,17 @@ struct ReadLease {
   TimePoint expiry_time;
 };
 
+// What readers on other threads may use of a forest replica.
+struct PublishedReplica {
+  bool IsCurrent(TimePoint now) const { return now < current_until; }
+
+  std::shared_ptr<const ForestView> view;  // Null without a replica, and then so is the rest.
+  std::shared_ptr<const class CommittedEpochs> epochs;
+  std::shared_ptr<const LogBounds> start_bounds;
+  TimePoint current_until = TimePoint::min();  // See ForestReplica::IsCurrent.
+  bool can_answer_reads = false;
+};
+
 // The view from which this node answers reads. The forest service sets it and the gateway supplies
 // its leases, so it expires even while both threads are busy. Thread-safe.
 class PublishedView {
@@ -25,27 +37,51 @@ class PublishedView {
 
   // Returns null unless a view is set and has a lease at `now`.
   std::shared_ptr<const ForestView> GetView(TimePoint now) const;
+<<<<<<< HEAD
   // The following views are withdrawn as soon as that of the Witness differs.
   void SetResetCount(uint64_t reset_count) { reset_count_ = reset_count; }
   void SetView(std::shared_ptr<const ForestView> view);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // The following views are withdrawn as soon as the Witness leaves `generation`.
+  void StartGeneration(uint64_t generation) { generation_ = generation; }
+  void SetView(std::shared_ptr<const ForestView> view);
+=======
+  // Returns the newest view at `min_version` or later that has a lease and answers `queries`
+  // without waiting for a path index, or null.
+  std::shared_ptr<const ForestView> FindReadyView(std::span<const Query> queries,
+                                                  Version min_version, TimePoint now) const;
+  // Its view may lack a lease.
+  PublishedReplica GetReplica() const;
+  // Returns false if a view at `version` or later is set. Otherwise SetReplica returns true once
+  // there is one. It replaces the previous request.
+  bool RequestNotification(Version version);
+
+  // The following views are withdrawn as soon as the Witness leaves `generation`.
+  void StartGeneration(uint64_t generation) { generation_ = generation; }
+  bool SetReplica(PublishedReplica replica);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void AddLease(ReadLease lease, TimePoint now);
 
-  // Call it before SetView.
-  void SetBaseVersion(Version base_version) { base_version_ = base_version; }
-  // Call it after GetView. Only the forest service knows whether a restore has lost such a version.
-  bool PrecedesRestore(Version version) const {
-    return version < base_version_.load() && version != Version(0);
-  }
-
  private:
-  void UpdateExpiryTime();
+  // These require `mutex_`.
+  bool IsWithdrawn() const { return generation_ != witness_.generation(); }
+  bool HasLease(const std::shared_ptr<const ForestView>& view, TimePoint now) const;
 
   const Witness& witness_;
+<<<<<<< HEAD
   std::atomic<uint64_t> reset_count_ = 0;
   std::atomic<Version> base_version_;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  std::atomic<uint64_t> generation_ = 0;
+  std::atomic<Version> base_version_;
+=======
+  std::atomic<uint64_t> generation_ = 0;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   mutable std::mutex mutex_;
-  std::shared_ptr<const ForestView> view_;
-  TimePoint expiry_time_ = TimePoint::min();  // The latest of the leases that `view_` satisfies.
+  PublishedReplica replica_;
+  // The newest earlier view with a path index, unless replica_.view had one when it was set.
+  std::shared_ptr<const ForestView> indexed_view_;
+  std::optional<Version> notification_version_;
   std::vector<ReadLease> leases_;
 };
 

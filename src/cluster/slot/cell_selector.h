@@ -1,11 +1,17 @@
-// Chooses the forest replica to which a shard node is attached: its home cell while that works, and
-// otherwise the next one. It moves to a new home only once that has answered.
+// The Balancer policy of a shard node's calls to a forest replica. The node stays with the replica
+// that answered last, and returns to its home only once that has answered.
 //
+<<<<<<< HEAD
 // In a large cluster it changes cells later, and only among three at a time. A stall that affects
 // all cells would otherwise connect every shard node to every one of them.
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+// In a large cluster it changes cells later, and only among three. A stall that affects all cells
+// would otherwise connect every shard node to every one of them.
+=======
+// It lists few replicas, since a stall of all cells would otherwise connect every shard node to
+// each of them.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #pragma once
-
-#include <optional>
 
 #include "cluster/member/member.h"
 
@@ -18,38 +24,27 @@ struct CellReply {
 
 class CellSelector {
  public:
-  // Unless the cluster is large, loading slots spread over all forest replicas, and epochs only
-  // over the cells.
+  // Loading slots also spread over the replicas that have no job in the epochs.
   enum class Homes : uint8_t { kCells, kAllForests };
 
   CellSelector(Member& member, Homes homes) : member_(member), homes_(homes) {}
 
-  // Calls the current cell, and moves on to the next one if it fails, except with OVERLOADED. While
-  // a cell is silent the next one gets a copy of the idempotent `request`, and the first reply
-  // wins: a lost message costs a second, yet a slow reply is not wasted. Errors are paced, so the
-  // caller can retry at once.
+  // `request` is idempotent. Errors are paced, so the caller can retry at once.
   void Call(wire::Message request, Callback<CellReply> callback);
   // Returns to the home cell if it answers. Call it periodically.
   void ProbeHomeCell();
 
  private:
-  struct PendingCall;
-
-  // The home cell, then those that may be tried after a failure.
-  std::vector<NodeId> ListCells() const;
-  Address GetCell();
-  void SendCopy(const std::shared_ptr<PendingCall>& call);
-  void ScheduleSilenceCheck(const std::shared_ptr<PendingCall>& call, Address cell,
-                            int check_count);
-  void HandleRefusal(const std::shared_ptr<PendingCall>& call, Address cell, const Error& error);
-  void LeaveCell(Address cell);
+  NodeId GetHomeCell() const;
+  std::vector<NodeId> ListCells();
+  ReplyAction ReviewReply(NodeId cell, const Result<wire::Message>& reply);
 
   Member& member_;
   const Homes homes_;
+  Balancer balancer_{member_.rpc(), member_.failure_monitor()};
   std::optional<NodeId> cell_;
-  // Both since the last reply.
-  std::optional<TimePoint> first_failure_time_;
-  int refusal_count_ = 0;
+  std::optional<NodeId> next_cell_;              // Replaces `cell_` at the next call.
+  std::optional<TimePoint> first_refusal_time_;  // Since the last other reply.
 };
 
 }  // namespace spantree

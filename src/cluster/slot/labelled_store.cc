@@ -2,15 +2,28 @@
 
 #include "cluster/codec/tour_codec.h"
 #include "graph/array_codec.h"
+#include "shard/segment.h"
 
 namespace spantree {
 
 SpliceRun::SpliceRun(const wire::SpliceRun& run)
-    : epoch(run.epoch()), version(run.version()), tour_hash(run.tour_hash()) {
+    : epoch(run.epoch()),
+      version(run.version()),
+      tour_hash(run.tour_hash()),
+      committed_version(run.committed_version()) {
   for (const std::string& encoded : run.splices()) {
     splices.push_back(std::make_shared<const Splice>(DecodeSplice(encoded)));
   }
 }
+
+LabelledStore::LabelledStore(Runtime& runtime, Segment segment, Version base_version,
+                             Version version, Epoch label_epoch, uint64_t tour_hash)
+    : runtime_(runtime),
+      links_(std::move(segment)),
+      no_ops_(std::make_shared<NoOpLog>(base_version)),
+      version_(version),
+      label_epoch_(label_epoch),
+      tour_hash_(tour_hash) {}
 
 void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> updates,
                             std::string_view encoded_labels, Version version) {
@@ -19,9 +32,18 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
                  "splice_count={} available={} version={} committed_version={}", splice_count,
                  run.splices.size(), version, run.version);
   for (const auto& splice : std::span(run.splices).last(splice_count)) links_.ApplySplice(splice);
+<<<<<<< HEAD
   if (!label_epoch_) no_ops_ = NoOpLog(version);  // The version of the checkpoint.
   no_ops_.AddBatch(version_, version, updates.size(),
                    links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  if (!label_epoch_) no_ops_ = NoOpLog(version);  // The version of the checkpoint.
+  no_ops_.AddBatch(version_, version,
+                   links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
+=======
+  no_ops_->AddBatch(version_, version,
+                    links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   version_ = version;
   label_epoch_ = run.epoch;
   tour_hash_ = run.tour_hash;

@@ -1,4 +1,4 @@
-// A slot replica's committed state. It belongs to the shard service's thread; a compaction job
+// A slot replica's state. It belongs to the shard service's thread; a compaction job
 // reads its own copies of the tiers.
 #pragma once
 
@@ -19,6 +19,7 @@ struct SpliceRun {
   Epoch epoch;
   Version version;
   uint64_t tour_hash;
+  Version committed_version;
   std::vector<std::shared_ptr<const Splice>> splices;
 };
 
@@ -27,13 +28,14 @@ struct SpliceRun {
 // link is replaced or deleted before the links reach that epoch.
 class LabelledStore {
  public:
-  explicit LabelledStore(Runtime& runtime) : runtime_(runtime) {}
+  // `segment` has the links at `version`. The updates after `base_version` were all puts.
+  LabelledStore(Runtime& runtime, Segment segment, Version base_version, Version version,
+                Epoch label_epoch, uint64_t tour_hash);
 
   LinkStore& links() { return links_; }
   const LinkStore& links() const { return links_; }
-  const NoOpLog& no_ops() const { return no_ops_; }
+  std::shared_ptr<const NoOpLog> no_ops() const { return no_ops_; }
   Version version() const { return version_; }
-  // Absent before the first Advance.
   std::optional<Epoch> label_epoch() const { return label_epoch_; }
   uint64_t tour_hash() const { return tour_hash_; }
 
@@ -47,7 +49,7 @@ class LabelledStore {
 
   Runtime& runtime_;
   LinkStore links_;
-  NoOpLog no_ops_;
+  std::shared_ptr<NoOpLog> no_ops_;  // Shared with the snapshots.
   Version version_;
   std::optional<Epoch> label_epoch_;
   uint64_t tour_hash_ = 0;

@@ -9,7 +9,7 @@ void MergeDriver::MergeCertificate(const wire::AttemptId& attempt,
                                    const wire::MergeMembers& members, Slot slot,
                                    uint32_t fragment_count, std::vector<CrossingLink> certificate,
                                    Duration timeout, ResultCallback callback) {
-  const auto member = std::ranges::find(members.slots(), slot);
+  const auto member = std::ranges::find(members.slots(), slot.value);
   SlotState* state = member == members.slots().end() ? nullptr : EnterAttempt(slot, attempt);
   // The other members do not repeat their messages for a repeated search.
   if (state == nullptr || std::exchange(state->has_started, true)) return callback(certificate);
@@ -17,7 +17,9 @@ void MergeDriver::MergeCertificate(const wire::AttemptId& attempt,
   ++merge_count_;
   wire::MergeMessage header;
   *header.mutable_attempt() = attempt;
-  header.set_members_hash(ComputeChecksum(members.SerializeAsString()));
+  // Attempts on competing deltas can have equal epochs and versions.
+  header.set_members_hash(
+      ComputeChecksum(members.SerializeAsString() + attempt.SerializeAsString()));
   state->running.emplace(CertificateMerge(member - members.slots().begin(), members.slots_size(),
                                           fragment_count, std::move(certificate)),
                          members, std::move(header), std::move(callback), runtime_.GetTime());
@@ -29,7 +31,7 @@ void MergeDriver::MergeCertificate(const wire::AttemptId& attempt,
 }
 
 void MergeDriver::HandleMessage(wire::MergeMessage message) {
-  SlotState* state = EnterAttempt(message.slot(), message.attempt());
+  SlotState* state = EnterAttempt(Slot(message.slot()), message.attempt());
   if (state == nullptr) return;
   if (!state->has_started) {
     const uint32_t rank = message.step().sender_rank();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/slot/certificate_merge.h"
+#include "graph/slot.h"
 #include "io/lifetime.h"
 #include "io/runtime.h"
 

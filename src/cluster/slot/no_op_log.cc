@@ -8,7 +8,14 @@ void NoOpLog::AddBatch(Version from_version, Version version, uint64_t update_co
                        std::vector<uint32_t> indexes) {
   if (indexes.empty()) return;
   indexes.shrink_to_fit();
+<<<<<<< HEAD
   batches_.push_back({from_version, version, update_count, std::move(indexes)});
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  batches_.push_back({from_version, version, std::move(indexes)});
+=======
+  const std::scoped_lock lock(mutex_);
+  batches_.push_back({from_version, version, std::move(indexes)});
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   for (byte_count_ += batches_.back().GetByteCount(); byte_count_ > max_bytes_;
        batches_.pop_front()) {
     byte_count_ -= batches_.front().GetByteCount();
@@ -16,7 +23,8 @@ void NoOpLog::AddBatch(Version from_version, Version version, uint64_t update_co
   }
 }
 
-void NoOpLog::FillResult(VersionRange versions, wire::SlotQueryResult::Slot& result) const {
+void NoOpLog::FillResult(VersionRange versions, wire::NoOpReport::Slot& result) const {
+  const std::scoped_lock lock(mutex_);
   result.set_first_version(first_version_.value);
   for (auto batch = std::ranges::lower_bound(batches_, versions.first, {}, &Batch::version);
        batch != batches_.end() && batch->from_version < versions.last; ++batch) {

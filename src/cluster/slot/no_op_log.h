@@ -1,8 +1,9 @@
 // The recent no-ops of one slot replica, in memory. A replica receives its updates without their
-// versions, so it records indexes, and a forest replica converts them.
+// versions, so it records indexes, and a forest replica converts them. Thread-safe.
 #pragma once
 
 #include <deque>
+#include <mutex>
 #include <vector>
 
 #include "graph/update.h"
@@ -20,7 +21,7 @@ class NoOpLog {
   void AddBatch(Version from_version, Version version, uint64_t update_count,
                 std::vector<uint32_t> indexes);
   // Sets first_version, and adds the batches that overlap `versions`.
-  void FillResult(VersionRange versions, wire::SlotQueryResult::Slot& result) const;
+  void FillResult(VersionRange versions, wire::NoOpReport::Slot& result) const;
 
  private:
   struct Batch {
@@ -32,6 +33,7 @@ class NoOpLog {
     size_t GetByteCount() const { return sizeof(Batch) + indexes.size() * sizeof(uint32_t); }
   };
 
+  mutable std::mutex mutex_;
   Version first_version_;
   size_t max_bytes_;
   size_t byte_count_ = 0;

@@ -6,11 +6,14 @@
 #include "cluster/member/stage_timer.h"
 #include "cluster/topology/placement.h"
 #include "cluster/topology/sizing.h"
+#include "graph/large_array.h"
 #include "graph/link_codec.h"
 
 namespace spantree {
 namespace {
 
+// Freeing much memory at once stalls the network of a virtual machine (journal/early-stall.md).
+constexpr uint64_t kReleasedBytesPerReport = 8 << 20;
 constexpr Duration kIdlePollDelay = std::chrono::milliseconds(50);
 // While searches and their results are below these limits, the second replica of each slot is
 // eager. That doubles the node's searches and its cell's input, and shortens a hedge to one round
@@ -18,46 +21,57 @@ constexpr Duration kIdlePollDelay = std::chrono::milliseconds(50);
 constexpr size_t kMaxEagerResultBytes = 16 << 10;
 constexpr Duration kMaxEagerSearchDuration = std::chrono::milliseconds(5);
 constexpr int kSmoothingSearchCount = 8;
-// A merge waits for a silent member for this long, plus a multiple of this node's own search.
-constexpr Duration kMinMergeTimeout = std::chrono::milliseconds(150);
 constexpr int kMergeTimeoutPerSearch = 3;
 
 }  // namespace
 
-ShardService::ShardService(Runtime& runtime, NodeContext& context)
+ShardService::ShardService(Runtime& runtime, NodeContext& context, SnapshotOrders& snapshot_orders)
     : Member(runtime, context),
+      snapshot_orders_(snapshot_orders),
       cells_(*this, CellSelector::Homes::kCells),
       load_sources_(*this, CellSelector::Homes::kAllForests) {
   PollCell();
 }
 
 void ShardService::HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) {
-  if (message.has_slot_task()) {
-    return slot_query_worker_.HandleTask(caller.address.node, message.slot_task());
+  if (message.has_take_snapshots()) {
+    snapshot_orders_.TakeSnapshots(std::bind_front(&ShardService::FindStore, this));
+    return rpc().Reply(caller, {});
+  }
+  if (message.has_link_range_request()) {
+    return link_ranges_.HandleRequest(caller, message.link_range_request());
   }
   if (message.has_merge()) return merges_.HandleMessage(std::move(*message.mutable_merge()));
   if (message.has_shared_payload()) {
     return payloads_.AddPayload(std::move(*message.mutable_shared_payload()));
   }
+  if (message.has_shared_labels()) {
+    const auto entry = replicas_.find(Slot(message.shared_labels().slot()));
+    if (entry == replicas_.end()) return;
+    return entry->second->ReceiveLabels(std::move(*message.mutable_shared_labels()));
+  }
   if (!message.has_staging_request()) return;
-  wire::Message reply;
-  wire::StagingReply& staged = *reply.mutable_cluster()->mutable_staging_reply();
-  for (const auto& [slot, replica] : replicas_)
-    replica->StageRun(message.staging_request(), staged);
-  rpc().Reply(caller, std::move(reply));
+  for (const auto& [slot, replica] : replicas_) replica->StageRun(message.staging_request());
 }
 
 void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
   const auto find_index = [this](Slot slot) {
-    return FindReplica(placement().slots(slot), node());
+    return FindReplica(FindSlotReplicas(placement(), slot), node());
   };
   slot_order_.clear();
-  for (Slot slot = 0; slot < slot_count(); ++slot) {
-    if (!find_index(slot)) {
-      replicas_.erase(slot);
-      continue;
-    }
+  slots_without_primary_ = std::exchange(retired_slots_, {});
+  std::erase_if(replicas_, [&](const auto& entry) {
+    if (find_index(entry.first)) return false;
+    dropped_bytes_ += entry.second->GetLinkCount() * kMemoryBytesPerLink;
+    return true;
+  });
+  ReleaseDroppedMemory();
+  for (const wire::ReplicaSet& replicas : placement().slots()) {
+    if (!FindReplica(replicas, node())) continue;
+    const Slot slot(replicas.slot());
     slot_order_.push_back(slot);
+    if (replicas.state() == wire::ReplicaSet::RETIRED) retired_slots_.insert(slot);
+    if (replicas.state() == wire::ReplicaSet::LOADING) slots_without_primary_.insert(slot);
     if (!replicas_.contains(slot)) {
       replicas_[slot] = std::make_unique<SlotReplica>(*this, load_sources_, slot);
     }
@@ -67,12 +81,28 @@ void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
   load_sources_.ProbeHomeCell();
 }
 
+void ShardService::ReleaseDroppedMemory() {
+  if (dropped_bytes_ < kReleasedBytesPerReport) return;
+  dropped_bytes_ -= kReleasedBytesPerReport;
+  runtime().RunInBackground(
+      Lane::kCompute,
+      [peak_bytes = GetMemoryReserve().peak_array_bytes] {
+        const uint64_t array_bytes = GetMappedArrayBytes() + GetRetainedArrayBytes();
+        ReleaseFreeMemory(std::max(peak_bytes + kReleasedBytesPerReport, array_bytes) -
+                          kReleasedBytesPerReport);
+      },
+      [] {});
+}
+
 void ShardService::PollCell(bool has_missed_broadcast) {
   wire::Message message;
   wire::WorkRequest& request = *message.mutable_cluster()->mutable_work_request();
   for (const Slot slot : slot_order_) replicas_.at(slot)->AddState(request);
   for (wire::WorkRequest::Slot& state : *request.mutable_slots()) {
-    const std::optional<size_t> index = FindReplica(placement().slots(state.slot()), node());
+    const wire::ReplicaSet& replicas = FindSlotReplicas(placement(), Slot(state.slot()));
+    const std::optional<size_t> index = slots_without_primary_.contains(Slot(state.slot()))
+                                            ? std::nullopt
+                                            : FindReplica(replicas, node());
     state.set_is_secondary(index != 0);
     state.set_is_eager(index == 1 && last_result_bytes_ < kMaxEagerResultBytes &&
                        mean_search_duration_ < kMaxEagerSearchDuration);
@@ -110,14 +140,14 @@ void ShardService::FinishTask() {
 void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
   const StageTimer work_timer(runtime(), work_duration_);
   ++received_message_count_;
-  SpliceRun run(work.committed());
+  SpliceRun run(work.base());
   if (run.splices.empty() && run.epoch == last_run_.epoch && run.tour_hash == last_run_.tour_hash) {
     run.splices = std::move(last_run_.splices);
   }
   const Fragments fragments = work.has_attempt() ? DecodeFragments(work.fragments()) : Fragments();
 
   for (const wire::WorkReply::Slot& slot_work : work.slots()) {
-    const Slot slot = slot_work.from().slot();
+    const Slot slot(slot_work.from().slot());
     const auto entry = replicas_.find(slot);
     if (entry == replicas_.end() || !MeasureStage(runtime(), advance_duration_, [&] {
           return entry->second->Advance(run, slot_work);
@@ -127,7 +157,6 @@ void ShardService::RunWork(Address cell, const wire::WorkReply& work) {
     if (slot_work.has_attempt_updates()) SearchSlot(cell, work, slot_work, fragments);
   }
   last_run_ = std::move(run);
-  slot_query_worker_.RunLookups();
 }
 
 void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
@@ -149,7 +178,7 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
   }
 
   SearchResult found =
-      replicas_.at(result.slot())
+      replicas_.at(Slot(result.slot()))
           ->Search(slot_work.attempt_updates(), Version(work.attempt().version()), fragments, sink);
   result.set_changed_links(EncodeList(found.changed_links));
 
@@ -163,11 +192,12 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
   CriticalPath path = work_path_;
   path.EndStage(PathStage::kAdvance, start_time);
   path.EndStage(PathStage::kSearch, start_time + duration);
-  auto send_links = [this, cell, path, version = Version(work.committed().version()),
+  auto send_links = [this, cell, path,
                      result = std::move(result)](const std::vector<CrossingLink>& links) mutable {
     // The replica may have been dropped, or even loaded again, during the merge.
-    const LabelledStore* store = FindStore(result.slot());
-    if (store != nullptr && store->version() == version &&
+    const LabelledStore* store = FindStore(Slot(result.slot()));
+    if (store != nullptr && store->version() == Version(result.attempt().base_version()) &&
+        store->tour_hash() == result.attempt().tour_hash() &&
         store->label_epoch() == Epoch(result.attempt().base_epoch())) {
       returned_link_count_ += links.size();
       result.set_certificate(EncodeList(store->links().LabelCertificate(links)));
@@ -177,9 +207,9 @@ void ShardService::SearchSlot(Address cell, const wire::WorkReply& work,
     }
     FinishTask();
   };
-  merges_.MergeCertificate(work.attempt(), slot_work.merge_members(), slot_work.from().slot(),
+  merges_.MergeCertificate(work.attempt(), slot_work.merge_members(), Slot(slot_work.from().slot()),
                            fragments.count, std::move(found.certificate),
-                           kMinMergeTimeout + kMergeTimeoutPerSearch * duration,
+                           timeouts().GetMinMergeTimeout() + kMergeTimeoutPerSearch * duration,
                            std::move(send_links));
 }
 
@@ -212,7 +242,7 @@ MemoryReserve ShardService::GetMemoryReserve() const {
 }
 
 void ShardService::FillReport(wire::ServiceReport& report) {
-  slot_query_worker_.ExpireQueries();
+  link_ranges_.ExpireTransfers();
   uint64_t link_count = 0;
   std::optional<Version> min_version;
   for (const auto& [slot, replica] : replicas_) {

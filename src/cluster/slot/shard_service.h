@@ -3,18 +3,20 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
+#include "cluster/slot/link_range_server.h"
 #include "cluster/slot/merge_driver.h"
 #include "cluster/slot/payload_cache.h"
-#include "cluster/slot/slot_query_worker.h"
 #include "cluster/slot/slot_replica.h"
+#include "cluster/slot/slot_snapshot.h"
 #include "rpc/critical_path.h"
 
 namespace spantree {
 
 class ShardService : public Member {
  public:
-  ShardService(Runtime& runtime, NodeContext& context);
+  ShardService(Runtime& runtime, NodeContext& context, SnapshotOrders& snapshot_orders);
 
  private:
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
@@ -23,6 +25,7 @@ class ShardService : public Member {
   void HandleReportReply(const wire::ReportReply& reply) override;
 
   const LabelledStore* FindStore(Slot slot) const;
+  void ReleaseDroppedMemory();
   void PollCell(bool has_missed_broadcast = false);
   // The next poll waits for all results, since the cell would otherwise ask for them again.
   void FinishTask();
@@ -31,16 +34,22 @@ class ShardService : public Member {
                   const Fragments& fragments);
   void SendResult(Address cell, wire::SlotResult result);
 
+  SnapshotOrders& snapshot_orders_;
   CellSelector cells_;
   CellSelector load_sources_;
   std::map<Slot, std::unique_ptr<SlotReplica>> replicas_;
+  std::set<Slot> retired_slots_;
+  // The loading slots, and those that were already retired at the previous report. By then their
+  // successors search, and no certificate merge waits for them when they are deleted.
+  std::set<Slot> slots_without_primary_;
   std::vector<Slot> slot_order_;  // The primary first, so that each slot has an early result.
-  SlotQueryWorker slot_query_worker_{runtime(), std::bind_front(&ShardService::FindStore, this)};
+  LinkRangeServer link_ranges_{*this};
   PayloadCache payloads_{runtime()};
   MergeDriver merges_{runtime()};
   CriticalPath work_path_;      // From the last work reply to the start of RunWork.
   size_t open_task_count_ = 0;  // RunWork, and its unfinished searches.
   SpliceRun last_run_{wire::SpliceRun()};
+  uint64_t dropped_bytes_ = 0;  // Of former replicas, and not yet returned to the kernel.
   size_t last_result_bytes_ = 0;
   Duration mean_search_duration_{};
   uint64_t search_count_ = 0;

@@ -4,26 +4,34 @@
 #include "graph/array_codec.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
+<<<<<<< HEAD
 #include "io/slot_checkpoint.h"
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+#include "shard/tier.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
 
-constexpr Duration kRestartDelay = std::chrono::milliseconds(250);
-constexpr Duration kLastSourceTimeout = std::chrono::seconds(8);
+LinkBlock DecodeLinkBlock(std::string_view bytes) {
+  const std::vector<Link> links = DecodeArray<Link>(bytes);
+  return {links.begin(), links.end()};
+}
 
 }  // namespace
 
 SlotLoader::SlotLoader(Member& member, CellSelector& cells, Checkpointer& checkpointer,
-                       SlotStager& stager, Slot slot, Version min_version,
-                       std::unique_ptr<LabelledStore> store,
-                       std::function<void(std::unique_ptr<LabelledStore>)> callback)
+                       SlotStager& stager, LabelExchange& exchange, Slot slot, Version min_version,
+                       Listener listener)
     : member_(member),
       cells_(cells),
       checkpointer_(checkpointer),
       stager_(stager),
+      exchange_(exchange),
       slot_(slot),
       min_version_(min_version),
+<<<<<<< HEAD
       callback_(std::move(callback)),
       store_(std::move(store)) {
   if (store_) {
@@ -33,35 +41,84 @@ SlotLoader::SlotLoader(Member& member, CellSelector& cells, Checkpointer& checkp
     Start();
   }
 }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+      callback_(std::move(callback)),
+      store_(std::move(store)) {
+  if (store_) {
+    LabelBatch(store_->version(), &SlotLoader::ReadLog);
+  } else {
+    Start();
+  }
+}
+=======
+      listener_(std::move(listener)) {}
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
-void SlotLoader::Start() {
+void SlotLoader::LoadCheckpoint() {
   checkpointer_.FindRecoveryPoint(lifetime_.Guard([this](const Result<RecoveryPoint>& point) {
     if (!point) return Restart(point.error().message);
-    point_ = *point;
-    store_ = std::make_unique<LabelledStore>(member_.runtime());
-    ReadBlock();
+    version_ = point->GetHeader().version;
+    ReadBlock(*point);
   }));
+}
+
+void SlotLoader::RelabelStore(std::unique_ptr<LabelledStore> store) {
+  version_ = store->version();
+  member_.log().ReadBounds(lifetime_.Guard([this, snapshot = store->links().TakeSnapshot()](
+                                               const Result<LogBounds>& bounds) {
+    // Links beyond the last epoch could wait forever for their labels.
+    if (!bounds || version_ < bounds->truncated_version || version_ > bounds->last_epoch_version) {
+      return LoadCheckpoint();
+    }
+    SortLinks(snapshot, bounds->last_epoch_version);
+  }));
+}
+
+void SlotLoader::ContinueStore(std::unique_ptr<LabelledStore> store) {
+  store_ = std::move(store);
+  wire::LabelRequest& request = *label_request_.mutable_cluster()->mutable_label_request();
+  request.set_label_epoch(store_->label_epoch()->value);
+  request.set_tour_hash(store_->tour_hash());
+  ApplyUpdates({}, store_->version());
 }
 
 void SlotLoader::Restart(std::string_view cause) {
   LogWarning(member_.runtime(), "loading slot {} failed and is retried: {}", slot_, cause);
+  blocks_.clear();
+  labeller_.reset();
   store_.reset();
+<<<<<<< HEAD
   point_ = {};
   replayed_version_.reset();
   is_checkpoint_empty_ = false;
   missing_tree_link_.reset();
   member_.runtime().Schedule(kRestartDelay, lifetime_.Guard([this] { Start(); }));
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  point_ = {};
+  member_.runtime().Schedule(kRestartDelay, lifetime_.Guard([this] { Start(); }));
+=======
+  label_request_.Clear();
+  member_.runtime().Schedule(member_.timeouts().GetLoadRetryDelay(),
+                             lifetime_.Guard([this] { LoadCheckpoint(); }));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
+<<<<<<< HEAD
 void SlotLoader::RejectCheckpoint(std::string_view cause) {
   checkpointer_.RejectRecoveryPoint(cause);
   Restart(cause);
 }
 
 void SlotLoader::ReadBlock() {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+void SlotLoader::ReadBlock() {
+=======
+void SlotLoader::ReadBlock(const RecoveryPoint& point) {
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   using Block = std::optional<std::string>;
   RunDiskTask<Block>(
       member_.runtime(), wire::INTERNAL,
+<<<<<<< HEAD
       [reader = point_.reader, slot = slot_, slot_count = member_.slot_count()] {
         Block block = reader ? reader->ReadBlock() : Block();
         if (block) CheckSlotBlock(slot, slot_count, *block);
@@ -71,13 +128,109 @@ void SlotLoader::ReadBlock() {
         if (!block) return RejectCheckpoint(block.error().message);
         const Version version = point_.GetHeader().version;
         batch_.clear();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+      [reader = point_.reader] { return reader ? reader->ReadBlock() : Block(); },
+      lifetime_.Guard([this](const Result<Block>& block) {
+        if (!block) {
+          checkpointer_.RejectRecoveryPoint(block.error().message);
+          return Restart(block.error().message);
+        }
+        const Version version = point_.GetHeader().version;
+        batch_.clear();
+=======
+      [reader = point.reader] { return reader ? reader->ReadBlock() : Block(); },
+      lifetime_.Guard([this, point](const Result<Block>& block) {
+        if (!block) {
+          checkpointer_.RejectRecoveryPoint(block.error().message);
+          return Restart(block.error().message);
+        }
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         if (!*block) {
+<<<<<<< HEAD
           is_checkpoint_empty_ = point_.reader && !store_->label_epoch();
           checkpointer_.ClaimRecoveryPoint(point_);
           return LabelBatch(version, &SlotLoader::ReadLog);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+          checkpointer_.ClaimRecoveryPoint(point_);
+          return LabelBatch(version, &SlotLoader::ReadLog);
+=======
+          checkpointer_.ClaimRecoveryPoint(point);
+          return SortLinks(nullptr, point.bounds.last_epoch_version);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         }
-        for (const Link& link : DecodeArray<Link>(**block)) batch_.push_back(Update::MakePut(link));
-        LabelBatch(version, &SlotLoader::ReadBlock);
+        blocks_.push_back(DecodeLinkBlock(**block));
+        ReadBlock(point);
+      }));
+}
+
+void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
+                           Version committed_version) {
+  base_version_ = version_;
+  if (stager_.base_version() == base_version_ && committed_version > base_version_) {
+    if (!stager_.CompleteRun(committed_version)) {
+      return member_.runtime().Schedule(member_.timeouts().retry_delay, lifetime_.Guard([=, this] {
+        SortLinks(snapshot, committed_version);
+      }));
+    }
+    version_ = stager_.TakePuts(committed_version, blocks_);
+  }
+  const auto segment = std::make_shared<Segment>();
+  const auto blocks = std::make_shared<std::vector<LinkBlock>>(std::exchange(blocks_, {}));
+  member_.runtime().RunInBackground(
+      Lane::kCompute,
+      [segment, blocks, snapshot = std::move(snapshot)]() mutable {
+        if (snapshot) {
+          auto position = blocks->begin();
+          std::exchange(snapshot, nullptr)
+              ->WriteBlocks(kHugePageBytes / sizeof(Link), [&](std::string_view bytes) {
+                position = blocks->insert(position, DecodeLinkBlock(bytes)) + 1;
+              });
+        }
+        *segment = BuildUnlabelledSegment(std::move(*blocks));
+      },
+      lifetime_.Guard([this, segment, committed_version] {
+        if (version_ > base_version_ && version_ == committed_version) {
+          LogInfo(member_.runtime(), "sorted the {} links of slot {} at version {}",
+                  segment->links().size(), slot_, version_);
+          LinkStore links(*segment);
+          listener_.on_run_sorted(version_, links);
+        }
+        labeller_ = std::make_shared<SegmentLabeller>(std::move(*segment),
+                                                      member_.options().links_per_checkpoint_block);
+        LabelNextBlock();
+      }));
+}
+
+void SlotLoader::LabelNextBlock() {
+  const std::optional<size_t> block_index = exchange_.ChooseBlock(*labeller_);
+  if (!block_index) return IndexSegment();
+  FetchLabels(labeller_->ListSites(*block_index), version_,
+              [this, block_index](const wire::LabelReply& reply) {
+                const SpliceRun run(reply.committed());
+                for (const auto& splice : run.splices) labeller_->ApplySplice(*splice);
+                labeller_->SetLabels(*block_index, DecodeArray<TourPosition>(reply.labels()));
+                if (version_ > base_version_) {
+                  exchange_.ExchangeLabels(version_, *block_index, reply, *labeller_);
+                }
+                LabelNextBlock();
+              });
+}
+
+// The store would otherwise build the position index during its first epochs.
+void SlotLoader::IndexSegment() {
+  const auto segment = std::make_shared<Segment>();
+  member_.runtime().RunInBackground(
+      Lane::kCompute,
+      [segment, labeller = std::move(labeller_)] {
+        Tier tier(GetIdentitySplice(), std::move(*labeller).FinishSegment());
+        tier.IndexPositions();
+        *segment = tier.segment();
+      },
+      lifetime_.Guard([this, segment] {
+        const wire::LabelRequest& request = label_request_.cluster().label_request();
+        ContinueStore(std::make_unique<LabelledStore>(
+            member_.runtime(), std::move(*segment), base_version_, version_,
+            Epoch(request.label_epoch()), request.tour_hash()));
       }));
 }
 
@@ -93,51 +246,62 @@ void SlotLoader::ReadLog() {
           *missing_tree_link_));
     }
     LogInfo(member_.runtime(), "loaded slot {} at version {}", slot_, version);
-    return std::function(callback_)(std::move(store_));
+    return std::function(listener_.on_loaded)(std::move(store_));
   }
-  batch_.clear();
-  const Version staged_version = stager_.TakeUpdates(version, cell_version_, batch_);
-  if (staged_version > version) return LabelBatch(staged_version, &SlotLoader::ReadLog);
-  const Version end_version =
-      std::min(cell_version_, stager_.FindGapEnd(version).value_or(cell_version_));
-  const ReadRequest request{.after_version = version,
-                            .through_version = end_version,
-                            .filter = SlotFilter{slot_, member_.slot_count()}};
+  const ReadRequest request{
+      .after_version = version, .through_version = cell_version_, .filter = slot_};
   member_.log().Read(request, lifetime_.Guard([this](const Result<ReadResult>& records) {
     if (!records && records.error().code == wire::HISTORY_TRUNCATED) {
       return Restart(records.error().message);
     }
     if (!records || records->updates.empty()) return ReadLog();
+    std::vector<Update> updates;
     for (const UpdateRecord& record : records->updates) {
-      AppendDecodedUpdates(record.encoded_updates, batch_);
+      AppendDecodedUpdates(record.encoded_updates, updates);
     }
-    LabelBatch(records->updates.back().version, &SlotLoader::ReadLog);
+    ApplyUpdates(std::move(updates), records->updates.back().version);
   }));
 }
 
-void SlotLoader::LabelBatch(Version version, Step next) {
-  cells_.Call(MakeLabelRequest(version),
-              lifetime_.Guard([this, version, next](const Result<CellReply>& labels) {
-                if (labels) return ApplyBatch(*labels, version, next);
-                if (labels.error().code != wire::HISTORY_TRUNCATED)
-                  return LabelBatch(version, next);
-                if (!label_source_ || !member_.IsForestServing(label_source_->node)) {
-                  return Restart(labels.error().message);
-                }
-                LabelBatchAtLastSource(version, next);
-              }));
+void SlotLoader::ApplyUpdates(std::vector<Update> updates, Version version) {
+  std::vector<SiteId> sites;
+  for (const Update& update : updates) AppendPutSites(update, sites);
+  FetchLabels(sites, version,
+              [this, updates = std::move(updates), version](const wire::LabelReply& reply) {
+                store_->Advance(SpliceRun(reply.committed()), updates, reply.labels(), version);
+                ReadLog();
+              });
+}
+
+void SlotLoader::FetchLabels(std::span<const SiteId> sites, Version version, LabelHandler handler) {
+  wire::LabelRequest& request = *label_request_.mutable_cluster()->mutable_label_request();
+  request.set_min_version(std::max(version, min_version_).value);
+  request.set_sites(EncodeArray(sites));
+  label_handler_ = std::move(handler);
+  SendLabelRequest();
+}
+
+void SlotLoader::SendLabelRequest() {
+  cells_.Call(label_request_, lifetime_.Guard([this](const Result<CellReply>& labels) {
+    if (labels) return HandleLabels(*labels);
+    if (labels.error().code != wire::HISTORY_TRUNCATED) return SendLabelRequest();
+    if (!label_source_ || !member_.IsForestServing(label_source_->node)) {
+      return Restart(labels.error().message);
+    }
+    SendLabelRequestToLastSource();
+  }));
 }
 
 // `cells_` leaves a cell that is slow, but that may be the only one which has retained the splices.
-void SlotLoader::LabelBatchAtLastSource(Version version, Step next) {
-  member_.rpc().Call(*label_source_, MakeLabelRequest(version), kLastSourceTimeout,
-                     lifetime_.Guard([this, version, next](Result<wire::Message> reply) {
-                       if (reply)
-                         return ApplyBatch({*label_source_, std::move(*reply)}, version, next);
-                       Restart(reply.error().message);
+void SlotLoader::SendLabelRequestToLastSource() {
+  member_.rpc().Call(*label_source_, label_request_, member_.timeouts().GetLabelSourceTimeout(),
+                     lifetime_.Guard([this](Result<wire::Message> reply) {
+                       if (!reply) return Restart(reply.error().message);
+                       HandleLabels({*label_source_, std::move(*reply)});
                      }));
 }
 
+<<<<<<< HEAD
 wire::Message SlotLoader::MakeLabelRequest(Version version) const {
   std::vector<SiteId> sites;
   for (const Update& update : batch_) AppendPutSites(update, sites);
@@ -152,10 +316,28 @@ wire::Message SlotLoader::MakeLabelRequest(Version version) const {
 }
 
 void SlotLoader::ApplyBatch(const CellReply& labels, Version version, Step next) {
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+wire::Message SlotLoader::MakeLabelRequest(Version version) const {
+  std::vector<SiteId> sites;
+  for (const Update& update : batch_) AppendPutSites(update, sites);
+  wire::Message message;
+  wire::LabelRequest& request = *message.mutable_cluster()->mutable_label_request();
+  request.set_min_version(std::max(version, min_version_).value);
+  if (store_->label_epoch()) request.set_label_epoch(store_->label_epoch()->value);
+  request.set_tour_hash(store_->tour_hash());
+  request.set_sites(EncodeArray(sites));
+  return message;
+}
+
+void SlotLoader::ApplyBatch(const CellReply& labels, Version version, Step next) {
+=======
+void SlotLoader::HandleLabels(const CellReply& labels) {
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   const wire::LabelReply& reply = labels.message.cluster().label_reply();
   checkpointer_.RecordProgress();
   label_source_ = labels.cell;
   cell_version_ = Version(reply.committed().version());
+<<<<<<< HEAD
   // The slot's own cell may have less history than the source of the labels.
   if (!store_->label_epoch()) min_version_ = cell_version_;
   if (reply.has_tree_link_id()) missing_tree_link_ = LinkId(reply.tree_link_id());
@@ -165,8 +347,19 @@ void SlotLoader::ApplyBatch(const CellReply& labels, Version version, Step next)
     missing_tree_link_.reset();
   }
   store_->Advance(SpliceRun(reply.committed()), batch_, reply.labels(), version);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // The slot's own cell may have less history than the source of the labels.
+  if (!store_->label_epoch()) min_version_ = cell_version_;
+  store_->Advance(SpliceRun(reply.committed()), batch_, reply.labels(), version);
+=======
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   cell_history_version_ = Version(reply.history_version());
-  (this->*next)();
+  wire::LabelRequest& request = *label_request_.mutable_cluster()->mutable_label_request();
+  // The slot's own cell may have less history than the source of the labels.
+  if (!request.has_label_epoch()) min_version_ = cell_version_;
+  request.set_label_epoch(reply.committed().epoch());
+  request.set_tour_hash(reply.committed().tour_hash());
+  std::exchange(label_handler_, nullptr)(reply);
 }
 
 }  // namespace spantree

@@ -1,15 +1,18 @@
-// Builds a slot's link store from a checkpoint and the log, while epochs continue without it.
-//
-// Labels are not stored. Each checkpoint block, like each batch from the log, is applied as updates
-// whose labels a cell supplies together with the splices since the previous batch. A load
-// starts again only if its checkpoint is damaged, or the log or those splices no longer continue
-// it.
+// Builds a slot's link store, while epochs continue without it:
+//   1. It collects the links of the previous store or of a checkpoint, and the staged puts of a
+//      bulk run that follows them, and sorts them into one segment.
+//   2. It labels that block by block, and indexes it. A cell supplies each block's labels together
+//      with the splices since the previous block.
+//   3. It applies the rest of the log in batches, which are labelled in the same way.
+// A load starts again only if its checkpoint is damaged, or the log or those splices no longer
+// continue it.
 #pragma once
 
 #include <memory>
 
 #include "cluster/member/checkpointer.h"
 #include "cluster/slot/cell_selector.h"
+#include "cluster/slot/label_exchange.h"
 #include "cluster/slot/labelled_store.h"
 #include "cluster/slot/slot_stager.h"
 
@@ -18,35 +21,60 @@ namespace spantree {
 // Destroying it cancels it.
 class SlotLoader {
  public:
-  // Retries until the store is recent enough for a cell to advance it. The store and its labels are
-  // then at `min_version` or later. It continues `store` unless that is null.
+  struct Listener {
+    // The links at the end of a committed bulk run. A checkpoint of them needs no labels.
+    std::function<void(Version, LinkStore&)> on_run_sorted;
+    // It may destroy the loader.
+    std::function<void(std::unique_ptr<LabelledStore>)> on_loaded;
+  };
+
   SlotLoader(Member& member, CellSelector& cells, Checkpointer& checkpointer, SlotStager& stager,
-             Slot slot, Version min_version, std::unique_ptr<LabelledStore> store,
-             std::function<void(std::unique_ptr<LabelledStore>)> callback);
+             LabelExchange& exchange, Slot slot, Version min_version, Listener listener);
+
+  // One of these is called. They retry until the store is recent enough for a cell to advance it.
+  // The store and its labels are then at `min_version` or later.
+  void LoadCheckpoint();
+  // Takes the links of `store`, but not its labels.
+  void RelabelStore(std::unique_ptr<LabelledStore> store);
+  // Starts at step 3.
+  void ContinueStore(std::unique_ptr<LabelledStore> store);
 
   // The version of the store, once it contains the whole checkpoint.
   std::optional<Version> replayed_version() const { return replayed_version_; }
 
  private:
-  using Step = void (SlotLoader::*)();
+  using LabelHandler = std::function<void(const wire::LabelReply&)>;
 
-  void Start();
   void Restart(std::string_view cause);
+<<<<<<< HEAD
   void RejectCheckpoint(std::string_view cause);
   void ReadBlock();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  void ReadBlock();
+=======
+  void ReadBlock(const RecoveryPoint& point);
+  // The links at `version_` are those of `blocks_`, or of `snapshot` unless that is null.
+  void SortLinks(std::shared_ptr<const LinkSnapshot> snapshot, Version committed_version);
+  void LabelNextBlock();
+  void IndexSegment();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void ReadLog();
-  // Applies `batch_`, which ends at `version`, and continues with `next`.
-  void LabelBatch(Version version, Step next);
-  void LabelBatchAtLastSource(Version version, Step next);
-  wire::Message MakeLabelRequest(Version version) const;
-  void ApplyBatch(const CellReply& labels, Version version, Step next);
+  void ApplyUpdates(std::vector<Update> updates, Version version);
+
+  // The labels are of an epoch at `version` or later.
+  void FetchLabels(std::span<const SiteId> sites, Version version, LabelHandler handler);
+  void SendLabelRequest();
+  void SendLabelRequestToLastSource();
+  void HandleLabels(const CellReply& labels);
 
   Member& member_;
   CellSelector& cells_;
   Checkpointer& checkpointer_;
   SlotStager& stager_;
+  LabelExchange& exchange_;
   const Slot slot_;
   Version min_version_;
+<<<<<<< HEAD
   const std::function<void(std::unique_ptr<LabelledStore>)> callback_;
   RecoveryPoint point_;
   std::unique_ptr<LabelledStore> store_;
@@ -59,6 +87,29 @@ class SlotLoader {
   // tree has a link of this slot that no later update has stored.
   bool is_checkpoint_empty_ = false;
   std::optional<LinkId> missing_tree_link_;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  const std::function<void(std::unique_ptr<LabelledStore>)> callback_;
+  RecoveryPoint point_;
+  std::unique_ptr<LabelledStore> store_;
+  std::vector<Update> batch_;
+  std::optional<Address> label_source_;  // Of the last batch.
+  Version cell_version_;                 // As of the last batch.
+  Version cell_history_version_;         // As of the last batch.
+=======
+  const Listener listener_;
+
+  std::vector<LinkBlock> blocks_;              // In step 1.
+  std::shared_ptr<SegmentLabeller> labeller_;  // In step 2.
+  std::unique_ptr<LabelledStore> store_;       // In step 3.
+  Version base_version_;                       // Of the links before the staged puts.
+  Version version_;                            // Of the segment.
+
+  wire::Message label_request_;  // It keeps the epoch of the last reply.
+  LabelHandler label_handler_;
+  std::optional<Address> label_source_;  // Of the last reply.
+  Version cell_version_;                 // As of the last reply.
+  Version cell_history_version_;         // As of the last reply.
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   Lifetime lifetime_;
 };
 

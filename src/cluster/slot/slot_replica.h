@@ -1,4 +1,5 @@
-// One replica of one slot. Only committed epochs change its links.
+// One replica of one slot. Only committed updates change its links. Its labels may follow a delta
+// that is not committed yet; it reloads if that one loses.
 #pragma once
 
 #include <memory>
@@ -13,14 +14,14 @@ class SlotReplica {
 
   // Does nothing while the replica is loading.
   void AddState(wire::WorkRequest& request) const;
-  // Moves to the committed epoch of `run`. Returns false if `work` does not apply to this state.
+  // Moves to the epoch of `run`. Returns false if `work` does not apply to this state.
   bool Advance(const SpliceRun& run, const wire::WorkReply::Slot& work);
   // Evaluates the attempt that follows a successful Advance.
   SearchResult Search(std::string_view encoded_updates, Version version, const Fragments& fragments,
                       const ChangedLinksSink& sink);
 
-  // Stages the bulk run of `request`, and adds this slot to `reply` if it is at the run's base.
-  void StageRun(const wire::StagingRequest& request, wire::StagingReply& reply);
+  void StageRun(const wire::StagingRequest& request);
+  void ReceiveLabels(wire::SharedLabels labels);
 
   // Null while loading.
   LabelledStore* store() { return store_.get(); }
@@ -32,18 +33,22 @@ class SlotReplica {
   // Continues `store_` unless that is null.
   void Load(Version min_version);
   void WriteCheckpointIfDue();
+  void OfferCheckpoint(Version version, LinkStore& links);
 
   Member& member_;
   CellSelector& cells_;
   const Slot slot_;
   Checkpointer checkpointer_;
+  Version snapshot_version_;  // Of the last checkpoint that was started.
   SlotStager stager_;
+  LabelExchange label_exchange_{member_, slot_};
   std::unique_ptr<SlotLoader> loader_;
   std::unique_ptr<LabelledStore> store_;  // Null while loading.
   bool is_serving_ = false;
   // The last attempt, which is usually the next epoch: its updates need not be sent twice.
   std::vector<Update> attempt_updates_;
   Version attempt_version_;
+  Version committed_version_;  // Of the last epoch that is known to be committed.
   std::optional<TimePoint> checkpoint_deadline_;  // Present while a rebuild delays checkpoints.
 };
 

@@ -2,10 +2,8 @@
 // which the slot's loader takes them after the run's epoch has committed.
 #pragma once
 
-#include <deque>
-
 #include "cluster/slot/cell_selector.h"
-#include "graph/large_array.h"
+#include "shard/segment_builder.h"
 
 namespace spantree {
 
@@ -14,44 +12,45 @@ class SlotStager {
   SlotStager(Member& member, CellSelector& cells, Slot slot)
       : member_(member), cells_(cells), slot_(slot) {}
 
-  // Absent unless a run is being staged.
+  // Absent unless it has a run.
   std::optional<Version> base_version() const { return base_version_; }
-  Version version() const { return version_; }
-  uint64_t EstimatePutCount() const;
+  uint64_t GetPutCount() const;
 
-  // Stages the run after `base_version`, which reaches at least `version`, unless a later run is
-  // being staged.
-  void StageRun(Version base_version, Version version);
-  // Stops and frees everything if the run starts before `version`. Returns true if it does.
-  bool DropRunBefore(Version version);
+  // Stages the run after `base_version`, which reaches at least `version`, unless it has a later
+  // run. `is_at_base` tells whether the replica has its links at `base_version`.
+  void StageRun(Version base_version, Version version, bool is_at_base);
+  // Stops and frees everything if the run starts before `version`.
+  void DropRunBefore(Version version);
 
-  // Moves the next updates within (after_version, through_version] to `output`, and returns the
-  // version at which they end: `after_version` if none are staged from there on.
-  Version TakeUpdates(Version after_version, Version through_version, std::vector<Update>& output);
-  // The version after which the remaining updates start, if that is above `version`.
-  std::optional<Version> FindGapEnd(Version version) const;
+  // The run has ended at or before the committed `version`, but its last announcement may have been
+  // lost. Stages all puts up to there, or to another update. Returns true once that is done.
+  bool CompleteRun(Version version);
+  // Stops, and moves the blocks that end at or below `version` to `output`. Returns the version at
+  // which they end.
+  Version TakePuts(Version version, std::vector<LinkBlock>& output);
 
  private:
-  // The updates (from_version, version]. A large array's pages are reused by the link store.
+  // A block's pages are reused by the link store.
   struct Block {
-    Version from_version;
     Version version;
-    LargeArray<char> bytes;
-    size_t byte_count = 0;
+    LinkBlock puts;
   };
 
   void ReadFromCell();
   void ReadFromLog();
   void ScheduleRead();
+  void StopReading();
   void AddUpdates(Version version, std::string_view encoded_updates);
 
   Member& member_;
   CellSelector& cells_;
   const Slot slot_;
   std::optional<Version> base_version_;
+  bool is_at_base_ = false;
+  bool is_reading_ = false;
   Version version_;
-  Version run_version_;  // The highest that a forest replica has named.
-  std::deque<Block> blocks_;
+  Version run_version_;  // The highest that is to be staged.
+  std::vector<Block> blocks_;
   Lifetime lifetime_;
 };
 

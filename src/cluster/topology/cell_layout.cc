@@ -10,6 +10,8 @@ namespace {
 
 // The replicas of a slot are then in different cells.
 constexpr size_t kMinCellCount = 3;
+// After these a node sends to the log: without its reports, no forest replica could be replaced.
+constexpr size_t kMaxParentCount = 8;
 
 using Positions = std::vector<std::optional<NodeId>>;
 
@@ -29,19 +31,11 @@ size_t CountRequiredCells(const wire::Placement& placement, const ClusterOptions
 // The candidates without shards. They follow the cells in the order of the home nodes. Such a
 // coordinator compacts while the cells work, and they compact while it plans.
 size_t CountDedicatedCandidates(const wire::Placement& placement, const ClusterOptions& options) {
-  if (IsLargeCluster(placement, options)) return 4;
+  // A parent in the routing tree has too many peers to coordinate, even after a failure.
+  if (GetTreeDepth(placement, options) > 1) return 4;
   // Half of the replicas remain for reads.
   const size_t forest_count = placement.forest().home_nodes_size();
   return 2 * (CountRequiredCells(placement, options) + 1) <= forest_count ? 1 : 0;
-}
-
-size_t CountCells(const wire::Placement& placement, const ClusterOptions& options) {
-  const size_t forest_count = placement.forest().home_nodes_size();
-  if (const size_t count = placement.settings().cell_count()) return std::min(count, forest_count);
-  const size_t count =
-      std::min(CountRequiredCells(placement, options),
-               forest_count - std::min(forest_count, CountDedicatedCandidates(placement, options)));
-  return std::min(std::max(count, kMinCellCount), forest_count);
 }
 
 // The holders of the first `count` home positions. One is absent if there is no spare for it.
@@ -71,12 +65,12 @@ void AppendMissingNodes(const Nodes& nodes, std::vector<NodeId>& output) {
 
 }  // namespace
 
-bool IsLargeCluster(const wire::Placement& placement, const ClusterOptions& options) {
-  return std::cmp_greater(placement.nodes_size(), options.max_direct_node_count);
+int GetTreeDepth(const wire::Placement& placement, const ClusterOptions& options) {
+  return std::cmp_greater(placement.nodes_size(), options.max_direct_node_count) ? 2 : 1;
 }
 
-bool RelaysReports(const wire::Placement& placement, const ClusterOptions& options) {
-  return std::cmp_greater(placement.nodes_size(), options.max_direct_node_count / 4);
+bool IsChildOfLog(const wire::Placement& placement, const ClusterOptions& options, NodeId node) {
+  return GetTreeDepth(placement, options) == 1 || IsHub(placement, node);
 }
 
 bool IsHub(const wire::Placement& placement, NodeId node) {
@@ -84,19 +78,31 @@ bool IsHub(const wire::Placement& placement, NodeId node) {
          IsServiceActive(placement, {node, ServiceKind::kLog});
 }
 
+size_t CountCells(const wire::Placement& placement, const ClusterOptions& options) {
+  const size_t forest_count = placement.forest().home_nodes_size();
+  if (const size_t count = placement.settings().cell_count()) return std::min(count, forest_count);
+  const size_t count =
+      std::min(CountRequiredCells(placement, options),
+               forest_count - std::min(forest_count, CountDedicatedCandidates(placement, options)));
+  return std::min(std::max(count, kMinCellCount), forest_count);
+}
+
 size_t CountEpochJobs(const wire::Placement& placement, const ClusterOptions& options) {
-  return CountCells(placement, options) + CountDedicatedCandidates(placement, options);
+  return std::min<size_t>(
+      CountCells(placement, options) + CountDedicatedCandidates(placement, options),
+      placement.forest().home_nodes_size());
+}
+
+size_t CountRequiredForests(const wire::Placement& placement, const ClusterOptions& options) {
+  return std::min<size_t>(std::max(CountEpochJobs(placement, options) + 1, kReplicaCount),
+                          placement.forest().home_nodes_size());
 }
 
 CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& options, NodeId self)
-    : self_(self),
-      is_large_(IsLargeCluster(placement, options)),
-      shard_rank_(GetShardRank(placement, self)) {
+    : shard_rank_(GetShardRank(placement, self)) {
   const wire::ReplicaSet& forest = placement.forest();
   const size_t cell_count = CountCells(placement, options);
-  Positions positions = FillPositions(
-      forest, std::min<size_t>(cell_count + CountDedicatedCandidates(placement, options),
-                               forest.home_nodes_size()));
+  Positions positions = FillPositions(forest, CountEpochJobs(placement, options));
   const auto cells = std::span(positions).first(cell_count);
   AppendMissingNodes(cells, cells_);
 
@@ -113,6 +119,7 @@ CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& o
   }
   AppendMissingNodes(cells, preferred_forests_);
   AppendMissingNodes(forest.nodes(), preferred_forests_);
+<<<<<<< HEAD
   if (is_large_ && preferred_forests_.size() > cells_.size()) {
     // If three cells fail, the cause probably affects all. Their shards spread over the others.
     const auto others = std::span(preferred_forests_).subspan(cells_.size());
@@ -121,22 +128,21 @@ CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& o
         std::span(preferred_forests_).subspan(std::min(kMinCellCount, cells_.size()));
     std::ranges::rotate(further, further.last(others.size()).begin());
   }
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+
+  auto& [parents, standby_peers] = tree_position_;
+  if (!IsChildOfLog(placement, options, self)) parents = preferred_forests_;
+  parents.resize(std::min(parents.size(), kMaxParentCount));
+  if (IsHub(placement, self)) standby_peers = GetLogMembers(placement);
+  if (IsCandidate(self)) AppendMissingNodes(forest.nodes(), standby_peers);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 bool CellLayout::IsCell(NodeId node) const { return std::ranges::count(cells_, node) > 0; }
 
 bool CellLayout::IsCandidate(NodeId node) const {
   return std::ranges::count(std::span(takeover_order_).first(candidate_count_), node) > 0;
-}
-
-int CellLayout::GetTakeoverRank(NodeId incumbent) const {
-  if (incumbent == self_) return 0;
-  std::vector<NodeId> order = takeover_order_;
-  const auto candidates = std::span(order).first(candidate_count_);
-  std::ranges::rotate(candidates, std::ranges::find(candidates, incumbent));
-  // The first replica succeeds an incumbent that has been dropped at once.
-  const auto first_rank = static_cast<int>(std::erase(order, incumbent));
-  return first_rank + static_cast<int>(std::ranges::find(order, self_) - order.begin());
 }
 
 }  // namespace spantree

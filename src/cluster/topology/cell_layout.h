@@ -9,24 +9,29 @@
 #include <vector>
 
 #include "cluster/topology/config.h"
+#include "rpc/tree_position.h"
 #include "wire/placement.pb.h"
 
 namespace spantree {
 
-// In a large cluster only hubs exchange messages with the log; see docs/architecture.md.
-bool IsLargeCluster(const wire::Placement& placement, const ClusterOptions& options);
-// Reports can wait, so they go through hubs in smaller clusters too.
-bool RelaysReports(const wire::Placement& placement, const ClusterOptions& options);
 // A hub is a node with a log or forest replica.
 bool IsHub(const wire::Placement& placement, NodeId node);
+// Of the routing tree. The log takes all nodes as its children while they fit its fan-out, and
+// otherwise the hubs, which are then the parents of their cells' nodes.
+int GetTreeDepth(const wire::Placement& placement, const ClusterOptions& options);
+bool IsChildOfLog(const wire::Placement& placement, const ClusterOptions& options, NodeId node);
+size_t CountCells(const wire::Placement& placement, const ClusterOptions& options);
 // The cells and the candidates without shards, which are the first of the forest's home nodes.
 size_t CountEpochJobs(const wire::Placement& placement, const ClusterOptions& options);
+// Below this many forest replicas, shard nodes substitute. They then slow every epoch, so they do
+// not while a read replica remains.
+size_t CountRequiredForests(const wire::Placement& placement, const ClusterOptions& options);
 
 class CellLayout {
  public:
   CellLayout(const wire::Placement& placement, const ClusterOptions& options, NodeId self);
 
-  bool is_large() const { return is_large_; }
+  const TreePosition& tree_position() const { return tree_position_; }
   size_t cell_count() const { return cells_.size(); }
   bool IsCell(NodeId node) const;
 
@@ -36,9 +41,6 @@ class CellLayout {
   bool IsCandidate(NodeId node) const;
   // Whether epochs may wait for `node`. Reads avoid such replicas.
   bool HasEpochJob(NodeId node) const { return IsCell(node) || IsCandidate(node); }
-  // Of this node: 0 if it is `incumbent`, then 1, 2, ... for the candidates in rotation, then the
-  // other replicas.
-  int GetTakeoverRank(NodeId incumbent) const;
 
   // All forest replicas in the order in which this node uses them: its home cell, the other cells,
   // then the rest. In a large cluster the rest comes after three cells.
@@ -47,13 +49,12 @@ class CellLayout {
   size_t shard_rank() const { return shard_rank_; }
 
  private:
-  NodeId self_;
-  bool is_large_;
   size_t shard_rank_;
   std::vector<NodeId> cells_;
   std::vector<NodeId> takeover_order_;
   size_t candidate_count_ = 0;
   std::vector<NodeId> preferred_forests_;
+  TreePosition tree_position_;
 };
 
 }  // namespace spantree

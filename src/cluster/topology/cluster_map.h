@@ -9,14 +9,14 @@
 #include "cluster/topology/node_table.h"
 #include "log/members.h"
 #include "log/witness.h"
+#include "rpc/failure_monitor.h"
 
 namespace spantree {
 
 // The newest placement that any service of the node has received. Its revision never decreases.
 class ClusterMap {
  public:
-  explicit ClusterMap(wire::Placement placement)
-      : placement_(std::make_shared<const wire::Placement>(std::move(placement))) {}
+  explicit ClusterMap(wire::Placement placement);
 
   std::shared_ptr<const wire::Placement> GetPlacement() const;
   // Ignores a `placement` that is not newer. Tells `runtime` the addresses of the new nodes.
@@ -54,6 +54,7 @@ struct NodeContext {
   const std::optional<uint64_t> first_release_revision;
   ClusterMap map;
   Witness witness;
+  FailureMonitor failure_monitor;
   NodeStatusStore status;
 };
 

@@ -2,11 +2,13 @@
 #pragma once
 
 #include "log/log_options.h"
+#include "rpc/timeouts.h"
 #include "shard/link_store.h"
 
 namespace spantree {
 
 struct ClusterOptions {
+  Timeouts timeouts;
   LogOptions log;
   SearchMode search_mode = SearchMode::kAutomatic;
   // An epoch takes whole requests until it has this many updates, or more (EpochLimit).
@@ -23,7 +25,7 @@ struct ClusterOptions {
   uint64_t cuts_per_merge_member = 1000;
   // A cell broadcasts a payload to its shards if that saves it from sending this much.
   uint64_t min_broadcast_saving_bytes = 2 << 20;
-  // A cluster with more nodes is large (cluster/topology/cell_layout.h).
+  // The fan-out of the log in the routing tree (cluster/topology/cell_layout.h).
   uint64_t max_direct_node_count = 64;
   // A replica writes a checkpoint after this many updates, or after `checkpoint_interval` if there
   // has been any.

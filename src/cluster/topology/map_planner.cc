@@ -4,17 +4,24 @@
 
 #include <algorithm>
 
+#include "cluster/topology/cell_layout.h"
+#include "cluster/topology/job_order.h"
 #include "cluster/topology/rebalancer.h"
+<<<<<<< HEAD
 #include "cluster/topology/sizing.h"
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+#include "cluster/topology/slot_resizer.h"
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "graph/check.h"
-#include "log/members.h"
+#include "raft/members.h"
 
 namespace spantree {
 namespace {
 
 // A loading replica takes time from the source of its checkpoint and from a forest replica.
-constexpr int kMinConcurrentMoves = 2;
-constexpr int kSlotsPerConcurrentMove = 8;
+constexpr uint32_t kMinConcurrentMoves = 2;
+constexpr uint32_t kSlotsPerConcurrentMove = 8;
 constexpr int kMaxLogMemberAddressCount = 32;
 constexpr int kMaxRemovedNodeCount = 128;
 // The fraction of a small node's usable memory that the forest and its slots may need. The rest is
@@ -42,6 +49,8 @@ void CreateSlots(wire::Placement& placement) {
       replicas.add_home_nodes(shards[(slot + index) % shards.size()]);
     }
   }
+  UpgradeSlots(placement);
+  placement.set_planned_shard_count(shards.size());
   // The slots are empty, so the moves that the zones require complete at once.
   const auto get_condition = [](Address, Slot) {
     return ReplicaCondition{.is_healthy = true, .has_replica = true};
@@ -138,6 +147,7 @@ void InitializePlacement(wire::Placement& placement) {
   for (const NodeId node : FindNodes(placement, &NodeRoles::forest)) {
     placement.mutable_forest()->add_home_nodes(node);
   }
+  OrderJobsBySpeed(placement, ClusterOptions());
   CreateSlots(placement);
 }
 
@@ -165,6 +175,7 @@ void RecordLogMembers(wire::Placement& placement, const wire::LogMembers& member
   addresses.DeleteSubrange(0, std::max(0, addresses.size() - kMaxLogMemberAddressCount));
 }
 
+<<<<<<< HEAD
 std::optional<std::string> CheckMemory(const wire::Placement& next, const ClusterHealth& health) {
   const ConditionSource& get_condition = health.get_condition;
   const uint64_t forest_bytes =
@@ -249,14 +260,47 @@ bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& he
 
 void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
   PlanRoles(placement, health);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
+  AssignRoles(placement, health.get_health);
+=======
+void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves,
+                 const ClusterOptions& options) {
+  AssignRoles(placement, health.get_health);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   if (starts_moves) {
     RebalanceForest(placement, health.get_condition);
+<<<<<<< HEAD
     RebalanceSlots(placement, health.get_condition,
                    std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
     UnblockRoleExchange(placement, health.get_condition);
     RemoveDrainedNodes(placement);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    RebalanceSlots(placement, health.get_condition,
+                   std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
+    auto& nodes = *placement.mutable_nodes();
+    const auto is_removable = [&](const wire::NodeInfo& node) {
+      return node.state() == wire::NodeInfo::REMOVING && !IsReferenced(placement, node.id());
+    };
+    nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removable), nodes.end());
+=======
+    const size_t max_loading_count =
+        std::max(kMinConcurrentMoves, placement.target_slot_count() / kSlotsPerConcurrentMove);
+    // A new slot is placed in balance, so old ones move only to free the memory for it.
+    if (!ResizeSlots(placement, health.get_condition, max_loading_count)) {
+      RebalanceSlots(placement, health.get_condition, max_loading_count);
+    }
+    auto& nodes = *placement.mutable_nodes();
+    const auto is_removable = [&](const wire::NodeInfo& node) {
+      return node.state() == wire::NodeInfo::REMOVING && !IsReferenced(placement, node.id());
+    };
+    nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removable), nodes.end());
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
-  PlanReplicaSets(placement, health.get_condition);
+  CompleteSlotWave(placement, health.get_condition);
+  ReassignFaultyJobs(placement, options, health.get_condition);
+  PlanReplicaSets(placement, health.get_condition,
+                  static_cast<int>(CountRequiredForests(placement, options)));
 }
 
 }  // namespace spantree

@@ -1,6 +1,7 @@
 // The first cluster map and each following one, as pure functions.
 #pragma once
 
+#include "cluster/topology/config.h"
 #include "cluster/topology/placement.h"
 #include "cluster/topology/roles.h"
 
@@ -37,6 +38,7 @@ bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& he
 
 // One step toward the roles and the balance. Without `starts_moves` it only completes moves and
 // replaces failed replicas.
-void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves);
+void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves,
+                 const ClusterOptions& options = {});
 
 }  // namespace spantree

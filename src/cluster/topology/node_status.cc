@@ -47,6 +47,20 @@ void NodeStatusStore::SetEpochLag(const LatencyHistogram<>& epoch_lag) {
   epoch_lag_ = epoch_lag;
 }
 
+void NodeStatusStore::RecordSupersededPeer(NodeId peer, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (peer < kFirstAliasId) superseded_peer_times_[peer] = now;
+}
+
+std::vector<NodeId> NodeStatusStore::ListSupersededPeers(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> peers;
+  for (const auto& [peer, time] : superseded_peer_times_) {
+    if (now - time < std::chrono::seconds(10)) peers.push_back(peer);
+  }
+  return peers;
+}
+
 NodeStatus NodeStatusStore::GetStatus() const {
   const std::lock_guard lock(mutex_);
   NodeStatus status{.epoch_lag = epoch_lag_};

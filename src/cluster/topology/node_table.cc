@@ -7,7 +7,7 @@
 
 #include "cluster/topology/placement.h"
 #include "graph/check.h"
-#include "log/members.h"
+#include "raft/members.h"
 
 namespace spantree {
 namespace {
@@ -63,6 +63,9 @@ void CopyNodeProperties(const wire::NodeInfo& source, wire::NodeInfo& target) {
   target.set_zone(source.zone());
   target.set_core_count(source.core_count());
   target.set_memory_bytes(source.memory_bytes());
+  target.set_software_version(source.software_version());
+  // Each start measures a slightly different speed, which must not cause a revision of the map.
+  if (target.processor_speed() == 0) target.set_processor_speed(source.processor_speed());
 }
 
 const wire::NodeInfo* FindNodeByAddress(const wire::Placement& placement,
@@ -108,6 +111,8 @@ bool IsServiceActive(const wire::Placement& placement, Address service) {
     case ServiceKind::kShard:
       return roles.shard || std::ranges::any_of(placement.slots(), has_replica);
     case ServiceKind::kGateway:
+    case ServiceKind::kQuery:
+    case ServiceKind::kMonitor:
       break;
   }
   return true;

@@ -106,11 +106,16 @@ std::optional<std::string> DescribeMissingReplica(const wire::Placement& placeme
 
 wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
-                                const std::function<NodeCondition(NodeId)>& get_condition) {
-  wire::ReplicaSet next;
-  *next.mutable_home_nodes() = current.home_nodes();
+                                const std::function<NodeCondition(NodeId)>& get_condition,
+                                int required_count) {
+  wire::ReplicaSet next = current;
+  next.clear_nodes();
   const auto is_eligible = [&](NodeId node) {
     if (next.nodes_size() == current.home_nodes_size() || FindReplica(next, node)) return false;
+    if (next.nodes_size() >= required_count &&
+        std::ranges::count(current.home_nodes(), node) == 0) {
+      return false;
+    }
     const NodeCondition condition = get_condition(node);
     return FindReplica(current, node) ? !condition.is_failed : condition.can_add_replica;
   };
@@ -160,6 +165,7 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   return next;
 }
 
+<<<<<<< HEAD
 ConditionSource CacheSlotConditions(const wire::Placement& placement,
                                     ConditionSource get_condition) {
   std::vector<std::vector<std::pair<Address, ReplicaCondition>>> slots(placement.slots_size());
@@ -182,14 +188,26 @@ ConditionSource CacheSlotConditions(const wire::Placement& placement,
 }
 
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
+=======
+uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service,
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                          const ConditionSource& get_condition) {
   uint64_t max_bytes = 0;
   uint64_t min_loaded_bytes = UINT64_MAX;
   for (const NodeId node : replicas.nodes()) {
+<<<<<<< HEAD
     const ReplicaCondition condition = get_condition({node, service}, slot);
     max_bytes = std::max(max_bytes, condition.memory_bytes);
     if (condition.has_replica)
       min_loaded_bytes = std::min(min_loaded_bytes, condition.memory_bytes);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    byte_count = std::max(byte_count, get_condition({node, service}, slot).memory_bytes);
+=======
+    byte_count =
+        std::max(byte_count, get_condition({node, service}, Slot(replicas.slot())).memory_bytes);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   return std::min(max_bytes, min_loaded_bytes);
 }
@@ -215,15 +233,16 @@ std::vector<uint64_t> SumSlotBytesByNode(const wire::Placement& placement,
   return slot_bytes;
 }
 
-bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
+bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service,
                const ConditionSource& get_condition) {
   return std::ranges::equal(replicas.nodes(), replicas.home_nodes()) &&
          std::ranges::all_of(replicas.nodes(), [&](NodeId node) {
-           return get_condition({node, service}, slot).has_replica;
+           return get_condition({node, service}, Slot(replicas.slot())).has_replica;
          });
 }
 
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition) {
+void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
+                     int required_forest_count) {
   std::vector<size_t> replica_counts(placement.next_node_id());
   for (const NodeId node : placement.forest().nodes()) ++replica_counts[node];
   for (const wire::ReplicaSet& replicas : placement.slots()) {
@@ -234,6 +253,7 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
   // The memory of replicas that have been assigned, but are not in their node's report yet.
   std::vector<uint64_t> reserved_bytes(placement.next_node_id());
 
+<<<<<<< HEAD
   const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
     const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
     const auto get_node_condition = [&](NodeId node) {
@@ -274,6 +294,41 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
             : PlanReplicaSet(current, slot_substitutes,
                              GetMinSlotReplicaCount(placement, slot, get_condition),
                              get_node_condition);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
+    const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
+    wire::ReplicaSet planned = PlanReplicaSet(
+        current, service == ServiceKind::kForest ? FindForestSubstitutes(placement) : candidates,
+        service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas, [&](NodeId node) {
+          const ReplicaCondition condition = get_condition({node, service}, slot);
+          const bool has_memory =
+              condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
+          // A substitute that has lost the shard role is replaced like a failed one.
+          const bool must_leave = std::ranges::count(current.home_nodes(), node) == 0 &&
+                                  !std::ranges::binary_search(candidates, node);
+          return NodeCondition{condition.is_failed || must_leave,
+                               condition.is_healthy && has_memory, condition.has_replica,
+                               replica_counts[node]};
+        });
+=======
+  const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service) {
+    const uint64_t required_bytes = GetReplicaBytes(current, service, get_condition);
+    wire::ReplicaSet planned = PlanReplicaSet(
+        current, service == ServiceKind::kForest ? FindForestSubstitutes(placement) : candidates,
+        service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas,
+        [&](NodeId node) {
+          const ReplicaCondition condition = get_condition({node, service}, Slot(current.slot()));
+          const bool has_memory =
+              condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
+          // A substitute that has lost the shard role is replaced like a failed one.
+          const bool must_leave = std::ranges::count(current.home_nodes(), node) == 0 &&
+                                  !std::ranges::binary_search(candidates, node);
+          return NodeCondition{condition.is_failed || must_leave,
+                               condition.is_healthy && has_memory, condition.has_replica,
+                               replica_counts[node]};
+        },
+        service == ServiceKind::kForest ? required_forest_count : INT_MAX);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     for (const NodeId node : planned.nodes()) {
       if (FindReplica(current, node)) continue;
       ++replica_counts[node];
@@ -281,9 +336,9 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
     }
     current = std::move(planned);
   };
-  plan_set(*placement.mutable_forest(), ServiceKind::kForest, 0);
-  for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    plan_set(*placement.mutable_slots(slot), ServiceKind::kShard, slot);
+  plan_set(*placement.mutable_forest(), ServiceKind::kForest);
+  for (wire::ReplicaSet& replicas : *placement.mutable_slots()) {
+    plan_set(replicas, ServiceKind::kShard);
   }
 }
 

@@ -77,7 +77,7 @@ class SlotMover {
   };
 
   ReplicaCondition GetCondition(NodeId node, int slot) const {
-    return get_condition_({node, ServiceKind::kShard}, slot);
+    return get_condition_({node, ServiceKind::kShard}, Slot(placement_.slots(slot).slot()));
   }
 
   int CountZoneReplicas(int slot, int ignored_index, const Zone* zone) const {
@@ -163,7 +163,7 @@ class SlotMover {
 
   void BalanceSlot(int slot) {
     const wire::ReplicaSet& replicas = placement_.slots(slot);
-    if (!IsSettled(replicas, ServiceKind::kShard, slot, get_condition_)) return;
+    if (!IsSettled(replicas, ServiceKind::kShard, get_condition_)) return;
     std::set<std::pair<Cost, int>, std::greater<>> sources;
     for (int index = 0; index < replicas.home_nodes_size(); ++index) {
       const NodeState& source = nodes_[replicas.home_nodes(index)];
@@ -218,7 +218,7 @@ class PrimaryBalancer {
       : primary_slots_(placement.next_node_id()) {
     for (int slot = 0; slot < placement.slots_size(); ++slot) {
       wire::ReplicaSet& replicas = *placement.mutable_slots(slot);
-      if (!IsSettled(replicas, ServiceKind::kShard, slot, get_condition)) {
+      if (!IsSettled(replicas, ServiceKind::kShard, get_condition)) {
         primary_slots_.clear();
         return;
       }
@@ -269,7 +269,7 @@ class PrimaryBalancer {
 
 void RebalanceForest(wire::Placement& placement, const ConditionSource& get_condition) {
   const auto get_forest = [&](NodeId node) {
-    return get_condition({node, ServiceKind::kForest}, 0);
+    return get_condition({node, ServiceKind::kForest}, Slot());
   };
   wire::ReplicaSet& forest = *placement.mutable_forest();
   if (std::ranges::any_of(forest.nodes(), IsLoading, get_forest)) return;
@@ -279,7 +279,7 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
         homes, [&](NodeId node) { return !GetRoles(*FindNode(placement, node)).forest; });
   };
 
-  const uint64_t required_bytes = GetReplicaBytes(forest, ServiceKind::kForest, 0, get_condition);
+  const uint64_t required_bytes = GetReplicaBytes(forest, ServiceKind::kForest, get_condition);
   int remaining_move_count = 1 + homes.size() / 8;
   bool has_new_node = false;
   const std::vector<int> slot_counts = CountSlotsByNode(placement);

@@ -27,11 +27,14 @@ std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_coun
   const std::vector<NodeRoles> nodes = ChooseRoles(node_count, request.core_count);
   const size_t slot_count = std::ranges::count(nodes, true, &NodeRoles::shard);
   const uint64_t slot_link_count = (request.link_count + slot_count - 1) / slot_count;
-  // Includes one replica of a failed node.
-  const size_t replica_count = std::min(kReplicaCount + 1, slot_count);
+  const size_t substitute_count = std::ranges::count_if(
+      nodes, [](const NodeRoles& roles) { return roles.shard && !roles.forest; });
   std::vector<NodeGroup> groups;
   for (const NodeRoles& roles : nodes) {
     if (groups.empty() || groups.back().roles != roles) {
+      // Includes one replica of a failed node, on a forest node only if no other could take it.
+      const bool has_spare = !roles.forest || substitute_count <= kReplicaCount;
+      const size_t replica_count = std::min(kReplicaCount + (has_spare ? 1 : 0), slot_count);
       const uint64_t used_bytes =
           kProcessMemoryBytes + roles.log * kLogMemoryBytes +
           roles.forest * request.site_count * kPeakMemoryBytesPerSite +
@@ -47,8 +50,16 @@ std::vector<NodeGroup> SizeGroups(const SizingRequest& request, size_t node_coun
   return groups;
 }
 
+// Larger clusters sustain less per node, so fewer nodes than measured get at least their share.
+size_t CountNodesForRate(const SizingRequest& request) {
+  if (request.updates_per_second == 0) return 0;
+  const MeasuredRate basis = FindRateBasis(request);
+  return (basis.node_count * request.updates_per_second - 1) / basis.GetSustainedRate() + 1;
+}
+
 }  // namespace
 
+<<<<<<< HEAD
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement) {
   uint64_t update_count = UINT64_MAX;
   VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot) {
@@ -61,11 +72,41 @@ uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement) {
     }
   });
   return std::max(update_count, kMinEpochUpdateCount);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+=======
+MeasuredRate FindRateBasis(const SizingRequest& request) {
+  const uint64_t min_site_count =
+      std::min(request.site_count,
+               std::ranges::max(kMeasuredRates, {}, &MeasuredRate::site_count).site_count);
+  std::vector<MeasuredRate> runs;
+  uint64_t max_rate = 0;
+  for (const MeasuredRate& run : kMeasuredRates) {
+    if (run.core_count > request.core_count || run.site_count < min_site_count ||
+        (request.has_only_tree_hits && !run.has_only_tree_hits)) {
+      continue;
+    }
+    max_rate = std::max(max_rate, run.GetSustainedRate());
+    if (run.GetSustainedRate() >= request.updates_per_second) runs.push_back(run);
+  }
+  if (runs.empty()) {
+    throw InputError(
+        fmt::format("--update-rate {} exceeds the highest measured rate, {} updates/s, for {} "
+                    "sites and --cores {}; lower the rate or raise --cores",
+                    request.updates_per_second, max_rate, request.site_count, request.core_count));
+  }
+  return std::ranges::max(
+      runs, {}, [](const MeasuredRate& run) { return run.GetSustainedRate() / run.node_count; });
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 std::vector<NodeGroup> SizeCluster(const SizingRequest& request) {
+  const size_t min_count = CountNodesForRate(request);
+  if (request.node_count && *request.node_count < min_count) {
+    throw InputError(fmt::format("--update-rate {} needs {} nodes, but --nodes is {}",
+                                 request.updates_per_second, min_count, *request.node_count));
+  }
   // The steps grow by 1%, because each takes time proportional to the node count.
-  for (size_t count = request.node_count.value_or(kReplicaCount);;
+  for (size_t count = request.node_count.value_or(std::max(min_count, kReplicaCount));;
        count = std::min(count + 1 + count / 100, kMaxNodeCount)) {
     std::vector<NodeGroup> groups = SizeGroups(request, count);
     const auto excess = std::ranges::find_if(groups, [&](const NodeGroup& group) {

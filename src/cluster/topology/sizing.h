@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "cluster/topology/measured_rates.h"
 #include "cluster/topology/roles.h"
 #include "graph/update.h"
 
@@ -36,7 +37,9 @@ struct SizingRequest {
   uint64_t link_count = 0;
   uint32_t core_count = 1;
   uint64_t memory_bytes = uint64_t{4} << 30;
-  std::optional<size_t> node_count;  // By default the fewest that hold the graph.
+  std::optional<size_t> node_count;  // By default the fewest that suffice.
+  uint64_t updates_per_second = 0;
+  bool has_only_tree_hits = false;
 };
 
 // The nodes with one combination of roles, and what each of them needs.
@@ -47,8 +50,13 @@ struct NodeGroup {
   uint64_t disk_bytes = 0;
 };
 
+// The run with the highest rate per node, among those that reached request.updates_per_second with
+// no more cores, no easier workload and no smaller graph. The largest measured graph stands for
+// larger ones. Throws InputError if there is none.
+MeasuredRate FindRateBasis(const SizingRequest& request);
+
 // A node with only the forest role may need more than request.memory_bytes, since the forest is not
-// partitioned. Throws InputError if any other node would.
+// partitioned. Throws InputError if any other node would, or if the nodes are too few for the rate.
 std::vector<NodeGroup> SizeCluster(const SizingRequest& request);
 
 }  // namespace spantree

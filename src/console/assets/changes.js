@@ -7,11 +7,12 @@ import {
 import { queryLink } from "./queries.js";
 
 const MAX_ROW_COUNT = 18;
-const TONES = { added: "good", removed: "bad", repriced: "accent", moved: "warning" };
+const TONES = { entered: "good", left: "bad", repriced: "accent", moved: "warning" };
 
 let feedVersion = null;
-let changeCount = 0;
-// Newest first. Each is { version, kind, link }, or { note } in place of omitted changes.
+// Of links, since the page was opened. A moved link has both entered and left.
+const counts = { entered: 0, left: 0, repriced: 0 };
+// Newest first. Each is { version, kind, link, oldCost }, or { note } for omitted changes.
 let rows = [];
 let renderedRows = rows;
 let isPaused = false;
@@ -19,24 +20,34 @@ let pressedLink = null;
 
 // A link that is both removed and added gets one row.
 function convertToRows({ version, removed, added }) {
-  const rowsById = new Map(removed.map((link) => [link.link_id, { kind: "removed", link }]));
+  const rowsById = new Map(removed.map((link) => [link.link_id, { kind: "left", link }]));
   for (const link of added) {
     const old = rowsById.get(link.link_id);
     const isMoved = old && (old.link.site_a !== link.site_a || old.link.site_b !== link.site_b);
     const replacementKind = isMoved ? "moved" : "repriced";
-    rowsById.set(link.link_id, { kind: old ? replacementKind : "added", link });
+    const kind = old ? replacementKind : "entered";
+    rowsById.set(link.link_id, { kind, link, oldCost: old?.link.cost });
   }
   const ids = [...rowsById.keys()].sort((left, right) => Number(BigInt(left) - BigInt(right)));
   return ids.map((id) => ({ ...rowsById.get(id), version }));
 }
 
-function createChangeRow({ version, kind, link, note }) {
+function createChangeRow({ version, kind, link, oldCost, note }) {
   if (note) {
     return createElement("tr", { className: "note" }, createElement("td", { colSpan: 6 }, note));
   }
   const badge = createBadge(kind, TONES[kind]);
   const row = createRow([formatDecimal(version), badge, ...getLinkCells(link)]);
+<<<<<<< HEAD
   row.addEventListener("pointerdown", () => pressedLink = link);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // A click would be lost if the table were redrawn before the button is released.
+  row.addEventListener("pointerdown", () => queryLink(link));
+=======
+  if (kind === "repriced") row.lastChild.prepend(`${formatDecimal(oldCost)} → `);
+  // A click would be lost if the table were redrawn before the button is released.
+  row.addEventListener("pointerdown", () => queryLink(link));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   return row;
 }
 
@@ -51,14 +62,15 @@ function prependRows(newRows) {
 }
 
 function recordChange(change) {
-  const count = change.removed_count + change.added_count;
+  const count = change.entered_count + change.left_count + change.repriced_count;
+  const listedCount = change.removed.length + change.entered_ids.length;
   const newRows = convertToRows(change);
-  if (newRows.length > MAX_ROW_COUNT || count > change.removed.length + change.added.length) {
+  if (newRows.length > MAX_ROW_COUNT || count > listedCount) {
     const subject = `Version ${formatDecimal(change.version)} has ${formatCount(count, "change")}`;
     newRows.unshift({ note: `${subject}; only the lowest link ids are listed.` });
   }
   if (count > 0) prependRows(newRows);
-  changeCount += count;
+  for (const kind of Object.keys(counts)) counts[kind] += change[`${kind}_count`];
   feedVersion = change.version;
 }
 
@@ -86,12 +98,12 @@ async function readNewChanges() {
   }
 }
 
-// Returns the number of changes since the page was opened.
+// Returns the numbers of links that have entered, left and been repriced since the page was opened.
 export async function refreshChanges() {
   await readNewChanges().finally(renderRows);
-  getElement("change-summary").textContent =
-    `${formatCount(changeCount, "change")} so far. Click a row to query it.`;
-  return changeCount;
+  const parts = Object.entries(counts).map(([kind, count]) => `${formatDecimal(count)} ${kind}`);
+  getElement("change-summary").textContent = `${parts.join(", ")}. Click a row to query it.`;
+  return counts;
 }
 
 // A click would be lost if the table were redrawn before the button is released. Scrolling by

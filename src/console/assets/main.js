@@ -31,7 +31,8 @@ function createRateMeter() {
 
 const measureUpdateRate = createRateMeter();
 const measureEpochRate = createRateMeter();
-const measureChangeRate = createRateMeter();
+const measureSwapRate = createRateMeter();
+const measureRepriceRate = createRateMeter();
 let nextNodePollTime = 0;
 let previousVersion = 0;
 let previousTreeVersion = 0;
@@ -100,8 +101,10 @@ async function refreshStatus() {
 }
 
 async function refreshChangeRate() {
-  const rate = measureChangeRate(await refreshChanges());
-  if (rate >= 0) changeChart.addSample(rate, "links added or removed; a reprice is both");
+  const { entered, left, repriced } = await refreshChanges();
+  const swapRate = measureSwapRate(entered + left);
+  const repriceRate = formatDecimal(measureRepriceRate(repriced));
+  if (swapRate >= 0) changeChart.addSample(swapRate, `entered or left; ${repriceRate} repriced`);
 }
 
 async function pollForever(refresh, bannerId, subject, markStale) {

@@ -21,6 +21,7 @@ from .checks.report import Report, Verdict
 from .checks.suite import check_history
 from .fault_summary import format_fault_summary
 from .history import FAULTS_FILE, History, read_history, write_faults
+from .local.bench_load import BenchLoad
 from .local.cluster import BULK_IDLE_TIMEOUT_S, choose_bulk_flags, run_cluster
 from .local.commands import CommandRunner
 from .local.faults import DEFAULT_KINDS, INJECTIONS, FaultInjector
@@ -32,6 +33,7 @@ from .recording.recorder import make_manifest, record_history
 from .recording.workload import MAX_SITE_COUNT
 
 DEFAULT_BINARY = Path(__file__).parents[3] / "build/release/bin/spantree"
+DEFAULT_BENCH_FLAGS = "--update-rate 3000 --query-rate 1000 --burst-period 3"
 
 
 def make_load_options(arguments: argparse.Namespace) -> LoadOptions:
@@ -46,6 +48,7 @@ def make_load_options(arguments: argparse.Namespace) -> LoadOptions:
         arguments.resolve_timeout,
         arguments.binary_bodies,
         arguments.bulk,
+        arguments.large_requests,
         arguments.read_token_file and arguments.read_token_file.read_text().strip(),
     )
 
@@ -121,7 +124,7 @@ def run_local(arguments: argparse.Namespace) -> int:
         manifest = make_manifest(
             endpoints,
             arguments.seed,
-            True,
+            arguments.bench is None,
             forest_nodes,
             transient_nodes,
             arguments.session_timeout,
@@ -132,7 +135,11 @@ def run_local(arguments: argparse.Namespace) -> int:
         schedule = (arguments.fault_kinds, arguments.duration)
         injector = FaultInjector(cluster, arguments.seed)
         member_schedule = MemberChangeSchedule(cluster, injector, arguments.seed)
+        bench = arguments.bench and BenchLoad(
+            binary, directory, endpoints, arguments.bench, arguments.bench_sites
+        )
         with (
+            bench.run_load(arguments.seed, arguments.bench_flags) if bench else nullcontext(),
             record_history(directory, manifest, make_load_options(arguments)),
             runner.run_commands() if arguments.commands else nullcontext(),
         ):
@@ -145,10 +152,13 @@ def run_local(arguments: argparse.Namespace) -> int:
                 injector.inject_faults(*schedule)
             injector.wait_after_faults()
             write_faults(directory / FAULTS_FILE, injector.faults + injector.events)
-            proxy_delay_ms = round(cluster.network.max_delay_s * 1000)
+            proxy_delay_ms = round(cluster.network.get_max_delay_s() * 1000)
     runner.restore_backups(arguments.base_port, security_flags)
-    history = read_history(directory, None, [], [])
+    bench_paths = ([bench.acknowledgements_path], [bench.time_series_path]) if bench else ([], [])
+    history = read_history(directory, None, *bench_paths)
     report = check_history(history)
+    if bench:
+        bench.report_results(report)
     report.note_counts["longest delay of the proxies, in ms"] = proxy_delay_ms
     if arguments.commands:
         report.require_checks("backup_exact", "restore_skips_versions")
@@ -183,6 +193,7 @@ def add_load_arguments(
     add("--session-timeout", type=float, default=600, help="that of the nodes, in seconds")
     add("--resolve-timeout", type=float, default=timeout_s, help="seconds of retries at the end")
     add("--binary-bodies", action="store_true", help="send half of the writes in binary")
+    add("--large-requests", action="store_true", help="also write requests that the log relays")
     add("--bulk", action="store_true", help="alternate between bulk imports and other writes")
 
 
@@ -206,8 +217,12 @@ def make_parser() -> argparse.ArgumentParser:
     add("--base-port", type=int, help="free ports unless given")
     add("--fault-kinds", nargs="+", choices=INJECTIONS, default=DEFAULT_KINDS)
     add("--tls", action="store_true", help="use mutual TLS, HTTPS and tokens")
-    add("--commands", action="store_true", help="also run backup, restore and the GeoJSON export")
     add("--cluster-flags", type=shlex.split, default=[], help="further flags of `cluster up`")
+    add("--bench-sites", type=int, default=20_000, help="sites in the graph of --bench")
+    add("--bench-flags", type=shlex.split, default=DEFAULT_BENCH_FLAGS, help="flags of `bench`")
+    add = local.add_mutually_exclusive_group().add_argument
+    add("--bench", metavar="WORKLOAD", help="also import, run and verify this workload")
+    add("--commands", action="store_true", help="also run backup, restore and the GeoJSON export")
 
     record = add_command("record", "record a running cluster until --duration or SIGTERM")
     record.set_defaults(run=run_record)

@@ -28,6 +28,8 @@ NO_RESPONSE = 0
 # Key of Operation.response, present only if a reused connection got ECONNRESET before the response
 # header. Its value is the time at which that connection completed its previous response.
 IDLE_SINCE_KEY = "reset_connection_idle_since"
+# Key of Operation.request: when the header of a link export's 200 response arrived.
+STREAM_START_KEY = "stream_start"
 
 
 @dataclass(frozen=True)
@@ -92,7 +94,7 @@ class Operation:
     def is_slot_query(self) -> bool:
         """Returns whether the answer may need the shards, besides a forest replica."""
         if self.kind == "read":
-            return self.request["queries"][0][0] in ("link", "tolerance")
+            return self.request["queries"][0][0] in ("link", "tolerance", "what_if", "link_export")
         return self.kind == "no_ops"
 
     def is_outcome_unknown(self) -> bool:

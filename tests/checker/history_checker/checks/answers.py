@@ -8,6 +8,7 @@ from ..history import History, Operation
 from .ordering import VersionTimeline
 from .report import Report
 from .results import RESULT_FUNCTIONS, compute_totals, has_fields
+from .what_if import compute_what_if
 from .writes import Request, select_acknowledged
 
 
@@ -40,11 +41,15 @@ def iterate_results(read: Operation) -> Iterator[tuple[list[Any], dict[str, Any]
 
 def check_read(read: Operation, forest: Forest, exclusive: bool, report: Report) -> None:
     for query, result in iterate_results(read):
-        if query[0] != "total" or exclusive:
+        if query[0] == "what_if":
+            expected = compute_what_if(forest, query[1:], None if exclusive else result["before"])
+        elif query[0] != "total" or exclusive:
             expected = RESULT_FUNCTIONS[query[0]](forest, *query[1:])
-            is_exact = has_fields(result, expected)
-            message = "query, result, expected result and operation:"
-            report.expect(f"{query[0]}_exact", is_exact, message, query, result, expected, read)
+        else:
+            continue
+        is_exact = has_fields(result, expected)
+        message = "query, result, expected result and operation:"
+        report.expect(f"{query[0]}_exact", is_exact, message, query, result, expected, read)
 
 
 def check_backup(backup: Operation, forest: Forest, last_version: int, report: Report) -> None:
@@ -90,6 +95,12 @@ def check_epoch(
         difference = (removed - mirror) | (added & (mirror - removed))
         difference |= ((mirror - removed) | added) ^ set(after.links.values())
     report.expect("watch_exact", not difference, "the mirror's links differ:", difference, epoch)
+    old, new = ({link[1:] for link in links} for links in (removed, added))
+    kinds = {"entered_ids": new - old, "left_ids": old - new, "repriced_ids": old & new}
+    for key in kinds.keys() & epoch.response.keys():  # Release 0.1.0 has none of them.
+        is_exact = sorted(map(int, epoch.response[key])) == sorted(link[0] for link in kinds[key])
+        if not is_exact:
+            report.expect("watch_exact", False, f"expected in {key}:", kinds[key], epoch)
     if exclusive:
         expected = format_cost(after.compute_total_cost())
         is_exact = epoch.response["total_cost"] == expected

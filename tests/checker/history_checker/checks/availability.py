@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from ..history import NO_RESPONSE, History, Operation
+from ..history import NO_RESPONSE, STREAM_START_KEY, History, Operation
 from .ordering import VersionTimeline
 from .periods import Periods
 from .report import Report
@@ -104,7 +104,9 @@ def check_healthy_writes(requests: list[Request], periods: Periods, report: Repo
 
 def check_quick_refusal(history: History, periods: Periods, report: Report) -> None:
     for operation in history.select_operations("read", "write"):
-        is_slow = operation.end - operation.start > REFUSAL_LIMIT_S
+        # A link export that has started waits up to 20 s for a slot.
+        answer_time = operation.request.get(STREAM_START_KEY, operation.end)
+        is_slow = answer_time - operation.start > REFUSAL_LIMIT_S
         if operation.status > NO_RESPONSE or is_slow:
             if periods.is_responsive(operation.node, operation.start, operation.end):
                 message = f"a responsive node did not answer within {REFUSAL_LIMIT_S} s"

@@ -8,8 +8,8 @@ from .writes import Request
 NO_MAJORITY_FAULT = "partition_all"
 NO_EPOCH_FAULT = "pause_forests"
 LOST_LOG_FAULT = "lost_log"
-SINGLE_NODE_FAULTS = ("kill", "pause", "pause_long", "partition")
-# Each limit is twice the documented time.
+SINGLE_NODE_FAULTS = ("kill", "pause", "pause_long", "partition", "partition_partial")
+# These allow for a loaded machine. The simulator checks the documented times.
 MINORITY_REFUSAL_LIMIT_S = 3.0
 FAILOVER_LIMIT_S = 2.0
 MIN_FAILOVER_ATTEMPT_COUNT = 10

@@ -82,6 +82,12 @@ def compute_tolerance(forest: Forest, link_id: int) -> dict[str, Any]:
     }
 
 
+def compute_link_export(forest: Forest, *sites: int) -> dict[str, Any]:
+    """Returns the links of `sites` by id, or all links if there is no site."""
+    links = [link for link in forest.graph_links if not sites or {*link[2:]} & {*sites}]
+    return {"links": list(map(format_link, sorted(links, key=lambda link: link.link_id)))}
+
+
 RESULT_FUNCTIONS: dict[str, Callable[..., dict[str, Any]]] = {
     "total": compute_totals,
     "in_tree": compute_in_tree,
@@ -90,6 +96,7 @@ RESULT_FUNCTIONS: dict[str, Callable[..., dict[str, Any]]] = {
     "path": compute_path,
     "link": compute_link,
     "tolerance": compute_tolerance,
+    "link_export": compute_link_export,
 }
 
 

@@ -33,7 +33,8 @@ class TotalsTable:
 
 def add_read_totals(read: Operation, table: TotalsTable, report: Report) -> None:
     for query, result in iterate_results(read):
-        if query[0] == "total":
+        if query[0] in ("total", "what_if"):
+            result = result if query[0] == "total" else result["before"]
             table.add_value(read, "total_cost", parse_cost(result["total_cost"]))
             for name in COUNT_FIELDS:
                 table.add_value(read, name, result[name])

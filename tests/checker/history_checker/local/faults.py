@@ -159,6 +159,18 @@ class FaultInjector:
 
     def _inject_bit_flip(self, node: Node) -> None:
         node.kill_process()
+        self._flip_bit(node)
+
+    def _inject_bit_flip_running(self, node: Node) -> None:
+        """The scrub or a reader may find the bit. Otherwise the restart does."""
+        node.pause_process()
+        self._flip_bit(node)
+        node.send_signal(signal.SIGCONT)
+        time.sleep(self._generator.uniform(2.0, 7.0))
+        self._record_unexpected_exits()
+        node.kill_process()
+
+    def _flip_bit(self, node: Node) -> None:
         # The top level holds the lock and the identity, without which a node must not start.
         paths = [path for path in node.data_directory.glob("*/**/*") if path.is_file()]
         if paths := sorted(path for path in paths if path.stat().st_size > 0):
@@ -204,6 +216,36 @@ class FaultInjector:
     def _inject_partition_half(self, node: Node) -> None:
         others = [other for other in self._cluster.nodes if other is not node]
         self.isolate_nodes([node, *self._generator.sample(others, max(0, len(others) // 2 - 1))])
+        self._wait_during_fault()
+
+    def _inject_partition_partial(self, node: Node) -> None:
+        """Separates `node` from some of the others, in one direction or both."""
+        others = [other.index for other in self._cluster.nodes if other is not node]
+        peers = self._generator.sample(others, self._generator.randint(1, max(1, len(others) - 1)))
+        directions = [product([node.index], peers), product(peers, [node.index])]
+        directions = self._generator.sample(directions, self._generator.randint(1, 2))
+        self._cluster.network.set_blocked_pairs(pair for pairs in directions for pair in pairs)
+        time.sleep(3)
+
+    def _block_random_pairs(self) -> None:
+        probability = self._generator.choice((0.1, 0.3, 0.6))
+        indexes = range(len(self._cluster.all_nodes))
+        self._cluster.network.set_blocked_pairs(
+            pair for pair in product(indexes, indexes) if self._generator.random() < probability
+        )
+        time.sleep(self._generator.uniform(0.1, 1.0))
+
+    def _inject_partition_flapping(self, _: Node) -> None:
+        for _step in range(6):
+            self._block_random_pairs()
+
+    def _inject_kill_in_partition(self, node: Node) -> None:
+        """Pauses one node and cuts the power of `node`, while either may be a relay."""
+        self._block_random_pairs()
+        self._generator.choice(self._cluster.nodes).pause_process()
+        self._cut_power([node])
+        self._block_random_pairs()
+        node.start_process()
         self._wait_during_fault()
 
     def _inject_partition_all(self, _: Node) -> None:
@@ -264,6 +306,13 @@ INJECTIONS: dict[str, Callable[[FaultInjector, Node], None]] = {
     if name.startswith("_inject_")
 }
 assert NO_MAJORITY_FAULT in INJECTIONS and NO_EPOCH_FAULT in INJECTIONS
-# The first needs separate forest nodes, and the second would take too much of a short run.
-OPTIONAL_KINDS = (NO_EPOCH_FAULT, "pause_long")
+# The first needs separate forest nodes, and the others would take too much of a short run.
+OPTIONAL_KINDS = (
+    NO_EPOCH_FAULT,
+    "pause_long",
+    "partition_partial",
+    "partition_flapping",
+    "kill_in_partition",
+    "bit_flip_running",
+)
 DEFAULT_KINDS = [kind for kind in INJECTIONS if kind not in OPTIONAL_KINDS]

@@ -1,4 +1,4 @@
-"""Clients that read paths, link details, tolerances and no-ops."""
+"""Clients that read paths, link details, tolerances, what-ifs and no-ops."""
 
 from urllib.parse import urlencode
 
@@ -6,7 +6,7 @@ from .client import Client, Context
 from .transport import LONG_TIMEOUT_S, SHORT_TIMEOUT_S, HttpRequest
 from .workload import Query
 
-ANALYSIS_QUERY_TYPES = ("path", "link", "tolerance")
+ANALYSIS_QUERY_TYPES = ("path", "link", "tolerance", "what_if")
 
 
 def run_analysis_reader(context: Context, query_type: str) -> None:
@@ -16,6 +16,11 @@ def run_analysis_reader(context: Context, query_type: str) -> None:
         queries: list[Query]
         if query_type == "path":
             queries = [["path", *generator.choices(workload.get_site_ids(), k=2)]]
+        elif query_type == "what_if":
+            requests = [
+                workload.generate_updates(generator) for _ in range(generator.choice((1, 9)))
+            ]
+            queries = [["what_if", *(row for rows in requests for row in rows)]]
         else:
             link_ids = generator.choices(workload.get_link_ids(), k=generator.choice((1, 4, 12)))
             queries = [[query_type, link_id] for link_id in link_ids]

@@ -28,6 +28,7 @@ class LoadOptions:
     resolve_timeout_s: float  # How long clients keep retrying after the stop event.
     has_binary_bodies: bool = False
     has_bulk_writes: bool = False
+    has_large_requests: bool = False
     read_token: str | None = None
 
 

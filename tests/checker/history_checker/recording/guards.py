@@ -52,7 +52,8 @@ def make_oversized_requests(workload: Workload, exclusive: bool) -> list[Guarded
     if exclusive:  # Its 900 KB would disturb another writer's measurements.
         body = encode_row(workload.make_forbidden_update())
         body += encode_row(workload.make_noop_update()) * 100_000
-        requests.append(HttpRequest("/v1/updates", body, BINARY_CONTENT_TYPE))
+        for target in ("/v1/updates", "/v1/what-if"):
+            requests.append(HttpRequest(target, body, BINARY_CONTENT_TYPE))
     return [(request, 413) for request in requests]
 
 

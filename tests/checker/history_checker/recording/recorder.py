@@ -21,7 +21,7 @@ from .bulk_writer import BulkWriter
 from .client import Client, Context, LoadOptions
 from .sessions import EndingSessionWriter
 from .site_names import SiteNameWriter
-from .writers import RETRY_WINDOW, Writer
+from .writers import RETRY_WINDOW, LargeRequestWriter, Writer
 
 UPDATES_FILE = "updates.csv"
 FIRST_RESERVED_ID = 1 << 63
@@ -79,6 +79,8 @@ def run_writers(context: Context) -> None:
     ]
     if context.options.has_bulk_writes:
         tasks.append(BulkWriter(context, count + 4).run_imports)
+    if context.options.has_large_requests:
+        tasks.append(partial(LargeRequestWriter(context, count + 9).run_load, 1.0))
     deletion_done = threading.Event()
 
     def run_load_and_deletion() -> None:
@@ -101,6 +103,7 @@ def run_readers(context: Context) -> None:
         partial(readers.run_future_reads, context),
         partial(guards.run_guarded_requests, context),
         partial(streams.run_watch_probes, context),
+        partial(streams.run_link_exports, context),
     ]
     for node in context.manifest.forest_nodes:
         tasks.append(partial(analysis.run_local_path_reader, context, node))

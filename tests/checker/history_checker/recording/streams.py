@@ -7,14 +7,23 @@ the record's own links in full, and the count and the exact cost sum of all link
 import json
 import re
 import time
+<<<<<<< HEAD
 from collections.abc import Iterable, Iterator
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+from collections.abc import Iterable
+=======
+from collections.abc import Callable, Iterable
+from functools import partial
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from http.client import HTTPResponse, IncompleteRead
 from typing import Any
 
 from ..graph import LINK_FIELDS, format_cost, parse_cost
-from ..history import Manifest, Operation
+from ..history import STREAM_START_KEY, Manifest, Operation
 from .client import RETRY_DELAY_S, Client, Context
+from .encoding import encode_read
 from .transport import NETWORK_ERRORS, HttpRequest
+from .workload import Query
 
 WATCH_TIMEOUT_S = 2.0
 MEAN_STREAM_DURATION_S = 4.0
@@ -101,6 +110,9 @@ class Watcher(Client):
                 return False
             for key in ("removed", "added"):
                 epoch[key] = summarize_links(self.context.manifest, epoch[key])
+            owns_id = self.context.manifest.owns_id
+            for key in epoch.keys() & {"entered_ids", "left_ids", "repriced_ids"}:
+                epoch[key] = [link_id for link_id in epoch[key] if owns_id(int(link_id))]
             self._version = int(epoch["version"])
         except PARSE_ERRORS as error:
             epoch = {"malformed": f"{error!r} in {line[:300]!r}"}
@@ -137,6 +149,7 @@ def run_watch_probes(context: Context) -> None:
         probe_watch(client)
 
 
+<<<<<<< HEAD
 def remove_point_marker(links: Iterator[dict[str, str]]) -> Iterator[dict[str, str]]:
     """Only the first cost with a fraction may have the marker."""
     for link in links:
@@ -158,11 +171,65 @@ def export_tree(client: Client) -> Operation:
             return {"version": int(response.headers["Spantree-Version"]), **summary}
         except PARSE_ERRORS as error:
             return {"malformed": repr(error)}
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+def export_tree(client: Client) -> Operation:
+    def read_export(response: HTTPResponse) -> dict[str, Any]:
+        try:
+            rows = (line.decode().rstrip("\r").split(",") for line in iterate_lines(response))
+            header: list[str] = next(rows, [])
+            if tuple(header) != LINK_FIELDS:
+                raise ValueError(f"header is {header}, expected {LINK_FIELDS}")
+            links = (dict(zip(LINK_FIELDS, row, strict=True)) for row in rows)
+            summary = summarize_links(client.context.manifest, links)
+            return {"version": int(response.headers["Spantree-Version"]), **summary}
+        except PARSE_ERRORS as error:
+            return {"malformed": repr(error)}
+=======
+def read_export(
+    describe_links: Callable[[Iterable[dict[str, str]]], dict[str, Any]], response: HTTPResponse
+) -> dict[str, Any]:
+    try:
+        rows = (line.decode().rstrip("\r").split(",") for line in iterate_lines(response))
+        header: list[str] = next(rows, [])
+        if tuple(header) != LINK_FIELDS:
+            raise ValueError(f"header is {header}, expected {LINK_FIELDS}")
+        description = describe_links(dict(zip(LINK_FIELDS, row, strict=True)) for row in rows)
+        return {"version": int(response.headers["Spantree-Version"]), **description}
+    except PARSE_ERRORS as error:
+        return {"malformed": repr(error)}
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
+
+def export_tree(client: Client) -> Operation:
+    read_summary = partial(read_export, partial(summarize_links, client.context.manifest))
     request = HttpRequest("/v1/tree/links")
     return client.transport.send_request(
-        "export", client.choose_node(), request, {}, read_success=read_export
+        "export", client.choose_node(), request, {}, read_success=read_summary
     )
+
+
+def run_link_exports(context: Context) -> None:
+    """Reads the candidate links of some sites or, without other writers, of the whole graph."""
+
+    def sort_links(links: Iterable[dict[str, str]]) -> dict[str, Any]:
+        return {"links": sorted(links, key=lambda link: int(link["link_id"]))}
+
+    def read_links(response: HTTPResponse) -> dict[str, Any]:
+        description[STREAM_START_KEY] = client.transport.get_time()
+        return read_export(sort_links, response)
+
+    client = Client(context, "link-exporter")
+    generator = client.generator
+    site_counts = (0, 1, 12) if context.manifest.exclusive else (1, 12)
+    while client.wait_for_next_iteration(2 * context.options.feature_interval_s):
+        sites = generator.choices(client.workload.get_site_ids(), k=generator.choice(site_counts))
+        queries: list[Query] = [["link_export", *sites]]
+        min_version = generator.choice((None, context.highest_version))
+        request = encode_read(queries, min_version)
+        description: dict[str, Any] = {"queries": queries, "min_version": min_version}
+        client.transport.send_request(
+            "read", client.choose_node(), request, description, read_success=read_links
+        )
 
 
 def run_exports(context: Context) -> None:

@@ -15,7 +15,7 @@ from ..history import IDS_PER_RECORD
 Query = list[str | int]  # A type and its arguments, such as ["path_max", site_a, site_b].
 
 LINKS_PER_SITE = 3
-MARKER_COUNT = 16  # The last one is the forbidden link.
+MARKER_COUNT = 17  # The last one is the forbidden link.
 MAX_SITE_COUNT = (IDS_PER_RECORD - 2 * MARKER_COUNT - 1) // LINKS_PER_SITE
 
 

@@ -29,6 +29,9 @@ Write = dict[str, Any]
 class Writer(Client):
     """One session at a time, with up to `max_in_flight` concurrent requests."""
 
+    disconnect_probability = 0.04
+    retry_delay_s = RETRY_DELAY_S
+
     def __init__(self, context: Context, marker_index: int, max_in_flight: int = 1) -> None:
         name = f"writer-{marker_index}"
         super().__init__(context, name)
@@ -109,7 +112,7 @@ class Writer(Client):
         outcome_unknown = False
         node = None
         while sender.may_retry():
-            disconnect = sender.generator.random() < 0.04
+            disconnect = sender.generator.random() < self.disconnect_probability
             timeout_s = DISCONNECT_TIMEOUT_S if disconnect else self._timeout_s
             node = sender.choose_node(excluded_node=node)
             operation = sender.send_write(node, write, timeout_s)
@@ -124,7 +127,7 @@ class Writer(Client):
                 # Different rows under the same sequence expose a refused attempt that was applied.
                 write = self._make_write(sender, sequence, rows)
             if not disconnect:
-                time.sleep(RETRY_DELAY_S)
+                time.sleep(self.retry_delay_s)
         return None
 
     def _read_own_write(self, sender: Client, version: int) -> None:
@@ -158,6 +161,23 @@ class Writer(Client):
         elif age >= RETRY_WINDOW:
             write = {**write, "role": "old_retry"}
         self.send_write(self.choose_node(), write, self._timeout_s)
+
+
+class LargeRequestWriter(Writer):
+    """Its requests are streamed through relays: by the leader, or the largest by their node."""
+
+    disconnect_probability = 0.25
+    retry_delay_s = 0.3  # Each attempt is recorded with all its rows.
+
+    def write_requests(self, batches: list[list[str] | None]) -> bool:
+        return super().write_requests([rows or self._generate_rows() for rows in batches])
+
+    def _generate_rows(self) -> list[str]:
+        rows: list[str] = []
+        min_row_count = self.generator.choice((1500, 10_000))
+        while len(rows) < min_row_count:
+            rows += self.workload.generate_updates(self.generator)
+        return rows
 
 
 def make_unknown_session(session: str) -> str:

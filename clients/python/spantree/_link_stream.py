@@ -1,0 +1,148 @@
+"""Candidate links, streamed with bounded memory."""
+
+import csv
+import math
+from collections.abc import Generator, Iterable, Iterator
+from decimal import Decimal
+from itertools import islice
+from typing import Any, BinaryIO
+
+from . import _model as model
+from ._errors import RetryableError, SpantreeError
+from ._reader import Reader
+from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
+from ._values import convert_site, decode_csv_site, encode_json, replace_site_names
+
+_MAX_SITE_COUNT = 100_000
+_BLOCK_BYTES = 1 << 18
+# A node waits up to 20 s for a slot whose replicas do not answer.
+_BLOCK_TIMEOUT_S = 30.0
+
+Blocks = Generator[bytes, None, None]
+
+
+class LinkStream:
+    """The links at `version`, in any order. It can be read once, by one thread.
+
+    Reading raises SpantreeError if the stream is cut off. Close it, or use it in a `with`
+    statement, unless it is read to its end.
+    """
+
+    def __init__(self, version: int, blocks: Blocks) -> None:
+        self.version = version
+        self._blocks = blocks
+        self._is_used = False
+        self._is_closed = False
+
+    def __enter__(self) -> "LinkStream":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Iterator[model.Link]:
+        # A name has no line break, but may have characters at which str.splitlines splits.
+        rows = csv.reader(
+            line for block in self._read_blocks() for line in block[:-1].decode().split("\n")
+        )
+        next(rows)
+        for link_id, site_a, site_b, cost in rows:
+            yield model.Link(
+                int(link_id), decode_csv_site(site_a), decode_csv_site(site_b), Decimal(cost)
+            )
+
+    def write_csv(self, output: BinaryIO) -> int:
+        """Writes graph.csv, and returns the link count. It is much faster than iterating.
+
+        If the stream is cut off, the last line is an error message, which an import refuses.
+        """
+        line_count = 0
+        try:
+            for block in self._read_blocks():
+                output.write(block)
+                line_count += block.count(b"\n")
+        except (SpantreeError, KeyboardInterrupt):
+            output.write(b"error: the export is incomplete\n")
+            raise
+        return line_count - 1
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._blocks.close()
+
+    def _read_blocks(self) -> Iterator[bytes]:
+        if self._is_used:
+            raise ValueError("a LinkStream can be read only once; keep list(stream) instead")
+        self._is_used = True
+        yield from self._blocks
+        if self._is_closed:
+            raise ValueError("the LinkStream was closed before its end")
+
+
+def encode_sites(reader: Reader, sites: Iterable[model.Site]) -> bytes:
+    if isinstance(sites, (str, bytes)) or not isinstance(sites, Iterable):
+        raise ValueError(f"sites {sites!r} is not a collection of sites; pass [{sites!r}]")
+    rows = [{"site_a": convert_site("site", site)} for site in islice(sites, _MAX_SITE_COUNT + 1)]
+    if len(rows) > _MAX_SITE_COUNT:
+        message = f"sites has more than {_MAX_SITE_COUNT} elements; divide it, or use export_graph"
+        raise SpantreeError("too_large", message)
+
+    def encode_rows(site_rows: list[dict[str, Any]]) -> bytes:
+        return encode_json({"sites": [{"site": row["site_a"]} for row in site_rows]}).encode()
+
+    if len(body := encode_rows(rows)) <= MAX_BODY_BYTES:
+        return body
+    return encode_rows(replace_site_names(rows, reader.fetch_json("/v1/sites")["sites"]))
+
+
+def _read_whole_lines(response: Any) -> Blocks:
+    """read1 raises IncompleteRead if the connection closes before the last chunk."""
+    rest = b""
+    while chunk := response.read1(_BLOCK_BYTES):
+        lines, newline, rest = (rest + chunk).rpartition(b"\n")
+        if newline:
+            yield lines + newline
+    if rest:
+        raise RetryableError("unavailable", "the response ends within a line")
+
+
+def _download_csv(
+    transport: Transport, request: Request, state: RetryState
+) -> Generator[Any, None, None]:
+    """Yields the headers, then blocks of lines. It retries until the first link has arrived."""
+    is_started = False
+    while True:
+        state.attempt_timeout_s = _BLOCK_TIMEOUT_S
+        try:
+            with transport.open_response(request, state) as response:
+                blocks = _read_whole_lines(response)
+                first_block = b""
+                while first_block.count(b"\n") < 2 and (block := next(blocks, b"")):
+                    first_block += block
+                # No other node can continue the stream.
+                is_started, state.failover_timeout_s = True, math.inf
+                yield response.headers
+                yield first_block
+                yield from blocks
+            return
+        except RetryableError as error:
+            if is_started:
+                message = f"the export is incomplete: {error.message}"
+                raise SpantreeError(error.code, message) from None
+            transport.wait_before_retry(state, error)
+
+
+def open_link_stream(
+    reader: Reader, transport: Transport, body: bytes | None, min_version: int | None
+) -> LinkStream:
+    """`body` is from encode_sites, or None for the whole graph."""
+
+    def open_stream(request: Request, state: RetryState) -> tuple[Any, int, Blocks]:
+        blocks = _download_csv(transport, request, state)
+        headers = next(blocks)
+        return headers, int(headers["Spantree-Version"]), blocks
+
+    path = "/v1/links" if body is None else "/v1/sites/links"
+    return LinkStream(
+        *reader.read_above_floor(path, {"names": reader.names_flag}, body, min_version, open_stream)
+    )

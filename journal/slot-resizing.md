@@ -1,0 +1,54 @@
+# Slots that split and merge
+
+A cluster kept its founding slot count. Grown from 3 nodes to 12, six of its nine shard nodes searched nothing, and no node
+could hold less than a third of the links.
+
+## What names a slot
+
+| Option | Verdict |
+|---|---|
+| Many small slots from the start | Measured earlier: three per node cost 30 to 65% more CPU time ([membership](membership.md)) |
+| Halving | Not built. 3 slots become 12 or 24 on 19 nodes, so the busiest node searches 1.6 times its share. |
+| Arbitrary hash ranges | Not built. Ranges that stay nearly equal all change when one is added, so they move no less data. Every message needs two numbers, and partitioning a search. |
+| Two whole layouts, and an atomic switch | Not built. Nothing overlaps, but every node needs twice its memory, and nodes are added when memory is short. |
+| **Range *i* of *n*, with both numbers in the slot's id** | Kept. It is release 0.1.0's hash function, the log's filter already had both numbers, and the messages keep one integer. Coverage is a union of ranges. |
+
+Overlap is harmless in certificates, since Kruskal drops a repeated link. It matters for light links and no-ops, which are
+deduplicated, and for merges among shards, whose members stay disjoint.
+
+Each new count reloads all links, so the count follows the nodes with a tolerance. Without one, a failed log member's
+successor, which gives up its shard role, would reload a cluster of 1,000 nodes.
+
+## Where a new replica gets its links
+
+The old slots' checkpoints have different versions. A loader with one version per range would have had to know that in the
+no-op log, the claim and bulk staging. Instead the download applies the log's updates between the lowest and the highest
+version, and writes an ordinary checkpoint. Updates assign absolute values, so applying one twice is harmless. The loader
+did not change, and a forest rebuild and a backup use the same ranges. The backup format stayed at version 1.
+
+The source filters. From 3 slots to 19, whole files would be about seven times the bytes. It still reads the whole file
+for each new replica. Letting two replicas copy from the third would save two thirds of that, and add a step to each wave; it was not tried.
+
+## Measurements
+
+[resizing.md](../docs/resizing.md#measured) compares a grown cluster with a founded one.
+
+| Run | Result |
+|---|---|
+| That run of 0707d9b, without faults | The checker passed in the merge. **It failed in the split**: three linearizable reads got 503 at one instant, after 112 to 259 ms and without a leader change. The cause is not known. Every answer was exact. |
+| Its 10 to 12 nodes | The first wave took 187 s, because the log leader's one core loaded two slots beside its other work. Another node needed 22 s. The waves after the load took 13 to 14 s. Placement does not avoid a busy node. |
+| 64de156, grown against founded | 208,000, 257,000 and 250,000 updates/s against 232,000, 275,000 and 275,000 |
+| 64de156, 3 to 32 to 3 nodes during eight power losses and partitions | The checker passed. Growing took 80 s and shrinking 86 s. The lag at one node's fault was 0.3 to 0.7 s, and 16 to 17 s at a power loss of all. In the merge it reached 3.6 s around a partition, just after the three remaining one-core nodes took over the log and the forest while they loaded two slots each. |
+| A cluster that release 0.1.0 had grown from 3 to 12 processes, restarted with this version | Its 3 slots became 9, by 27 downloads. Verified. |
+| `backup` of 4M links from 3 processes, six runs each, alternately in threes | 0.69-0.79 s through ranges, against 0.80-1.45 s with release 0.1.0 |
+
+## Wrong guesses
+
+| Found by | Fault | Fix |
+|---|---|---|
+| `ResizeTest` | A cell reused the buffers of a partition with another slot count, and sent a slot the labels of other puts | The buffers are resized |
+| `SlotResizeTest`, `--resize` | Only the first slot that contained a cut link omitted it, so a tolerance named the link as its own replacement | Every slot that contains it does |
+| `--resize --bulk`, 2 of 500 seeds | A label reply had the view from before its lookup and the history from after it. If a bulk run ended between them, the load waited forever for a version that it never asked for. | Both are read together |
+| The leader's log on real machines | After a power loss of all nodes the old slots' size was unknown, which counted as a lack of memory, so two new replicas moved for nothing | The split waits |
+| `SlotResizeTest` | A retired slot's primary was deleted while it was a member of a certificate merge, and the others waited 150 ms for it | It becomes a secondary one report after its retirement |
+| `MapPlannerTest` | A merge stopped before its last slots on nodes with room for just under four new slots | None: that is below the documented size. Both counts keep serving. |

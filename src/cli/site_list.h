@@ -1,0 +1,17 @@
+// The sites of `spantree links`.
+#pragma once
+
+#include "cli/site_name_client.h"
+
+namespace spantree {
+
+struct SiteListFlags {
+  std::vector<std::string> sites;
+  std::string path;  // A file with one site per line, and an optional title.
+  std::string encoding;
+};
+
+// Throws InputError for an unknown name, and for more than kMaxSitesPerQuery sites.
+std::vector<SiteId> ResolveSiteList(const SiteListFlags& flags, SiteNameClient& names);
+
+}  // namespace spantree

@@ -1,0 +1,74 @@
+#include "cli/what_if_command.h"
+
+#include "cli/change_text.h"
+#include "cli/numbered_rows.h"
+#include "cli/site_name_client.h"
+#include "format/distinct_link_ids.h"
+#include "format/input_file.h"
+#include "format/json_responses.h"
+
+namespace spantree {
+namespace {
+
+std::vector<Update> ReadScenario(const ClientOptions& client_options,
+                                 const ImportOptions& options) try {
+  InputFile input(options.path);
+  CsvReader reader(input.stream(), options.csv);
+  options.CheckLinkIdColumn(reader);
+  std::vector<Update> updates = reader.ReadUpdates(kMaxUpdatesPerRequest + 1);
+  if (updates.empty()) throw InputError("the input has no rows");
+  if (updates.size() > kMaxUpdatesPerRequest) {
+    throw InputError(fmt::format("the input has more than {} rows, which is the limit of a what-if",
+                                 kMaxUpdatesPerRequest));
+  }
+  if (reader.NeedsDistinctIds()) {
+    DistinctLinkIds ids;
+    for (const Update& update : updates) ids.AddIds({&update.link.id, 1});
+  }
+  if (!reader.HasField(kLinkIdField)) {
+    NumberedRows(client_options, options, 0).CheckIdsAreUnused(updates.size());
+  }
+  return updates;
+} catch (const InputError& error) {
+  throw InputError(fmt::format("{}: {}", options.GetInputName(), error.what()));
+}
+
+std::string DescribeWhatIf(const WhatIfResult& result, const SiteNameTable& names) {
+  const auto& [before, after, change, no_op_indexes] = result;
+  const ChangeKinds kinds = SplitByKind(change);
+  return fmt::format(
+      "version: {}\ntotal_cost: {} -> {}\nlink_count: {} -> {}\nsite_count: {} -> {}\n"
+      "component_count: {} -> {}\nlinks: {}\n{}",
+      change.version, before.total_cost.ToString(), after.total_cost.ToString(), before.link_count,
+      after.link_count, before.site_count, after.site_count, before.component_count,
+      after.component_count, FormatChangeCounts(kinds), FormatChangeLines(kinds, names));
+}
+
+}  // namespace
+
+void PrintWhatIf(ClientCommand& command, ImportOptions options, bool prints_site_ids) {
+  SiteNameClient stored_names(command.options());
+  SiteNameCollector input_names(options.has_literal_names, [&](std::string_view name) {
+    return stored_names.IsStoredName(name);
+  });
+  options.UseSiteNameCollector(input_names);
+  const std::vector<Update> updates = ReadScenario(command.options(), options);
+  const auto result = command.Await<WhatIfResult>(
+      [&](const auto& callback) { command.client().RunWhatIf(updates, callback); });
+
+  SiteNameTable names;
+  if (!prints_site_ids) {
+    names = stored_names.FetchNamesOfChange(result.change);
+    names.AddLines(input_names.table().lines());
+  }
+  WriteOutput(command.is_json() ? InsertSiteNames(FormatWhatIf(result), names)
+                                : DescribeWhatIf(result, names));
+  if (command.is_json() || result.no_op_indexes.empty()) return;
+  const uint32_t first_index = result.no_op_indexes.front();
+  fmt::print(stderr,
+             "note: {} of {} rows delete or reprice an absent link; the first is row {}, link {}\n",
+             result.no_op_indexes.size(), updates.size(), first_index + 1,
+             updates.at(first_index).link.id);
+}
+
+}  // namespace spantree

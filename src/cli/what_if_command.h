@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cli/client_command.h"
+#include "cli/import_options.h"
+
+namespace spantree {
+
+// Reads the input as `spantree apply` does, and prints the effect that its rows would have.
+void PrintWhatIf(ClientCommand& command, ImportOptions options, bool prints_site_ids);
+
+}  // namespace spantree

@@ -1,0 +1,264 @@
+#include "cluster/epoch/delta_pipeline.h"
+
+#include <ranges>
+
+#include "cluster/epoch/attempt.h"
+#include "cluster/member/metrics.h"
+#include "graph/check.h"
+
+namespace spantree {
+namespace {
+
+constexpr Duration kIdleCompactionDelay = std::chrono::seconds(3);
+// The longest step of a slot's load for which splices are retained.
+constexpr Duration kSpliceRetentionTimeout = std::chrono::seconds(60);
+// A replica that is further behind reads the deltas from the log.
+constexpr size_t kMaxProposalCount = 2;
+// A delta takes three jobs in sequence. On a busy machine their scheduling takes longer than small
+// epochs take to commit, so a replica that is behind applies several small deltas in one job.
+constexpr size_t kReplayBatchSize = 8;
+constexpr size_t kMaxBatchedDeltaBytes = 64 << 10;
+
+std::vector<Link> GetTreeLinks(const ForestView& view) {
+  std::vector<Link> links;
+  for (std::optional<uint64_t> cursor = 0; cursor;)
+    cursor = view.ReadLinks(*cursor, 1 << 20, links);
+  return links;
+}
+
+bool IsSameDelta(const DeltaRecord& left, const DeltaRecord& right) {
+  return &left == &right || (left.version == right.version && left.payload == right.payload);
+}
+
+size_t CountTreeChanges(const AppliedDelta& applied) {
+  return applied.change.removed.size() + applied.change.added.size();
+}
+
+AppliedDelta ApplyDelta(Runtime& runtime, const DeltaRecord& delta, Forest& forest) {
+  AppliedDelta applied = forest.ApplyDelta(delta.payload, delta.version);
+  runtime.RecordComputation(Computation::kTreeChange, CountTreeChanges(applied));
+  return applied;
+}
+
+}  // namespace
+
+DeltaPipeline::DeltaPipeline(Runtime& runtime, std::unique_ptr<Forest> forest,
+                             uint64_t max_history_bytes, Task on_progress)
+    : runtime_(runtime),
+      max_history_bytes_(max_history_bytes),
+      on_progress_(std::move(on_progress)),
+      state_(forest->GetView(), max_history_bytes) {
+  ReplaceForest(std::move(forest));
+}
+
+void DeltaPipeline::ReplaceForest(std::unique_ptr<Forest> forest) {
+  pending_lifetime_.Renew();
+  forest_.emplace(runtime_, std::move(forest), [this] {
+    // The old view would keep a replaced base in memory.
+    const bool is_applied = state_.pending && state_.pending->view;
+    (is_applied ? state_.pending->view : state_.view) = forest_->GetView();
+  });
+}
+
+void DeltaPipeline::AddRecords(std::vector<UpdateRecord> updates, std::vector<DeltaRecord> deltas) {
+  for (UpdateRecord& record : updates) state_.history.AddUpdates(std::move(record));
+  for (DeltaRecord& delta : deltas) {
+    SPANTREE_CHECK(delta.epoch == GetLastCommittedEpoch() + 1 &&
+                       delta.version <= state_.history.last_version(),
+                   "delta_epoch={} epoch={} delta_version={} last_version={}", delta.epoch,
+                   GetLastCommittedEpoch(), delta.version, state_.history.last_version());
+    committed_deltas_.push_back(std::make_shared<const DeltaRecord>(std::move(delta)));
+  }
+  AdvanceState();
+}
+
+void DeltaPipeline::AddProposal(wire::DeltaProposal proposal) {
+  const Epoch base_epoch(proposal.attempt().base_epoch());
+  if (base_epoch < state_.view->GetEpoch() + (state_.pending ? 1 : 0)) return;
+  if (!proposals_.contains(base_epoch)) proposals_[base_epoch] = std::move(proposal);
+  if (proposals_.size() > kMaxProposalCount) proposals_.erase(std::prev(proposals_.end()));
+  AdvanceState();
+}
+
+void DeltaPipeline::ConfirmDelta(const std::shared_ptr<const DeltaRecord>& delta) {
+  if (state_.pending && state_.pending->delta == delta && committed_deltas_.empty() &&
+      delta->version <= state_.history.last_version()) {
+    committed_deltas_.push_back(delta);
+    AdvanceState();
+  }
+}
+
+void DeltaPipeline::AllowSpeculation(const std::shared_ptr<const DeltaRecord>& delta) {
+  if (!state_.pending || state_.pending->delta != delta) return;
+  state_.pending->is_speculative = true;
+  on_progress_();
+}
+
+void DeltaPipeline::RestartHistory(std::unique_ptr<Forest> forest, NodeId coordinator) {
+  state_ = ForestState(forest->GetView(), max_history_bytes_);
+  state_.last_coordinator = coordinator;
+  ReplaceForest(std::move(forest));
+  AdvanceState();
+}
+
+void DeltaPipeline::AdvanceState() {
+  if (state_.pending) ResolvePendingEpoch();
+  if (!state_.pending) StartNextDelta();
+  on_progress_();
+}
+
+bool DeltaPipeline::IsBaseOfProposal(const ForestView& view) const {
+  const auto proposal = proposals_.find(view.GetEpoch());
+  return proposal != proposals_.end() && HasBase(proposal->second.attempt(), view);
+}
+
+void DeltaPipeline::ResolvePendingEpoch() {
+  PendingEpoch& pending = *state_.pending;
+  if (committed_deltas_.empty()) {
+    if (!pending.view || pending.delta->version > state_.history.last_version()) return;
+    if (!IsBaseOfProposal(*pending.view)) return;
+    committed_deltas_.push_back(pending.delta);
+  }
+  if (pending.is_committed || IsSameDelta(*pending.delta, *committed_deltas_.front())) {
+    pending.is_committed = true;
+    if (pending.encoded) PublishEpoch();
+    return;
+  }
+  ++discarded_count_;
+  state_.pending.reset();
+  ReplaceForest(std::make_unique<Forest>(state_.view));
+}
+
+void DeltaPipeline::PublishEpoch() {
+  PendingEpoch pending = *std::exchange(state_.pending, std::nullopt);
+  state_.view = std::move(pending.view);
+  state_.last_coordinator = committed_deltas_.front()->coordinator;
+  committed_deltas_.pop_front();
+  publication_time_ = runtime_.GetTime();
+  commit_wait_duration_ += publication_time_ - encoding_end_time_;
+  state_.history.SetSpliceRetention(publication_time_ < retention_end_time_);
+  state_.history.AddEpoch(*state_.view, *std::move(pending.encoded));
+}
+
+void DeltaPipeline::StartNextDelta() {
+  const Epoch epoch = state_.view->GetEpoch();
+  if (!committed_deltas_.empty()) {
+    state_.pending = {.delta = committed_deltas_.front(), .is_committed = true};
+  } else if (IsBaseOfProposal(*state_.view)) {
+    wire::DeltaProposal& proposal = proposals_.at(epoch);
+    ++prepared_count_;
+    state_.pending = {.delta = std::make_shared<const DeltaRecord>(DeltaRecord{
+                          epoch + 1, Version(proposal.attempt().version()), proposal.coordinator(),
+                          std::move(*proposal.mutable_payload())})};
+  }
+  proposals_.erase(proposals_.begin(), proposals_.upper_bound(epoch));
+  if (!state_.pending) return;
+  if (CanReplayBatch()) return ReplayBatch();
+  state_.pending->delta->payload == kTourResetDelta ? ResetTour() : ApplyPendingDelta();
+}
+
+void DeltaPipeline::ApplyPendingDelta() {
+  const auto applied = std::make_shared<AppliedDelta>();
+  const auto encode_epoch = [this, applied, start_time = runtime_.GetTime()] {
+    RecordApplyTime(CountTreeChanges(*applied), runtime_.GetTime() - start_time);
+    state_.pending->view = forest_->GetView();
+    // The next attempt finds its cuts meanwhile.
+    const auto encoded = std::make_shared<EncodedEpoch>();
+    runtime_.RunInBackground(
+        Lane::kRouting,
+        [encoded, applied = std::move(*applied)] {
+          *encoded = EncodeEpoch(&applied.splice, applied.change);
+        },
+        pending_lifetime_.Guard([this, encoded] { FinishPendingEpoch(std::move(*encoded)); }));
+    AdvanceState();
+  };
+  forest_->ModifyForest([&runtime = runtime_, applied, delta = state_.pending->delta](
+                            Forest& forest) { *applied = ApplyDelta(runtime, *delta, forest); },
+                        encode_epoch);
+}
+
+bool DeltaPipeline::CanReplayBatch() const {
+  return committed_deltas_.size() >= kReplayBatchSize &&
+         std::ranges::all_of(committed_deltas_ | std::views::take(kReplayBatchSize),
+                             [](const auto& delta) {
+                               return delta->payload != kTourResetDelta &&
+                                      delta->payload.size() <= kMaxBatchedDeltaBytes;
+                             });
+}
+
+// The first epoch stays pending, without a view, until all are published.
+void DeltaPipeline::ReplayBatch() {
+  struct Batch {
+    std::vector<PendingEpoch> epochs;
+    size_t tree_change_count = 0;
+  };
+  const auto batch = std::make_shared<Batch>();
+  for (const auto& delta : committed_deltas_ | std::views::take(kReplayBatchSize)) {
+    batch->epochs.push_back({.delta = delta, .is_committed = true});
+  }
+  forest_->ModifyForest(
+      [&runtime = runtime_, batch](Forest& forest) {
+        for (PendingEpoch& epoch : batch->epochs) {
+          const AppliedDelta applied = ApplyDelta(runtime, *epoch.delta, forest);
+          epoch.view = forest.GetView();
+          epoch.encoded = EncodeEpoch(&applied.splice, applied.change);
+          batch->tree_change_count += CountTreeChanges(applied);
+        }
+      },
+      [this, batch, start_time = runtime_.GetTime()] {
+        encoding_end_time_ = runtime_.GetTime();
+        RecordApplyTime(batch->tree_change_count, encoding_end_time_ - start_time);
+        for (PendingEpoch& epoch : batch->epochs) {
+          state_.pending = std::move(epoch);
+          PublishEpoch();
+        }
+        AdvanceState();
+      });
+}
+
+void DeltaPipeline::RecordApplyTime(uint64_t change_count, Duration duration) {
+  apply_duration_ += duration;
+  tree_change_count_ += change_count;
+  apply_speed_.RecordDelta(change_count, duration);
+}
+
+void DeltaPipeline::ResetTour() {
+  const auto forest = std::make_shared<std::unique_ptr<Forest>>();
+  runtime_.RunInBackground(
+      Lane::kEpoch,
+      [forest, view = state_.view, delta = state_.pending->delta] {
+        *forest = Forest::Build(GetTreeLinks(*view), delta->epoch, delta->version);
+      },
+      pending_lifetime_.Guard([this, forest] {
+        ReplaceForest(std::move(*forest));
+        state_.pending->view = forest_->GetView();
+        FinishPendingEpoch(EncodeEpoch(nullptr, {}));
+      }));
+}
+
+void DeltaPipeline::FinishPendingEpoch(EncodedEpoch encoded) {
+  state_.pending->encoded = std::move(encoded);
+  encoding_end_time_ = runtime_.GetTime();
+  AdvanceState();
+}
+
+void DeltaPipeline::RetainSplices() {
+  retention_end_time_ = runtime_.GetTime() + kSpliceRetentionTimeout;
+}
+
+void DeltaPipeline::StartCompactionIfDue(bool may_be_idle) {
+  forest_->StartCompactionIfDue(may_be_idle &&
+                                runtime_.GetTime() - publication_time_ > kIdleCompactionDelay);
+}
+
+void DeltaPipeline::FillReport(wire::ServiceReport& report) const {
+  report.mutable_replicas(0)->set_apply_ns_per_change(apply_speed_.GetNanosecondsPerChange());
+  auto& metrics = *report.mutable_metrics();
+  AddMetric(metrics, "tree_changes_total", tree_change_count_);
+  AddMetric(metrics, "prepared_deltas_total", prepared_count_);
+  AddMetric(metrics, "discarded_deltas_total", discarded_count_);
+  AddMetric(metrics, "apply_microseconds_total", apply_duration_.count());
+  AddMetric(metrics, "commit_wait_microseconds_total", commit_wait_duration_.count());
+}
+
+}  // namespace spantree

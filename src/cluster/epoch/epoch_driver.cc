@@ -1,0 +1,153 @@
+#include "cluster/epoch/epoch_driver.h"
+
+#include "cluster/member/stage_timer.h"
+#include "rpc/broadcast.h"
+
+namespace spantree {
+namespace {
+
+constexpr std::array kComputationMetrics = {
+    std::pair(Computation::kCut, "cut_microseconds_total"),
+    std::pair(Computation::kRouting, "route_microseconds_total"),
+    std::pair(Computation::kClassify, "classify_microseconds_total"),
+    std::pair(Computation::kMerge, "merge_microseconds_total"),
+    std::pair(Computation::kPlan, "plan_microseconds_total")};
+
+}  // namespace
+
+EpochDriver::EpochDriver(Member& member, ForestReplica& replica)
+    : member_(member),
+      replica_(replica),
+      context_{member.node(), member.options(), replica.pipeline().state(),
+               std::bind_front(&EpochDriver::IsAvailable, this)} {
+  for (const auto& [computation, name] : kComputationMetrics)
+    computation_durations_[computation] = {};
+  UpdateTopology();
+}
+
+void EpochDriver::UpdateTopology() {
+  const CellLayout& layout = member_.layout();
+  EpochTopology& topology = context_.topology = {.revision = member_.placement().revision(),
+                                                 .takeover_order = layout.takeover_order(),
+                                                 .slots = member_.slots()};
+  for (const NodeId node : topology.takeover_order) {
+    if (layout.IsCell(node)) topology.cells.push_back(node);
+    if (member_.IsForestServing(node)) topology.serving_nodes.push_back(node);
+  }
+}
+
+void EpochDriver::HandleProgress() {
+  member_.failure_monitor().SetForestCurrent(replica_.IsCurrent());
+  RunEvent([this] { protocol_.HandleProgress(); });
+  UpdateWatches();
+}
+
+void EpochDriver::HandleMessage(const Caller& caller, wire::ClusterMessage message) {
+  if (message.has_delta_proposal()) {
+    return replica_.AddProposal(std::move(*message.mutable_delta_proposal()));
+  }
+  RunEvent([&] { protocol_.HandleMessage(caller, std::move(message)); });
+}
+
+// An action on the replica leads to a nested call.
+void EpochDriver::RunEvent(const Task& event) {
+  context_.now = member_.runtime().GetTime();
+  event();
+  for (EpochAction& action : std::exchange(context_.actions, {})) {
+    std::visit([this](auto& alternative) { PerformAction(std::move(alternative)); }, action);
+  }
+  ScheduleTimer();
+}
+
+void EpochDriver::PerformAction(SendAction action) {
+  if (action.message.cluster().has_cell_result()) {
+    ++forwarded_message_count_;
+    forwarded_bytes_ += action.message.ByteSizeLong();
+  }
+  member_.runtime().Send(action.destination, std::move(action.message));
+}
+
+void EpochDriver::PerformAction(const BroadcastAction& action) {
+  Broadcast(member_.runtime(), action.nodes, action.service, action.message, action.stripe_count);
+}
+
+void EpochDriver::PerformAction(ComputeAction action) {
+  Runtime& runtime = member_.runtime();
+  const Computation computation = action.computation;
+  const auto duration = std::make_shared<Duration>(0);
+  runtime.RunInBackground(
+      computation == Computation::kRouting ? Lane::kRouting : Lane::kEpoch,
+      [&runtime, computation, duration, count = action.unit_count, work = std::move(action.work)] {
+        MeasureStage(runtime, *duration, work);
+        runtime.RecordComputation(computation, count);
+      },
+      lifetime_.Guard([this, computation, duration, finish = std::move(action.finish)] {
+        computation_durations_[computation] += *duration;
+        if (finish) RunEvent([&] { protocol_.HandleCompletion(finish); });
+      }));
+}
+
+void EpochDriver::PerformAction(PrepareAction action) {
+  replica_.AddProposal(std::move(action.proposal));
+}
+
+void EpochDriver::PerformAction(const SpeculateAction& action) {
+  replica_.pipeline().AllowSpeculation(action.delta);
+}
+
+void EpochDriver::PerformAction(const CommitAction& action) {
+  member_.log().CommitDelta(
+      *action.delta, lifetime_.Guard([this, delta = action.delta](const Result<Epoch>& result) {
+        if (result) return replica_.pipeline().ConfirmDelta(delta);
+        RunEvent([&] { protocol_.HandleCommitError(delta, result.error()); });
+      }));
+}
+
+void EpochDriver::ScheduleTimer() {
+  const TimePoint deadline = protocol_.GetDeadline();
+  if (deadline >= (timer_times_.empty() ? TimePoint::max() : *timer_times_.begin())) return;
+  timer_times_.insert(deadline);
+  Runtime& runtime = member_.runtime();
+  const Task handle_timer = lifetime_.Guard([this, deadline] {
+    timer_times_.erase(deadline);
+    RunEvent([this] { protocol_.HandleTimer(); });
+  });
+  // Results that have arrived meanwhile are handled first.
+  runtime.Schedule(std::max(deadline - runtime.GetTime(), Duration(0)),
+                   [&runtime, handle_timer] { runtime.Schedule(Duration(0), handle_timer); });
+}
+
+bool EpochDriver::IsAvailable(NodeId node) const {
+  if (node == member_.node()) return replica_.IsCurrent();
+  FailureMonitor& monitor = member_.failure_monitor();
+  return !monitor.IsFailed(node) && !monitor.LacksCurrentForest(node);
+}
+
+void EpochDriver::UpdateWatches() {
+  std::vector<NodeId> nodes = protocol_.ListWatchedNodes();
+  // A partition may separate the coordinator from its cells, but not from its successor.
+  if (context_.forest.last_coordinator == member_.node()) {
+    std::ranges::copy(context_.topology.cells, std::back_inserter(nodes));
+  }
+  std::erase_if(watches_,
+                [&](const auto& entry) { return std::ranges::count(nodes, entry.first) == 0; });
+  const size_t recovered_count = std::erase_if(watches_, [this](const auto& entry) {
+    return entry.second.HasFailed() && !member_.failure_monitor().IsFailed(entry.first);
+  });
+  if (recovered_count > 0) RunEvent([this] { protocol_.HandleMessageLoss(); });
+  for (const NodeId node : nodes) watches_.try_emplace(node, member_.failure_monitor(), node);
+}
+
+void EpochDriver::FillReport(wire::ServiceReport& report) const {
+  auto& metrics = *report.mutable_metrics();
+  AddMetric(metrics, "is_cell", member_.layout().IsCell(member_.node()) ? 1 : 0);
+  AddMetric(metrics, "has_epoch_job", member_.layout().HasEpochJob(member_.node()) ? 1 : 0);
+  AddMetric(metrics, "forwarded_messages_total", forwarded_message_count_);
+  AddMetric(metrics, "forwarded_bytes_total", forwarded_bytes_);
+  for (const auto& [computation, name] : kComputationMetrics) {
+    AddMetric(metrics, name, computation_durations_.at(computation).count());
+  }
+  protocol_.FillReport(report);
+}
+
+}  // namespace spantree

@@ -1,0 +1,127 @@
+// The gateway's part in queries, exports and watches.
+#include "cluster/codec/analysis_codec.h"
+#include "cluster/codec/query_codec.h"
+#include "cluster/gateway/gateway.h"
+#include "io/map_result.h"
+#include "io/struct_codec.h"
+
+namespace spantree {
+namespace {
+
+wire::ForestRequest EncodeCursor(ExportCursor cursor) {
+  wire::ForestRequest request;
+  request.mutable_export_cursor()->set_export_id(cursor.export_id);
+  request.mutable_export_cursor()->set_offset(cursor.offset);
+  return request;
+}
+
+ExportPage DecodeExportPage(const ForestReply& reply) {
+  const wire::ExportReply& encoded = reply.message.export_reply();
+  ExportPage page{Version(encoded.version()), DecodeArray<Link>(encoded.links())};
+  if (encoded.has_next())
+    page.next = {reply.node, encoded.next().export_id(), encoded.next().offset()};
+  return page;
+}
+
+std::vector<TreeChange> DecodeChanges(const ForestReply& reply) {
+  std::vector<TreeChange> changes;
+  for (const wire::ChangesReply::Change& change : reply.message.changes_reply().changes()) {
+    changes.push_back({Version(change.from_version()), Version(change.version()),
+                       DecodeArray<Link>(change.removed()), DecodeArray<Link>(change.added()),
+                       DecodeStruct<TotalCost>(change.total_cost())});
+  }
+  return changes;
+}
+
+}  // namespace
+
+std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view,
+                                             std::span<const Query> queries, Version min_version,
+                                             TimePoint now) {
+  const auto view = published_view.FindReadyView(queries, min_version, now);
+  return view ? std::optional(view->AnswerQueries(queries)) : std::nullopt;
+}
+
+void Gateway::ReadForest(wire::ForestRequest request, std::optional<Version> min_version,
+                         Callback<ForestReply> callback) {
+  ResolveMinVersion(min_version,
+                    [this, request = std::move(request), arrival_time = runtime().GetTime(),
+                     callback = std::move(callback)](const Result<Version>& version) mutable {
+                      if (!version) return callback(version.error());
+                      if (request.has_queries() && request.queries().size() < kMinBulkQueryBytes) {
+                        if (const auto results =
+                                TryAnswerLocally(published_view_, DecodeQueries(request.queries()),
+                                                 *version, runtime().GetTime())) {
+                          ForestReply reply{node()};
+                          *reply.message.mutable_query_reply() = EncodeQueryResults(*results);
+                          return callback(std::move(reply));
+                        }
+                      }
+                      request.set_min_version(version->value);
+                      router_.Read(std::move(request), arrival_time, std::move(callback));
+                    });
+}
+
+void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+                            Callback<QueryResults> callback) {
+  wire::ForestRequest request;
+  request.set_queries(EncodeQueries(queries));
+  ReadForest(std::move(request), min_version,
+             MapResult<ForestReply>(std::move(callback), [](const ForestReply& reply) {
+               return DecodeQueryResults(reply.message.query_reply());
+             }));
+}
+
+void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
+                             Callback<AnalysisResult> callback) {
+  if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) min_version = no_ops->versions.last;
+  wire::ForestRequest request;
+  *request.mutable_analysis() = EncodeAnalysisQuery(query);
+  ReadForest(std::move(request), min_version,
+             MapResult<ForestReply>(std::move(callback), [](const ForestReply& reply) {
+               return DecodeAnalysisResult(reply.message.analysis_reply());
+             }));
+}
+
+void Gateway::StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) {
+  ReadForest(EncodeCursor({}), min_version,
+             MapResult<ForestReply>(std::move(callback), DecodeExportPage));
+}
+
+// A forest replica only chooses the version. This node's query service reads the links.
+void Gateway::StartLinkExport(const LinkSelection& selection, std::optional<Version> min_version,
+                              Callback<ExportPage> callback) {
+  wire::ForestRequest request;
+  wire::LinkSelection& encoded = *request.mutable_link_selection();
+  if (selection.sites) encoded.set_sites(EncodeArray(*selection.sites));
+  ReadForest(std::move(request), min_version,
+             [this, callback = std::move(callback)](const Result<ForestReply>& reply) {
+               if (!reply) return callback(reply.error());
+               wire::ForestRequest local_request;
+               *local_request.mutable_link_export() = reply->message.pinned_snapshots();
+               router_.ReadAt(node(), std::move(local_request), timeouts().GetExportPageTimeout(),
+                              MapResult<ForestReply>(callback, DecodeExportPage));
+             });
+}
+
+void Gateway::ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) {
+  router_.ReadAt(cursor.node, EncodeCursor(cursor), timeouts().GetExportPageTimeout(),
+                 MapResult<ForestReply>(std::move(callback), DecodeExportPage));
+}
+
+void Gateway::CancelExport(ExportCursor cursor) {
+  wire::ForestRequest request = EncodeCursor(cursor);
+  request.mutable_export_cursor()->set_is_cancellation(true);
+  router_.ReadAt(cursor.node, std::move(request), timeouts().GetExportPageTimeout(),
+                 [](const auto& /*reply*/) {});
+}
+
+void Gateway::ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) {
+  wire::ForestRequest request;
+  request.set_changes_from_version(from_version.value);
+  const Version min_version = std::max(from_version, from_version + 1);  // Without overflow.
+  ReadForest(std::move(request), min_version,
+             MapResult<ForestReply>(std::move(callback), DecodeChanges));
+}
+
+}  // namespace spantree

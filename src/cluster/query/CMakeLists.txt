@@ -1,0 +1,1 @@
+spantree_add_library(query DEPENDS spantree_epoch spantree_slot)

@@ -1,0 +1,121 @@
+#include "cluster/query/analysis_server.h"
+
+#include "cluster/codec/analysis_codec.h"
+#include "cluster/codec/slot_query.h"
+#include "cluster/query/link_details_query.h"
+#include "cluster/query/link_export_server.h"
+#include "cluster/query/no_op_query.h"
+#include "cluster/query/what_if_query.h"
+
+namespace spantree {
+namespace {
+
+constexpr size_t kMaxWaitingRequestCount = 512;
+constexpr size_t kMaxSelectionCount = 32;
+
+std::shared_ptr<SnapshotQuery> CreateQuery(const AnalysisQuery& request) {
+  if (const auto* what_if = std::get_if<WhatIfQuery>(&request)) return CreateWhatIfQuery(*what_if);
+  if (const auto* no_ops = std::get_if<NoOpsQuery>(&request)) {
+    return std::make_shared<NoOpVersionsQuery>(no_ops->versions);
+  }
+  return std::make_shared<LinkDetailsQuery>(std::get<LinksQuery>(request));
+}
+
+Result<wire::ClusterMessage> EncodeAnswer(const Result<AnalysisResult>& result) {
+  if (!result) return result.error();
+  wire::ClusterMessage answer;
+  *answer.mutable_analysis_reply() = EncodeAnalysisResult(*result);
+  return answer;
+}
+
+}  // namespace
+
+void AnalysisServer::HandleRequest(const Caller& caller, const wire::ForestRequest& request) {
+  const wire::AnalysisRequest& analysis = request.analysis();
+  RequestQueue& queue = queues_[{analysis.query_case(), analysis.needs_tolerance()}];
+  uint64_t waiting_bytes = 0;
+  for (const PendingRequest& pending : queue.waiting_requests) waiting_bytes += pending.byte_count;
+  if (queue.waiting_requests.size() >= kMaxWaitingRequestCount ||
+      waiting_bytes >= context_.budgets.waiting_request_bytes) {
+    return RefuseAsOverloaded(caller, queue.waiting_requests.size());
+  }
+  queue.waiting_requests.push_back({caller, DecodeAnalysisQuery(analysis),
+                                    Version(request.min_version()), request.ByteSizeLong(),
+                                    context_.runtime.GetTime() + kSlotQueueTimeout});
+  StartRound(queue);
+}
+
+void AnalysisServer::StartRound(RequestQueue& queue) {
+  if (queue.runner) return;
+  RequestList& waiting = queue.waiting_requests;
+  for (; !waiting.empty() && waiting.front().deadline < context_.runtime.GetTime();
+       waiting.pop_front()) {
+    RefuseAsOverloaded(waiting.front().caller, waiting.size());
+  }
+  if (waiting.empty()) return;
+
+  const std::shared_ptr<SnapshotQuery> query = CreateQuery(waiting.front().query);
+  const auto requests = std::make_shared<RequestList>();
+  Version min_version;
+  for (auto next = waiting.begin(); next != waiting.end();) {
+    const auto pending = next++;
+    if (!requests->empty() && !query->AddRequest(pending->query)) continue;
+    min_version = std::max(min_version, pending->min_version);
+    requests->splice(requests->end(), waiting, pending);
+  }
+  const auto finish_round = [this, &queue, query, requests](const Result<Version>& version) {
+    queue.runner.reset();
+    StartRound(queue);
+    if (version) return SendResults(query, requests);
+    for (const PendingRequest& pending : *requests)
+      context_.SendAnswer(pending.caller, version.error());
+  };
+  queue.runner = std::make_unique<QueryRunner>(context_, views_, client_, query, min_version,
+                                               kSlotRoundTimeout, finish_round);
+}
+
+void AnalysisServer::SendResults(const std::shared_ptr<SnapshotQuery>& query,
+                                 const std::shared_ptr<const RequestList>& requests) {
+  using Answers = std::vector<std::pair<Caller, Result<wire::ClusterMessage>>>;
+  context_.ComputeOnLane(
+      Lane::kQueryStep,
+      [query, requests] {
+        Answers answers;
+        for (const PendingRequest& pending : *requests) {
+          answers.emplace_back(pending.caller, EncodeAnswer(query->GetResult(pending.query)));
+        }
+        return answers;
+      },
+      [this](Answers answers) {
+        for (auto& [caller, answer] : answers) context_.SendAnswer(caller, std::move(answer));
+      });
+}
+
+void AnalysisServer::SelectLinks(const Caller& caller, const wire::ForestRequest& request) {
+  if (selection_runners_.size() >= kMaxSelectionCount) {
+    return RefuseAsOverloaded(caller, selection_runners_.size());
+  }
+  const auto runner = selection_runners_.emplace(selection_runners_.end());
+  const auto send_snapshots = [this, caller, runner](const Result<Version>& version) {
+    if (version) {
+      wire::ClusterMessage answer;
+      *answer.mutable_pinned_snapshots() = (*runner)->TakeSnapshots();
+      context_.SendAnswer(caller, std::move(answer));
+    } else {
+      context_.SendAnswer(caller, version.error());
+    }
+    selection_runners_.erase(runner);
+  };
+  *runner = std::make_unique<QueryRunner>(
+      context_, views_, client_, std::make_shared<LinkSelectionQuery>(request.link_selection()),
+      Version(request.min_version()), kLinkExportLease, send_snapshots);
+}
+
+void AnalysisServer::RefuseAsOverloaded(const Caller& caller, size_t pending_count) {
+  context_.SendAnswer(
+      caller,
+      Error{wire::OVERLOADED, fmt::format("node {} has {} queries that wait for the slots",
+                                          context_.runtime.GetAddress().node, pending_count)});
+}
+
+}  // namespace spantree

@@ -1,0 +1,108 @@
+#include "cluster/query/no_op_query.h"
+
+#include <algorithm>
+
+#include "io/struct_codec.h"
+
+namespace spantree {
+namespace {
+
+std::string FindNoOps(SlotSnapshot& snapshot, std::string_view versions, std::string_view /*input*/,
+                      Runtime& /*runtime*/) {
+  wire::NoOpReport report;
+  *report.add_slots() = snapshot.FindNoOps(DecodeStruct<VersionRange>(versions));
+  return report.SerializeAsString();
+}
+
+// Of each slot's replicas, keeps the one that has retained the most.
+std::vector<wire::NoOpReport::Slot> SelectReplicas(const wire::NoOpReport& report) {
+  std::vector replicas(report.slots().begin(), report.slots().end());
+  std::ranges::sort(replicas, {}, [](const wire::NoOpReport::Slot& replica) {
+    return std::pair(replica.slot(), replica.first_version());
+  });
+  replicas.erase(std::ranges::unique(replicas, {}, &wire::NoOpReport::Slot::slot).begin(),
+                 replicas.end());
+  return replicas;
+}
+
+// The versions of the updates of each of `slots`.
+std::vector<std::vector<Version>> ListVersionsBySlot(const EpochRange& range,
+                                                     std::span<const Slot> slots) {
+  const SlotFinder finder(slots);
+  std::vector<std::vector<Version>> versions(slots.size());
+  range.VisitUpdates([&](Version version, const Update& update) {
+    finder.VisitSlots(update.link.id, [&](size_t index) { versions[index].push_back(version); });
+  });
+  return versions;
+}
+
+}  // namespace
+
+// A replica that has restarted lacks the no-ops before its checkpoint.
+const SlotFunction kFindNoOpsFunction{
+    .run = FindNoOps, .uses_all_replicas = true, .lane = Lane::kQuery};
+
+bool NoOpVersionsQuery::AddRequest(const AnalysisQuery& request) {
+  const VersionRange added = std::get<NoOpsQuery>(request).versions;
+  const VersionRange merged{std::min(versions_.first, added.first),
+                            std::max(versions_.last, added.last)};
+  if (merged.last - merged.first >= kMaxUpdatesPerRequest) return false;
+  versions_ = merged;
+  return true;
+}
+
+std::optional<SlotTask> NoOpVersionsQuery::StartQuery(const SnapshotContext& context) {
+  view_version_ = context.view->GetVersion();
+  first_retained_version_ = context.epochs->GetFirstVersion() + 1;
+  if (versions_.last < first_retained_version_) return std::nullopt;
+  return context.CreateTaskForAllSlots(kFindNoOpsFunction, std::string(GetStructBytes(versions_)));
+}
+
+std::optional<SlotTask> NoOpVersionsQuery::ContinueQuery(const SnapshotContext& context,
+                                                         std::string_view output) {
+  const auto replicas = SelectReplicas(ParseMessage<wire::NoOpReport>(output));
+  std::vector<Slot> slots;
+  Version from_version = versions_.last;
+  for (const wire::NoOpReport::Slot& replica : replicas) {
+    slots.emplace_back(replica.slot());
+    first_retained_version_ = std::max(first_retained_version_, Version(replica.first_version()));
+    if (replica.no_ops().empty()) continue;
+    from_version = std::min(from_version, Version(replica.no_ops(0).from_version()));
+  }
+  if (from_version == versions_.last) return std::nullopt;
+
+  const EpochRange range = context.epochs->GetRange(from_version, versions_.last);
+  const auto versions_by_slot = ListVersionsBySlot(range, slots);
+  for (size_t slot_index = 0; slot_index < slots.size(); ++slot_index) {
+    const std::vector<Version>& versions = versions_by_slot[slot_index];
+    for (const wire::NoOpBatch& batch : replicas[slot_index].no_ops()) {
+      if (Version(batch.from_version()) < range.first_version) {
+        first_retained_version_ = std::max(first_retained_version_, Version(batch.version() + 1));
+        continue;
+      }
+      const std::span batch_versions(
+          std::ranges::upper_bound(versions, Version(batch.from_version())), versions.end());
+      for (const uint32_t index : batch.indexes()) {
+        if (index < batch_versions.size()) no_op_versions_.push_back(batch_versions[index]);
+      }
+    }
+  }
+  std::ranges::sort(no_op_versions_);
+  no_op_versions_.erase(std::ranges::unique(no_op_versions_).begin(), no_op_versions_.end());
+  return std::nullopt;
+}
+
+Result<AnalysisResult> NoOpVersionsQuery::GetResult(const AnalysisQuery& request) {
+  const auto [first, last] = std::get<NoOpsQuery>(request).versions;
+  if (first < first_retained_version_) {
+    return Error{
+        wire::HISTORY_TRUNCATED,
+        fmt::format("first_version {} is older than the retained no-ops, which start at version {}",
+                    first, first_retained_version_)};
+  }
+  return AnalysisResult{.version = view_version_,
+                        .no_op_versions = {std::ranges::lower_bound(no_op_versions_, first),
+                                           std::ranges::upper_bound(no_op_versions_, last)}};
+}
+
+}  // namespace spantree

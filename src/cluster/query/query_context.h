@@ -1,0 +1,65 @@
+// What the components of a query service share. All of them live as long as the service, and are
+// used on its thread.
+#pragma once
+
+#include "cluster/topology/cluster_map.h"
+#include "io/rpc.h"
+
+namespace spantree {
+
+// The memory that reads may hold on one node (docs/limits.md). Each budget admits one request of
+// any size.
+struct QueryBudgets {
+  explicit QueryBudgets(uint64_t memory_limit_bytes)
+      : waiting_request_bytes(memory_limit_bytes / 64),
+        export_page_bytes(memory_limit_bytes / 16),
+        snapshot_bytes(memory_limit_bytes / 8) {}
+
+  uint64_t waiting_request_bytes;
+  uint64_t export_page_bytes;
+  uint64_t snapshot_bytes;
+};
+
+struct QueryContext {
+  QueryContext(Runtime& service_runtime, NodeContext& node_context)
+      : runtime(service_runtime), node(node_context) {}
+
+  void SendAnswer(const Caller& caller, Result<wire::ClusterMessage> answer) {
+    if (!answer) return rpc.ReplyWithError(caller, answer.error());
+    wire::Message reply;
+    *reply.mutable_cluster() = std::move(*answer);
+    rpc.Reply(caller, std::move(reply));
+  }
+  void SendSlotRequest(NodeId destination, wire::SlotRequest request) const {
+    wire::Message message;
+    *message.mutable_cluster()->mutable_slot_request() = std::move(request);
+    runtime.Send({destination, ServiceKind::kQuery}, std::move(message));
+  }
+  void SendSlotReply(NodeId destination, wire::SlotReply reply) const {
+    wire::Message message;
+    *message.mutable_cluster()->mutable_slot_reply() = std::move(reply);
+    runtime.Send({destination, ServiceKind::kQuery}, std::move(message));
+  }
+
+  // Whether the node refuses puts for lack of memory. Callable a few times a second.
+  bool IsMemoryFull() const {
+    const uint64_t max_bytes = node.options.max_memory_utilization * runtime.GetMemoryLimitBytes();
+    return runtime.MeasureRequiredMemory(/*peak_array_bytes=*/0, max_bytes) > max_bytes;
+  }
+
+  // Runs compute() on `lane`, then consume(result) on the service's thread.
+  template <class Compute, class Consume>
+  void ComputeOnLane(Lane lane, Compute compute, Consume consume) const {
+    const auto result = std::make_shared<std::optional<decltype(compute())>>();
+    runtime.RunInBackground(
+        lane, [result, compute = std::move(compute)]() mutable { result->emplace(compute()); },
+        [result, consume = std::move(consume)]() mutable { consume(std::move(**result)); });
+  }
+
+  Runtime& runtime;
+  NodeContext& node;
+  Rpc rpc{runtime};
+  const QueryBudgets budgets{runtime.GetMemoryLimitBytes()};
+};
+
+}  // namespace spantree

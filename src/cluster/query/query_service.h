@@ -1,0 +1,43 @@
+// The service that answers reads on every node. It has its own thread, connections, lanes and
+// budgets, and sees the replicas only as published views and slot snapshots, so no epoch waits for
+// a read.
+//
+// Its thread answers what takes microseconds. The other work runs on lanes of lower priority:
+//   kSecondCompute  batches of queries, and long paths
+//   kQueryStep      an origin's steps
+//   kCompute        a relay's merging of outputs
+//   kQuery          lookups in snapshots, and large changes
+//   kSlotTask       searches in snapshots
+//   kExport         the pages of exports
+#pragma once
+
+#include "cluster/query/link_export_server.h"
+#include "cluster/query/read_server.h"
+#include "cluster/query/slot_relay.h"
+#include "cluster/query/slot_server.h"
+
+namespace spantree {
+
+class QueryService : public Service {
+ public:
+  QueryService(Runtime& runtime, NodeContext& node, PublishedView& published_view,
+               SnapshotOrders& snapshot_orders)
+      : context_(runtime, node),
+        views_(runtime, published_view),
+        slot_server_(context_, snapshot_orders) {}
+
+  void HandleMessage(Address sender, wire::Message message) override;
+
+ private:
+  void HandleGatewayRequest(const Caller& caller, wire::ForestRequest request);
+
+  QueryContext context_;
+  ViewWaiter views_;
+  SlotClient slot_client_{context_};
+  ForestReadServer read_server_{context_, views_, slot_client_};
+  LinkExportServer link_export_server_{context_, slot_client_};
+  SlotRelay slot_relay_{context_};
+  SlotServer slot_server_;
+};
+
+}  // namespace spantree

@@ -1,0 +1,182 @@
+#include "cluster/query/slot_server.h"
+
+#include <ranges>
+
+#include "cluster/codec/slot_query.h"
+#include "cluster/query/slot_call.h"
+#include "cluster/query/snapshot_query.h"
+
+namespace spantree {
+
+void SlotServer::HandleRequest(NodeId sender, wire::SlotRequest request) {
+  const ReplyRoute route{sender, request.hop() == wire::SlotRequest::FROM_RELAY, request.call_id()};
+  const TimePoint now = context_.runtime.GetTime();
+  if (request.action() == wire::SlotRequest::PIN) PinSlots(route, request);
+  for (const wire::SlotRequest::Target& target : request.targets()) {
+    const auto entry = pinned_slots_.find({request.snapshot_id(), Slot(target.slot())});
+    if (entry == pinned_slots_.end()) continue;
+    entry->second.expiry_time = now + Duration(request.lease_microseconds());
+  }
+  if (request.action() == wire::SlotRequest::RUN) {
+    const auto shared_request = std::make_shared<const wire::SlotRequest>(std::move(request));
+    for (const auto& target : shared_request->targets()) RunTask(route, shared_request, target);
+  }
+  ReleaseSnapshots([now](const PinnedSlot& pinned) { return pinned.expiry_time <= now; });
+  ScheduleTick();
+}
+
+void SlotServer::PinSlots(const ReplyRoute& route, const wire::SlotRequest& request) {
+  const uint64_t nonce = context_.runtime.GetRandom();
+  std::vector<std::shared_ptr<SnapshotOrder>> orders;
+  for (const wire::SlotRequest::Target& target : request.targets()) {
+    const Slot slot(target.slot());
+    const auto [entry, is_new] =
+        pinned_slots_.try_emplace({request.snapshot_id(), slot}, PinnedSlot{nonce});
+    entry->second.route = route;
+    if (is_new) orders.push_back(orders_.AddOrder(slot, request.needs_labels()));
+    if (entry->second.snapshot) ReportPin(entry->second);
+  }
+  if (orders.empty()) return;
+  wire::Message message;
+  message.mutable_cluster()->mutable_take_snapshots();
+  context_.rpc.Call(
+      {context_.runtime.GetAddress().node, ServiceKind::kShard}, std::move(message),
+      kSlotRoundTimeout,
+      [this, orders, nonce, id = request.snapshot_id()](const Result<wire::Message>& reply) {
+        for (const auto& order : orders) {
+          FinishPin({id, order->slot}, nonce, reply ? std::move(order->snapshot) : nullptr);
+        }
+      });
+}
+
+void SlotServer::FinishPin(SlotKey key, uint64_t nonce, std::shared_ptr<SlotSnapshot> snapshot) {
+  const auto entry = pinned_slots_.find(key);
+  if (entry == pinned_slots_.end() || entry->second.nonce != nonce) return;
+  uint64_t byte_count = 0;
+  for (const auto& [other_key, other] : pinned_slots_) {
+    // One query may exceed the budget.
+    if (other.snapshot && other_key.first != key.first) byte_count += other.snapshot->byte_count();
+  }
+  if (!snapshot) {
+    RefuseRequest(entry->second.route, key.second, wire::UNAVAILABLE, "the replica is loading");
+  } else if (byte_count >= context_.budgets.snapshot_bytes) {
+    RefuseRequest(entry->second.route, key.second, wire::OVERLOADED,
+                  fmt::format("other queries hold {} bytes of snapshots", byte_count));
+  } else {
+    entry->second.snapshot = std::move(snapshot);
+    return ReportPin(entry->second);
+  }
+  pinned_slots_.erase(entry);
+}
+
+void SlotServer::ReportPin(const PinnedSlot& pinned) {
+  wire::SlotReply::Replica replica;
+  *replica.mutable_snapshot() = pinned.snapshot->initial_state();
+  replica.mutable_snapshot()->set_nonce(pinned.nonce);
+  SendReply(pinned.route, pinned.snapshot->slot(), wire::SlotReply::FINISHED, std::move(replica));
+}
+
+void SlotServer::RunTask(const ReplyRoute& route,
+                         const std::shared_ptr<const wire::SlotRequest>& request,
+                         const wire::SlotRequest::Target& target) {
+  static constexpr std::string_view kLostSnapshot =
+      "the snapshot is lost, because the node has restarted, its memory is full, or a lease has "
+      "ended";
+  const Slot slot(target.slot());
+  const auto entry = pinned_slots_.find({request->snapshot_id(), slot});
+  if (entry == pinned_slots_.end() || entry->second.nonce != target.snapshot().nonce()) {
+    return RefuseRequest(route, slot, wire::UNAVAILABLE, kLostSnapshot);
+  }
+  const SlotKey task_key(request->call_id(), slot);
+  if (!pending_tasks_.insert_or_assign(task_key, route).second) return;
+
+  const SlotFunction& function = GetSlotFunction(request->function());
+  // A task whose snapshot is released while it waits does not run.
+  auto run = [&runtime = context_.runtime, &function, request, &target,
+              weak_snapshot =
+                  std::weak_ptr(entry->second.snapshot)]() -> std::optional<std::string> {
+    const std::shared_ptr<SlotSnapshot> snapshot = weak_snapshot.lock();
+    if (!snapshot) return std::nullopt;
+    // A delayed duplicate of an earlier task may run on another lane.
+    const std::scoped_lock lock(snapshot->mutex());
+    if (!snapshot->Advance(*request, target)) return std::nullopt;
+    return function.run(*snapshot, request->shared_input(), target.input(), runtime);
+  };
+  wire::SlotReply::Replica replica;
+  replica.mutable_snapshot()->set_nonce(entry->second.nonce);
+  replica.mutable_snapshot()->set_version(request->version());
+  replica.mutable_snapshot()->set_epoch(request->epoch());
+  replica.mutable_snapshot()->set_tour_hash(request->tour_hash());
+  context_.ComputeOnLane(
+      function.lane, std::move(run), [this, task_key, replica](std::optional<std::string> output) {
+        const ReplyRoute latest_route = pending_tasks_.extract(task_key).mapped();
+        if (!output)
+          return RefuseRequest(latest_route, task_key.second, wire::UNAVAILABLE, kLostSnapshot);
+        SendReply(latest_route, task_key.second, wire::SlotReply::FINISHED, replica,
+                  std::move(*output));
+      });
+}
+
+void SlotServer::ScheduleTick() {
+  if (pinned_slots_.empty() || std::exchange(is_tick_scheduled_, true)) return;
+  context_.runtime.Schedule(kSlotHeartbeatInterval, [this] {
+    is_tick_scheduled_ = false;
+    for (const auto& [key, route] : pending_tasks_)
+      SendReply(route, key.second, wire::SlotReply::PENDING);
+    const TimePoint now = context_.runtime.GetTime();
+    ReleaseSnapshots([now](const PinnedSlot& pinned) { return pinned.expiry_time <= now; });
+    ReleaseSupersededSnapshots();
+    ScheduleTick();
+  });
+}
+
+// Otherwise a slow export would make the cluster refuse puts.
+void SlotServer::ReleaseSupersededSnapshots() {
+  std::map<std::weak_ptr<const void>, int64_t, std::owner_less<>> snapshot_counts;
+  for (const auto& [key, pinned] : pinned_slots_) {
+    if (pinned.snapshot) ++snapshot_counts[pinned.snapshot->base_table()];
+  }
+  const auto is_superseded = [&](const PinnedSlot& pinned) {
+    return pinned.snapshot && pinned.snapshot->base_table().use_count() ==
+                                  snapshot_counts.at(pinned.snapshot->base_table());
+  };
+  if (std::ranges::any_of(std::views::values(pinned_slots_), is_superseded) &&
+      context_.IsMemoryFull()) {
+    ReleaseSnapshots(is_superseded);
+  }
+}
+
+void SlotServer::ReleaseSnapshots(const std::function<bool(const PinnedSlot&)>& predicate) {
+  std::vector<std::shared_ptr<SlotSnapshot>> snapshots;
+  std::erase_if(pinned_slots_, [&](const auto& entry) {
+    if (!predicate(entry.second)) return false;
+    snapshots.push_back(entry.second.snapshot);
+    return true;
+  });
+  if (snapshots.empty()) return;
+  context_.runtime.RunInBackground(Lane::kQuery, [snapshots = std::move(snapshots)] {}, [] {});
+}
+
+void SlotServer::SendReply(const ReplyRoute& route, Slot slot, wire::SlotReply::State state,
+                           wire::SlotReply::Replica replica, std::string output) {
+  replica.set_slot(slot.value);
+  replica.set_node(context_.runtime.GetAddress().node);
+  replica.set_state(state);
+  wire::SlotReply reply;
+  reply.set_call_id(route.call_id);
+  reply.set_is_to_relay(route.is_relay);
+  *reply.add_replicas() = std::move(replica);
+  reply.set_output(std::move(output));
+  context_.SendSlotReply(route.node, std::move(reply));
+}
+
+void SlotServer::RefuseRequest(const ReplyRoute& route, Slot slot, wire::ErrorCode code,
+                               std::string_view reason) {
+  wire::SlotReply::Replica replica;
+  replica.mutable_error()->set_code(code);
+  replica.mutable_error()->set_message(
+      fmt::format("slot {} on node {}: {}", slot, context_.runtime.GetAddress().node, reason));
+  SendReply(route, slot, wire::SlotReply::REFUSED, std::move(replica));
+}
+
+}  // namespace spantree

@@ -1,0 +1,52 @@
+// A shard node's part in queries: it holds snapshots of the node's slot replicas under leases, and
+// runs functions on them. The shard service only takes the snapshots.
+#pragma once
+
+#include "cluster/query/query_context.h"
+#include "cluster/slot/slot_snapshot.h"
+
+namespace spantree {
+
+class SlotServer {
+ public:
+  SlotServer(QueryContext& context, SnapshotOrders& orders) : context_(context), orders_(orders) {}
+
+  void HandleRequest(NodeId sender, wire::SlotRequest request);
+
+ private:
+  using SlotKey = std::pair<uint64_t, Slot>;  // With a snapshot_id or a call_id.
+
+  struct ReplyRoute {
+    NodeId node = 0;
+    bool is_relay = false;
+    uint64_t call_id = 0;
+  };
+  struct PinnedSlot {
+    uint64_t nonce = 0;
+    TimePoint expiry_time;
+    ReplyRoute route;                        // Of the latest PIN.
+    std::shared_ptr<SlotSnapshot> snapshot;  // Null until the shard service has taken it.
+  };
+
+  void PinSlots(const ReplyRoute& route, const wire::SlotRequest& request);
+  void FinishPin(SlotKey key, uint64_t nonce, std::shared_ptr<SlotSnapshot> snapshot);
+  void ReportPin(const PinnedSlot& pinned);
+  void RunTask(const ReplyRoute& route, const std::shared_ptr<const wire::SlotRequest>& request,
+               const wire::SlotRequest::Target& target);
+  void ScheduleTick();
+  void ReleaseSupersededSnapshots();
+  // Frees the arrays on a lane.
+  void ReleaseSnapshots(const std::function<bool(const PinnedSlot&)>& predicate);
+  void SendReply(const ReplyRoute& route, Slot slot, wire::SlotReply::State state,
+                 wire::SlotReply::Replica replica = {}, std::string output = "");
+  void RefuseRequest(const ReplyRoute& route, Slot slot, wire::ErrorCode code,
+                     std::string_view reason);
+
+  QueryContext& context_;
+  SnapshotOrders& orders_;
+  std::map<SlotKey, PinnedSlot> pinned_slots_;
+  std::map<SlotKey, ReplyRoute> pending_tasks_;
+  bool is_tick_scheduled_ = false;
+};
+
+}  // namespace spantree

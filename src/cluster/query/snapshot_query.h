@@ -1,0 +1,106 @@
+// A query that needs the slots (docs/analysis.md). It alternates between steps on a forest replica,
+// the origin, and tasks that run a function on snapshots of the slots. The origin's view and all
+// snapshots are at one committed epoch. Steps and functions run on lanes of the query service.
+#pragma once
+
+#include <map>
+
+#include "cluster/epoch/committed_epochs.h"
+#include "cluster/slot/slot_snapshot.h"
+#include "forest/forest_view.h"
+#include "graph/analysis.h"
+#include "graph/check.h"
+#include "graph/slot.h"
+#include "io/result.h"
+
+namespace spantree {
+
+// Register each one in slot_functions.cc.
+struct SlotFunction {
+  std::string (*run)(SlotSnapshot& snapshot, std::string_view shared_input, std::string_view input,
+                     Runtime& runtime);  // Only for RecordComputation.
+  // Merges outputs of `run` or of itself, in any order. Slots may overlap, and a slot's output may
+  // be repeated, so a link may occur more than once. Null stands for concatenation.
+  std::string (*combine)(std::string_view shared_input,
+                         std::span<const std::string> outputs) = nullptr;
+  bool needs_labels = false;       // `run` uses SlotSnapshot::store.
+  bool uses_all_replicas = false;  // Not only one per slot.
+  Lane lane = Lane::kSlotTask;     // Short functions use kQuery, to overtake the searches.
+};
+
+// The form of a function in a message.
+uint32_t GetSlotFunctionIndex(const SlotFunction& function);
+const SlotFunction& GetSlotFunction(uint32_t index);
+// Applies function.combine.
+std::string CombineOutputs(const SlotFunction& function, std::string_view shared_input,
+                           std::vector<std::string> outputs);
+
+struct SlotTask {
+  const SlotFunction* function = nullptr;
+  std::string shared_input;
+  std::map<Slot, std::string> inputs;  // The function runs on exactly these slots.
+};
+
+struct SnapshotContext {
+  std::shared_ptr<const ForestView> view;  // Its path index is built.
+  std::shared_ptr<const CommittedEpochs> epochs;
+  std::vector<Slot> slots;  // They cover the hash space, by first_hash, and may overlap.
+
+  // A task with an empty input for each of `slots`.
+  SlotTask CreateTaskForAllSlots(const SlotFunction& function, std::string shared_input) const;
+};
+
+// Finds the slots that store a link.
+class SlotFinder {
+ public:
+  explicit SlotFinder(std::span<const Slot> slots);
+
+  // Calls visit(index) for each slots[index] that contains `link_id`.
+  template <class Visit>
+  void VisitSlots(LinkId link_id, Visit visit) const {
+    for (const std::vector<uint32_t>& indexes : indexes_by_count_) {
+      const uint32_t index = indexes[GetSlotIndex(link_id, indexes.size())];
+      if (index != kAbsent) visit(index);
+    }
+  }
+
+ private:
+  static constexpr uint32_t kAbsent = UINT32_MAX;
+
+  std::vector<std::vector<uint32_t>> indexes_by_count_;  // Each by Slot::index().
+};
+
+// Both steps return the next task, or nullopt once the query has its result.
+class SnapshotSteps {
+ public:
+  virtual ~SnapshotSteps() = default;
+
+  // The first step. It is called again, with a later view, if a snapshot turns out to be ahead of
+  // context.view or is lost; it must then discard the state of the earlier steps.
+  virtual std::optional<SlotTask> StartQuery(const SnapshotContext& context) = 0;
+  // `output` combines the outputs of the last task.
+  virtual std::optional<SlotTask> ContinueQuery(const SnapshotContext& context,
+                                                std::string_view output) = 0;
+  // If true, labelled snapshots of all slots are taken before StartQuery, which then runs only once
+  // unless a replica fails. Otherwise they are taken when a task needs them.
+  virtual bool PinsSlotsFirst() const { return false; }
+};
+
+// The steps that answer the request from which it was created.
+class SnapshotQuery : public SnapshotSteps {
+ public:
+  // Returns true if the query will also answer `request`, which is of the same type.
+  virtual bool AddRequest(const AnalysisQuery& /*request*/) { return false; }
+  // The answer to one of its requests. Also called on a lane.
+  virtual Result<AnalysisResult> GetResult(const AnalysisQuery& request) = 0;
+};
+
+template <class Message>
+Message ParseMessage(std::string_view bytes) {
+  Message message;
+  const bool is_valid = message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  SPANTREE_CHECK(is_valid, "malformed {} of byte_count={}", message.GetTypeName(), bytes.size());
+  return message;
+}
+
+}  // namespace spantree

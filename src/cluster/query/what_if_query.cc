@@ -1,0 +1,71 @@
+#include "cluster/query/what_if_query.h"
+
+#include "cluster/codec/tour_codec.h"
+#include "cluster/query/what_if_attempt.h"
+
+namespace spantree {
+namespace {
+
+std::string SearchSnapshotForWhatIf(SlotSnapshot& snapshot, std::string_view encoded_fragments,
+                                    std::string_view updates, Runtime& runtime) {
+  const Fragments fragments = DecodeFragments(encoded_fragments);
+  runtime.RecordComputation(Computation::kCutSearch, fragments.count - 1);
+  return SearchWhatIfSlot(snapshot.store(), fragments, DecodeUpdates(updates));
+}
+
+std::string CombineOutputs(std::string_view encoded_fragments,
+                           std::span<const std::string> outputs) {
+  return MergeWhatIfOutputs(DecodeFragments(encoded_fragments), outputs);
+}
+
+class WhatIfSnapshotQuery : public SnapshotQuery {
+ public:
+  explicit WhatIfSnapshotQuery(WhatIfQuery query) : updates_(std::move(query.updates)) {}
+
+  std::optional<SlotTask> StartQuery(const SnapshotContext& context) override {
+    cuts_ = FindCuts(*context.view, updates_);
+    std::vector<std::string> inputs(context.slots.size());
+    const SlotFinder finder(context.slots);
+    for (const Update& update : updates_) {
+      finder.VisitSlots(update.link.id,
+                        [&](size_t index) { AppendEncodedUpdate(update, inputs[index]); });
+    }
+    SlotTask task{&kWhatIfFunction, EncodeFragments(cuts_.fragments)};
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      if (cuts_.links.empty() && inputs[index].empty()) continue;
+      task.inputs[context.slots[index]] = std::move(inputs[index]);
+    }
+    return task;
+  }
+
+  std::optional<SlotTask> ContinueQuery(const SnapshotContext& context,
+                                        std::string_view output) override {
+    result_ = {.version = context.view->GetVersion(),
+               .what_if = PlanWhatIf(*context.view, updates_, cuts_, output)};
+    return std::nullopt;
+  }
+
+  // No other request shares this query.
+  Result<AnalysisResult> GetResult(const AnalysisQuery& /*request*/) override {
+    return std::move(result_);
+  }
+
+  // FindCuts of kMaxUpdatesPerRequest updates takes longer than an epoch.
+  bool PinsSlotsFirst() const override { return true; }
+
+ private:
+  const std::vector<Update> updates_;
+  EpochCuts cuts_;
+  AnalysisResult result_;
+};
+
+}  // namespace
+
+const SlotFunction kWhatIfFunction = {
+    .run = SearchSnapshotForWhatIf, .combine = CombineOutputs, .needs_labels = true};
+
+std::unique_ptr<SnapshotQuery> CreateWhatIfQuery(WhatIfQuery query) {
+  return std::make_unique<WhatIfSnapshotQuery>(std::move(query));
+}
+
+}  // namespace spantree

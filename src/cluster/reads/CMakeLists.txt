@@ -1,1 +1,0 @@
-spantree_add_library(reads DEPENDS spantree_epoch)

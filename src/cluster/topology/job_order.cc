@@ -1,0 +1,72 @@
+#include "cluster/topology/job_order.h"
+
+#include <algorithm>
+#include <span>
+
+#include "cluster/topology/cell_layout.h"
+
+namespace spantree {
+namespace {
+
+// A job itself slows a one-core node, and processors differ by a factor of 2.
+constexpr uint64_t kMaxSlowdown = 3;
+
+std::span<NodeId> GetHomeNodes(wire::Placement& placement) {
+  auto& nodes = *placement.mutable_forest()->mutable_home_nodes();
+  return {nodes.mutable_data(), static_cast<size_t>(nodes.size())};
+}
+
+uint32_t GetSpeed(const wire::Placement& placement, NodeId node) {
+  return FindNode(placement, node)->processor_speed();
+}
+
+}  // namespace
+
+void OrderJobsBySpeed(wire::Placement& placement, const ClusterOptions& options) {
+  const std::span<NodeId> nodes = GetHomeNodes(placement);
+  const std::span<NodeId> jobs = nodes.first(CountEpochJobs(placement, options));
+  const size_t cell_count = CountCells(placement, options);
+  // The candidates without shards follow the cells in the map, but precede them in speed.
+  std::ranges::rotate(jobs, jobs.subspan(cell_count).begin());
+  std::ranges::stable_sort(nodes, std::greater(), std::bind_front(GetSpeed, std::cref(placement)));
+  std::ranges::rotate(jobs, jobs.last(cell_count).begin());
+  *placement.mutable_forest()->mutable_nodes() = placement.forest().home_nodes();
+}
+
+void ReassignFaultyJobs(wire::Placement& placement, const ClusterOptions& options,
+                        const ConditionSource& get_condition) {
+  const auto get_forest = [&](NodeId node) {
+    return get_condition({node, ServiceKind::kForest}, {});
+  };
+  const std::span<NodeId> nodes = GetHomeNodes(placement);
+  const size_t job_count = CountEpochJobs(placement, options);
+  std::vector<NodeId> read_replicas;
+  std::ranges::copy_if(
+      nodes.subspan(job_count), std::back_inserter(read_replicas), [&](NodeId node) {
+        return FindReplica(placement.forest(), node) && get_forest(node).has_replica;
+      });
+  if (read_replicas.empty()) return;
+  std::vector<uint64_t> durations;
+  for (const NodeId node : nodes) durations.push_back(get_forest(node).apply_ns_per_change);
+  std::ranges::sort(durations);
+  const auto is_slow = [&, median = durations.at(durations.size() / 2)](NodeId node) {
+    return median > 0 && get_forest(node).apply_ns_per_change > kMaxSlowdown * median;
+  };
+  for (const NodeId node : nodes.first(job_count)) {
+    // The last read replica has all the reads, and would be a slower cell than the remaining ones.
+    if (read_replicas.size() <= 1) return;
+    const NodeId fastest = std::ranges::max(read_replicas, {}, [&](NodeId replica) {
+      return std::pair(!is_slow(replica), GetSpeed(placement, replica));
+    });
+    const bool is_lost = !FindReplica(placement.forest(), node) || get_forest(node).is_lost;
+    if (!is_lost && (!is_slow(node) || is_slow(fastest))) continue;
+    std::erase(read_replicas, fastest);
+    wire::ReplicaSet& forest = *placement.mutable_forest();
+    for (auto* list : {forest.mutable_home_nodes(), forest.mutable_nodes()}) {
+      const auto position = std::ranges::find(*list, node);
+      if (position != list->end()) std::iter_swap(position, std::ranges::find(*list, fastest));
+    }
+  }
+}
+
+}  // namespace spantree

@@ -1,0 +1,59 @@
+// The log's view of an entry's header, whose application fields are opaque to Raft. The leader
+// validates a request before it appends it, so every entry takes effect, and its header states the
+// version and epoch that result.
+#pragma once
+
+#include <bit>
+
+#include "graph/update.h"
+#include "raft/raft_log.h"
+
+namespace spantree {
+
+inline constexpr EntryKind kUpdatesEntry{1};
+inline constexpr EntryKind kDeltaEntry{2};
+inline constexpr EntryKind kSyncMarkerEntry{3};  // In segment files only.
+
+// It has the layout of EntryHeader. The first six fields never decrease along a log.
+struct LogHeader {
+  Term term = 0;
+  LogIndex index = 0;
+  Duration log_time{0};
+  Version version;        // Of the last update through this entry.
+  Epoch epoch;            // Of the last delta through this entry.
+  Version epoch_version;  // At which that epoch ends.
+
+  EntryKind kind = EntryKind::kCommand;
+  BulkRole bulk_role = BulkRole::kNone;  // kUpdatesEntry.
+  uint32_t payload_bytes = 0;
+  uint64_t payload_hash = 0;
+
+  SessionId session;          // kUpdatesEntry; 0 for none.
+  uint64_t sequence = 0;      // kUpdatesEntry.
+  uint32_t update_count = 0;  // kUpdatesEntry.
+  NodeId coordinator = 0;     // kDeltaEntry.
+};
+static_assert(offsetof(LogHeader, kind) == offsetof(EntryHeader, kind) &&
+              offsetof(LogHeader, payload_hash) == offsetof(EntryHeader, payload_hash));
+
+inline LogHeader ToLogHeader(const EntryHeader& header) { return std::bit_cast<LogHeader>(header); }
+inline EntryHeader ToEntryHeader(const LogHeader& header) {
+  return std::bit_cast<EntryHeader>(header);
+}
+
+inline LogHeader GetLogHeader(const RaftLog& log, LogIndex index) {
+  return ToLogHeader(log.GetHeader(index));
+}
+inline LogHeader GetLastLogHeader(const RaftLog& log) { return ToLogHeader(log.GetLastHeader()); }
+
+// These return the index of the first update or delta after the argument.
+inline LogIndex FindFirstIndexAfter(const RaftLog& log, Version version) {
+  return log.FindFirstIndex(
+      [=](const EntryHeader& header) { return ToLogHeader(header).version > version; });
+}
+inline LogIndex FindFirstIndexAfter(const RaftLog& log, Epoch epoch) {
+  return log.FindFirstIndex(
+      [=](const EntryHeader& header) { return ToLogHeader(header).epoch > epoch; });
+}
+
+}  // namespace spantree

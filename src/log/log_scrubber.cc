@@ -1,0 +1,94 @@
+#include "log/log_scrubber.h"
+
+#include "io/logging.h"
+#include "log/segment_format.h"
+
+namespace spantree {
+namespace {
+
+constexpr uint64_t kStepBytes = 1 << 20;
+
+void VerifyWholeFile(FileSystem& files, const std::string& name) {
+  const std::shared_ptr<File> file = files.OpenFile(name);
+  if (file && !DecodeFile(file->Read(0, file->GetSize()))) {
+    throw CorruptionError(fmt::format("{} has a wrong checksum", name));
+  }
+}
+
+// Includes the sync markers and replaced entries in the range, since a recovery reads them too.
+void VerifyRecords(FileSystem& files, EntryLocation start, uint64_t end_offset) {
+  const std::string name = GetSegmentName(start.segment);
+  const std::shared_ptr<File> file = files.OpenFile(name);
+  if (!file || !DecodeFile(file->Read(0, kFileHeaderBytes))) {
+    throw CorruptionError(fmt::format("{} is missing or has a corrupt header", name));
+  }
+  const std::string bytes = file->Read(start.offset, end_offset - start.offset);
+  for (EntryLocation location = start; location.offset < end_offset;) {
+    const auto record =
+        DecodeRecord(std::string_view(bytes).substr(location.offset - start.offset), location);
+    if (!record)
+      throw CorruptionError(fmt::format("{} is corrupt at offset {}", name, location.offset));
+    location.offset += kRecordHeaderBytes + record->header.payload_bytes;
+  }
+}
+
+uint64_t GetEndOffset(const Entry& entry) {
+  return entry.location.offset + kRecordHeaderBytes + entry.header.payload_bytes;
+}
+
+}  // namespace
+
+LogScrubber::LogScrubber(Runtime& runtime, const RaftLog& log, std::function<bool()> is_active,
+                         Duration pass_interval)
+    : runtime_(runtime),
+      log_(log),
+      is_active_(std::move(is_active)),
+      pass_interval_(pass_interval) {
+  StartScrubber();
+}
+
+void LogScrubber::StartScrubber() {
+  scrubber_.emplace(
+      runtime_, pass_interval_, [this] { return CreateStep(); },
+      std::bind_front(&LogScrubber::HandleCorruption, this));
+}
+
+Scrubber::Step LogScrubber::CreateStep() {
+  if (!is_active_()) return [] { return std::nullopt; };
+  FileSystem& files = runtime_.GetFileSystem();
+  const LogIndex first_index = std::max(last_step_index_, log_.GetSnapshotIndex()) + 1;
+  if (first_index > log_.durable_index()) {
+    last_step_index_ = 0;
+    return [&files] {
+      for (const char* name : {kTermFileName, kSnapshotFileName}) VerifyWholeFile(files, name);
+      return std::nullopt;
+    };
+  }
+  EntryLocation start = log_.GetEntry(first_index).location;
+  const auto is_in_segment = [&](LogIndex index) {
+    return index > log_.GetSnapshotIndex() && index <= log_.durable_index() &&
+           log_.GetEntry(index).location.segment == start.segment;
+  };
+  if (is_in_segment(first_index - 1)) start.offset = GetEndOffset(log_.GetEntry(first_index - 1));
+  last_step_index_ = first_index;
+  while (is_in_segment(last_step_index_ + 1) &&
+         GetEndOffset(log_.GetEntry(last_step_index_)) < start.offset + kStepBytes) {
+    ++last_step_index_;
+  }
+  return [&files, start, end_offset = GetEndOffset(log_.GetEntry(last_step_index_))] {
+    VerifyRecords(files, start, end_offset);
+    return end_offset - start.offset;
+  };
+}
+
+void LogScrubber::HandleCorruption(const std::string& cause) {
+  // A compaction may have removed the segment during the step.
+  if (last_step_index_ > 0 && last_step_index_ <= log_.GetSnapshotIndex()) return StartScrubber();
+  has_found_corruption_ = true;
+  WriteLogLine(Severity::kError, runtime_.GetAddress(),
+               fmt::format("the scrub found that log/{}. It is repaired once all of at least 3 log "
+                           "members run; with fewer, take a backup before this node restarts",
+                           cause));
+}
+
+}  // namespace spantree

@@ -1,0 +1,49 @@
+// Decides on a log member which payloads travel as streams: the leader streams the new entries of a
+// large append request, and every member refers to the streamed payloads that it still caches.
+// Single-threaded.
+#pragma once
+
+#include "log/payload_exchange.h"
+#include "log/subscriber_table.h"
+#include "raft/raft.h"
+
+namespace spantree {
+
+class PayloadDistributor {
+ public:
+  PayloadDistributor(Rpc& rpc, FailureMonitor& monitor, const Raft& raft,
+                     const RelayOptions& options)
+      : runtime_(rpc.runtime()), raft_(raft), exchange_(rpc, monitor, options) {}
+
+  PayloadExchange& exchange() { return exchange_; }
+  const PayloadExchange& exchange() const { return exchange_; }
+  SubscriberTable& subscribers() { return subscribers_; }
+
+  // `range` holds a payload with `payload_hash`. If `is_proposed`, a client has sent it to the
+  // members, and it is in no entry yet.
+  void RecordReference(uint64_t payload_hash, const wire::StreamRange& range, bool is_proposed);
+  // Returns a recent, cached range that equals `payload`, or null.
+  const wire::StreamRange* FindReference(uint64_t payload_hash, std::string_view payload);
+  // On the leader. Replaces payloads by references, after it has streamed the new ones.
+  void ReplacePayloads(NodeId follower, wire::AppendRequest& request);
+
+ private:
+  struct Reference {
+    wire::StreamRange range;
+    bool is_proposed = false;
+  };
+
+  void StreamNewEntries(const wire::AppendRequest& request);
+  void StreamPayloads(std::span<const wire::LogEntry* const> entries, bool includes_subscribers);
+
+  Runtime& runtime_;
+  const Raft& raft_;
+  PayloadExchange exchange_;
+  SubscriberTable subscribers_;
+  LogPosition last_sent_position_;
+  std::map<uint64_t, Reference> references_;                     // By payload hash.
+  std::deque<std::pair<uint64_t, wire::StreamRange>> recorded_;  // The same, oldest first.
+  uint64_t recorded_bytes_ = 0;
+};
+
+}  // namespace spantree

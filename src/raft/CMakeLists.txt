@@ -1,0 +1,1 @@
+spantree_add_library(raft DEPENDS spantree_io)

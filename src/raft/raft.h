@@ -1,0 +1,353 @@
+// Raft as a state machine without I/O: ticks, messages and completed writes go in; messages and
+// write batches come out. It has pre-vote, check-quorum, pipelining, read index, snapshots,
+// single-server membership changes and leadership transfer. No decision that affects safety depends
+// on time.
+//
+// A member starts as *rejoining*, because its disk may be old, empty or damaged. It stores entries,
+// but counts toward no majority until either
+//  - it stores an entry that a leader appended for this boot and committed without it, or
+//  - it stores the first entry of a leader for which *all* members voted (a recovery election).
+//    That entry starts a timeline, and needs the consent of the rest of the cluster.
+// docs/log.md has the safety argument. Single-threaded.
+#pragma once
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "graph/ids.h"
+#include "raft/members.h"
+#include "raft/progress.h"
+#include "raft/raft_log.h"
+#include "raft/round_pacer.h"
+
+namespace spantree {
+
+<<<<<<< HEAD:src/log/raft.h
+inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(50);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft.h
+inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(50);
+
+struct RecoveryReview {
+  bool is_permitted = false;
+  uint64_t known_forced_count = 0;  // The highest Timeline::forced_count that the node has seen.
+};
+
+=======
+struct RecoveryReview {
+  bool is_permitted = false;
+  uint64_t known_forced_count = 0;  // The highest Timeline::forced_count that the node has seen.
+};
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft.h
+
+// Why the last pre-vote led to no election.
+struct FailedPreVote {
+  std::vector<NodeId> silent_voters;  // Of a recovery election.
+  bool is_unanimous = false;
+  bool has_recovery_quorum = false;
+};
+
+struct RaftConfig {
+  NodeId self = 0;
+  // A committed list, or the founders. Elections use it only while the log is empty.
+  wire::LogMembers known_members;
+  uint64_t boot_nonce = 0;  // Random and nonzero. It also seeds the election timeouts.
+  // Called before a recovery election starts, and again before it is won.
+<<<<<<< HEAD:src/log/raft.h
+  std::function<bool(const RaftLog&, const RecoveryAttempt&)> permits_recovery;
+  // Adds what the node knows beyond its log to the timeline that is to follow it. May be empty.
+  std::function<void(const RaftLog&, wire::Timeline&)> complete_timeline;
+  // True while the disk is known to be a copy, which may be old. May be empty.
+  std::function<bool()> is_restored_copy;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft.h
+  std::function<RecoveryReview(const RaftLog&, const RecoveryAttempt&)> review_recovery;
+=======
+  // `boots_hash` is of the voters' boot nonces.
+  std::function<RecoveryReview(const RaftLog&, uint64_t boots_hash, Term)> review_recovery;
+  // Optional. Adds the application's fields to the timeline that starts after the entry `base`.
+  std::function<void(const EntryHeader& base, wire::Timeline&)> annotate_timeline;
+  // True if the process whose messages this member last got from a node is known to be reachable.
+  // Its silence then means that it is busy, which causes no election for kMaxBusyTicks.
+  std::function<bool(NodeId)> is_process_alive = [](NodeId) { return false; };
+  // For how many ticks a node has had no round trip with this one. A leader's heartbeats do not
+  // cancel that time, since it may send without receiving.
+  std::function<int(NodeId)> count_silent_ticks = [](NodeId) { return 0; };
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft.h
+};
+
+enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
+
+struct RaftOutput {
+  struct Message {
+    NodeId destination = 0;
+    wire::RaftMessage body;
+  };
+  // Entries with evicted payloads, to be read and passed to Raft::HandleLoadedEntries.
+  struct Load {
+    Term term = 0;
+    NodeId follower = 0;
+    std::vector<Entry> entries;
+  };
+
+  std::vector<Message> messages;
+  std::vector<Load> loads;
+};
+
+class Raft {
+ public:
+  Raft(RaftConfig config, StoredLog stored);
+
+  void HandleTick();
+  void HandleMessage(NodeId sender, wire::RaftMessage message);
+  // load.entries is empty if they have been compacted meanwhile.
+  void HandleLoadedEntries(const RaftOutput::Load& load);
+  // Everything proposed since the last round of replication goes out together.
+  RaftOutput TakeOutput();
+
+  // At most one batch may be outstanding. Messages never wait for it, except votes.
+  WriteBatch GetWriteBatch() const;
+  void HandleDurableBatch(const WriteBatch& batch);
+  // A member whose disk is nearly full leaves leadership to the others if they can commit alone.
+  void SetDiskNearlyFull(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
+  // So does one whose disk does not complete a read or write, once the others have nothing to
+  // store.
+  void SetStorageStalled(bool is_stalled) { is_storage_stalled_ = is_stalled; }
+  // The process is about to exit. No leader transfers its leadership to this member.
+  void SetStopping() { is_stopping_ = true; }
+  // Takes a committed list from another source. An older one than known_members is ignored.
+  void UpdateKnownMembers(const wire::LogMembers& members);
+  // A majority of the cluster's nodes has stored that the entries through `index` are committed.
+  // `majority_index` is the same for a majority that disregards the removed nodes.
+  void SetWitnessedIndex(LogIndex index, LogIndex majority_index = 0) {
+    witnessed_index_ = index;
+    majority_index_ = std::max(index, majority_index);
+  }
+  // On a rejoining member: the entries after `index` can never be committed.
+  void DiscardEntriesAfter(LogIndex index);
+  // `snapshot` covers committed, durable entries.
+  void CompactLog(std::shared_ptr<const Snapshot> snapshot) { log_.Compact(std::move(snapshot)); }
+  // Entries that await their round stay, so that no commit waits behind catch-up reads.
+  void EvictPayloads(uint64_t max_bytes) {
+    log_.EvictPayloads(max_bytes, IsLeader() ? pacer_.released_index() : log_.GetLastIndex());
+  }
+
+  const RaftLog& log() const { return log_; }
+  RaftRole role() const { return role_; }
+  Term term() const { return hard_state_.term; }
+  std::optional<NodeId> leader() const { return leader_; }
+  LogIndex commit_index() const { return commit_index_; }
+  bool is_rejoining() const { return is_rejoining_; }
+  bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
+  const FailedPreVote& failed_pre_vote() const { return failed_pre_vote_; }
+  bool IsLeader() const { return role_ == RaftRole::kLeader; }
+  bool HasCommittedInTerm() const { return log_.GetHeader(commit_index_).term == term(); }
+  // True if this member has a live leader and is at most a few ticks behind it.
+  bool IsCurrent() const;
+  // True if the disk is nearly full, or far behind the log.
+  bool IsStorageDegraded() const;
+  // The list that elections and commits use. It may be uncommitted.
+  const wire::LogMembers& GetMembers() const;
+  const wire::LogMembers& GetCommittedMembers() const;
+  // True if a committed list of at least `revision` is known to lack this node.
+  bool IsRemovedSince(uint64_t revision) const;
+  // While true, entries that are proposed delay the transfer.
+  bool IsTransferringLeadership() const;
+  // True while an exit could leave requests with an unknown outcome, and waiting avoids that: this
+  // member is about to lead, leads and has a possible successor, or must still redirect requests.
+  bool IsHandOverPending() const;
+
+  // On the leader only.
+
+  // `entry` follows the last entry; its term is set here. If it `is_urgent`, it does not wait for
+  // the commit of the previous round.
+  void Propose(Entry entry, bool is_urgent = false);
+  // Asks for a round of heartbeats, which waits for no entry. Once GetConfirmedRound() reaches the
+  // result, no other leader had been elected before this call.
+  uint64_t StartConfirmationRound();
+  uint64_t GetConfirmedRound() const;
+  std::vector<NodeId> GetActiveMembers() const;
+<<<<<<< HEAD:src/log/raft.h
+  std::vector<NodeId> ListStalledMembers() const;
+  // Only the leader's storage is known to be degraded. It steps down once the others confirm that.
+  bool MustYieldToFollowers() const;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft.h
+=======
+  // True if `node` is a follower that stores what was committed 250 to 300 ms ago.
+  bool IsKeepingUp(NodeId node) const;
+  bool IsWindowFull(NodeId follower) const { return followers_.at(follower).IsWindowFull(); }
+  // The last index that each follower and learner has stored.
+  std::map<NodeId, LogIndex> GetMatchIndexes() const;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft.h
+  // False if every majority includes a follower with degraded storage.
+  bool HasStorageQuorum() const;
+  // True if every majority of responsive voters includes one whose disk is stalled.
+  bool IsQuorumStalled() const;
+  // Starts or redirects a change to the voters `target`, which later leaders continue. It has no
+  // effect until the last list and an entry of this term are committed and witnessed.
+  void ChangeMembers(const std::set<NodeId>& target);
+  // It has no effect unless `successor` is a voter that keeps up, and is neither stalled nor
+  // stopping, nor for 1.7 s after a failure.
+  void TransferLeadership(NodeId successor);
+  // The same for the voter that is best suited, if there is one.
+  void TransferToBestSuccessor();
+
+ private:
+  static constexpr int kMaxBusyTicks = 40;
+
+  struct Vote {
+    uint64_t boot_nonce = 0;
+    bool is_rejoining = false;
+    wire::VoteResponse response;
+  };
+  struct Transfer {
+    NodeId successor = 0;
+    uint64_t elapsed_ticks = 0;
+    uint64_t timeout_ticks = 0;
+    bool is_sent = false;
+  };
+
+  // raft.cc
+  size_t GetQuorumSize() const { return GetMembers().voters_size() / 2 + 1; }
+  wire::RaftMessage& AddMessage(NodeId destination);
+  void EnterTerm(Term term);
+  void BecomeFollower();
+  void FinishRejoining();
+
+  // raft_election.cc
+  void ResetElectionTimer();
+  void RecordLeaderContact();
+  void ApplyLeaderSilence();
+  void AdvanceElectionTimer();
+  bool HasLiveLeader() const;
+  bool HasBusyLeader() const;
+  void StartPreVote();
+  void StartElection(bool is_recovery);
+  std::set<NodeId> ListRecoveryElectors() const;
+  void RequestVotes();
+  void HandleVoteRequest(NodeId candidate, const wire::RaftMessage& message);
+  bool IsCandidateUpToDate(const wire::VoteRequest& request) const;
+  bool CanCastOrdinaryVote(NodeId candidate) const;
+  void RecordRecoveryVote(const wire::RaftMessage& message);
+  bool OutranksRival(NodeId rival, LogPosition rival_position) const;
+  void YieldToRival(NodeId rival, LogPosition rival_position);
+  void ResolveSplitVote(NodeId rival, LogPosition rival_position);
+  wire::VoteResponse MakeVoteResponse(bool is_pre_vote, bool is_granted,
+                                      LogPosition candidate_position,
+                                      uint64_t candidate_nonce) const;
+  void SendDurableVote();
+  void HandleVoteResponse(NodeId voter, const wire::RaftMessage& message);
+  void CountVotes();
+  bool HasActiveMajority() const;
+  bool HasRecoveryQuorum() const;
+  bool CanRecover() const;
+  void RecordFailedPreVote();
+
+  // raft_follower.cc
+  void HandleAppendRequest(NodeId leader, wire::AppendRequest& request);
+  void AcceptSnapshot(wire::AppendRequest& request);
+  void AcceptEntries(wire::AppendRequest& request);
+  void RespondToLeader();
+  void MeasureLag();
+
+  // raft_leader.cc
+  void BecomeLeader();
+  wire::Timeline MakeTimeline() const;
+  void TrackFollower(NodeId node);
+  void ProposeCommand(const wire::LogCommand& command);
+  void CheckQuorum();
+  void HandleAppendResponse(NodeId follower, const wire::RaftMessage& message);
+  void TrackBoot(NodeId follower, const wire::RaftMessage& message);
+  bool IsAdmitted(const Progress& progress) const;
+  uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const;
+  void AdvanceCommitIndex();
+<<<<<<< HEAD:src/log/raft.h
+  bool HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const;
+  void ReleaseEntries(TimePoint now);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft.h
+  void ReleaseEntries(TimePoint now);
+=======
+  void StartRounds();
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft.h
+  void Replicate(NodeId follower, Progress& progress);
+  wire::AppendRequest& AddAppendRequest(NodeId follower, Progress& progress);
+  void SendSnapshot(NodeId follower, Progress& progress);
+  void SendEntries(NodeId follower, Progress& progress, const std::vector<Entry>& entries);
+
+  // raft_membership.cc
+  bool CanChangeMembers() const;
+  bool IsLastStepWitnessed() const { return witnessed_index_ >= member_change_index_; }
+  bool IsStepSafe(const wire::LogMembers& next) const;
+  void ProposeMembers(wire::LogMembers members);
+  void AdvanceMemberChange();
+  bool IsCaughtUp(NodeId node) const;
+  bool CanSucceed(NodeId node) const;
+  std::optional<NodeId> FindCaughtUpTarget(bool is_voter) const;
+  std::optional<NodeId> FindRemovableVoter() const;
+  void AdvanceTransferTimer();
+  void ContinueTransfer(NodeId follower, Progress& progress);
+
+  RaftConfig config_;
+  std::minstd_rand random_;
+  RaftLog log_;
+  HardState hard_state_;
+  HardState durable_hard_state_;
+  const bool lacks_entry_files_;  // At the start.
+  RaftRole role_ = RaftRole::kFollower;
+  std::optional<NodeId> leader_;
+  LogIndex commit_index_;
+  bool is_rejoining_ = true;
+  bool is_disk_nearly_full_ = false;
+  bool is_storage_stalled_ = false;
+  bool is_stopping_ = false;
+  uint64_t redirect_end_tick_ = 0;  // Until then, requests for the last led term can arrive.
+  uint64_t uptime_ticks_ = 0;
+  RaftOutput output_;
+
+  // Elections.
+  int elapsed_ticks_ = 0;
+  int timeout_ticks_ = 0;
+  int failed_election_count_ = 0;
+  uint64_t overload_end_tick_ = 0;
+  bool can_yield_ = false;
+  std::optional<NodeId> voted_for_;
+  std::optional<wire::VoteResponse> unsent_vote_;  // It waits for the term to be durable.
+  std::map<NodeId, Vote> votes_;
+  FailedPreVote failed_pre_vote_;
+  std::map<NodeId, uint64_t> recovery_nonces_;  // The voters of a recovery election, or empty.
+  // The last recovery election that this member voted in, and the nodes that were voters in all
+  // those whose term is above that of the last entry.
+  Term recovery_vote_term_ = 0;
+  std::vector<NodeId> recovery_voters_;
+
+  // What a follower has received from the leader of the current term.
+  struct FollowerState {
+    std::optional<uint64_t> contact_tick;  // uptime_ticks_ at the last request.
+    uint64_t sequence = 0;
+    uint64_t confirmation_round = 0;
+    LogIndex received_index = 0;
+    LogIndex reported_index = 0;
+    LogIndex leader_commit_index = 0;
+    LogIndex target_commit_index = 0;  // leader_commit_index, as of lagging_ticks ago.
+    int lagging_ticks = 0;
+    LogIndex rejoin_index = 0;
+    bool needs_response = false;
+    uint64_t rejected_sequence = 0;
+    LogPosition conflict_hint;
+  } follower_;
+
+  // Leader.
+  std::map<NodeId, Progress> followers_;
+  uint64_t last_sequence_ = 0;
+  bool needs_heartbeat_ = false;
+  uint64_t confirmation_round_ = 0;  // The last one that has started.
+  bool needs_confirmation_ = false;
+  RoundPacer pacer_;
+  std::array<LogIndex, 6> recent_commit_indexes_{};  // A ring buffer by uptime_ticks_.
+  LogIndex catch_up_index_ = 0;
+  LogIndex member_change_index_ = 0;  // Of this term's first entry, or of a later member list.
+  LogIndex witnessed_index_ = 0;
+  LogIndex majority_index_ = 0;
+  std::optional<Transfer> transfer_;
+};
+
+}  // namespace spantree

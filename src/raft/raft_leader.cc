@@ -1,0 +1,363 @@
+// Leading: replication, commitment, confirmation rounds and the admission of rejoining followers.
+#include <boost/container/small_vector.hpp>
+
+#include "graph/check.h"
+#include "raft/raft.h"
+
+namespace spantree {
+namespace {
+
+constexpr size_t kMaxRequestBytes = 1 << 20;
+// One more than the followers' election timeout, so that a pause of the leader's network which they
+// tolerate does not make it step down.
+constexpr int kQuorumTimeoutTicks = 7;
+
+bool CanSucceedLeader(const Progress& progress) {
+  return progress.is_active && !progress.is_storage_degraded && !progress.is_storage_stalled;
+}
+
+}  // namespace
+
+void Raft::BecomeLeader() {
+  role_ = RaftRole::kLeader;
+  leader_ = config_.self;
+  failed_election_count_ = 0;
+  failed_pre_vote_ = {};
+  FinishRejoining();
+  wire::LogCommand command;
+  if (!recovery_nonces_.empty()) *command.mutable_timeline() = MakeTimeline();
+  if (log_.GetLastIndex() == 0) {
+    *command.mutable_members() = GetMembers();
+    command.mutable_members()->set_commit_index(commit_index_);
+    command.mutable_members()->set_revision(GetMembers().revision() + 1);
+  }
+  ProposeCommand(command);
+  for (const NodeId voter : GetMembers().voters()) TrackFollower(voter);
+  for (auto& [follower, progress] : followers_) {
+    if (!recovery_nonces_.contains(follower)) continue;
+    progress.boot_nonce = recovery_nonces_[follower];
+    progress.rejoin_index = log_.GetLastIndex();
+    progress.is_recovery_voter = true;
+  }
+  member_change_index_ = catch_up_index_ = log_.GetLastIndex();
+  needs_heartbeat_ = true;
+}
+
+wire::Timeline Raft::MakeTimeline() const {
+  const EntryHeader& base = log_.GetLastHeader();
+  const wire::Timeline& previous = log_.GetTimeline(base.index);
+  wire::Timeline timeline;
+  timeline.set_number(previous.number() + 1);
+  timeline.set_id(MixBits(config_.boot_nonce + term()));
+  timeline.set_forced_count(previous.forced_count());
+  *timeline.mutable_base_position() = EncodePosition(base.GetPosition());
+<<<<<<< HEAD:src/log/raft_leader.cc
+  timeline.set_base_epoch(base.epoch.value);
+  timeline.set_base_epoch_version(base.epoch_version.value);
+  if (config_.complete_timeline) config_.complete_timeline(log_, timeline);
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
+  timeline.set_base_epoch(base.epoch.value);
+  timeline.set_base_epoch_version(base.epoch_version.value);
+=======
+  if (config_.annotate_timeline) config_.annotate_timeline(base, timeline);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
+  return timeline;
+}
+
+void Raft::TrackFollower(NodeId node) {
+  if (node != config_.self) {
+    followers_.try_emplace(node, Progress{.next_index = log_.GetLastIndex()});
+  }
+}
+
+void Raft::ProposeCommand(const wire::LogCommand& command) {
+  Propose(MakeEntry(log_.GetLastHeader(), EntryKind::kCommand, command.SerializeAsString()));
+}
+
+void Raft::Propose(Entry entry, bool is_urgent) {
+  SPANTREE_CHECK(IsLeader() && entry.header.index == log_.GetLastIndex() + 1,
+                 "index={} last_index={}", entry.header.index, log_.GetLastIndex());
+  entry.header.term = term();
+  pacer_.RecordEntry(entry, is_urgent);
+  log_.Append(std::move(entry));
+}
+
+bool Raft::MustYieldToFollowers() const {
+  if (!IsStorageDegraded()) return false;
+  size_t successor_count = 0;
+  for (const auto& [follower, progress] : followers_) {
+    successor_count += IsVoter(GetMembers(), follower) && progress.IsResponsive() &&
+                       (progress.boot_nonce == 0 || CanSucceedLeader(progress));
+  }
+  return successor_count >= GetQuorumSize();
+}
+
+void Raft::CheckQuorum() {
+  size_t live_count = 1;
+  size_t successor_count = 0;
+<<<<<<< HEAD:src/log/raft_leader.cc
+  // Disks that are all slow have calls in progress at the same time, and a new leader would not
+  // help.
+  size_t idle_successor_count = 0;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
+=======
+  std::optional<std::tuple<bool, LogIndex, NodeId>> best_successor;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
+  for (auto& [follower, progress] : followers_) {
+    progress.silent_ticks = std::min(progress.silent_ticks + 1, kMaxBusyTicks);
+    if (!IsVoter(GetMembers(), follower)) continue;
+    const bool is_live = progress.silent_ticks <
+                         (config_.is_process_alive(follower) ? kMaxBusyTicks : kQuorumTimeoutTicks);
+    // An admitted follower needs only time to catch up, and a new election would not help it.
+<<<<<<< HEAD:src/log/raft_leader.cc
+    live_count += progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0;
+    if (!CanSucceedLeader(progress)) continue;
+    ++successor_count;
+    idle_successor_count += progress.match_index == progress.received_index;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
+    live_count += progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0;
+    successor_count += progress.is_active && !progress.is_storage_degraded;
+=======
+    live_count +=
+        is_live && (progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0);
+    if (!progress.IsResponsive() || !progress.is_active || progress.is_storage_degraded) continue;
+    ++successor_count;
+    best_successor = std::max(
+        best_successor, std::optional(std::tuple(is_live, progress.received_index, follower)));
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
+  }
+<<<<<<< HEAD:src/log/raft_leader.cc
+  if (live_count < GetQuorumSize() || (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
+      (is_storage_stalled_ && idle_successor_count >= GetQuorumSize())) {
+    BecomeFollower();
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
+  if (live_count < GetQuorumSize() || (IsStorageDegraded() && successor_count >= GetQuorumSize())) {
+    BecomeFollower();
+=======
+  if (live_count >= GetQuorumSize() && (!IsStorageDegraded() || successor_count < GetQuorumSize()))
+    return;
+  // The followers would take this member for a busy leader.
+  if (best_successor) {
+    const NodeId successor = std::get<NodeId>(*best_successor);
+    AddAppendRequest(successor, followers_.at(successor)).set_starts_election(true);
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
+  }
+  BecomeFollower();
+}
+
+void Raft::HandleAppendResponse(NodeId follower, const wire::RaftMessage& message) {
+  if (!followers_.contains(follower)) return;
+  TrackBoot(follower, message);
+  Progress& progress = followers_.at(follower);
+  const wire::AppendResponse& response = message.append_response();
+  progress.RecordResponse(response);
+  if (response.rejected_sequence() > progress.rewind_sequence) {
+    const LogPosition hint = DecodePosition(response.conflict_hint());
+    // If even the snapshot's last entry does not match, the follower needs the snapshot.
+    const LogIndex index = log_.FindLastPossibleMatch(hint);
+    const bool needs_snapshot =
+        index == log_.GetSnapshotIndex() && log_.GetHeader(index).term > hint.term;
+    progress.Rewind(needs_snapshot ? index : index + 1, last_sequence_);
+  } else if (const Progress::InflightRequest* request = progress.FindLostRequest()) {
+    progress.Rewind(request->first_index, last_sequence_);
+  }
+  AdvanceCommitIndex();
+}
+
+void Raft::TrackBoot(NodeId follower, const wire::RaftMessage& message) {
+  Progress& progress = followers_.at(follower);
+  if (progress.boot_nonce != message.boot_nonce() && progress.boot_nonce != 0) {
+    // Nonces have no order, so a delayed response of a previous boot also comes here. That is safe:
+    // the current boot rejoins only with an entry after all that the previous one acknowledged.
+    progress = {.next_index = log_.GetLastIndex(), .rewind_sequence = last_sequence_};
+  }
+  progress.boot_nonce = message.boot_nonce();
+  progress.is_active |= !message.is_rejoining();
+  // A new entry would make this leader refuse its successor.
+  if (progress.is_active || progress.rejoin_index != 0 || IsTransferringLeadership()) return;
+
+  wire::LogCommand command;
+  command.mutable_rejoin()->set_node(follower);
+  command.mutable_rejoin()->set_boot_nonce(progress.boot_nonce);
+  ProposeCommand(command);
+  progress.rejoin_index = log_.GetLastIndex();
+}
+
+bool Raft::IsAdmitted(const Progress& progress) const {
+  return progress.is_recovery_voter ||
+         (progress.rejoin_index != 0 && progress.rejoin_index <= commit_index_);
+}
+
+// Returns the highest value that a majority of the voters has reached, counting only active ones.
+uint64_t Raft::GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const {
+  boost::container::small_vector<uint64_t, 8> values = {own_value};
+  const wire::LogMembers& members = GetMembers();
+  for (const auto& [follower, progress] : followers_) {
+    if (IsVoter(members, follower)) values.push_back(progress.is_active ? progress.*field : 0);
+  }
+  std::ranges::sort(values, std::greater());
+  return values[GetQuorumSize() - 1];
+}
+
+void Raft::AdvanceCommitIndex() {
+  const LogIndex index = GetQuorumValue(log_.durable_index(), &Progress::match_index);
+  // A new voter that lacks its list would not defend the entry in a recovery election.
+  if (log_.GetMembers(index).voters_size() < GetMembers().voters_size()) return;
+  // An entry of an earlier term can be replaced although a majority stores it (Figure 8).
+  if (index > commit_index_ && log_.GetHeader(index).term == term()) commit_index_ = index;
+}
+
+uint64_t Raft::StartConfirmationRound() {
+  needs_confirmation_ = true;
+  return confirmation_round_ + 1;
+}
+
+uint64_t Raft::GetConfirmedRound() const {
+  return GetQuorumValue(confirmation_round_, &Progress::confirmation_round);
+}
+
+std::vector<NodeId> Raft::GetActiveMembers() const {
+  std::vector<NodeId> members = {config_.self};
+  for (const auto& [follower, progress] : followers_) {
+    if (progress.is_active && progress.IsResponsive() && IsVoter(GetMembers(), follower)) {
+      members.push_back(follower);
+    }
+  }
+  std::ranges::sort(members);
+  return members;
+}
+
+<<<<<<< HEAD:src/log/raft_leader.cc
+std::vector<NodeId> Raft::ListStalledMembers() const {
+  std::vector<NodeId> members;
+  if (is_storage_stalled_) members.push_back(config_.self);
+  for (const auto& [follower, progress] : followers_) {
+    if (progress.is_storage_stalled) members.push_back(follower);
+  }
+  return members;
+}
+
+// False if every majority of responsive voters includes one with the fault.
+bool Raft::HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const {
+  size_t healthy_count = !has_own_fault;
+  size_t faulty_count = has_own_fault;
+||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
+bool Raft::HasStorageQuorum() const {
+  size_t healthy_count = 1;
+  size_t degraded_count = 0;
+=======
+bool Raft::IsKeepingUp(NodeId node) const {
+  const auto entry = followers_.find(node);
+  return entry != followers_.end() && entry->second.IsResponsive() &&
+         entry->second.match_index >= std::ranges::min(recent_commit_indexes_);
+}
+
+std::map<NodeId, LogIndex> Raft::GetMatchIndexes() const {
+  std::map<NodeId, LogIndex> indexes;
+  for (const auto& [follower, progress] : followers_) indexes[follower] = progress.match_index;
+  return indexes;
+}
+
+bool Raft::HasStorageQuorum() const {
+  size_t healthy_count = 1;
+  size_t degraded_count = 0;
+>>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
+  for (const auto& [follower, progress] : followers_) {
+    if (!progress.IsResponsive() || !IsVoter(GetMembers(), follower)) continue;
+    ++(progress.*has_fault ? faulty_count : healthy_count);
+  }
+  return faulty_count == 0 || healthy_count >= GetQuorumSize();
+}
+
+bool Raft::HasStorageQuorum() const {
+  return HasQuorumWithoutFault(/*has_own_fault=*/false, &Progress::is_storage_degraded);
+}
+
+bool Raft::IsQuorumStalled() const {
+  return !HasQuorumWithoutFault(is_storage_stalled_, &Progress::is_storage_stalled);
+}
+
+// One confirmation round is in flight at a time, so any rate of reads costs one per round trip.
+void Raft::StartRounds() {
+  if (needs_confirmation_ && (needs_heartbeat_ || GetConfirmedRound() == confirmation_round_)) {
+    ++confirmation_round_;
+    needs_confirmation_ = false;
+    needs_heartbeat_ = true;
+  }
+  pacer_.StartRoundIfDue(commit_index_, needs_heartbeat_);
+}
+
+void Raft::Replicate(NodeId follower, Progress& progress) {
+  // A follower whose disk is full has a full window, and only a snapshot frees its segments.
+  const bool is_receiving = progress.received_index + 1 == progress.next_index;
+  if (progress.next_index <= log_.GetSnapshotIndex() &&
+      (is_receiving || !progress.IsWindowFull())) {
+    SendSnapshot(follower, progress);
+  }
+  while (progress.next_index <= pacer_.released_index() && !progress.IsWindowFull() &&
+         !progress.is_loading) {
+    std::vector<Entry> entries = log_.CopyEntries(progress.next_index, kMaxRequestBytes);
+    if (HasAllPayloads(entries)) {
+      SendEntries(follower, progress, entries);
+    } else {
+      progress.is_loading = true;
+      output_.loads.push_back({term(), follower, std::move(entries)});
+    }
+  }
+  // Readers wait at followers, so a commit does not wait for the next heartbeat.
+  if (needs_heartbeat_ ||
+      progress.sent_commit_index < std::min(commit_index_, progress.next_index - 1)) {
+    AddAppendRequest(follower, progress).set_needs_response(needs_heartbeat_);
+  }
+}
+
+void Raft::HandleLoadedEntries(const RaftOutput::Load& load) {
+  if (!IsLeader() || load.term != term() || !followers_.contains(load.follower)) return;
+  Progress& progress = followers_.at(load.follower);
+  progress.is_loading = false;
+  if (!load.entries.empty() && load.entries.front().header.index == progress.next_index &&
+      progress.next_index > log_.GetSnapshotIndex()) {
+    SendEntries(load.follower, progress, load.entries);
+  }
+}
+
+wire::AppendRequest& Raft::AddAppendRequest(NodeId follower, Progress& progress) {
+  wire::AppendRequest& request = *AddMessage(follower).mutable_append_request();
+  request.set_sequence(++last_sequence_);
+  request.set_commit_index(commit_index_);
+  request.set_confirmation_round(confirmation_round_);
+  progress.sent_commit_index = commit_index_;
+  if (!progress.is_active && IsAdmitted(progress)) {
+    request.set_admitted_nonce(progress.boot_nonce);
+    request.set_rejoin_index(progress.rejoin_index);
+  }
+  return request;
+}
+
+void Raft::SendSnapshot(NodeId follower, Progress& progress) {
+  const Snapshot& snapshot = log_.snapshot();
+  wire::AppendRequest& request = AddAppendRequest(follower, progress);
+  *request.mutable_previous() = EncodePosition(snapshot.last_header.GetPosition());
+  request.set_snapshot(snapshot.encoded);
+  const LogIndex index = snapshot.last_header.index;
+  progress.inflight.clear();
+  progress.inflight_bytes = 0;
+  progress.RecordRequest({request.sequence(), index, index, snapshot.encoded.size()});
+}
+
+void Raft::SendEntries(NodeId follower, Progress& progress, const std::vector<Entry>& entries) {
+  wire::AppendRequest& request = AddAppendRequest(follower, progress);
+  const LogIndex first_index = entries.front().header.index;
+  *request.mutable_previous() = EncodePosition(log_.GetHeader(first_index - 1).GetPosition());
+  size_t byte_count = 0;
+  for (const Entry& entry : entries) {
+    wire::LogEntry& encoded = *request.add_entries();
+    encoded.mutable_header()->assign(GetStructBytes(entry.header));
+    encoded.set_payload(*entry.payload);
+    byte_count += entry.GetByteCount();
+  }
+  progress.RecordRequest(
+      {request.sequence(), first_index, entries.back().header.index, byte_count});
+}
+
+}  // namespace spantree

@@ -1,0 +1,120 @@
+// The reachability of other nodes, shared by all services of a process. Thread-safe.
+//
+// A node is *monitored* while a request to it has no reply or a NodeWatch names it. It has *failed*
+// after Timeouts::failure_timeout without a round trip, which is any reply or an answered probe.
+//  - Probes travel between the monitor services, which have their own threads and connections. So a
+//    busy service or a large message is not a failure.
+//  - Time is counted in ticks of the monitor service, so a stall of this process fails no node.
+//  - A failed node is also probed through the nodes that have recently sent to this one. If one
+//    reaches it, that *relay* carries all messages in both directions until a direct probe is
+//    answered. So a partial or one-way partition lasts one failure timeout for every protocol.
+//  - A relay forwards probes only to its own recent peers, so the search opens no new path.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "io/lifetime.h"
+#include "rpc/timeouts.h"
+
+namespace spantree {
+
+class FailureMonitor {
+ public:
+  FailureMonitor(NodeId self, const Timeouts& timeouts);
+
+  const Timeouts& timeouts() const { return timeouts_; }
+
+  // A failed node stays monitored for as long as this is called for it.
+  bool IsFailed(NodeId node);
+  // True for this node, and for one that has replied within the failure timeout. A node that is not
+  // monitored can be neither failed nor reachable.
+  bool IsReachable(NodeId node) const;
+  // For how long `node` has been monitored without a round trip.
+  Duration GetSilence(NodeId node) const;
+  // Monitors `node` until its next round trip, as a request does.
+  void ExpectReply(NodeId node);
+  // Whether messages to `node` go through a relay.
+  bool IsRelayed(NodeId node) const;
+  size_t CountRelayedPeers() const;
+
+  // Whether this node has a forest replica that keeps up with the log. Every message carries that.
+  void SetForestCurrent(bool is_current) { has_current_forest_ = is_current; }
+  // As of the last message from `node`; false without a recent one.
+  bool LacksCurrentForest(NodeId node) const;
+
+  // Creates the service of ServiceKind::kMonitor.
+  std::unique_ptr<Service> CreateService(Runtime& runtime);
+  // The other services send every message with this, instead of `runtime`.Send.
+  void SendMessage(Runtime& runtime, Address destination, wire::Message message);
+  // They pass every received message to this. It returns the original sender, or nullopt if this
+  // node is the message's relay and has forwarded it.
+  std::optional<Address> ReceiveMessage(Runtime& runtime, Address last_hop, wire::Message& message);
+
+ private:
+  friend class NodeWatch;
+  class MonitorService;
+
+  static constexpr int64_t kNever = INT32_MIN;
+
+  struct Peer {
+    int watch_count = 0;
+    bool awaits_reply = false;
+    int64_t stale_forest_tick = kNever;
+    int64_t silent_ticks = 0;
+    uint64_t failure_count = 0;  // Includes restarts.
+    uint32_t boot_id = 0;
+    int64_t use_tick = 0;
+    int64_t reply_tick = kNever;
+    int64_t direct_message_tick = kNever;
+    std::optional<NodeId> relay;  // Found by this node.
+    NodeId requested_relay = 0;   // Found by the peer, which last confirmed it at `request_tick`.
+    int64_t request_tick = kNever;
+    size_t next_candidate_index = 0;
+  };
+
+  // These require `mutex_`.
+  Peer& UsePeer(NodeId node);
+  const Peer& GetPeer(NodeId node) const;
+  bool IsFailed(const Peer& peer) const { return peer.silent_ticks >= failure_ticks_; }
+  bool IsRecent(int64_t tick) const;
+  std::optional<NodeId> FindRelay(const Peer& peer) const;
+  std::vector<NodeId> ListRelayCandidates() const;
+
+  const NodeId self_;
+  const Timeouts timeouts_;
+  const int64_t failure_ticks_;
+  std::atomic<bool> has_current_forest_ = false;
+  mutable std::mutex mutex_;
+  uint32_t boot_id_ = 0;
+  int64_t tick_ = 0;
+  std::map<NodeId, Peer> peers_;
+};
+
+// Keeps a node monitored. Used on one service's thread.
+class NodeWatch {
+ public:
+  NodeWatch(FailureMonitor& monitor, NodeId node);
+  // `on_failure` runs within a tick of each failure or restart, and also if `node` has already
+  // failed. It may destroy this object.
+  NodeWatch(FailureMonitor& monitor, NodeId node, Runtime& runtime, Task on_failure);
+  ~NodeWatch();
+
+  NodeId node() const { return node_; }
+  // True if the node has been failed at any time since this object was created, or has restarted.
+  // Messages to and from it may then be lost.
+  bool HasFailed() const { return GetFailureCount() != initial_failure_count_; }
+
+ private:
+  uint64_t GetFailureCount() const;
+  void ScheduleCheck(Runtime& runtime, uint64_t known_failure_count, Task on_failure);
+
+  FailureMonitor& monitor_;
+  const NodeId node_;
+  uint64_t initial_failure_count_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace spantree

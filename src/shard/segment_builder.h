@@ -1,0 +1,17 @@
+// Builds the one segment of a whole slot from scratch. Inserting its links batch by batch would
+// merge and index each of them many times.
+#pragma once
+
+#include <vector>
+
+#include "graph/large_vector.h"
+#include "shard/segment.h"
+
+namespace spantree {
+
+using LinkBlock = UninitializedVector<Link>;
+
+// Of the links with one id, the last is kept. The labels are zero. Runs on the compute threads.
+Segment BuildUnlabelledSegment(std::vector<LinkBlock> blocks);
+
+}  // namespace spantree

@@ -1,0 +1,155 @@
+#include <gtest/gtest.h>
+
+#include "cluster/epoch_transcript.h"
+
+namespace spantree {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using Lines = EpochTranscript::Lines;
+
+// The cell on node 3, with three writes that await their epoch.
+class CellTest : public testing::Test {
+ protected:
+  CellTest() {
+    for (int index = 0; index < 3; ++index) node.AddWrite();
+  }
+
+  EpochTranscript node{3};
+  wire::AttemptId id = node.MakeId(1);
+};
+
+TEST_F(CellTest, ForwardsOneResultForAllItsPrimariesAndRepeatsItAtARetry) {
+  EXPECT_EQ(node.ReceivePoll(0, id), Lines());
+  EXPECT_EQ(node.ReceiveRequest(1, id), Lines{"to 10: epoch 0 advance search 0..1"});
+  EXPECT_EQ(node.ReceivePoll(2, id), Lines{"to 12: epoch 0 advance search 0..1"});
+  EXPECT_EQ(node.ReceiveSlotResult(0, id), Lines());
+  EXPECT_EQ(node.ReceiveSlotResult(2, node.MakeId(2)), Lines());
+  EXPECT_EQ(node.ReceiveSlotResult(2, id), Lines{"to 1: result 0..1 [0, 2]"});
+  EXPECT_EQ(node.ReceiveSlotResult(2, id), Lines());
+  EXPECT_EQ(node.ReceivePoll(2, id), Lines());
+  EXPECT_EQ(node.ReceiveRequest(1, id, {2, 3}, /*is_retry=*/true), Lines{"to 1: result 0..1 [2]"});
+  EXPECT_EQ(node.AdvanceTime(100ms), Lines{"to 12: epoch 0 advance"});
+}
+
+TEST_F(CellTest, StragglerDelaysTheOtherResultsOnlyBriefly) {
+  node.ReceivePoll(0, id);
+  node.ReceivePoll(2, id);
+  node.ReceiveRequest(1, id);
+  node.AdvanceTime(10ms);
+  node.ReceiveSlotResult(0, id);
+  EXPECT_EQ(node.AdvanceTime(5ms), Lines());
+  EXPECT_EQ(node.AdvanceTime(1ms), Lines{"to 1: result 0..1 [0]"});
+}
+
+TEST_F(CellTest, SecondarySearchesAndCountsOnlyAfterAHedge) {
+  node.ReceivePoll(1, id, /*is_secondary=*/true);
+  EXPECT_EQ(node.ReceiveRequest(1, id), Lines());
+  EXPECT_EQ(node.ReceiveSlotResult(3, id, /*is_secondary=*/true), Lines());
+  EXPECT_EQ(node.ReceiveRequest(1, id, {1, 3}),
+            (Lines{"to 1: result 0..1 [3] secondary=3", "to 21: epoch 0 advance search 0..1"}));
+}
+
+TEST_F(CellTest, CompetingCoordinatorsGetTheResultsOfTheHighestVersion) {
+  node.ReceivePoll(0, id);
+  node.holds_computations = true;
+  node.ReceiveRequest(1, id);
+  node.ReceiveRequest(2, node.MakeId(2));
+  node.holds_computations = false;
+  EXPECT_EQ(node.TakeActions(), Lines{"to 10: epoch 0 advance search 0..2"});
+  EXPECT_EQ(node.ReceiveSlotResult(0, node.MakeId(2)),
+            (Lines{"to 1: result 0..2 [0]", "to 2: result 0..2 [0]"}));
+
+  // Either delta may win, so the shards get neither before its commit.
+  EXPECT_EQ(node.ReceiveDelta(1, 2), Lines());
+  node.ApplyDelta();
+  node.ReceivePoll(0, id);
+  EXPECT_EQ(node.ReceiveRequest(1, node.MakeId(3)), Lines());
+  EXPECT_EQ(node.PublishDelta().back(), "to 10: epoch 1 splices=1 advance");
+}
+
+TEST_F(CellTest, ShardsSearchOnAnUncommittedDeltaAndNoLongerOnItsBase) {
+  node.ReceiveRequest(1, id);
+  EXPECT_EQ(node.ReceiveDelta(1, 1), Lines{"speculate"});
+  node.ApplyDelta();
+  EXPECT_EQ(node.ReceivePoll(0, id), Lines{"to 10: epoch 1 uncommitted splices=1 advance"});
+  node.ReceivePoll(0, node.MakeId(3));
+  EXPECT_EQ(node.ReceiveRequest(2, id), Lines{"commit epoch 1"});
+  EXPECT_EQ(node.ReceiveRequest(1, node.MakeId(3)),
+            Lines{"to 10: epoch 1 uncommitted advance search 1..3"});
+}
+
+TEST_F(CellTest, CommitsTheDeltaOfASilentCoordinatorInTurn) {
+  EXPECT_EQ(node.ReceiveDelta(2, 1), (Lines{"to 2: receipt 0..1", "speculate"}));
+  EXPECT_EQ(node.AdvanceTime(250ms), Lines());
+  EXPECT_EQ(node.AdvanceTime(1ms), Lines{"commit epoch 1"});
+}
+
+TEST_F(CellTest, ReplicaReloadsOnlyOnceItsDeltaHasLost) {
+  node.ReceiveDelta(1, 2, /*link_count=*/2);
+  node.ApplyDelta();
+  const wire::AttemptId on_loser = node.MakeId(3);
+  node.DiscardDelta();
+  node.ReceiveDelta(1, 1, /*link_count=*/1);
+  node.ApplyDelta();
+  node.ReceivePoll(0, on_loser);
+  EXPECT_EQ(node.AdvanceTime(100ms), Lines{"to 10: epoch 1 uncommitted"});
+  node.PublishDelta();
+  node.ReceiveRequest(1, node.MakeId(3));
+  EXPECT_EQ(node.ReceivePoll(0, on_loser), Lines{"to 10: epoch 1 reload"});
+}
+
+TEST_F(CellTest, ReplicaWithAnUnknownDeltaReloadsIfItsSlotStaysMissing) {
+  node.unavailable_nodes = {3};  // It does not take over.
+  wire::AttemptId ahead = id;
+  ahead.set_base_epoch(1);
+  node.ReceivePoll(0, ahead);
+  EXPECT_EQ(node.ReceiveRequest(1, id, {0}, /*is_retry=*/true), Lines());
+  EXPECT_EQ(node.AdvanceTime(3000ms), Lines{"to 10: epoch 0"});
+  node.ReceiveRequest(1, id, {0}, /*is_retry=*/true);
+  EXPECT_EQ(node.ReceivePoll(1, ahead), Lines());
+  EXPECT_EQ(node.ReceivePoll(0, ahead), Lines{"to 10: epoch 0 reload"});
+}
+
+TEST_F(CellTest, MergeWaitsNeitherForABusyNodeNorForASecondary) {
+  node.options.cuts_per_merge_member = 1;
+  node.ReceiveRequest(1, id);
+  node.ReceivePoll(0, id);
+  node.ReceivePoll(3, id);  // During the attempt, so it remains a recent poller.
+  node.ReceiveDelta(1, 1, /*link_count=*/8);
+  node.ApplyDelta();
+  node.PublishDelta();
+  for (int index = 0; index < 3; ++index) node.AddWrite();
+  id = node.MakeId(6);
+  wire::ClusterMessage poll = EpochTranscript::MakePoll(0, id, /*is_secondary=*/false);
+  poll.MergeFrom(EpochTranscript::MakePoll(3, id, /*is_secondary=*/true));
+  node.ReceiveMessage({10, ServiceKind::kShard}, poll);
+  node.ReceivePoll(1, id);
+  node.ReceivePoll(2, id);
+  EXPECT_EQ(node.ReceiveRequest(1, id).at(0), "to 10: epoch 1 advance search 1..6 merge 10,11,12");
+  EXPECT_EQ(node.ReceivePoll(3, id), Lines{"to 13: epoch 1 advance search 1..6"});
+}
+
+// Consecutive epochs can have equal fragments or splices, which are broadcast only once.
+TEST_F(CellTest, PayloadIsNoLongerOmittedForANodeThatHasMissedItsBroadcast) {
+  node.options.min_broadcast_saving_bytes = 1;
+  for (const uint32_t index : {0, 1, 2}) node.ReceivePoll(index, id);
+  EXPECT_EQ(node.ReceiveRequest(1, id).back(), "to 12: epoch 0 omitted=1 advance search 0..1");
+  wire::ClusterMessage poll = EpochTranscript::MakePoll(2, id, /*is_secondary=*/false);
+  poll.mutable_work_request()->set_has_missed_broadcast(true);
+  EXPECT_EQ(node.ReceiveMessage({12, ServiceKind::kShard}, poll),
+            Lines{"to 12: epoch 0 advance search 0..1"});
+
+  node.ReceiveRequest(1, node.MakeId(2));
+  EXPECT_EQ(node.ReceivePoll(1, id), Lines{"to 11: epoch 0 omitted=1 advance search 0..2"});
+  EXPECT_EQ(node.ReceivePoll(2, id), Lines{"to 12: epoch 0 advance search 0..2"});
+}
+
+TEST_F(CellTest, AnnouncesItsShardsAfterAnEpochWithoutARequest) {
+  node.state.last_coordinator = 1;
+  node.ReceivePoll(0, id);
+  EXPECT_EQ(node.ReceiveDelta(1, 1), (Lines{"to 1: result 0..0 []", "speculate"}));
+}
+
+}  // namespace
+}  // namespace spantree

@@ -1,0 +1,71 @@
+#include "cluster/member/published_view.h"
+
+#include <gtest/gtest.h>
+
+#include "forest/epoch.h"
+#include "forest/forest.h"
+
+namespace spantree {
+namespace {
+
+class PublishedViewTest : public testing::Test {
+ protected:
+  static constexpr TimePoint kNow{std::chrono::seconds(10)};
+
+  // Publishes version 1, with its path index.
+  PublishedViewTest() {
+    published.StartGeneration(witness.generation());
+    published.AddLease({Version(0), kNow + Duration(1)}, kNow);
+    PublishView();
+  }
+
+  bool PublishView() {
+    return published.SetReplica({.view = forest->GetView(),
+                                 .start_bounds = std::make_shared<LogBounds>(),
+                                 .can_answer_reads = true});
+  }
+  // Publishes version 2, without its path index.
+  bool PublishDeletion() {
+    const ForestView& view = *forest->GetView();
+    const std::array updates = {Update::MakeDelete(LinkId(1))};
+    forest->ApplyDelta(PlanDelta(view, FindCuts(view, updates), {}), Version(2));
+    return PublishView();
+  }
+  std::optional<Version> FindVersion(Query query, uint64_t min_version, TimePoint now = kNow) {
+    const auto view = published.FindReadyView({&query, 1}, Version(min_version), now);
+    return view ? std::optional(view->GetVersion()) : std::nullopt;
+  }
+
+  Witness witness{{}, /*is_confirmed=*/true};
+  PublishedView published{witness};
+  std::unique_ptr<Forest> forest = Forest::Build(
+      {{LinkId(1), SiteId(1), SiteId(2), Cost()}, {LinkId(2), SiteId(2), SiteId(3), Cost()}},
+      Epoch(1), Version(1));
+};
+
+TEST_F(PublishedViewTest, PathQueryUsesTheNewestIndexedViewThatSatisfiesIt) {
+  PublishDeletion();
+  EXPECT_EQ(FindVersion(TotalQuery{}, 1), Version(2));
+  EXPECT_EQ(FindVersion(PathMaxQuery{}, 1), Version(1));
+  EXPECT_EQ(FindVersion(PathMaxQuery{}, 2), std::nullopt);
+  forest->GetView()->GetIndexedTree();
+  EXPECT_EQ(FindVersion(PathMaxQuery{}, 1), Version(2));
+}
+
+TEST_F(PublishedViewTest, OlderViewNeedsItsOwnLease) {
+  PublishDeletion();
+  published.AddLease({Version(2), kNow + Duration(2)}, kNow);
+  EXPECT_EQ(FindVersion(TotalQuery{}, 0, kNow + Duration(1)), Version(2));
+  EXPECT_EQ(FindVersion(PathMaxQuery{}, 0, kNow + Duration(1)), std::nullopt);
+}
+
+TEST_F(PublishedViewTest, NotifiesOnceWhenTheRequestedVersionIsPublished) {
+  EXPECT_FALSE(published.RequestNotification(Version(1)));
+  EXPECT_TRUE(published.RequestNotification(Version(2)));
+  EXPECT_FALSE(PublishView());
+  EXPECT_TRUE(PublishDeletion());
+  EXPECT_FALSE(PublishView());
+}
+
+}  // namespace
+}  // namespace spantree

@@ -1,0 +1,1 @@
+spantree_add_test(rpc DEPENDS spantree_rpc spantree_sim_runtime)
