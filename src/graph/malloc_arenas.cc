@@ -8,13 +8,11 @@
 #include <vector>
 
 #include "graph/parallel_for.h"
-#include "graph/process_heap.h"
 
 namespace spantree {
 namespace {
 
 constexpr int kTrimThresholdBytes = 256 << 20;
-constexpr int kThreadHeapBytes = 64 << 20;
 // Only freeing a chunk of 64 KiB or more makes glibc consider trimming its arena.
 constexpr size_t kTrimmingChunkBytes = 96 << 10;
 
@@ -29,20 +27,13 @@ ArenaRegistry& GetArenaRegistry() {
   return *registry;
 }
 
-void SetRetention(bool retains_free_memory) {
-  mallopt(M_TRIM_THRESHOLD, retains_free_memory ? kTrimThresholdBytes : 0);
-  // With less padding, glibc unmaps a thread's empty heap whatever the threshold.
-  mallopt(M_TOP_PAD, retains_free_memory ? kThreadHeapBytes : 0);
-}
-
 }  // namespace
 
 void ConfigureMalloc() {
   // Each large epoch frees and reallocates the same temporary arrays. By default glibc returns them
   // to the kernel in between (journal/large-epochs.md).
-  RecycleLargeHeapBlocks();
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  SetRetention(true);
+  mallopt(M_TRIM_THRESHOLD, kTrimThresholdBytes);
   // Each arena keeps its own peak, and one core has no lock contention to avoid.
   if (GetCoreCount() == 1) mallopt(M_ARENA_MAX, 1);
 }
@@ -61,13 +52,13 @@ void RegisterMallocArena() {
 void TrimMallocArenas() {
   ArenaRegistry& registry = GetArenaRegistry();
   const std::scoped_lock lock(registry.mutex);
-  SetRetention(false);
+  mallopt(M_TRIM_THRESHOLD, 0);
   for (void*& chunk : registry.chunks) {
     for (const size_t byte_count : {kTrimmingChunkBytes, size_t{1}}) {
       if (void* resized_chunk = std::realloc(chunk, byte_count)) chunk = resized_chunk;
     }
   }
-  SetRetention(true);
+  mallopt(M_TRIM_THRESHOLD, kTrimThresholdBytes);
   malloc_trim(0);
 }
 

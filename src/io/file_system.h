@@ -62,7 +62,6 @@ class File {
   virtual FileIdentity GetIdentity() = 0;
   // After a failure the unsynced data may be gone, even if a later call succeeds.
   virtual void Sync() = 0;
-<<<<<<< HEAD
 };
 
 // Of the calls to one FileSystem and its files. A slow disk is busy, and a hung one is stalled.
@@ -73,11 +72,6 @@ struct DiskActivity {
 
   std::chrono::microseconds stall_duration{};  // Of the oldest call in progress.
   std::chrono::microseconds busy_duration{};   // The total of the completed calls.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // A hint that the synced contents will not be read soon.
-  virtual void DropCache() {}
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 class FileSystem {

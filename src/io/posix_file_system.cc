@@ -58,7 +58,6 @@ void CreateDirectories(const path& directory) {
   SyncParent(directory, OpenDirectory(directory));
 }
 
-<<<<<<< HEAD
 dev_t GetDevice(const path& file_path) {
   struct stat status = {};
   CheckResult(stat(file_path.c_str(), &status), "get the status of", file_path);
@@ -87,9 +86,6 @@ uint64_t GetSubvolumeId(int descriptor, const path& file_path) {
   return arguments.treeid;
 }
 
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 // Files are written and read sequentially, and their users cache what they need again. So the pages
 // behind the last access leave the page cache, and the kernel reuses the same few. Otherwise
 // removing a file would free them all at once, which stalls a virtual machine that returns free
@@ -120,11 +116,7 @@ class PosixFile final : public File {
   }
 
   void Write(uint64_t offset, std::string_view bytes) override {
-<<<<<<< HEAD
     const DiskCallTimer::Call call(*timer_);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     write_offset_ = offset;
     while (!bytes.empty()) {
       const ssize_t written_bytes =
@@ -147,7 +139,6 @@ class PosixFile final : public File {
     return status.st_size;
   }
 
-<<<<<<< HEAD
   FileIdentity GetIdentity() override {
     return {GetInodeIdentity(descriptor_.get(), path_), directory_identity_,
             GetSubvolumeId(descriptor_.get(), path_)};
@@ -156,16 +147,6 @@ class PosixFile final : public File {
   // fdatasync also flushes the file size.
   void Sync() override {
     const DiskCallTimer::Call call(*timer_);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // fdatasync also flushes the file size.
-  void Sync() override { CheckResult(fdatasync(descriptor_.get()), "sync", path_); }
-
-  // A length of 0 extends to the end of the file. Failure only leaves the pages cached.
-  void DropCache() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
-=======
-  // fdatasync also flushes the file size.
-  void Sync() override {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     CheckResult(fdatasync(descriptor_.get()), "sync", path_);
     EvictPages(synced_offset_.exchange(write_offset_), write_offset_);
   }
@@ -182,12 +163,8 @@ class PosixFile final : public File {
 
   FileDescriptor descriptor_;
   path path_;
-<<<<<<< HEAD
   std::shared_ptr<DiskCallTimer> timer_;
   InodeIdentity directory_identity_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   std::atomic<uint64_t> write_offset_ = 0;   // Where the last write began.
   std::atomic<uint64_t> synced_offset_ = 0;  // `write_offset_` at the last Sync.
 };

@@ -21,20 +21,6 @@ Address Rpc::ChooseFirstHop(Address destination, const wire::Message& request) c
       destination.node == runtime_.GetAddress().node) {
     return destination;
   }
-<<<<<<< HEAD
-  RouteMessage(destination, std::move(request));
-}
-
-void Rpc::RouteMessage(Address destination, wire::Message message) {
-  if (choose_relay_) {
-    if (const std::optional<NodeId> relay = choose_relay_(destination, message)) {
-      message.set_relay_to(std::exchange(destination.node, *relay));
-    }
-  }
-  runtime_.Send(destination, std::move(message));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  runtime_.Send(destination, std::move(request));
-=======
   return choose_forwarder_(request).value_or(destination);
 }
 
@@ -42,7 +28,6 @@ void Rpc::Send(Address destination, wire::Message request) {
   const Address first_hop = ChooseFirstHop(destination, request);
   if (first_hop != destination) request.set_forward_to(destination.node);
   runtime_.Send(first_hop, std::move(request));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void Rpc::Call(Address destination, wire::Message request, Duration timeout,
@@ -87,7 +72,7 @@ void Rpc::RecordProgress(const wire::TransferProgress& progress) {
 
 void Rpc::Reply(const Caller& caller, wire::Message reply) {
   reply.set_reply_to(caller.request_id);
-  RouteMessage(caller.address, std::move(reply));
+  runtime_.Send(caller.address, std::move(reply));
 }
 
 void Rpc::ReplyWithError(const Caller& caller, const Error& error) {

@@ -30,20 +30,10 @@ class Rpc {
   // Returns the gateway that is to forward a request to a log member, or nullopt to send it there.
   using ForwarderChooser = std::function<std::optional<Address>(const wire::Message&)>;
   void SetForwarderChooser(ForwarderChooser chooser) { choose_forwarder_ = std::move(chooser); }
-  // Returns the node through whose service of the destination's kind a request or reply is to
-  // travel, or nullopt to send it directly. Unlike a forwarder, a relay keeps no state.
-  using RelayChooser = std::function<std::optional<NodeId>(Address, const wire::Message&)>;
-  void SetRelayChooser(RelayChooser chooser) { choose_relay_ = std::move(chooser); }
 
-<<<<<<< HEAD
-  // Runtime::Send, through a forwarder or relay if one is chosen.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // Runtime::Send, through a forwarder if one is chosen.
-=======
   // The forwarder of `request`, or else `destination`.
   Address ChooseFirstHop(Address destination, const wire::Message& request) const;
   // Runtime::Send, through a forwarder if one is chosen.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void Send(Address destination, wire::Message request);
   // Sends `request` once. `callback` gets the reply, the error that it carries, or TIMEOUT.
   // While IsTransferring(destination), `timeout` is extended up to `max_timeout`, since the request
@@ -62,14 +52,12 @@ class Rpc {
   std::optional<TimePoint> last_progress_time() const { return last_progress_time_; }
 
  private:
-  void RouteMessage(Address destination, wire::Message message);
   void RecordProgress(const wire::TransferProgress& progress);
   void ExpireCall(uint64_t request_id, Address destination, Duration timeout, Duration max_timeout);
   void Complete(uint64_t request_id, Result<wire::Message> result);
 
   Runtime& runtime_;
   ForwarderChooser choose_forwarder_;
-  RelayChooser choose_relay_;
   uint64_t next_request_id_;  // Starts at random, so that replies to a previous boot match nothing.
   boost::unordered_flat_map<uint64_t, Callback<wire::Message>> callbacks_;
   std::map<Address, TimePoint> progress_times_;

@@ -49,42 +49,20 @@ enum class Lane : uint8_t {
   kBulkDisk,       // Checkpoints and catch-up reads.
   kCompute,        // Compaction, at a lower scheduling priority.
   kSecondCompute,  // Short compactions during a long one, at the same lower priority.
-<<<<<<< HEAD
-  kQuery,          // Large query batches, at the same lower priority.
-  kIndex,          // The last epoch's path index or the log's snapshot, at normal priority.
-  kLongPath,       // Tree paths that would delay the work of kQuery, at the same lower priority.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  kQuery,          // Large query batches, at the same lower priority.
-  kIndex,          // The path index of the last epoch, at the priority of the service.
-=======
   kQuery,          // Lookups in slot snapshots, at the same lower priority.
   kQueryStep,      // The origin's steps of slot queries, at the same lower priority.
   kSlotTask,       // Searches in slot snapshots, at the same lower priority.
   kExport,         // The pages of exports, at the same lower priority.
-  kIndex,          // The path index of the last epoch, at the priority of the service.
+  kLongPath,       // Tree paths that would delay the work of kQuery, at the same lower priority.
+  kIndex,          // The last epoch's path index or the log's snapshot, at the service's priority.
   kEpoch,          // The stages of an epoch, at the priority of the service.
   kRouting,        // Encoding for the shards or the log, at the priority of the service.
   kLabel,          // The labels of loading slots, at the priority of the service.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
-<<<<<<< HEAD
-inline constexpr size_t kLaneCount = 7;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-inline constexpr size_t kLaneCount = 6;
-=======
 inline constexpr size_t kLaneCount = static_cast<size_t>(Lane::kLabel) + 1;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 // The units of work whose duration the simulator models.
 enum class Computation : uint8_t {
-<<<<<<< HEAD
-  kCutSearch,    // The search of one slot for the replacement of one cut link.
-  kTreeChange,   // The addition or removal of one link by a forest replica.
-  kSessionCopy,  // The decoding and encoding of one session for a snapshot of the log.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  kCutSearch,   // The search of one slot for the replacement of one cut link.
-  kTreeChange,  // The addition or removal of one link by a forest replica.
-=======
   kCutSearch,   // The search of one slot for the replacement of one cut link.
   kTreeChange,  // The addition or removal of one link by a forest replica.
   kCut,         // The lookup of one update among the tree links.
@@ -92,7 +70,7 @@ enum class Computation : uint8_t {
   kClassify,    // The classification of one update's link.
   kMerge,       // One cut link's share in a merge of certificates.
   kPlan,        // One update's share in the planning of a delta.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  kSessionCopy,  // The decoding and encoding of one session for a snapshot of the log.
 };
 
 // The messages of one service to and from other nodes.
@@ -114,15 +92,9 @@ class Runtime {
   virtual ~Runtime() = default;
 
   virtual Address GetAddress() const = 0;
-<<<<<<< HEAD
-  virtual TimePoint GetTime() const = 0;
+  virtual TimePoint GetTime() const = 0;  // A lane may call it too.
   // The wall clock, which can be wrong and can jump.
   virtual int64_t GetUnixTimeMs() const = 0;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  virtual TimePoint GetTime() const = 0;
-=======
-  virtual TimePoint GetTime() const = 0;  // A lane may call it too.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   // Uniform, and different after every restart.
   virtual uint64_t GetRandom() = 0;
 

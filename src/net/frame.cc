@@ -7,7 +7,7 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kMagic = 0x455249574e415053;  // "SPANWIRE"
-constexpr uint64_t kProtocolVersion = 5;
+constexpr uint64_t kProtocolVersion = 6;
 
 struct EncodedAddress {
   uint32_t node = 0;

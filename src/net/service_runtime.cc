@@ -36,23 +36,15 @@ ServiceRuntime::ServiceRuntime(const NodeRuntimeOptions& options, ServiceKind ki
              CreateLane(kind, "compute", /*is_background=*/true),
              CreateLane(kind, "compute2", /*is_background=*/true),
              CreateLane(kind, "query", /*is_background=*/true),
-<<<<<<< HEAD
-             CreateLane(kind, "index"),
-             CreateLane(kind, "path", /*is_background=*/true)},
-      local_{{options.node, kind}, options.tls, options.get_generation_id} {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-             CreateLane(kind, "index")},
-      local_{{options.node, kind}, options.tls} {
-=======
              CreateLane(kind, "step", /*is_background=*/true),
              CreateLane(kind, "slot", /*is_background=*/true),
              CreateLane(kind, "export", /*is_background=*/true),
+             CreateLane(kind, "path", /*is_background=*/true),
              CreateLane(kind, "index"),
              CreateLane(kind, "epoch"),
              CreateLane(kind, "routing"),
              CreateLane(kind, "label")},
-      local_{{options.node, kind}, options.tls} {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+      local_{{options.node, kind}, options.tls, options.get_generation_id} {
   reactor_.Post([this, create_service] {
     local_.service = create_service(*this);
     CloseIdleConnections();

@@ -136,7 +136,10 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
           .allowed_hosts = std::move(allowed_hosts),
-<<<<<<< HEAD
+          .max_buffered_read_bytes =
+              std::clamp<size_t>(ChooseMemoryLimit(options) / 16, 128 << 20, 1 << 30),
+          .max_change_bytes =
+              std::clamp<size_t>(ChooseMemoryLimit(options) / 32, 128 << 20, 512 << 20),
           .url_replacements = options.url_replacements};
 }
 
@@ -152,14 +155,6 @@ HttpServerOptions GetMemberHttpOptions(const NodeServerOptions& options,
                               &wire::Timeline::id) > 0;
   };
   return http_options;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-          .allowed_hosts = std::move(allowed_hosts)};
-=======
-          .max_buffered_read_bytes =
-              std::clamp<size_t>(ChooseMemoryLimit(options) / 16, 128 << 20, 1 << 30),
-          .max_change_bytes =
-              std::clamp<size_t>(ChooseMemoryLimit(options) / 32, 128 << 20, 512 << 20)};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 HttpServerOptions GetJoiningHttpOptions(const NodeServerOptions& options,
@@ -185,26 +180,10 @@ NodeServer::NodeServer(const NodeServerOptions& options, NodeCredentials credent
                                  GetJoiningHttpOptions(options, credentials_), identity_,
                                  options.founding_delay, on_wait)),
       node_(options.cluster, identity_, CompleteMembership(membership_, options)),
-<<<<<<< HEAD
       runtime_(GetMemberRuntimeOptions(options, credentials_, membership_, node_.witness()),
-               kServiceKinds, [this](Runtime& runtime) { return node_.CreateService(runtime); }),
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-      runtime_(GetRuntimeOptions(options, credentials_, membership_), kServiceKinds,
-               [this](Runtime& runtime) { return node_.CreateService(runtime); }),
-=======
-      runtime_(GetRuntimeOptions(options, credentials_, membership_), kAllServiceKinds,
-               [this](Runtime& runtime) { return node_.CreateService(runtime); }),
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+               kAllServiceKinds, [this](Runtime& runtime) { return node_.CreateService(runtime); }),
       http_server_(
-<<<<<<< HEAD
           GetMemberHttpOptions(options, credentials_, membership_, node_.witness()), WaitForApi(),
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-          GetHttpOptions(options, credentials_, membership_.node), WaitForApi(),
-=======
-          GetHttpOptions(options, credentials_, membership_.node,
-                         membership_.placement.cluster_id()),
-          WaitForApi(),
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
           [this](Task task) { runtime_.Post(ServiceKind::kGateway, std::move(task)); },
           [this](std::span<const Query> queries, Version min_version) {
             return node_.TryAnswerQueries(queries, min_version, GetMonotonicTime());
