@@ -26,14 +26,9 @@ struct HttpServerOptions {
   size_t thread_count = 1;
   NodeId node = 0;          // Selects the services that /metrics reports.
   uint64_t cluster_id = 0;  // 0 until the node has joined.
-<<<<<<< HEAD
   // Both are thread-safe. A generation continues itself and those from which it was recovered.
   std::function<uint64_t()> get_generation_id = [] { return 0; };
   std::function<bool(uint64_t generation_id)> continues_generation = [](uint64_t) { return true; };
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  NodeId node = 0;  // Selects the services that /metrics reports.
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   TlsContext tls;                 // From LoadHttpsTlsContext, or null for plain HTTP.
   Reloadable<TokenTable> tokens;  // Without it, every request has admin access.

@@ -40,12 +40,8 @@ struct ClusterStatus {
   bool is_healthy = false;  // Every role has all its replicas, and they are serving now.
   LogBounds bounds;
   std::vector<ServiceStatus> services;
-<<<<<<< HEAD
   std::string outage_cause;  // Unless it is available.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   std::vector<std::string> problems;  // Each with its remedy.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 using NodeUrl = std::pair<NodeId, std::string>;
@@ -86,19 +82,11 @@ class Api {
   virtual void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
                               Callback<AnalysisResult> callback) = 0;
 
-<<<<<<< HEAD
   virtual void StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) = 0;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  virtual void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) = 0;
-=======
-  virtual void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) = 0;
   // Exports candidate links instead of the tree.
-  virtual void StartLinkExport(const LinkSelection& selection, std::optional<Version> min_version,
+  virtual void StartLinkExport(const LinkSelection& selection, std::optional<Version> local_version,
                                Callback<ExportPage> callback) = 0;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   virtual void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) = 0;
-  // Releases an unfinished export before it expires.
-  virtual void CancelExport(ExportCursor /*cursor*/) {}
 
   // Returns consecutive epochs, starting with the one that contains version from_version + 1, or an
   // empty list if there is none within about 0.5 s. Fails with HISTORY_TRUNCATED if it is too old.

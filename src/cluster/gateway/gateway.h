@@ -6,21 +6,9 @@
 #include "cluster/gateway/api.h"
 #include "cluster/gateway/forest_router.h"
 #include "cluster/gateway/read_lease_renewer.h"
-<<<<<<< HEAD
-#include "cluster/gateway/silence_detector.h"
 #include "cluster/gateway/site_name_cache.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "cluster/gateway/silence_detector.h"
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "cluster/member/published_view.h"
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "graph/site_names.h"
-=======
 #include "cluster/topology/map_transfer.h"
-#include "graph/site_names.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "rpc/broadcast.h"
 #include "rpc/routing_tree.h"
 
@@ -47,17 +35,10 @@ class Gateway : public Member, public Api {
                      Callback<QueryResults> callback) override;
   void AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
                       Callback<AnalysisResult> callback) override;
-<<<<<<< HEAD
   void StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) override;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override;
-=======
-  void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override;
-  void StartLinkExport(const LinkSelection& selection, std::optional<Version> min_version,
+  void StartLinkExport(const LinkSelection& selection, std::optional<Version> local_version,
                        Callback<ExportPage> callback) override;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override;
-  void CancelExport(ExportCursor cursor) override;
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override;
   void CallBackup(const wire::BackupRequest& request,
                   Callback<wire::BackupReply> callback) override;
@@ -72,40 +53,15 @@ class Gateway : public Member, public Api {
   void HandleClusterMessage(const Caller& caller, wire::ClusterMessage& message) override;
   void FillReport(wire::ServiceReport& report) override;
   void HandleReportReply(const wire::ReportReply& reply) override;
-<<<<<<< HEAD
-  std::optional<Address> ChooseForwarder(const wire::Message& request);
-  // These concern the clients' calls to the log that may go through a hub.
-  void RecordClientCall();
-  bool HasRecentClientCall();
-  void HandleSilentNode(NodeId silent_node);
-  void HandleSilentHub();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  void HandleReportReply(const wire::ReportReply& /*reply*/) override {
-    membership_.RecordReportReply();
-  }
-  std::optional<Address> ChooseForwarder(const wire::Message& request);
-  // These concern the clients' calls to the log that may go through a hub.
-  void RecordClientCall();
-  bool HasRecentClientCall();
-  void HandleSilentNode(NodeId silent_node);
-  void HandleSilentHub();
-=======
   // While the cluster is unavailable, appends the cause to the errors that `callback` gets.
   void ExplainErrors(Callback<VersionRange>& callback) const;
   void ForwardReports(const Caller& caller, wire::ReportBatch batch);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   // A read is linearizable if its min_version covers all that clients could have observed.
-<<<<<<< HEAD
   void ResolveMinVersion(std::optional<Version> local_version, Callback<Version> callback);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  void ResolveMinVersion(std::optional<Version> min_version, Callback<Version> callback);
-=======
-  void ResolveMinVersion(std::optional<Version> min_version, Callback<Version> callback);
   // Answers from this node's view if that is immediate, and otherwise through the router.
-  void ReadForest(wire::ForestRequest request, std::optional<Version> min_version,
+  void ReadForest(wire::ForestRequest request, std::optional<Version> local_version,
                   Callback<ForestReply> callback);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   void HandleHealthProbe(const Caller& caller, const wire::HealthProbe& probe);
   // Returns an error until this process has stored its map and loaded its forest and slot replicas.
@@ -126,17 +82,7 @@ class Gateway : public Member, public Api {
   RoutingTree routing_tree_;
   ReadLeaseRenewer read_lease_renewer_;
   BroadcastRelay broadcast_relay_{runtime()};
-<<<<<<< HEAD
-  TimePoint client_call_deadline_ = TimePoint::min();
   bool has_log_caught_up_ = false;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  TimePoint client_call_deadline_ = TimePoint::min();
-  // The services of this node that the leader may still know only from their previous boot.
-  std::vector<ServiceKind> starting_services_;
-=======
-  // The services of this node that the leader may still know only from their previous boot.
-  std::vector<ServiceKind> starting_services_;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 }  // namespace spantree
