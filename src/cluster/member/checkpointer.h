@@ -7,12 +7,15 @@
 #include <set>
 #include <string>
 
-#include "cluster/member/slot_download.h"
+#include "cluster/member/member.h"
+#include "io/lifetime.h"
 #include "io/scrubber.h"
 
 namespace spantree {
 
 inline constexpr std::string_view kForestCheckpointName = "forest.checkpoint";
+// The name has only the index of `slot`, since a cluster never changes its slot count.
+std::string GetSlotCheckpointName(Slot slot);
 
 // Thread-safe. A file that needs a CheckpointComparison is offered only for one.
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
@@ -97,7 +100,6 @@ class Checkpointer {
   TimePoint interval_start_time_;
   TimePoint retry_time_;
   bool is_writing_ = false;
-<<<<<<< HEAD
   std::optional<TimePoint> failure_time_;  // Of the first failure to store since the last success.
   uint64_t progress_count_ = 0;            // Without the chunks of `download_`.
   uint64_t estimated_bytes_ = 0;           // Of the next checkpoint.
@@ -108,17 +110,8 @@ class Checkpointer {
   std::unique_ptr<CheckpointDownload> download_;
   std::unique_ptr<CheckpointComparison> comparison_;
   std::string wait_reason_;  // Of the last failed comparison, until a checkpoint is found.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  bool is_local_file_damaged_ = false;
-  std::unique_ptr<CheckpointDownload> download_;
-=======
-  TimePoint write_start_time_;
   std::optional<Scrubber> scrubber_;  // Of the claimed file.
   Scrubber::Step scrub_step_;
-  bool is_local_file_damaged_ = false;
-  std::unique_ptr<CheckpointDownload> forest_download_;
-  std::unique_ptr<SlotDownload> slot_download_;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   Lifetime lifetime_;
 };
 

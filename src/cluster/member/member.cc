@@ -36,24 +36,16 @@ void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
 
 const wire::ReplicaReport* FindReplicaReport(const ReplicaReports& replicas, Slot slot) {
   const auto found = std::partition_point(replicas.begin(), replicas.end(),
-                                          [slot](const auto& each) { return each.slot() < slot; });
-  return found != replicas.end() && found->slot() == slot ? &*found : nullptr;
+                                          [slot](const auto& each) { return Slot(each.slot()) < slot; });
+  return found != replicas.end() && Slot(found->slot()) == slot ? &*found : nullptr;
 }
 
 Member::Member(Runtime& runtime, NodeContext& context)
     : context_(context),
       rpc_(runtime),
-<<<<<<< HEAD
-      log_(rpc_, context.map.GetPlacement()->log_members()),
-      checkpoint_server_(rpc_, std::bind_front(CanOfferCheckpoint, std::cref(context))),
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-      log_(rpc_, context.map.GetPlacement()->log_members()),
-      checkpoint_server_(rpc_, std::bind_front(IsInHistory, std::cref(context.witness))),
-=======
       log_(rpc_, context.failure_monitor, context.map.GetPlacement()->log_members(),
            context.options.log.relay),
-      checkpoint_server_(rpc_, std::bind_front(IsInHistory, std::cref(context.witness))),
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+      checkpoint_server_(rpc_, std::bind_front(CanOfferCheckpoint, std::cref(context))),
       placement_(context.map.GetPlacement()),
       layout_(*placement_, context.options, node()) {
   if (runtime.GetAddress().service != ServiceKind::kGateway) {
@@ -70,18 +62,10 @@ Member::Member(Runtime& runtime, NodeContext& context)
         },
         [this](const Result<size_t>& count) { has_started_with_files_ = count && *count > 0; });
   }
-  if (runtime.GetAddress().service == ServiceKind::kForest) {
-    rpc_.SetRelayChooser(std::bind_front(&Member::ChooseRelay, this));
-  }
   runtime.Schedule(0ms, [this] { SendReport(); });
 }
 
 void Member::HandleMessage(Address sender, wire::Message message) {
-  if (message.has_relay_to()) return RelayMessage(sender.node, std::move(message));
-  if (message.has_relayed_from()) {
-    sender.node = message.relayed_from();
-    prober_.MarkUnreachable(sender.node);  // The response then takes the same route.
-  }
   if (rpc_.HandleReply(message)) return;
   const Caller caller{sender, message.request_id()};
   if (message.has_log()) {
@@ -113,54 +97,9 @@ bool Member::IsForestServing(NodeId node) const { return serving_forests_.contai
 std::vector<NodeId> Member::ListNearbyForests(size_t count) const {
   std::vector<NodeId> forests = layout_.preferred_forests();
   const auto further = std::span(forests).subspan(std::min<size_t>(2, forests.size()));
-  std::ranges::stable_partition(further, [this](NodeId forest) {
-    return IsForestServing(forest) && !IsForestUnreachable(forest);
-  });
+  std::ranges::stable_partition(further, std::bind_front(&Member::IsForestServing, this));
   forests.resize(std::min(count, forests.size()));
   return forests;
-}
-
-// In a large cluster the probed replicas double in each probe interval until one answers, so the
-// node contacts at most twice as many as it must.
-void Member::ProbeNearbyForests() {
-  std::vector<NodeId> forests = layout_.preferred_forests();
-  std::erase_if(forests, [this](NodeId forest) { return !IsForestServing(forest); });
-  if (layout_.is_large()) {
-    const size_t unreachable_count =
-        std::ranges::find_if_not(forests, std::bind_front(&Member::IsForestUnreachable, this)) -
-        forests.begin();
-    forests.resize(std::min(std::max<size_t>(2 * unreachable_count, 1), forests.size()));
-  }
-  for (const NodeId forest : forests) prober_.ProbeNode(forest);
-}
-
-void Member::HandleUnreachableForest(NodeId forest) {
-  if (IsForestServing(forest)) prober_.ProbeNode(forest);
-  // A forest replica needs the peer itself, and no substitute for it.
-  if (runtime().GetAddress().service != ServiceKind::kForest) ProbeNearbyForests();
-}
-
-// Every serving forest replica reaches the log leader, since it reports to it. A checkpoint is not
-// relayed, because its size would delay the log.
-std::optional<NodeId> Member::ChooseRelay(Address destination, const wire::Message& message) {
-  if (destination.service != ServiceKind::kForest || !message.has_cluster() ||
-      !IsForestServing(destination.node)) {
-    return std::nullopt;
-  }
-  prober_.ProbeNode(destination.node);
-  const std::optional<NodeId> leader = log_.leader();
-  if (!IsForestUnreachable(destination.node) || leader == node() || leader == destination.node) {
-    return std::nullopt;
-  }
-  return leader;
-}
-
-// A forest service relays, and not a gateway, because FencedService lets it send no message of a
-// replaced history under the stamp of the current one.
-void Member::RelayMessage(NodeId sender, wire::Message message) {
-  const Address destination{message.relay_to(), runtime().GetAddress().service};
-  message.set_relayed_from(sender);
-  runtime().Send(destination, std::move(message));
 }
 
 void Member::RefreshPlacement() {
@@ -270,31 +209,19 @@ void Member::SendReport() {
     AddResourceMetrics(*report.mutable_metrics(), runtime().GetResourceUsage());
     AddMetric(*report.mutable_metrics(), "has_storage_failure",
               report.has_storage_failure() ? 1 : 0);
-<<<<<<< HEAD
     AddMetric(*report.mutable_metrics(), "free_disk_bytes",
               runtime().GetFileSystem().GetFreeBytes());
     AddMetric(*report.mutable_metrics(), "free_memory_bytes", report.free_memory_bytes());
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
     AddMetric(*report.mutable_metrics(), "corrupt_checkpoints_total", corrupt_checkpoint_count_);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   PublishStatus(report);
   if (report.replicas().empty()) report.clear_metrics();
   batch.set_is_idle(has_reported_ && report.replicas().empty());
 
-<<<<<<< HEAD
   report_send_time_ = runtime().GetTime();
   auto complete_report = std::bind_front(&Member::CompleteReport, this, report.replicas());
-  rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * kLeaderCallTimeout,
-            std::move(complete_report));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * kLeaderCallTimeout,
-            std::bind_front(&Member::CompleteReport, this));
-=======
   rpc_.Call({node(), ServiceKind::kGateway}, std::move(request), 2 * timeouts().call_timeout,
-            std::bind_front(&Member::CompleteReport, this));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+            std::move(complete_report));
 }
 
 void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::Message>& result) {
@@ -303,7 +230,6 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
   has_reported_ = true;
   const wire::ReportReply& reply = result->cluster().report_reply();
   last_reply_stamp_ = reply.stamp();
-<<<<<<< HEAD
   is_log_full_ = reply.is_log_full();
   wait_reason_ = reply.wait_reason();
   required_checkpoint_version_ = Version(reply.required_checkpoint_version());
@@ -313,18 +239,7 @@ void Member::CompleteReport(const ReplicaReports& replicas, const Result<wire::M
     // A limit of 0 releases all free pages.
     runtime().MeasureRequiredMemory(GetMemoryReserve().peak_array_bytes, /*max_bytes=*/0);
   }
-  serving_forests_.clear();
-  for (const wire::ReportReply::Forest& forest : reply.serving_forests()) {
-    serving_forests_[forest.node()] = forest.apply_duration();
-  }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  serving_forests_.clear();
-  for (const wire::ReportReply::Forest& forest : reply.serving_forests()) {
-    serving_forests_[forest.node()] = forest.apply_duration();
-  }
-=======
   serving_forests_ = {reply.serving_forests().begin(), reply.serving_forests().end()};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   RefreshPlacement();
   HandleReportReply(reply);
   UpdateCatchUp(replicas, Version(reply.truncated_version()));
@@ -362,7 +277,7 @@ void Member::RemoveObsoleteCheckpoints(Version truncated_version) {
   if (FindReplica(placement_->forest(), node())) assigned_names.emplace(kForestCheckpointName);
   for (const wire::ReplicaSet& replicas : placement_->slots()) {
     if (FindReplica(replicas, node())) {
-      assigned_names.insert(GetSlotCheckpointName(*placement_, Slot(replicas.slot())));
+      assigned_names.insert(GetSlotCheckpointName(Slot(replicas.slot())));
     }
   }
   runtime().RunInBackground(

@@ -7,13 +7,8 @@
 #include <string>
 #include <vector>
 
-<<<<<<< HEAD
-#include "cluster/member/progress_monitor.h"
-#include "cluster/member/reachability_prober.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 #include "cluster/member/metrics.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+#include "cluster/member/progress_monitor.h"
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/cluster_map.h"
 #include "cluster/topology/slot_table.h"
@@ -50,18 +45,15 @@ class Member : public Service {
   SourceSpeedTable& source_speeds() { return source_speeds_; }
   LogClient& log() { return log_; }
   const ClusterOptions& options() const { return context_.options; }
-<<<<<<< HEAD
   const NodeContext& context() const { return context_; }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   const Timeouts& timeouts() const { return options().timeouts; }
   FailureMonitor& failure_monitor() const { return context_.failure_monitor; }
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   const Witness& witness() const { return context_.witness; }
   // Changes only before HandleReportReply, or while the service is inactive.
   const wire::Placement& placement() const { return *placement_; }
   const CellLayout& layout() const { return layout_; }
-  // ListActiveSlots(placement()).
+  uint32_t slot_count() const { return placement_->slots_size(); }
+  // All slots, in ascending order.
   const std::vector<Slot>& slots() const { return slots_; }
 
   // Returns a history that contains this service's state, or nullopt if the node has left that.
@@ -73,24 +65,8 @@ class Member : public Service {
   Version required_checkpoint_version() const { return required_checkpoint_version_; }
   TimePoint report_send_time() const { return report_send_time_; }
   bool IsForestServing(NodeId node) const;
-<<<<<<< HEAD
-  // The same, for CellRanking::GetApplyDuration.
-  double GetApplyDuration(NodeId node) const;
-  // True for a serving replica that has not answered this service's last probe.
-  bool IsForestUnreachable(NodeId node) const { return prober_.IsUnreachable(node); }
-  // Up to `count` forests: the two most preferred, then those that serve and are not unreachable,
-  // then the others.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // The same, for CellRanking::GetApplyDuration.
-  double GetApplyDuration(NodeId node) const;
   // Up to `count` forests: the two most preferred, then the serving ones, then the others.
-=======
-  // Up to `count` forests: the two most preferred, then the serving ones, then the others.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   std::vector<NodeId> ListNearbyForests(size_t count) const;
-  // Call it when a forest node has failed a request. The probes continue while a serving replica is
-  // unreachable.
-  void ProbeNearbyForests();
 
   // A checkpoint could not be stored. Repeated failures get this node's replicas replaced.
   void RecordStorageFailure(std::string_view cause);
@@ -106,9 +82,6 @@ class Member : public Service {
   virtual void HandleReportReply(const wire::ReportReply& reply) = 0;
 
  private:
-  void HandleUnreachableForest(NodeId forest);
-  std::optional<NodeId> ChooseRelay(Address destination, const wire::Message& message);
-  void RelayMessage(NodeId sender, wire::Message message);
   void RefreshPlacement();
   void PublishStatus(const wire::ServiceReport& report);
   void FillResourceState(wire::ServiceReport& report) const;
@@ -128,15 +101,8 @@ class Member : public Service {
   SourceSpeedTable source_speeds_;
   std::shared_ptr<const wire::Placement> placement_;
   CellLayout layout_;
-<<<<<<< HEAD
-  std::map<NodeId, double> serving_forests_;  // With their apply durations.
-  ReachabilityProber prober_{rpc_, [this](NodeId forest) { HandleUnreachableForest(forest); }};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  std::map<NodeId, double> serving_forests_;  // With their apply durations.
-=======
   std::vector<Slot> slots_ = ListActiveSlots(*placement_);
   std::set<NodeId> serving_forests_;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   Version truncated_version_;
   wire::ReportStamp last_reply_stamp_;
   bool has_reported_ = false;
@@ -147,18 +113,12 @@ class Member : public Service {
   // An inactive service then reports too, since the replies tell it when to delete them.
   bool has_started_with_files_ = false;
   std::optional<TimePoint> storage_failure_time_;
-<<<<<<< HEAD
   TimePoint next_probe_time_ = TimePoint::min();
   ProgressMonitor progress_monitor_{context_.options.replacement_timeout};
   // When a replica had last been stalled for the replacement timeout.
   std::optional<TimePoint> stall_time_;
   bool is_disk_stalled_ = false;
-  std::optional<TimePoint> staging_request_time_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  std::optional<TimePoint> staging_request_time_;
-=======
   uint64_t corrupt_checkpoint_count_ = 0;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 }  // namespace spantree

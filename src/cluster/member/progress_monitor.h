@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "graph/ids.h"
+#include "graph/slot.h"
 #include "io/runtime.h"
 
 namespace spantree {

@@ -6,14 +6,7 @@ namespace spantree {
 
 std::shared_ptr<const ForestView> PublishedView::GetView(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
-<<<<<<< HEAD
-  const bool is_valid = reset_count_ == witness_.reset_count() && !witness_.has_successor();
-  return now < expiry_time_ && is_valid ? view_ : nullptr;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  return now < expiry_time_ && generation_ == witness_.generation() ? view_ : nullptr;
-=======
   return HasLease(replica_.view, now) ? replica_.view : nullptr;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 std::shared_ptr<const ForestView> PublishedView::FindReadyView(std::span<const Query> queries,

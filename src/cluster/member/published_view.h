@@ -37,15 +37,6 @@ class PublishedView {
 
   // Returns null unless a view is set and has a lease at `now`.
   std::shared_ptr<const ForestView> GetView(TimePoint now) const;
-<<<<<<< HEAD
-  // The following views are withdrawn as soon as that of the Witness differs.
-  void SetResetCount(uint64_t reset_count) { reset_count_ = reset_count; }
-  void SetView(std::shared_ptr<const ForestView> view);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // The following views are withdrawn as soon as the Witness leaves `generation`.
-  void StartGeneration(uint64_t generation) { generation_ = generation; }
-  void SetView(std::shared_ptr<const ForestView> view);
-=======
   // Returns the newest view at `min_version` or later that has a lease and answers `queries`
   // without waiting for a path index, or null.
   std::shared_ptr<const ForestView> FindReadyView(std::span<const Query> queries,
@@ -56,27 +47,18 @@ class PublishedView {
   // there is one. It replaces the previous request.
   bool RequestNotification(Version version);
 
-  // The following views are withdrawn as soon as the Witness leaves `generation`.
-  void StartGeneration(uint64_t generation) { generation_ = generation; }
+  // The following views are withdrawn as soon as that of the Witness differs.
+  void SetResetCount(uint64_t reset_count) { reset_count_ = reset_count; }
   bool SetReplica(PublishedReplica replica);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void AddLease(ReadLease lease, TimePoint now);
 
  private:
   // These require `mutex_`.
-  bool IsWithdrawn() const { return generation_ != witness_.generation(); }
+  bool IsWithdrawn() const { return reset_count_ != witness_.reset_count() || witness_.has_successor(); }
   bool HasLease(const std::shared_ptr<const ForestView>& view, TimePoint now) const;
 
   const Witness& witness_;
-<<<<<<< HEAD
   std::atomic<uint64_t> reset_count_ = 0;
-  std::atomic<Version> base_version_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  std::atomic<uint64_t> generation_ = 0;
-  std::atomic<Version> base_version_;
-=======
-  std::atomic<uint64_t> generation_ = 0;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   mutable std::mutex mutex_;
   PublishedReplica replica_;
   // The newest earlier view with a path index, unless replica_.view had one when it was set.
