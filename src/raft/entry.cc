@@ -8,25 +8,21 @@ namespace spantree {
 
 void Entry::ReleasePayload() {
   if (header.kind == EntryKind::kCommand || !payload) return;
-  if (const size_t byte_count = GetWriteEffectsBytes(header); byte_count > 0) {
-    retained_effects = std::make_shared<const std::string>(*payload, 0, byte_count);
-  }
+  if (header.GetPrefixBytes() > 0)
+    retained_prefix = std::make_shared<const std::string>(GetPrefix());
   payload.reset();
 }
 
-wire::WriteEffects Entry::DecodeWriteEffects() const {
-  wire::WriteEffects effects;
-  if (const auto byte_count = static_cast<int>(GetWriteEffectsBytes(header)); byte_count > 0) {
-    const std::string& bytes = payload ? *payload : *retained_effects;
-    SPANTREE_CHECK(
-        byte_count <= std::ssize(bytes) && effects.ParseFromArray(bytes.data(), byte_count),
-        "index={} byte_count={}", header.index, byte_count);
-  }
-  return effects;
+std::string_view Entry::GetPrefix() const {
+  const size_t byte_count = header.GetPrefixBytes();
+  if (byte_count == 0) return {};
+  const std::string& bytes = payload ? *payload : *retained_prefix;
+  SPANTREE_CHECK(byte_count <= bytes.size(), "index={} prefix_bytes={}", header.index, byte_count);
+  return {bytes.data(), byte_count};
 }
 
-std::string_view Entry::GetUpdates() const {
-  return std::string_view(*payload).substr(GetWriteEffectsBytes(header));
+std::string_view Entry::GetBody() const {
+  return std::string_view(*payload).substr(header.GetPrefixBytes());
 }
 
 Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload) {
@@ -39,17 +35,15 @@ Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload
   return {header, std::make_shared<const std::string>(std::move(payload))};
 }
 
-Entry MakeWriteEntry(const EntryHeader& previous, const wire::WriteEffects& effects,
-                     std::string encoded_updates) {
-  const std::string prefix = effects.SerializeAsString();
+Entry MakePrefixedEntry(const EntryHeader& previous, std::string_view prefix, std::string body) {
   if (!prefix.empty()) {
     // An insertion would double the capacity, which the log's cache does not account for.
     std::string payload;
-    payload.reserve(prefix.size() + encoded_updates.size());
-    payload.append(prefix).append(encoded_updates).swap(encoded_updates);
+    payload.reserve(prefix.size() + body.size());
+    payload.append(prefix).append(body).swap(body);
   }
-  Entry entry = MakeEntry(previous, EntryKind::kUpdates, std::move(encoded_updates));
-  entry.header.coordinator = static_cast<uint32_t>(prefix.size());
+  Entry entry = MakeEntry(previous, EntryKind::kPrefixedData, std::move(body));
+  entry.header.prefix_bytes = static_cast<uint32_t>(prefix.size());
   return entry;
 }
 

@@ -27,17 +27,8 @@ struct LogPosition {
 
 // The application defines the other values.
 enum class EntryKind : uint16_t {
-  kCommand,  // The payload is a wire::LogCommand; an empty one is a no-op.
-<<<<<<< HEAD:src/log/entry.h
-  kUpdates,  // One write: an optional wire::WriteEffects, then its updates, which may be none.
-  kDelta,
-  kSyncMarker,  // In segment files only.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/entry.h
-  kUpdates,
-  kDelta,
-  kSyncMarker,  // In segment files only.
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/entry.h
+  kCommand,       // The payload is a wire::LogCommand; an empty one is a no-op.
+  kPrefixedData,  // The first EntryHeader::prefix_bytes of the payload always stay in memory.
 };
 
 // Stored and sent as it is laid out.
@@ -49,17 +40,13 @@ struct EntryHeader {
   uint16_t application_flags = 0;
   uint32_t payload_bytes = 0;
   uint64_t payload_hash = 0;
-  std::array<uint64_t, 3> application_fields{};
+  std::array<uint32_t, 5> application_fields{};
+  uint32_t prefix_bytes = 0;  // In other kinds than kPrefixedData, one more application field.
 
   LogPosition GetPosition() const { return {term, index}; }
+  uint32_t GetPrefixBytes() const { return kind == EntryKind::kPrefixedData ? prefix_bytes : 0; }
 };
 static_assert(sizeof(EntryHeader) == 88);
-
-// A write has no coordinator, so that field holds the size of its WriteEffects. It is 0 up to
-// log 3.
-inline uint32_t GetWriteEffectsBytes(const EntryHeader& header) {
-  return header.kind == EntryKind::kUpdates ? header.coordinator : 0;
-}
 
 struct EntryLocation {
   uint64_t segment = 0;
@@ -72,15 +59,15 @@ struct Entry {
   EntryHeader header;
   // Null if it is on disk only. The payload of a command is always in memory.
   std::shared_ptr<const std::string> payload;
-  EntryLocation location;                               // Set once the entry is durable.
-  std::shared_ptr<const std::string> retained_effects;  // The start of a released payload.
+  EntryLocation location;                              // Set once the entry is durable.
+  std::shared_ptr<const std::string> retained_prefix;  // Of a released payload.
 
   size_t GetByteCount() const { return sizeof(header) + header.payload_bytes; }
-  // Frees the part of the payload that LogState does not read.
+  // Frees the payload, apart from its prefix. It has no effect on a command.
   void ReleasePayload();
-  // These two are for kUpdates. The second requires the payload.
-  wire::WriteEffects DecodeWriteEffects() const;
-  std::string_view GetUpdates() const;
+  std::string_view GetPrefix() const;
+  // Returns the payload after the prefix. It requires `payload`.
+  std::string_view GetBody() const;
 };
 
 // The state after the entries through `last_header`, which are discarded.
@@ -94,9 +81,8 @@ struct Snapshot {
 // Returns the entry that follows `previous` and has its application_state.
 Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload);
 
-// Like MakeEntry, for kUpdates.
-Entry MakeWriteEntry(const EntryHeader& previous, const wire::WriteEffects& effects,
-                     std::string encoded_updates);
+// Like MakeEntry, for kPrefixedData.
+Entry MakePrefixedEntry(const EntryHeader& previous, std::string_view prefix, std::string body);
 
 bool HasAllPayloads(std::span<const Entry> entries);
 

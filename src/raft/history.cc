@@ -6,16 +6,6 @@
 namespace spantree {
 namespace {
 
-<<<<<<< HEAD:src/log/history.cc
-// Returns null if `number` is the last timeline.
-const wire::Timeline* FindNextTimeline(const wire::History& history, uint64_t number) {
-  const auto& timelines = history.timelines();
-  const auto next =
-      std::partition_point(timelines.begin(), timelines.end(),
-                           [number](const auto& each) { return each.number() <= number; });
-  return next == timelines.end() ? nullptr : &*next;
-}
-
 // Returns the first timeline of the last generation.
 const wire::Timeline& GetGenerationStart(const wire::History& history) {
   const uint64_t forced_count = GetLastTimeline(history).forced_count();
@@ -40,11 +30,6 @@ uint64_t FindLastUncontradictedTimeline(const wire::History& left, const wire::H
   return GetLastTimeline(left).number();
 }
 
-uint64_t FindLastCommonTimeline(const wire::History& left, const wire::History& right) {
-  return std::min(FindLastUncontradictedTimeline(left, right),
-                  FindLastUncontradictedTimeline(right, left));
-}
-
 // True if `history` has an entry of the timeline `common` that `other` lacks, and whose commit was
 // known before an election ended that timeline. An election also commits the entries of its winner.
 bool HasOwnCommits(const wire::History& history, const wire::History& other, uint64_t common) {
@@ -55,32 +40,6 @@ bool HasOwnCommits(const wire::History& history, const wire::History& other, uin
 
 // Of two diverged histories, one that lacks a known commit of the other is the fork, and otherwise
 // the one that started later. The last two criteria are for the timelines of earlier releases.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/history.cc
-// Returns null if `number` is the last timeline.
-const wire::Timeline* FindNextTimeline(const wire::History& history, uint64_t number) {
-  const auto& timelines = history.timelines();
-  const auto next =
-      std::partition_point(timelines.begin(), timelines.end(),
-                           [number](const auto& each) { return each.number() <= number; });
-  return next == timelines.end() ? nullptr : &*next;
-}
-
-uint64_t FindLastCommonTimeline(const wire::History& left, const wire::History& right) {
-  for (const wire::Timeline& timeline : left.timelines()) {
-    const wire::Timeline* other = FindNextTimeline(right, timeline.number() - 1);
-    if (other && other->number() == timeline.number() && other->id() != timeline.id()) {
-      return timeline.number() - 1;
-    }
-  }
-  return std::min(GetLastTimeline(left).number(), GetLastTimeline(right).number());
-}
-
-// Of two diverged histories, the one that left their common timeline first has lost committed
-// entries. If both left it at the same position, the one with the older list has former members.
-=======
-// Of two diverged histories, the one that left their common timeline first has lost committed
-// entries. If both left it at the same position, the one with the older list has former members.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/history.cc
 bool Outranks(const wire::History& left, const wire::History& right) {
   const uint64_t common = FindLastCommonTimeline(left, right);
   const auto get_rank = [common](const wire::History& history, const wire::History& other) {
@@ -152,10 +111,8 @@ const wire::Timeline& GetLastTimeline(const wire::History& history) {
   return timelines.empty() ? wire::Timeline::default_instance() : *timelines.rbegin();
 }
 
-<<<<<<< HEAD:src/log/history.cc
 uint64_t GetGenerationId(const wire::History& history) { return GetGenerationStart(history).id(); }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/history.cc
-=======
+
 const wire::Timeline* FindNextTimeline(const wire::History& history, uint64_t number) {
   const auto& timelines = history.timelines();
   const auto next =
@@ -165,15 +122,9 @@ const wire::Timeline* FindNextTimeline(const wire::History& history, uint64_t nu
 }
 
 uint64_t FindLastCommonTimeline(const wire::History& left, const wire::History& right) {
-  for (const wire::Timeline& timeline : left.timelines()) {
-    const wire::Timeline* other = FindNextTimeline(right, timeline.number() - 1);
-    if (other && other->number() == timeline.number() && other->id() != timeline.id()) {
-      return timeline.number() - 1;
-    }
-  }
-  return std::min(GetLastTimeline(left).number(), GetLastTimeline(right).number());
+  return std::min(FindLastUncontradictedTimeline(left, right),
+                  FindLastUncontradictedTimeline(right, left));
 }
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/history.cc
 
 void AppendTimeline(wire::History& history, const wire::Timeline& timeline) {
   auto& timelines = *history.mutable_timelines();

@@ -13,15 +13,11 @@ namespace spantree {
 inline constexpr int kMaxTimelineCount = 256;
 
 const wire::Timeline& GetLastTimeline(const wire::History& history);
-<<<<<<< HEAD:src/log/history.h
 // Returns the id of the last timeline that a recovery has started, or 0 if there is none.
 uint64_t GetGenerationId(const wire::History& history);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/history.h
-=======
 // Returns null if `number` is the last timeline.
 const wire::Timeline* FindNextTimeline(const wire::History& history, uint64_t number);
 uint64_t FindLastCommonTimeline(const wire::History& left, const wire::History& right);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/history.h
 void AppendTimeline(wire::History& history, const wire::Timeline& timeline);
 
 // Returns the last position of `history` in its timeline `number`.

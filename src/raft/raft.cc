@@ -23,7 +23,6 @@ Raft::Raft(RaftConfig config, StoredLog stored)
       log_(std::move(stored.snapshot), std::move(stored.entries)),
       hard_state_(stored.hard_state),
       durable_hard_state_(stored.hard_state),
-      lacks_entry_files_(stored.lacks_entry_files),
       // The election needs the addresses of the voters, which are in the state committed by then.
       commit_index_(
           std::max(log_.GetSnapshotIndex(), log_.GetMembers(log_.GetLastIndex()).commit_index())),

@@ -23,23 +23,6 @@
 
 namespace spantree {
 
-<<<<<<< HEAD:src/log/raft.h
-inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(50);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft.h
-inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(50);
-
-struct RecoveryReview {
-  bool is_permitted = false;
-  uint64_t known_forced_count = 0;  // The highest Timeline::forced_count that the node has seen.
-};
-
-=======
-struct RecoveryReview {
-  bool is_permitted = false;
-  uint64_t known_forced_count = 0;  // The highest Timeline::forced_count that the node has seen.
-};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft.h
-
 // Why the last pre-vote led to no election.
 struct FailedPreVote {
   std::vector<NodeId> silent_voters;  // Of a recovery election.
@@ -53,26 +36,18 @@ struct RaftConfig {
   wire::LogMembers known_members;
   uint64_t boot_nonce = 0;  // Random and nonzero. It also seeds the election timeouts.
   // Called before a recovery election starts, and again before it is won.
-<<<<<<< HEAD:src/log/raft.h
-  std::function<bool(const RaftLog&, const RecoveryAttempt&)> permits_recovery;
-  // Adds what the node knows beyond its log to the timeline that is to follow it. May be empty.
+  // `boots_hash` is of the voters' boot nonces.
+  std::function<bool(const RaftLog&, uint64_t boots_hash, Term)> permits_recovery;
+  // Adds the application's fields to the timeline that is to follow the log. May be empty.
   std::function<void(const RaftLog&, wire::Timeline&)> complete_timeline;
   // True while the disk is known to be a copy, which may be old. May be empty.
   std::function<bool()> is_restored_copy;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft.h
-  std::function<RecoveryReview(const RaftLog&, const RecoveryAttempt&)> review_recovery;
-=======
-  // `boots_hash` is of the voters' boot nonces.
-  std::function<RecoveryReview(const RaftLog&, uint64_t boots_hash, Term)> review_recovery;
-  // Optional. Adds the application's fields to the timeline that starts after the entry `base`.
-  std::function<void(const EntryHeader& base, wire::Timeline&)> annotate_timeline;
   // True if the process whose messages this member last got from a node is known to be reachable.
   // Its silence then means that it is busy, which causes no election for kMaxBusyTicks.
   std::function<bool(NodeId)> is_process_alive = [](NodeId) { return false; };
   // For how many ticks a node has had no round trip with this one. A leader's heartbeats do not
   // cancel that time, since it may send without receiving.
   std::function<int(NodeId)> count_silent_ticks = [](NodeId) { return 0; };
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft.h
 };
 
 enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
@@ -166,18 +141,14 @@ class Raft {
   uint64_t StartConfirmationRound();
   uint64_t GetConfirmedRound() const;
   std::vector<NodeId> GetActiveMembers() const;
-<<<<<<< HEAD:src/log/raft.h
   std::vector<NodeId> ListStalledMembers() const;
   // Only the leader's storage is known to be degraded. It steps down once the others confirm that.
   bool MustYieldToFollowers() const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft.h
-=======
   // True if `node` is a follower that stores what was committed 250 to 300 ms ago.
   bool IsKeepingUp(NodeId node) const;
   bool IsWindowFull(NodeId follower) const { return followers_.at(follower).IsWindowFull(); }
   // The last index that each follower and learner has stored.
   std::map<NodeId, LogIndex> GetMatchIndexes() const;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft.h
   // False if every majority includes a follower with degraded storage.
   bool HasStorageQuorum() const;
   // True if every majority of responsive voters includes one whose disk is stalled.
@@ -258,16 +229,10 @@ class Raft {
   void HandleAppendResponse(NodeId follower, const wire::RaftMessage& message);
   void TrackBoot(NodeId follower, const wire::RaftMessage& message);
   bool IsAdmitted(const Progress& progress) const;
-  uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const;
+  uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::*field) const;
   void AdvanceCommitIndex();
-<<<<<<< HEAD:src/log/raft.h
-  bool HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const;
-  void ReleaseEntries(TimePoint now);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft.h
-  void ReleaseEntries(TimePoint now);
-=======
+  bool HasQuorumWithoutFault(bool has_own_fault, bool Progress::*has_fault) const;
   void StartRounds();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft.h
   void Replicate(NodeId follower, Progress& progress);
   wire::AppendRequest& AddAppendRequest(NodeId follower, Progress& progress);
   void SendSnapshot(NodeId follower, Progress& progress);
@@ -291,7 +256,6 @@ class Raft {
   RaftLog log_;
   HardState hard_state_;
   HardState durable_hard_state_;
-  const bool lacks_entry_files_;  // At the start.
   RaftRole role_ = RaftRole::kFollower;
   std::optional<NodeId> leader_;
   LogIndex commit_index_;

@@ -1,16 +1,8 @@
 // Elections. A pre-vote decides which kind follows: an ordinary election needs a majority of active
-<<<<<<< HEAD:src/log/raft_election.cc
 // members, and a recovery election needs all its electors, in the boots that answered the pre-vote.
 #include <ranges>
 
-#include "log/raft.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_election.cc
-// members, and a recovery election needs all members, in the boots that answered the pre-vote.
-#include "log/raft.h"
-=======
-// members, and a recovery election needs all members, in the boots that answered the pre-vote.
 #include "raft/raft.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_election.cc
 
 namespace spantree {
 namespace {
@@ -59,17 +51,11 @@ void Raft::ApplyLeaderSilence() {
 
 void Raft::AdvanceElectionTimer() {
   if (durable_hard_state_.term != term() && !leader_) return;
-<<<<<<< HEAD:src/log/raft_election.cc
   const bool prefers_others = IsStorageDegraded() || is_storage_stalled_;
-  if (++elapsed_ticks_ < timeout_ticks_ + (prefers_others ? kDegradedStorageDelayTicks : 0)) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_election.cc
-  if (++elapsed_ticks_ < timeout_ticks_ + (IsStorageDegraded() ? kDegradedStorageDelayTicks : 0)) {
-=======
   ++elapsed_ticks_;
   ApplyLeaderSilence();
-  if (elapsed_ticks_ < timeout_ticks_ + (IsStorageDegraded() ? kDegradedStorageDelayTicks : 0) ||
+  if (elapsed_ticks_ < timeout_ticks_ + (prefers_others ? kDegradedStorageDelayTicks : 0) ||
       HasBusyLeader()) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_election.cc
     if (role_ != RaftRole::kFollower) RequestVotes();
     CountVotes();  // The review of a recovery may have changed.
   } else {
@@ -256,7 +242,6 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   response.set_is_granted(is_granted);
   response.set_candidate_nonce(candidate_nonce);
   response.set_has_joined(hard_state_.has_joined);
-<<<<<<< HEAD:src/log/raft_election.cc
   response.set_has_lost_entries(
       hard_state_.lost_position > candidate_position ||
       (is_rejoining_ && config_.is_restored_copy && config_.is_restored_copy()));
@@ -264,19 +249,6 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
   const bool has_had_entries =
       log_.GetLastIndex() > 0 || (lost_index > 0 && lost_index != kUnknownLostIndex);
   response.set_is_founder(!has_had_entries && config_.known_members.revision() == 0);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_election.cc
-  response.set_has_lost_entries(hard_state_.lost_position > candidate_position);
-  response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0 &&
-                          !response.has_lost_entries());
-  response.set_forces_recovery(config_.force_recovery && is_rejoining_ &&
-                               uptime_ticks_ >= kForcedRecoveryDelayTicks);
-=======
-  response.set_has_lost_entries(hard_state_.lost_position > candidate_position);
-  response.set_is_founder(log_.GetLastIndex() == 0 && config_.known_members.revision() == 0 &&
-                          (lacks_entry_files_ || !response.has_lost_entries()));
-  response.set_forces_recovery(config_.force_recovery && is_rejoining_ &&
-                               uptime_ticks_ >= kForcedRecoveryDelayTicks);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_election.cc
   return response;
 }
 
@@ -337,49 +309,11 @@ bool Raft::HasRecoveryQuorum() const {
          (founder_count == voter_count ? undamaged_count : intact_count) >= min_intact_count;
 }
 
-<<<<<<< HEAD:src/log/raft_election.cc
 bool Raft::CanRecover() const {
   if (!HasRecoveryQuorum()) return false;
-  RecoveryAttempt attempt{.last_version = log_.GetLastHeader().version.value, .term = term()};
-  for (const auto& [voter, vote] : votes_) {
-    attempt.boots_hash = MixBits(attempt.boots_hash + vote.boot_nonce);
-  }
-  return config_.permits_recovery(log_, attempt);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_election.cc
-RecoveryReview Raft::ReviewRecovery() const {
-  RecoveryAttempt attempt{.last_version = log_.GetLastHeader().version.value, .term = term()};
-  for (const auto& [voter, vote] : votes_) {
-    attempt.boots_hash = MixBits(attempt.boots_hash + vote.boot_nonce);
-  }
-  return config_.review_recovery(log_, attempt);
-}
-
-bool Raft::CanRecover() const { return HasRecoveryQuorum() && ReviewRecovery().is_permitted; }
-
-bool Raft::CanForceRecovery() const {
-  bool is_forced = false;
-  for (const auto& [voter, vote] : votes_) {
-    if (!vote.response.is_granted()) return false;
-    is_forced |= vote.response.forces_recovery();
-  }
-  return is_forced && votes_.size() >= GetQuorumSize();
-=======
-RecoveryReview Raft::ReviewRecovery() const {
   uint64_t boots_hash = 0;
   for (const auto& [voter, vote] : votes_) boots_hash = MixBits(boots_hash + vote.boot_nonce);
-  return config_.review_recovery(log_, boots_hash, term());
-}
-
-bool Raft::CanRecover() const { return HasRecoveryQuorum() && ReviewRecovery().is_permitted; }
-
-bool Raft::CanForceRecovery() const {
-  bool is_forced = false;
-  for (const auto& [voter, vote] : votes_) {
-    if (!vote.response.is_granted()) return false;
-    is_forced |= vote.response.forces_recovery();
-  }
-  return is_forced && votes_.size() >= GetQuorumSize();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_election.cc
+  return config_.permits_recovery(log_, boots_hash, term());
 }
 
 }  // namespace spantree

@@ -51,16 +51,7 @@ wire::Timeline Raft::MakeTimeline() const {
   timeline.set_id(MixBits(config_.boot_nonce + term()));
   timeline.set_forced_count(previous.forced_count());
   *timeline.mutable_base_position() = EncodePosition(base.GetPosition());
-<<<<<<< HEAD:src/log/raft_leader.cc
-  timeline.set_base_epoch(base.epoch.value);
-  timeline.set_base_epoch_version(base.epoch_version.value);
   if (config_.complete_timeline) config_.complete_timeline(log_, timeline);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
-  timeline.set_base_epoch(base.epoch.value);
-  timeline.set_base_epoch_version(base.epoch_version.value);
-=======
-  if (config_.annotate_timeline) config_.annotate_timeline(base, timeline);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
   return timeline;
 }
 
@@ -95,52 +86,33 @@ bool Raft::MustYieldToFollowers() const {
 void Raft::CheckQuorum() {
   size_t live_count = 1;
   size_t successor_count = 0;
-<<<<<<< HEAD:src/log/raft_leader.cc
   // Disks that are all slow have calls in progress at the same time, and a new leader would not
   // help.
   size_t idle_successor_count = 0;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
-=======
   std::optional<std::tuple<bool, LogIndex, NodeId>> best_successor;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
   for (auto& [follower, progress] : followers_) {
     progress.silent_ticks = std::min(progress.silent_ticks + 1, kMaxBusyTicks);
     if (!IsVoter(GetMembers(), follower)) continue;
     const bool is_live = progress.silent_ticks <
                          (config_.is_process_alive(follower) ? kMaxBusyTicks : kQuorumTimeoutTicks);
     // An admitted follower needs only time to catch up, and a new election would not help it.
-<<<<<<< HEAD:src/log/raft_leader.cc
-    live_count += progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0;
-    if (!CanSucceedLeader(progress)) continue;
-    ++successor_count;
-    idle_successor_count += progress.match_index == progress.received_index;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
-    live_count += progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0;
-    successor_count += progress.is_active && !progress.is_storage_degraded;
-=======
     live_count +=
         is_live && (progress.is_active || IsAdmitted(progress) || progress.boot_nonce == 0);
-    if (!progress.IsResponsive() || !progress.is_active || progress.is_storage_degraded) continue;
+    if (!progress.IsResponsive() || !CanSucceedLeader(progress)) continue;
     ++successor_count;
+    idle_successor_count += progress.match_index == progress.received_index;
+    if (progress.is_stopping) continue;
     best_successor = std::max(
         best_successor, std::optional(std::tuple(is_live, progress.received_index, follower)));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
   }
-<<<<<<< HEAD:src/log/raft_leader.cc
-  if (live_count < GetQuorumSize() || (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
-      (is_storage_stalled_ && idle_successor_count >= GetQuorumSize())) {
-    BecomeFollower();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
-  if (live_count < GetQuorumSize() || (IsStorageDegraded() && successor_count >= GetQuorumSize())) {
-    BecomeFollower();
-=======
-  if (live_count >= GetQuorumSize() && (!IsStorageDegraded() || successor_count < GetQuorumSize()))
-    return;
+  const bool must_step_down = live_count < GetQuorumSize() ||
+                              (IsStorageDegraded() && successor_count >= GetQuorumSize()) ||
+                              (is_storage_stalled_ && idle_successor_count >= GetQuorumSize());
+  if (!must_step_down) return;
   // The followers would take this member for a busy leader.
   if (best_successor) {
     const NodeId successor = std::get<NodeId>(*best_successor);
     AddAppendRequest(successor, followers_.at(successor)).set_starts_election(true);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
   }
   BecomeFollower();
 }
@@ -189,7 +161,7 @@ bool Raft::IsAdmitted(const Progress& progress) const {
 }
 
 // Returns the highest value that a majority of the voters has reached, counting only active ones.
-uint64_t Raft::GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const {
+uint64_t Raft::GetQuorumValue(uint64_t own_value, uint64_t Progress::*field) const {
   boost::container::small_vector<uint64_t, 8> values = {own_value};
   const wire::LogMembers& members = GetMembers();
   for (const auto& [follower, progress] : followers_) {
@@ -227,25 +199,6 @@ std::vector<NodeId> Raft::GetActiveMembers() const {
   return members;
 }
 
-<<<<<<< HEAD:src/log/raft_leader.cc
-std::vector<NodeId> Raft::ListStalledMembers() const {
-  std::vector<NodeId> members;
-  if (is_storage_stalled_) members.push_back(config_.self);
-  for (const auto& [follower, progress] : followers_) {
-    if (progress.is_storage_stalled) members.push_back(follower);
-  }
-  return members;
-}
-
-// False if every majority of responsive voters includes one with the fault.
-bool Raft::HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const {
-  size_t healthy_count = !has_own_fault;
-  size_t faulty_count = has_own_fault;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_leader.cc
-bool Raft::HasStorageQuorum() const {
-  size_t healthy_count = 1;
-  size_t degraded_count = 0;
-=======
 bool Raft::IsKeepingUp(NodeId node) const {
   const auto entry = followers_.find(node);
   return entry != followers_.end() && entry->second.IsResponsive() &&
@@ -258,10 +211,19 @@ std::map<NodeId, LogIndex> Raft::GetMatchIndexes() const {
   return indexes;
 }
 
-bool Raft::HasStorageQuorum() const {
-  size_t healthy_count = 1;
-  size_t degraded_count = 0;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_leader.cc
+std::vector<NodeId> Raft::ListStalledMembers() const {
+  std::vector<NodeId> members;
+  if (is_storage_stalled_) members.push_back(config_.self);
+  for (const auto& [follower, progress] : followers_) {
+    if (progress.is_storage_stalled) members.push_back(follower);
+  }
+  return members;
+}
+
+// False if every majority of responsive voters includes one with the fault.
+bool Raft::HasQuorumWithoutFault(bool has_own_fault, bool Progress::*has_fault) const {
+  size_t healthy_count = !has_own_fault;
+  size_t faulty_count = has_own_fault;
   for (const auto& [follower, progress] : followers_) {
     if (!progress.IsResponsive() || !IsVoter(GetMembers(), follower)) continue;
     ++(progress.*has_fault ? faulty_count : healthy_count);

@@ -21,7 +21,7 @@ RaftLog::RaftLog(std::shared_ptr<const Snapshot> snapshot, std::deque<Entry> dur
 }
 
 void RaftLog::RecordEntry(const Entry& entry) {
-  write_effects_bytes_ += GetWriteEffectsBytes(entry.header);
+  prefix_bytes_ += entry.header.GetPrefixBytes();
   if (entry.header.kind != EntryKind::kCommand) return;
   wire::LogCommand command;
   SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
@@ -103,7 +103,7 @@ void RaftLog::RemoveLastEntry() {
   } else if (index > evicted_index_) {
     cached_bytes_ -= entries_.back().GetByteCount();
   }
-  write_effects_bytes_ -= GetWriteEffectsBytes(entries_.back().header);
+  prefix_bytes_ -= entries_.back().header.GetPrefixBytes();
   entries_.pop_back();
   member_lists_.erase(index);
   timelines_.erase(index);
@@ -118,7 +118,7 @@ void RaftLog::Compact(std::shared_ptr<const Snapshot> snapshot) {
                  durable_index_);
   while (evicted_index_ < index) cached_bytes_ -= GetEntry(++evicted_index_).GetByteCount();
   for (; !entries_.empty() && entries_.front().header.index <= index; entries_.pop_front()) {
-    write_effects_bytes_ -= GetWriteEffectsBytes(entries_.front().header);
+    prefix_bytes_ -= entries_.front().header.GetPrefixBytes();
   }
   member_lists_.erase(member_lists_.begin(), member_lists_.upper_bound(index));
   timelines_.erase(timelines_.begin(), timelines_.upper_bound(index));
@@ -132,7 +132,7 @@ void RaftLog::InstallSnapshot(std::shared_ptr<const Snapshot> snapshot) {
   timelines_.clear();
   durable_index_ = 0;
   evicted_index_ = GetSnapshotIndex();
-  undurable_bytes_ = cached_bytes_ = write_effects_bytes_ = 0;
+  undurable_bytes_ = cached_bytes_ = prefix_bytes_ = 0;
 }
 
 void RaftLog::EvictPayloads(uint64_t max_bytes, LogIndex max_index) {

@@ -35,13 +35,7 @@ struct StoredLog {
   std::shared_ptr<const Snapshot> snapshot = std::make_shared<const Snapshot>();
   std::deque<Entry> entries;
   std::string corruption;  // Names the file and offset at which replay failed. Empty if none.
-<<<<<<< HEAD:src/log/raft_log.h
   bool has_records_without_origin = false;  // An earlier release wrote them.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/log/raft_log.h
-=======
-  // Despite `corruption`, no file shows that this member has ever stored an entry.
-  bool lacks_entry_files = false;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if):src/raft/raft_log.h
 
   const EntryHeader& GetLastHeader() const {
     return entries.empty() ? snapshot->last_header : entries.back().header;
@@ -70,8 +64,8 @@ class RaftLog {
 
   const Snapshot& snapshot() const { return *snapshot_; }
   LogIndex durable_index() const { return durable_index_; }
-  // Those of all entries. Unlike the updates, they stay in memory.
-  uint64_t write_effects_bytes() const { return write_effects_bytes_; }
+  // The sum of Entry::GetPrefix over all entries, which no eviction frees.
+  uint64_t prefix_bytes() const { return prefix_bytes_; }
   uint64_t undurable_bytes() const { return undurable_bytes_; }
   // The highest of any CommitRecord that this log has had, committed or not.
   LogIndex recorded_commit_index() const { return recorded_commit_index_; }
@@ -129,7 +123,7 @@ class RaftLog {
   std::map<LogIndex, wire::Timeline> timelines_;       // The same.
   LogIndex durable_index_;  // 0 while an installed snapshot is not durable.
   LogIndex evicted_index_;
-  uint64_t write_effects_bytes_ = 0;
+  uint64_t prefix_bytes_ = 0;
   uint64_t undurable_bytes_ = 0;  // Of the entries after durable_index_.
   uint64_t cached_bytes_ = 0;     // Of the entries in (evicted_index_, durable_index_].
   LogIndex recorded_commit_index_ = 0;

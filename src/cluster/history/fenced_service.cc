@@ -48,16 +48,8 @@ void FencedService::Send(Address destination, wire::Message message) {
     witness_.FillStamp(stamp);
     if (destination.node >= kFirstAliasId) stamp.set_cluster_id(witness_.cluster_id());
   }
-<<<<<<< HEAD
   // After FillStamp, so that no state from before a reset gets a stamp from after it.
-  if (!IsOutdated()) runtime_.Send(destination, std::move(message));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // After FillStamp, so that no state of an earlier generation gets a stamp of the current one.
-  if (!IsOutdated()) runtime_.Send(destination, std::move(message));
-=======
-  // After FillStamp, so that no state of an earlier generation gets a stamp of the current one.
   if (!IsOutdated()) failure_monitor_.SendMessage(runtime_, destination, std::move(message));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void FencedService::HandleMessage(Address last_hop, wire::Message message) {

@@ -18,20 +18,10 @@ class FencedService : public Service, private Runtime {
   // `reset_count` is that of the Witness.
   using Factory = std::function<std::unique_ptr<Service>(Runtime&, uint64_t reset_count)>;
 
-<<<<<<< HEAD
   // With `holds_replicas`, the service is destroyed at each reset of the Witness, and is created
   // again unless the Witness is stopped.
-  FencedService(Runtime& runtime, Witness& witness, bool holds_replicas, Factory create_service);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // With `holds_replicas`, the service is destroyed at the end of each generation, and is created
-  // again unless the Witness refuses service.
-  FencedService(Runtime& runtime, Witness& witness, bool holds_replicas, Factory create_service);
-=======
-  // With `holds_replicas`, the service is destroyed at the end of each generation, and is created
-  // again unless the Witness refuses service.
   FencedService(Runtime& runtime, Witness& witness, FailureMonitor& failure_monitor,
                 NodeStatusStore& status, bool holds_replicas, Factory create_service);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   void HandleMessage(Address last_hop, wire::Message message) override;
 
