@@ -119,8 +119,7 @@ CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& o
   }
   AppendMissingNodes(cells, preferred_forests_);
   AppendMissingNodes(forest.nodes(), preferred_forests_);
-<<<<<<< HEAD
-  if (is_large_ && preferred_forests_.size() > cells_.size()) {
+  if (GetTreeDepth(placement, options) > 1 && preferred_forests_.size() > cells_.size()) {
     // If three cells fail, the cause probably affects all. Their shards spread over the others.
     const auto others = std::span(preferred_forests_).subspan(cells_.size());
     std::ranges::rotate(others, others.subspan(shard_rank_ % others.size()).begin());
@@ -128,15 +127,12 @@ CellLayout::CellLayout(const wire::Placement& placement, const ClusterOptions& o
         std::span(preferred_forests_).subspan(std::min(kMinCellCount, cells_.size()));
     std::ranges::rotate(further, further.last(others.size()).begin());
   }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 
   auto& [parents, standby_peers] = tree_position_;
   if (!IsChildOfLog(placement, options, self)) parents = preferred_forests_;
   parents.resize(std::min(parents.size(), kMaxParentCount));
   if (IsHub(placement, self)) standby_peers = GetLogMembers(placement);
   if (IsCandidate(self)) AppendMissingNodes(forest.nodes(), standby_peers);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 bool CellLayout::IsCell(NodeId node) const { return std::ranges::count(cells_, node) > 0; }

@@ -7,8 +7,8 @@
 #include "cluster/topology/config.h"
 #include "cluster/topology/node_status.h"
 #include "cluster/topology/node_table.h"
-#include "log/members.h"
 #include "log/witness.h"
+#include "raft/members.h"
 #include "rpc/failure_monitor.h"
 
 namespace spantree {
@@ -16,7 +16,8 @@ namespace spantree {
 // The newest placement that any service of the node has received. Its revision never decreases.
 class ClusterMap {
  public:
-  explicit ClusterMap(wire::Placement placement);
+  explicit ClusterMap(wire::Placement placement)
+      : placement_(std::make_shared<const wire::Placement>(std::move(placement))) {}
 
   std::shared_ptr<const wire::Placement> GetPlacement() const;
   // Ignores a `placement` that is not newer. Tells `runtime` the addresses of the new nodes.

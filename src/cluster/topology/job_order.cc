@@ -16,22 +16,7 @@ std::span<NodeId> GetHomeNodes(wire::Placement& placement) {
   return {nodes.mutable_data(), static_cast<size_t>(nodes.size())};
 }
 
-uint32_t GetSpeed(const wire::Placement& placement, NodeId node) {
-  return FindNode(placement, node)->processor_speed();
-}
-
 }  // namespace
-
-void OrderJobsBySpeed(wire::Placement& placement, const ClusterOptions& options) {
-  const std::span<NodeId> nodes = GetHomeNodes(placement);
-  const std::span<NodeId> jobs = nodes.first(CountEpochJobs(placement, options));
-  const size_t cell_count = CountCells(placement, options);
-  // The candidates without shards follow the cells in the map, but precede them in speed.
-  std::ranges::rotate(jobs, jobs.subspan(cell_count).begin());
-  std::ranges::stable_sort(nodes, std::greater(), std::bind_front(GetSpeed, std::cref(placement)));
-  std::ranges::rotate(jobs, jobs.last(cell_count).begin());
-  *placement.mutable_forest()->mutable_nodes() = placement.forest().home_nodes();
-}
 
 void ReassignFaultyJobs(wire::Placement& placement, const ClusterOptions& options,
                         const ConditionSource& get_condition) {
@@ -55,8 +40,9 @@ void ReassignFaultyJobs(wire::Placement& placement, const ClusterOptions& option
   for (const NodeId node : nodes.first(job_count)) {
     // The last read replica has all the reads, and would be a slower cell than the remaining ones.
     if (read_replicas.size() <= 1) return;
-    const NodeId fastest = std::ranges::max(read_replicas, {}, [&](NodeId replica) {
-      return std::pair(!is_slow(replica), GetSpeed(placement, replica));
+    const NodeId fastest = std::ranges::min(read_replicas, {}, [&](NodeId replica) {
+      const uint64_t duration = get_forest(replica).apply_ns_per_change;
+      return std::tuple(is_slow(replica), duration == 0, duration);
     });
     const bool is_lost = !FindReplica(placement.forest(), node) || get_forest(node).is_lost;
     if (!is_lost && (!is_slow(node) || is_slow(fastest))) continue;

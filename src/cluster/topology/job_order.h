@@ -10,9 +10,6 @@
 
 namespace spantree {
 
-// For a new cluster: the highest processor_speed coordinates, and the next ones lead the cells.
-void OrderJobsBySpeed(wire::Placement& placement, const ClusterOptions& options);
-
 // Exchanges each node that has a job, and is lost or far slower than the median replica, with the
 // fastest read replica, except with the last one.
 void ReassignFaultyJobs(wire::Placement& placement, const ClusterOptions& options,

@@ -7,12 +7,7 @@
 #include "cluster/topology/cell_layout.h"
 #include "cluster/topology/job_order.h"
 #include "cluster/topology/rebalancer.h"
-<<<<<<< HEAD
 #include "cluster/topology/sizing.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-#include "cluster/topology/slot_resizer.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "graph/check.h"
 #include "raft/members.h"
 
@@ -20,8 +15,8 @@ namespace spantree {
 namespace {
 
 // A loading replica takes time from the source of its checkpoint and from a forest replica.
-constexpr uint32_t kMinConcurrentMoves = 2;
-constexpr uint32_t kSlotsPerConcurrentMove = 8;
+constexpr int kMinConcurrentMoves = 2;
+constexpr int kSlotsPerConcurrentMove = 8;
 constexpr int kMaxLogMemberAddressCount = 32;
 constexpr int kMaxRemovedNodeCount = 128;
 // The fraction of a small node's usable memory that the forest and its slots may need. The rest is
@@ -49,8 +44,6 @@ void CreateSlots(wire::Placement& placement) {
       replicas.add_home_nodes(shards[(slot + index) % shards.size()]);
     }
   }
-  UpgradeSlots(placement);
-  placement.set_planned_shard_count(shards.size());
   // The slots are empty, so the moves that the zones require complete at once.
   const auto get_condition = [](Address, Slot) {
     return ReplicaCondition{.is_healthy = true, .has_replica = true};
@@ -89,8 +82,8 @@ void RemoveDrainedNodes(wire::Placement& placement) {
 }
 
 bool AreSlotSizesKnown(const wire::Placement& placement, const ConditionSource& get_condition) {
-  for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    if (std::ranges::none_of(placement.slots(slot).nodes(), [&](NodeId node) {
+  for (const Slot slot : ListSlots(placement)) {
+    if (std::ranges::none_of(FindSlotReplicas(placement, slot).nodes(), [&](NodeId node) {
           return get_condition({node, ServiceKind::kShard}, slot).has_replica;
         })) {
       return false;
@@ -107,7 +100,7 @@ ForestCapacityCheck MakeForestCapacityCheck(const wire::Placement& placement,
   uint64_t forest_bytes = 0;
   bool is_forest_size_known = false;
   for (const NodeId node : placement.forest().nodes()) {
-    const ReplicaCondition condition = get_condition({node, ServiceKind::kForest}, 0);
+    const ReplicaCondition condition = get_condition({node, ServiceKind::kForest}, Slot());
     forest_bytes = std::max(forest_bytes, condition.memory_bytes);
     is_forest_size_known |= condition.has_replica;
   }
@@ -147,7 +140,6 @@ void InitializePlacement(wire::Placement& placement) {
   for (const NodeId node : FindNodes(placement, &NodeRoles::forest)) {
     placement.mutable_forest()->add_home_nodes(node);
   }
-  OrderJobsBySpeed(placement, ClusterOptions());
   CreateSlots(placement);
 }
 
@@ -175,16 +167,16 @@ void RecordLogMembers(wire::Placement& placement, const wire::LogMembers& member
   addresses.DeleteSubrange(0, std::max(0, addresses.size() - kMaxLogMemberAddressCount));
 }
 
-<<<<<<< HEAD
 std::optional<std::string> CheckMemory(const wire::Placement& next, const ClusterHealth& health) {
   const ConditionSource& get_condition = health.get_condition;
   const uint64_t forest_bytes =
-      GetReplicaBytes(next.forest(), ServiceKind::kForest, 0, get_condition);
+      GetReplicaBytes(next.forest(), ServiceKind::kForest, Slot(), get_condition);
   std::vector<uint64_t> held_bytes(next.next_node_id());
   for (const NodeId node : next.forest().nodes()) held_bytes[node] += forest_bytes;
   uint64_t slot_bytes = 0;
-  for (int slot = 0; slot < next.slots_size(); ++slot) {
-    slot_bytes += GetReplicaBytes(next.slots(slot), ServiceKind::kShard, slot, get_condition);
+  for (const Slot slot : ListSlots(next)) {
+    slot_bytes +=
+        GetReplicaBytes(FindSlotReplicas(next, slot), ServiceKind::kShard, slot, get_condition);
   }
   slot_bytes /= next.slots_size();
   size_t replica_count = 0;
@@ -203,7 +195,7 @@ std::optional<std::string> CheckMemory(const wire::Placement& next, const Cluste
   for (const wire::NodeInfo& node : next.nodes()) {
     const NodeRoles roles = GetRoles(node);
     const uint64_t required_bytes = roles.forest * forest_bytes + roles.shard * shard_bytes;
-    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, 0);
+    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, Slot());
     const auto available_bytes = static_cast<uint64_t>(
         condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
                              : health.max_memory_utilization * node.memory_bytes());
@@ -258,46 +250,16 @@ bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& he
   return plan_map(health) != plan_map(AssumeUnlimitedMemory(health));
 }
 
-void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
-  PlanRoles(placement, health);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
-  AssignRoles(placement, health.get_health);
-=======
 void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves,
                  const ClusterOptions& options) {
-  AssignRoles(placement, health.get_health);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  PlanRoles(placement, health);
   if (starts_moves) {
     RebalanceForest(placement, health.get_condition);
-<<<<<<< HEAD
     RebalanceSlots(placement, health.get_condition,
                    std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
     UnblockRoleExchange(placement, health.get_condition);
     RemoveDrainedNodes(placement);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    RebalanceSlots(placement, health.get_condition,
-                   std::max(kMinConcurrentMoves, placement.slots_size() / kSlotsPerConcurrentMove));
-    auto& nodes = *placement.mutable_nodes();
-    const auto is_removable = [&](const wire::NodeInfo& node) {
-      return node.state() == wire::NodeInfo::REMOVING && !IsReferenced(placement, node.id());
-    };
-    nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removable), nodes.end());
-=======
-    const size_t max_loading_count =
-        std::max(kMinConcurrentMoves, placement.target_slot_count() / kSlotsPerConcurrentMove);
-    // A new slot is placed in balance, so old ones move only to free the memory for it.
-    if (!ResizeSlots(placement, health.get_condition, max_loading_count)) {
-      RebalanceSlots(placement, health.get_condition, max_loading_count);
-    }
-    auto& nodes = *placement.mutable_nodes();
-    const auto is_removable = [&](const wire::NodeInfo& node) {
-      return node.state() == wire::NodeInfo::REMOVING && !IsReferenced(placement, node.id());
-    };
-    nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removable), nodes.end());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
-  CompleteSlotWave(placement, health.get_condition);
   ReassignFaultyJobs(placement, options, health.get_condition);
   PlanReplicaSets(placement, health.get_condition,
                   static_cast<int>(CountRequiredForests(placement, options)));

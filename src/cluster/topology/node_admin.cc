@@ -29,77 +29,6 @@ std::optional<std::string> CheckReplicaCounts(const wire::Placement& current,
   return std::nullopt;
 }
 
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-std::optional<std::string> CheckMemory(const wire::Placement& next,
-                                       const ConditionSource& get_condition,
-                                       double max_memory_utilization) {
-  const uint64_t forest_bytes =
-      GetReplicaBytes(next.forest(), ServiceKind::kForest, 0, get_condition);
-  std::vector<uint64_t> held_bytes(next.next_node_id());
-  for (const NodeId node : next.forest().nodes()) held_bytes[node] += forest_bytes;
-  uint64_t slot_bytes = 0;
-  for (int slot = 0; slot < next.slots_size(); ++slot) {
-    slot_bytes += GetReplicaBytes(next.slots(slot), ServiceKind::kShard, slot, get_condition);
-  }
-  slot_bytes /= next.slots_size();
-  size_t replica_count = 0;
-  for (const wire::ReplicaSet& replicas : next.slots()) {
-    replica_count += replicas.home_nodes_size();
-    for (const NodeId node : replicas.nodes()) held_bytes[node] += slot_bytes;
-  }
-  const size_t shard_count = FindNodes(next, &NodeRoles::shard).size();
-  const uint64_t shard_bytes = (replica_count + shard_count - 1) / shard_count * slot_bytes;
-
-  for (const wire::NodeInfo& node : next.nodes()) {
-    const NodeRoles roles = GetRoles(node);
-    const uint64_t required_bytes = roles.forest * forest_bytes + roles.shard * shard_bytes;
-    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, 0);
-    const auto available_bytes = static_cast<uint64_t>(
-        condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
-                             : max_memory_utilization * node.memory_bytes());
-    if (required_bytes <= std::max(available_bytes, held_bytes[node.id()])) continue;
-    return fmt::format("node {} would need {} MiB of memory for its replicas, but has {} MiB",
-                       node.id(), required_bytes >> 20, available_bytes >> 20);
-  }
-  return std::nullopt;
-}
-
-=======
-std::optional<std::string> CheckMemory(const wire::Placement& next,
-                                       const ConditionSource& get_condition,
-                                       double max_memory_utilization) {
-  const uint64_t forest_bytes = GetReplicaBytes(next.forest(), ServiceKind::kForest, get_condition);
-  std::vector<uint64_t> held_bytes(next.next_node_id());
-  for (const NodeId node : next.forest().nodes()) held_bytes[node] += forest_bytes;
-  uint64_t slot_bytes = 0;
-  for (int slot = 0; slot < next.slots_size(); ++slot) {
-    slot_bytes += GetReplicaBytes(next.slots(slot), ServiceKind::kShard, get_condition);
-  }
-  slot_bytes /= next.slots_size();
-  size_t replica_count = 0;
-  for (const wire::ReplicaSet& replicas : next.slots()) {
-    replica_count += replicas.home_nodes_size();
-    for (const NodeId node : replicas.nodes()) held_bytes[node] += slot_bytes;
-  }
-  const size_t shard_count = FindNodes(next, &NodeRoles::shard).size();
-  const uint64_t shard_bytes = (replica_count + shard_count - 1) / shard_count * slot_bytes;
-
-  for (const wire::NodeInfo& node : next.nodes()) {
-    const NodeRoles roles = GetRoles(node);
-    const uint64_t required_bytes = roles.forest * forest_bytes + roles.shard * shard_bytes;
-    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, Slot());
-    const auto available_bytes = static_cast<uint64_t>(
-        condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
-                             : max_memory_utilization * node.memory_bytes());
-    if (required_bytes <= std::max(available_bytes, held_bytes[node.id()])) continue;
-    return fmt::format("node {} would need {} MiB of memory for its replicas, but has {} MiB",
-                       node.id(), required_bytes >> 20, available_bytes >> 20);
-  }
-  return std::nullopt;
-}
-
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 void ApplyAction(const wire::AdminRequest& request, wire::NodeInfo& node) {
   if (request.action() == wire::AdminRequest::SET_ROLES) {
     node.set_state(wire::NodeInfo::ACTIVE);
@@ -114,8 +43,9 @@ void ApplyAction(const wire::AdminRequest& request, wire::NodeInfo& node) {
 }
 
 bool IsClusterSettled(const wire::Placement& placement, const ClusterHealth& health) {
-  for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    if (!IsSettled(placement.slots(slot), ServiceKind::kShard, health.get_condition)) {
+  for (const Slot slot : ListSlots(placement)) {
+    if (!IsSettled(FindSlotReplicas(placement, slot), ServiceKind::kShard, slot,
+                   health.get_condition)) {
       return false;
     }
   }
@@ -128,16 +58,8 @@ bool IsClusterSettled(const wire::Placement& placement, const ClusterHealth& hea
   }
   wire::Placement next = placement;
   PlanNextMap(next, health, /*starts_moves=*/true);
-<<<<<<< HEAD
-  return IsSettled(placement.forest(), ServiceKind::kForest, 0, health.get_condition) &&
+  return IsSettled(placement.forest(), ServiceKind::kForest, Slot(), health.get_condition) &&
          HasAllHomeNodes(placement) && placement.log_members().target().empty() &&
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  return IsSettled(placement.forest(), ServiceKind::kForest, 0, health.get_condition) &&
-         placement.log_members().target().empty() &&
-=======
-  return IsSettled(placement.forest(), ServiceKind::kForest, health.get_condition) &&
-         placement.log_members().target().empty() &&
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
          GetLogMembers(placement) == FindNodes(placement, &NodeRoles::log) &&
          next.SerializeAsString() == placement.SerializeAsString();
 }
@@ -208,9 +130,10 @@ wire::NodeList ListNodes(const wire::Placement& placement, const ClusterHealth& 
     entry.set_primary_count(primary_counts[node.id()]);
     const NodeRoles roles = GetRoles(node);
     if (roles != NodeRoles()) {
-      entry.set_is_healthy(health.get_health(node.id()) == NodeHealth::kHealthy &&
-                           !health.get_condition({node.id(), ServiceKind::kForest}, 0).is_stalled &&
-                           !health.get_condition({node.id(), ServiceKind::kShard}, 0).is_stalled);
+      entry.set_is_healthy(
+          health.get_health(node.id()) == NodeHealth::kHealthy &&
+          !health.get_condition({node.id(), ServiceKind::kForest}, Slot()).is_stalled &&
+          !health.get_condition({node.id(), ServiceKind::kShard}, Slot()).is_stalled);
     }
     if (roles.forest != entry.has_forest() || (!roles.shard && entry.slot_count() > 0)) {
       list.set_is_settled(false);

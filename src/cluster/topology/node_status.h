@@ -36,7 +36,6 @@ class NodeStatusStore {
   void SetEpochLag(const LatencyHistogram<>& epoch_lag);
   NodeStatus GetStatus() const;
 
-<<<<<<< HEAD
   // A forest or shard service catches up once per boot. Replicas that it gets later do not make its
   // node unready: after a failure all other nodes load one at the same time, and still serve.
   void BeginCatchUp(ServiceKind service);
@@ -51,26 +50,19 @@ class NodeStatusStore {
   // From OutageTable::Serialize. The gateway stores it for the log service's next start.
   void SetOutages(std::string outages);
   std::string GetOutages() const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   // A message from `peer` has shown that its history is superseded.
   void RecordSupersededPeer(NodeId peer, TimePoint now);
   // Those of the last 10 s.
   std::vector<NodeId> ListSupersededPeers(TimePoint now) const;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
  private:
   mutable std::mutex mutex_;
   std::map<Address, std::pair<std::string, Metrics>> services_;
   LatencyHistogram<> epoch_lag_;
-<<<<<<< HEAD
   std::map<ServiceKind, std::optional<std::string>> remaining_work_;
   std::map<ServiceKind, uint64_t> checkpoint_reserves_;
   std::string outages_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   std::map<NodeId, TimePoint> superseded_peer_times_;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 std::map<std::string, uint64_t> DecodeMetrics(const NodeStatusStore::Metrics& metrics);

@@ -64,8 +64,6 @@ void CopyNodeProperties(const wire::NodeInfo& source, wire::NodeInfo& target) {
   target.set_core_count(source.core_count());
   target.set_memory_bytes(source.memory_bytes());
   target.set_software_version(source.software_version());
-  // Each start measures a slightly different speed, which must not cause a revision of the map.
-  if (target.processor_speed() == 0) target.set_processor_speed(source.processor_speed());
 }
 
 const wire::NodeInfo* FindNodeByAddress(const wire::Placement& placement,

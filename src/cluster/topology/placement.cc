@@ -6,7 +6,7 @@
 #include <set>
 
 #include "cluster/topology/sizing.h"
-#include "log/members.h"
+#include "raft/members.h"
 
 namespace spantree {
 namespace {
@@ -54,10 +54,12 @@ int GetRequiredHomeCount(const wire::Placement& placement, bool NodeRoles::* rol
 int GetMinSlotReplicaCount(const wire::Placement& placement, Slot slot,
                            const ConditionSource& get_condition) {
   const wire::LogMembers& members = placement.log_members();
-  const auto voter_count = std::ranges::count_if(placement.slots(slot).nodes(), [&](NodeId node) {
-    return IsVoter(members, node) && get_condition({node, ServiceKind::kShard}, slot).has_replica &&
-           !get_condition({node, ServiceKind::kShard}, slot).is_failed;
-  });
+  const auto voter_count =
+      std::ranges::count_if(FindSlotReplicas(placement, slot).nodes(), [&](NodeId node) {
+        return IsVoter(members, node) &&
+               get_condition({node, ServiceKind::kShard}, slot).has_replica &&
+               !get_condition({node, ServiceKind::kShard}, slot).is_failed;
+      });
   return 2 * voter_count >= members.voters_size() ? kReplicaCount - 1 : kReplicaCount;
 }
 
@@ -89,8 +91,8 @@ std::optional<std::string> DescribeMissingReplica(const wire::Placement& placeme
   VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind kind, Slot slot) {
     if (description || kind != service.service) return;
     const auto describe = [&](std::string_view state) {
-      description =
-          fmt::format("{} {}", is_forest ? "the forest" : fmt::format("slot {}", slot), state);
+      description = fmt::format(
+          "{} {}", is_forest ? "the forest" : fmt::format("slot {}", slot.index()), state);
     };
     if (FindReplica(replicas, service.node)) {
       if (!has_replica(slot)) describe("is loading");
@@ -108,8 +110,8 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
                                 const std::function<NodeCondition(NodeId)>& get_condition,
                                 int required_count) {
-  wire::ReplicaSet next = current;
-  next.clear_nodes();
+  wire::ReplicaSet next;
+  *next.mutable_home_nodes() = current.home_nodes();
   const auto is_eligible = [&](NodeId node) {
     if (next.nodes_size() == current.home_nodes_size() || FindReplica(next, node)) return false;
     if (next.nodes_size() >= required_count &&
@@ -137,7 +139,7 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   const bool can_complete =
       std::ranges::all_of(next.nodes(), is_loaded) &&
       next.nodes_size() + std::ranges::count_if(current.nodes(), is_loaded_substitute) >=
-          current.home_nodes_size();
+          std::min(required_count, current.home_nodes_size());
   for (const NodeId node : current.nodes()) {
     if (can_complete ? is_loaded_substitute(node) : is_substitute(node)) next.add_nodes(node);
   }
@@ -165,21 +167,20 @@ wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
   return next;
 }
 
-<<<<<<< HEAD
 ConditionSource CacheSlotConditions(const wire::Placement& placement,
                                     ConditionSource get_condition) {
   std::vector<std::vector<std::pair<Address, ReplicaCondition>>> slots(placement.slots_size());
-  for (Slot slot = 0; slot < slots.size(); ++slot) {
-    slots[slot].reserve(placement.slots(slot).nodes_size());
-    for (const NodeId node : placement.slots(slot).nodes()) {
+  for (int index = 0; index < placement.slots_size(); ++index) {
+    slots[index].reserve(placement.slots(index).nodes_size());
+    for (const NodeId node : placement.slots(index).nodes()) {
       const Address address{node, ServiceKind::kShard};
-      slots[slot].emplace_back(address, get_condition(address, slot));
+      slots[index].emplace_back(address, get_condition(address, GetSlot(placement, index)));
     }
   }
   return [slots = std::move(slots), get_condition = std::move(get_condition)](Address address,
                                                                               Slot slot) {
-    if (slot < slots.size()) {
-      for (const auto& [cached_address, condition] : slots[slot]) {
+    if (slot.IsValid() && slot.count() == slots.size()) {
+      for (const auto& [cached_address, condition] : slots[slot.index()]) {
         if (cached_address == address) return condition;
       }
     }
@@ -188,26 +189,14 @@ ConditionSource CacheSlotConditions(const wire::Placement& placement,
 }
 
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
-=======
-uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service,
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                          const ConditionSource& get_condition) {
   uint64_t max_bytes = 0;
   uint64_t min_loaded_bytes = UINT64_MAX;
   for (const NodeId node : replicas.nodes()) {
-<<<<<<< HEAD
     const ReplicaCondition condition = get_condition({node, service}, slot);
     max_bytes = std::max(max_bytes, condition.memory_bytes);
     if (condition.has_replica)
       min_loaded_bytes = std::min(min_loaded_bytes, condition.memory_bytes);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    byte_count = std::max(byte_count, get_condition({node, service}, slot).memory_bytes);
-=======
-    byte_count =
-        std::max(byte_count, get_condition({node, service}, Slot(replicas.slot())).memory_bytes);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   return std::min(max_bytes, min_loaded_bytes);
 }
@@ -225,19 +214,19 @@ uint64_t GetFreeBytesForForest(const wire::Placement& placement, NodeId node,
 std::vector<uint64_t> SumSlotBytesByNode(const wire::Placement& placement,
                                          const ConditionSource& get_condition) {
   std::vector<uint64_t> slot_bytes(placement.next_node_id());
-  for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    const wire::ReplicaSet& replicas = placement.slots(slot);
+  for (const Slot slot : ListSlots(placement)) {
+    const wire::ReplicaSet& replicas = FindSlotReplicas(placement, slot);
     const uint64_t byte_count = GetReplicaBytes(replicas, ServiceKind::kShard, slot, get_condition);
     for (const NodeId node : replicas.nodes()) slot_bytes[node] += byte_count;
   }
   return slot_bytes;
 }
 
-bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service,
+bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition) {
   return std::ranges::equal(replicas.nodes(), replicas.home_nodes()) &&
          std::ranges::all_of(replicas.nodes(), [&](NodeId node) {
-           return get_condition({node, service}, Slot(replicas.slot())).has_replica;
+           return get_condition({node, service}, slot).has_replica;
          });
 }
 
@@ -253,7 +242,6 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
   // The memory of replicas that have been assigned, but are not in their node's report yet.
   std::vector<uint64_t> reserved_bytes(placement.next_node_id());
 
-<<<<<<< HEAD
   const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
     const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
     const auto get_node_condition = [&](NodeId node) {
@@ -290,45 +278,11 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
     };
     wire::ReplicaSet planned =
         service == ServiceKind::kForest
-            ? PlanReplicaSet(current, forest_substitutes, kMinForestReplicas, get_node_condition)
+            ? PlanReplicaSet(current, forest_substitutes, kMinForestReplicas, get_node_condition,
+                             required_forest_count)
             : PlanReplicaSet(current, slot_substitutes,
                              GetMinSlotReplicaCount(placement, slot, get_condition),
                              get_node_condition);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service, Slot slot) {
-    const uint64_t required_bytes = GetReplicaBytes(current, service, slot, get_condition);
-    wire::ReplicaSet planned = PlanReplicaSet(
-        current, service == ServiceKind::kForest ? FindForestSubstitutes(placement) : candidates,
-        service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas, [&](NodeId node) {
-          const ReplicaCondition condition = get_condition({node, service}, slot);
-          const bool has_memory =
-              condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
-          // A substitute that has lost the shard role is replaced like a failed one.
-          const bool must_leave = std::ranges::count(current.home_nodes(), node) == 0 &&
-                                  !std::ranges::binary_search(candidates, node);
-          return NodeCondition{condition.is_failed || must_leave,
-                               condition.is_healthy && has_memory, condition.has_replica,
-                               replica_counts[node]};
-        });
-=======
-  const auto plan_set = [&](wire::ReplicaSet& current, ServiceKind service) {
-    const uint64_t required_bytes = GetReplicaBytes(current, service, get_condition);
-    wire::ReplicaSet planned = PlanReplicaSet(
-        current, service == ServiceKind::kForest ? FindForestSubstitutes(placement) : candidates,
-        service == ServiceKind::kForest ? kMinForestReplicas : kMinSlotReplicas,
-        [&](NodeId node) {
-          const ReplicaCondition condition = get_condition({node, service}, Slot(current.slot()));
-          const bool has_memory =
-              condition.free_memory_bytes >= reserved_bytes[node] + required_bytes;
-          // A substitute that has lost the shard role is replaced like a failed one.
-          const bool must_leave = std::ranges::count(current.home_nodes(), node) == 0 &&
-                                  !std::ranges::binary_search(candidates, node);
-          return NodeCondition{condition.is_failed || must_leave,
-                               condition.is_healthy && has_memory, condition.has_replica,
-                               replica_counts[node]};
-        },
-        service == ServiceKind::kForest ? required_forest_count : INT_MAX);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     for (const NodeId node : planned.nodes()) {
       if (FindReplica(current, node)) continue;
       ++replica_counts[node];
@@ -336,9 +290,9 @@ void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_cond
     }
     current = std::move(planned);
   };
-  plan_set(*placement.mutable_forest(), ServiceKind::kForest);
-  for (wire::ReplicaSet& replicas : *placement.mutable_slots()) {
-    plan_set(replicas, ServiceKind::kShard);
+  plan_set(*placement.mutable_forest(), ServiceKind::kForest, Slot());
+  for (int index = 0; index < placement.slots_size(); ++index) {
+    plan_set(*placement.mutable_slots(index), ServiceKind::kShard, GetSlot(placement, index));
   }
 }
 
@@ -360,8 +314,8 @@ std::set<NodeId> FindNodesLosingReplicas(const wire::Placement& placement, bool 
 
 std::optional<NodeId> FindRetainedNode(const wire::Placement& placement,
                                        const ConditionSource& get_condition) {
-  for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    const wire::ReplicaSet& replicas = placement.slots(slot);
+  for (const Slot slot : ListSlots(placement)) {
+    const wire::ReplicaSet& replicas = FindSlotReplicas(placement, slot);
     const auto is_failed = [&](NodeId node) {
       return get_condition({node, ServiceKind::kShard}, slot).is_failed;
     };

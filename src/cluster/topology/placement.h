@@ -14,12 +14,12 @@ namespace spantree {
 // The index of `node` in `replicas`. Index 0 is the primary.
 std::optional<size_t> FindReplica(const wire::ReplicaSet& replicas, NodeId node);
 
-// Calls `visit(replicas, service, slot)` for the forest, as slot 0, and for each slot.
+// Calls `visit(replicas, service, slot)` for the forest, as Slot(), and for each slot.
 template <class Visitor>
 void VisitReplicaSets(const wire::Placement& placement, Visitor visit) {
-  visit(placement.forest(), ServiceKind::kForest, Slot{0});
-  for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    visit(placement.slots(slot), ServiceKind::kShard, static_cast<Slot>(slot));
+  visit(placement.forest(), ServiceKind::kForest, Slot());
+  for (int index = 0; index < placement.slots_size(); ++index) {
+    visit(placement.slots(index), ServiceKind::kShard, GetSlot(placement, index));
   }
 }
 
@@ -43,18 +43,9 @@ struct NodeCondition {
 };
 
 // Returns the next members of a replica set: its home nodes where possible, otherwise the least
-<<<<<<< HEAD
 // loaded of `candidates` in the zone with the fewest members. A member leaves only when at least
 // `min_replica_count` others remain and all of them have the replica, so no step loses a copy that
-// is still needed.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// loaded of `candidates`. A member leaves only when at least `min_replica_count` others remain and
-// all of them have the replica, so no step loses a copy that is still needed.
-=======
-// loaded of `candidates`. A member leaves only when at least `min_replica_count` others remain and
-// all of them have the replica, so no step loses a copy that is still needed. Substitutes fill
-// the set only up to `required_count`.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+// is still needed. Substitutes fill the set only up to `required_count`.
 wire::ReplicaSet PlanReplicaSet(const wire::ReplicaSet& current,
                                 const std::vector<NodeId>& candidates, int min_replica_count,
                                 const std::function<NodeCondition(NodeId)>& get_condition,
@@ -80,20 +71,13 @@ struct ReplicaCondition {
   uint64_t free_memory_bytes = 0;
   bool has_replica = false;   // Serves the replica, and claims a checkpoint that the log continues.
   uint64_t memory_bytes = 0;  // Of the replica.
-<<<<<<< HEAD
-  std::optional<ApplyTotals> apply_totals;  // Of a forest replica that serves.
-  ProvenCapacity proven_capacity;           // For the node's memory limit.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  std::optional<ApplyTotals> apply_totals;  // Of a forest replica that serves.
-=======
   bool is_lost = false;       // Unreachable for longer than a restart takes, or failed.
   uint64_t apply_ns_per_change = 0;  // Of a forest replica; 0 if unknown.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  ProvenCapacity proven_capacity;    // For the node's memory limit.
 };
 // The slot of a forest replica is Slot(). Must accept any address.
 using ConditionSource = std::function<ReplicaCondition(Address, Slot)>;
 
-<<<<<<< HEAD
 // Evaluates `get_condition` once for each assigned slot replica, and on each call for any other.
 // The result is valid until a report arrives.
 ConditionSource CacheSlotConditions(const wire::Placement& placement,
@@ -101,13 +85,6 @@ ConditionSource CacheSlotConditions(const wire::Placement& placement,
 
 // The memory that another replica would need: the least with which a node holds it.
 uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// The memory that another replica would need.
-uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
-=======
-// The memory that another replica would need.
-uint64_t GetReplicaBytes(const wire::ReplicaSet& replicas, ServiceKind service,
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                          const ConditionSource& get_condition);
 // The free memory of `node`, and the shard's reserve for an epoch, which a forest replica replaces.
 uint64_t GetFreeBytesForForest(const wire::Placement& placement, NodeId node,
@@ -116,23 +93,15 @@ uint64_t GetFreeBytesForForest(const wire::Placement& placement, NodeId node,
 std::vector<uint64_t> SumSlotBytesByNode(const wire::Placement& placement,
                                          const ConditionSource& get_condition);
 // True if exactly the home nodes are assigned, and all of them have the replica.
-bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service,
+bool IsSettled(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot,
                const ConditionSource& get_condition);
 
-<<<<<<< HEAD
 // Applies PlanReplicaSet to the forest and to each slot. Shard nodes substitute for any replica,
 // and forest nodes for those of slots. A failed slot replica without a substitute stays assigned,
 // so that the log continues its checkpoint, unless the log depends on the other replicas' disks
 // too.
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// Applies PlanReplicaSet to the forest and to each slot.
-void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition);
-=======
-// Applies PlanReplicaSet to the forest and to each slot.
 void PlanReplicaSets(wire::Placement& placement, const ConditionSource& get_condition,
                      int required_forest_count = INT_MAX);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 // The nodes that will drop a replica once another node has loaded it. Without
 // `can_start_moves`, only those of the sets in which a move is in progress.

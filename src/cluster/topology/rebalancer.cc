@@ -35,8 +35,8 @@ class SlotMover {
         slot_bytes_(placement.slots_size()) {
     for (int slot = 0; slot < placement.slots_size(); ++slot) {
       for (const NodeId node : placement.slots(slot).home_nodes()) ++nodes_[node].load;
-      slot_bytes_[slot] =
-          GetReplicaBytes(placement.slots(slot), ServiceKind::kShard, slot, get_condition);
+      slot_bytes_[slot] = GetReplicaBytes(placement.slots(slot), ServiceKind::kShard,
+                                          GetSlot(placement, slot), get_condition);
       for (const NodeId node : placement.slots(slot).nodes()) {
         if (!IsLoading(GetCondition(node, slot))) continue;
         nodes_[node].is_loading = true;
@@ -77,7 +77,7 @@ class SlotMover {
   };
 
   ReplicaCondition GetCondition(NodeId node, int slot) const {
-    return get_condition_({node, ServiceKind::kShard}, Slot(placement_.slots(slot).slot()));
+    return get_condition_({node, ServiceKind::kShard}, GetSlot(placement_, slot));
   }
 
   int CountZoneReplicas(int slot, int ignored_index, const Zone* zone) const {
@@ -144,7 +144,8 @@ class SlotMover {
     if (is_releasing_replica) return;
     for (int slot = 0; slot < placement_.slots_size(); ++slot) {
       const wire::ReplicaSet& replicas = placement_.slots(slot);
-      if (!IsSettled(replicas, ServiceKind::kShard, slot, get_condition_)) continue;
+      if (!IsSettled(replicas, ServiceKind::kShard, GetSlot(placement_, slot), get_condition_))
+        continue;
       for (int index = 0; index < replicas.home_nodes_size(); ++index) {
         const NodeId source = replicas.home_nodes(index);
         const Zone* zone = nodes_[source].zone;
@@ -163,7 +164,8 @@ class SlotMover {
 
   void BalanceSlot(int slot) {
     const wire::ReplicaSet& replicas = placement_.slots(slot);
-    if (!IsSettled(replicas, ServiceKind::kShard, get_condition_)) return;
+    if (!IsSettled(replicas, ServiceKind::kShard, GetSlot(placement_, slot), get_condition_))
+      return;
     std::set<std::pair<Cost, int>, std::greater<>> sources;
     for (int index = 0; index < replicas.home_nodes_size(); ++index) {
       const NodeState& source = nodes_[replicas.home_nodes(index)];
@@ -218,7 +220,7 @@ class PrimaryBalancer {
       : primary_slots_(placement.next_node_id()) {
     for (int slot = 0; slot < placement.slots_size(); ++slot) {
       wire::ReplicaSet& replicas = *placement.mutable_slots(slot);
-      if (!IsSettled(replicas, ServiceKind::kShard, get_condition)) {
+      if (!IsSettled(replicas, ServiceKind::kShard, GetSlot(placement, slot), get_condition)) {
         primary_slots_.clear();
         return;
       }
@@ -279,7 +281,8 @@ void RebalanceForest(wire::Placement& placement, const ConditionSource& get_cond
         homes, [&](NodeId node) { return !GetRoles(*FindNode(placement, node)).forest; });
   };
 
-  const uint64_t required_bytes = GetReplicaBytes(forest, ServiceKind::kForest, get_condition);
+  const uint64_t required_bytes =
+      GetReplicaBytes(forest, ServiceKind::kForest, Slot(), get_condition);
   int remaining_move_count = 1 + homes.size() / 8;
   bool has_new_node = false;
   const std::vector<int> slot_counts = CountSlotsByNode(placement);
@@ -333,23 +336,23 @@ void UnblockRoleExchange(wire::Placement& placement, const ConditionSource& get_
                      is_settled &= IsSettled(replicas, service, slot, get_condition);
                    });
   const uint64_t forest_bytes =
-      GetReplicaBytes(placement.forest(), ServiceKind::kForest, 0, get_condition);
+      GetReplicaBytes(placement.forest(), ServiceKind::kForest, Slot(), get_condition);
   // The memory of the slots of `node` that the leaving node could take instead of the forest.
   const auto count_movable_bytes = [&](NodeId node) {
-    const ReplicaCondition target = get_condition({*leaving_node, ServiceKind::kShard}, 0);
+    const ReplicaCondition target = get_condition({*leaving_node, ServiceKind::kShard}, Slot());
     const uint64_t max_bytes = target.is_healthy ? target.free_memory_bytes + forest_bytes : 0;
     uint64_t movable_bytes = 0;
     for (int slot = 0; slot < placement.slots_size(); ++slot) {
       const wire::ReplicaSet& replicas = placement.slots(slot);
       if (!FindReplica(replicas, node) || FindReplica(replicas, *leaving_node)) continue;
       const uint64_t byte_count =
-          GetReplicaBytes(replicas, ServiceKind::kShard, slot, get_condition);
+          GetReplicaBytes(replicas, ServiceKind::kShard, GetSlot(placement, slot), get_condition);
       if (movable_bytes + byte_count <= max_bytes) movable_bytes += byte_count;
     }
     return movable_bytes;
   };
   const auto waits_for_own_slots = [&](const wire::NodeInfo& node) {
-    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, 0);
+    const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, Slot());
     if (!GetRoles(node).forest || GetRoles(node).shard || !condition.is_healthy ||
         FindReplica(placement.forest(), node.id())) {
       return false;

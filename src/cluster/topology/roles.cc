@@ -15,21 +15,13 @@ constexpr size_t kMinNodesForSeparateForest = 6;
 constexpr size_t kMinNodesForFiveLogMembers = 7;
 constexpr size_t kMinNodesForSeparateLog = 16;
 constexpr uint32_t kLargeNodeCoreCount = 8;
-<<<<<<< HEAD
-// A cell's shard nodes, with a margin for coordinators and spare replicas. A cell of 1,000 nodes
-// then has at most 48 peers, of which 21 are not its shard nodes.
-constexpr size_t kMaxNodesPerForest = 25;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// A cell's shard nodes, with a margin for coordinators and spare replicas.
-constexpr size_t kMaxNodesPerForest = 26;
-=======
 // Large nodes have cores for two roles, and the search divides among the shard nodes. So forest and
 // log nodes also hold slots, until there are this many shard nodes without them.
 constexpr size_t kMinShardsWithoutForestNodes = 8;
 constexpr size_t kMinShardsWithoutLogNodes = 40;
-// A cell's shard nodes, with a margin for coordinators and spare replicas.
-constexpr size_t kMaxNodesPerForest = 26;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+// A cell's shard nodes, with a margin for coordinators and spare replicas. A cell of 1,000 nodes
+// then has at most 48 peers, of which 21 are not its shard nodes.
+constexpr size_t kMaxNodesPerForest = 25;
 
 struct Zone {
   int selected_count = 0;  // For the role that is being assigned.
@@ -169,7 +161,6 @@ void SelectLogNodes(std::vector<Candidate>& candidates, size_t count) {
   });
 }
 
-<<<<<<< HEAD
 // Otherwise a zone whose only nodes have other roles would hold no copy of the links.
 void SelectShardsOfFurtherZones(std::vector<Candidate>& candidates) {
   std::set<const Zone*> zones;
@@ -184,9 +175,10 @@ void SelectShardsOfFurtherZones(std::vector<Candidate>& candidates) {
   for (Candidate* each : remaining) {
     if (zones.size() < kReplicaCount && zones.insert(each->zone).second) each->roles.shard = true;
   }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-size_t GetMinShardCount(const std::vector<Candidate>& candidates) {
+}
+
+// `slot_count` is 0 for a new cluster, which gets a slot per shard node.
+size_t GetMinShardCount(const std::vector<Candidate>& candidates, size_t slot_count) {
   const auto is_large = [](const Candidate& each) {
     return each.node->core_count() >= kLargeNodeCoreCount;
   };
@@ -194,8 +186,10 @@ size_t GetMinShardCount(const std::vector<Candidate>& candidates) {
   const size_t other_count = std::ranges::count_if(candidates, [](const Candidate& each) {
     return each.IsFixed() ? each.roles.shard : !each.roles.forest;
   });
-  return std::clamp(other_count, kMinShardsWithoutForestNodes, kMinShardsWithoutLogNodes);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  const size_t count =
+      std::clamp(other_count, kMinShardsWithoutForestNodes, kMinShardsWithoutLogNodes);
+  // A shard node beyond `slot_count` would have no primary, so it would not share the search.
+  return slot_count == 0 ? count : std::max(kReplicaCount, std::min(count, slot_count));
 }
 
 void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
@@ -211,7 +205,7 @@ void SelectShards(std::vector<Candidate>& candidates, size_t slot_count) {
     return each.roles.shard || (each.previous_roles.shard && !each.roles.forest);
   });
   const size_t count =
-      std::max(GetMinShardCount(candidates), std::min(slot_count, available_count));
+      std::max(GetMinShardCount(candidates, slot_count), std::min(slot_count, available_count));
   SelectNodes(candidates, &NodeRoles::shard, count, [](const Candidate& each) {
     return std::tuple(each.roles.forest, !each.previous_roles.shard, each.zone->selected_count);
   });
@@ -237,7 +231,7 @@ void AssignRoles(wire::Placement& placement, const HealthSource& get_health,
   }
   SelectForests(candidates, placement, can_hold_forest);
   SelectLogNodes(candidates, GetLogMemberCount(placement));
-  SelectShards(candidates, placement.target_slot_count());
+  SelectShards(candidates, placement.slots_size());
   for (const Candidate& candidate : candidates) SetRoles(*candidate.node, candidate.roles);
 }
 

@@ -59,7 +59,6 @@ size_t CountNodesForRate(const SizingRequest& request) {
 
 }  // namespace
 
-<<<<<<< HEAD
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement) {
   uint64_t update_count = UINT64_MAX;
   VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot) {
@@ -72,8 +71,8 @@ uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement) {
     }
   });
   return std::max(update_count, kMinEpochUpdateCount);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
+}
+
 MeasuredRate FindRateBasis(const SizingRequest& request) {
   const uint64_t min_site_count =
       std::min(request.site_count,
@@ -96,7 +95,6 @@ MeasuredRate FindRateBasis(const SizingRequest& request) {
   }
   return std::ranges::max(
       runs, {}, [](const MeasuredRate& run) { return run.GetSustainedRate() / run.node_count; });
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 std::vector<NodeGroup> SizeCluster(const SizingRequest& request) {

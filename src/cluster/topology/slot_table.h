@@ -1,37 +1,22 @@
-// Lookups in the slots of a cluster map, which lists them in ascending order of Slot.
+// Lookups in the slots of a cluster map. The map stores no slot ids: entry `index` of its `slots`
+// is Slot(index, slots_size()), and the slot count of a cluster never changes.
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "graph/slot.h"
-#include "io/runtime.h"
 #include "wire/placement.pb.h"
 
 namespace spantree {
 
-// Sets the fields that a map of release 0.1.0 lacks, where a slot is only a position in the list.
-void UpgradeSlots(wire::Placement& placement);
+inline Slot GetSlot(const wire::Placement& placement, uint32_t index) {
+  return {index, static_cast<uint32_t>(placement.slots_size())};
+}
 
-// Returns a set without nodes if `placement` does not list `slot`.
+// In ascending order of index.
+std::vector<Slot> ListSlots(const wire::Placement& placement);
+
+// Returns a set without nodes if `slot` is invalid or has another slot count than `placement`.
 const wire::ReplicaSet& FindSlotReplicas(const wire::Placement& placement, Slot slot);
-
-// The active slots that lie within no other one, by first_hash. They cover the hash space.
-std::vector<Slot> ListActiveSlots(const wire::Placement& placement);
-
-struct RangeSource {
-  Slot slot;
-  NodeId node = 0;
-
-  friend auto operator<=>(const RangeSource&, const RangeSource&) = default;
-};
-
-// The replicas of the loaded `slots` that contain `hash`. The primaries come last, because they are
-// on the critical path of every epoch; `rotation` spreads the callers over the others.
-std::vector<RangeSource> ListRangeSources(
-    const google::protobuf::RepeatedPtrField<wire::ReplicaSet>& slots, uint64_t hash,
-    size_t rotation);
-
-std::string GetSlotCheckpointName(const wire::Placement& placement, Slot slot);
 
 }  // namespace spantree
