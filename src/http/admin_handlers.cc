@@ -30,7 +30,6 @@ std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& 
         {"zone", node.zone()},
         {"cores", node.core_count()},
         {"memory_bytes", node.memory_bytes()},
-        {"processor_speed", node.processor_speed()},
         {"software_version", node.software_version()},
         {"roles", json::value_from(GetRoleNames(GetRoles(node)))},
         {"fixed_roles", node.has_fixed_roles()},
@@ -41,7 +40,6 @@ std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& 
         {"slots", entry.slot_count()},
         {"primary_slots", entry.primary_count()}});
   }
-<<<<<<< HEAD
   json::array removed_nodes;
   for (const wire::NodeInfo& node : list.removed_nodes()) {
     removed_nodes.push_back(
@@ -49,19 +47,10 @@ std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& 
   }
   json::object document = {{"revision", list.revision()},
                            {"settled", list.is_settled()},
+{"problems", json::array(list.problems().begin(), list.problems().end())},
                            {"nodes", std::move(nodes)},
                            {"removed_nodes", std::move(removed_nodes)}};
   if (!list.warning().empty()) document["warning"] = list.warning();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const json::object document = {
-      {"revision", list.revision()}, {"settled", list.is_settled()}, {"nodes", std::move(nodes)}};
-=======
-  const json::object document = {
-      {"revision", list.revision()},
-      {"settled", list.is_settled()},
-      {"problems", json::array(list.problems().begin(), list.problems().end())},
-      {"nodes", std::move(nodes)}};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   return json::serialize(document) + '\n';
 }
 

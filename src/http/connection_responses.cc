@@ -30,17 +30,10 @@ void Connection::FormatHeader(const Response& response, std::optional<size_t> co
   } else if (supports_chunks_) {
     header_text_ += "\r\nTransfer-Encoding: chunked";
   }
-<<<<<<< HEAD
   // A client detects a restore or a recovery by a change of these headers.
   if (context_.options.cluster_id != 0) {
     AppendText(header_text_, "\r\nSpantree-Cluster-Id: ", context_.options.cluster_id,
                "\r\nSpantree-Generation-Id: ", context_.options.get_generation_id());
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  // A client detects a restore by a change of this header.
-  if (context_.options.cluster_id != 0) {
-    AppendText(header_text_, "\r\nSpantree-Cluster-Id: ", context_.options.cluster_id);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   // A cached response would not be linearizable.
   header_text_ += "\r\nCache-Control: no-store";

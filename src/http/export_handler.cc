@@ -1,7 +1,8 @@
-// GET /v1/tree/links.
+// The exports of the tree, of the graph and of the links of sites.
 #include <algorithm>
 
 #include "format/csv_writer.h"
+#include "format/json_analysis.h"
 #include "http/handlers.h"
 #include "http/site_names.h"
 
@@ -36,6 +37,7 @@ class ExportReader {
   Awaitable<Result<std::string>> ReadNextPage(bool keeps_view) {
     std::string text;
     if (std::exchange(has_read_page_, true)) {
+      if (const auto error = connection_.RecheckToken()) co_return *error;
       page_.next->keeps_view = keeps_view;
       auto page = co_await connection_.CallApi<ExportPage>(&Api::ContinueExport, *page_.next);
       if (!page) co_return page.error();
@@ -87,7 +89,7 @@ Awaitable<Result<bool>> SendExport(Connection& connection, ExportPage page, bool
     content_length = *byte_count;
   }
 
-  std::string count_header = fmt::format("Spantree-Link-Count: {}\r\n", page.tree_link_count);
+  std::string count_header = fmt::format("Spantree-Link-Count: {}\r\n", page.link_count);
   bool is_open = co_await connection.StartStream("text/csv; charset=utf-8", page.version,
                                                  std::move(count_header), content_length);
   ExportReader reader(connection, std::move(page), has_names);
@@ -110,15 +112,31 @@ void CancelExport(ServerContext& context, ExportCursor cursor) {
   });
 }
 
-}  // namespace
+// The header and the CSV markers depend on the first links, which the slots may still be scanning
+// for.
+Awaitable<Result<ExportPage>> StartLinkExport(Connection& connection, LinkSelection selection,
+                                              std::optional<Version> local_version) {
+  auto page = co_await connection.CallApi<ExportPage>(&Api::StartLinkExport, std::move(selection),
+                                                      local_version);
+  while (page && page->links.empty() && page->next) {
+    const ExportCursor cursor = *page->next;
+    page = co_await connection.CallApi<ExportPage>(&Api::ContinueExport, cursor);
+    if (!page) CancelExport(connection.context(), cursor);
+  }
+  co_return page;
+}
 
-HandlerResult HandleExport(Connection& connection, Request& request) {
+// Without `selection` it exports the tree.
+HandlerResult ExportLinks(Connection& connection, const Request& request,
+                          std::optional<LinkSelection> selection) {
   if (const auto error = connection.ReserveStream()) co_return MakeErrorResponse(*error);
   const bool has_names = request.target.GetFlag("names");
   const auto local_version =
       co_await ResolveLocalVersion(connection, ParseReadOptions(request.target));
   if (!local_version) co_return MakeErrorResponse(local_version.error());
-  auto page = co_await connection.CallApi<ExportPage>(&Api::StartExport, *local_version);
+  auto start = selection ? StartLinkExport(connection, std::move(*selection), *local_version)
+                         : connection.CallApi<ExportPage>(&Api::StartExport, *local_version);
+  Result<ExportPage> page = co_await std::move(start);
   if (!page) co_return MakeErrorResponse(page.error());
   connection.RaiseVersionFloor(page->version);
   const std::optional<ExportCursor> cursor = page->next;
@@ -126,6 +144,29 @@ HandlerResult HandleExport(Connection& connection, Request& request) {
   if (cursor && !(is_complete && *is_complete)) CancelExport(connection.context(), *cursor);
   if (!is_complete) co_return MakeErrorResponse(is_complete.error());
   co_return std::nullopt;
+}
+
+}  // namespace
+
+HandlerResult HandleExport(Connection& connection, Request& request) {
+  return ExportLinks(connection, request, std::nullopt);
+}
+
+HandlerResult HandleGraphExport(Connection& connection, Request& request) {
+  return ExportLinks(connection, request, LinkSelection());
+}
+
+HandlerResult HandleSiteLinks(Connection& connection, Request& request) {
+  const auto parse_sites = [&](SiteResolver& resolver) -> Result<LinkSelection> {
+    std::vector<SiteId> sites = ParseSites(request.body, resolver);
+    if (sites.size() <= kMaxSitesPerQuery) return LinkSelection{std::move(sites)};
+    return Error{wire::TOO_LARGE, DescribeSiteLimit()};
+  };
+  auto selection = co_await ParseWithSiteNames<LinkSelection>(
+      connection, request.body.size() >= kMinBulkBodyBytes, parse_sites);
+  if (!selection) co_return MakeErrorResponse(selection.error());
+  HandlerResult answer = ExportLinks(connection, request, std::move(*selection));
+  co_return co_await std::move(answer);
 }
 
 }  // namespace spantree

@@ -56,10 +56,12 @@ HandlerResult HandleTolerance(Connection& connection, Request& request);
 HandlerResult HandleLinkQueries(Connection& connection, Request& request);
 HandlerResult HandleNoOps(Connection& connection, Request& request);
 
-// stream_handlers.cc
+// export_handler.cc
 HandlerResult HandleExport(Connection& connection, Request& request);
 HandlerResult HandleGraphExport(Connection& connection, Request& request);
 HandlerResult HandleSiteLinks(Connection& connection, Request& request);
+
+// stream_handlers.cc
 HandlerResult HandleWatch(Connection& connection, Request& request);
 
 // admin_handlers.cc

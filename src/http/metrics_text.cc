@@ -23,12 +23,8 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"gateway", "peak_resident_bytes", "Highest resident memory of the process."},
     {"gateway", "memory_limit_bytes", "Memory that the process may use."},
     {"gateway", "free_disk_bytes", "Free space in the data directory."},
-<<<<<<< HEAD
     {"gateway", "reserved_disk_bytes", "Free space below which a log member's disk is full."},
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
     {"gateway", "relayed_peers", "Nodes that this node reaches only through another."},
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     {"gateway", "recent_peers", "Nodes with which this node exchanged data in the last 30 s."},
     {"log", "term", "Raft term; it increases with each election."},
     {"log", "commit_index", "Index of the last entry that is known to be committed."},
@@ -39,13 +35,9 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"forest", "sites", "Sites in the graph."},
     {"forest", "is_cell", "1 if this replica leads a cell."},
     {"forest", "has_storage_failure", "1 if this replica cannot store its checkpoint."},
-<<<<<<< HEAD
     {"forest", "free_disk_bytes", "Free space for checkpoints."},
     {"forest", "free_memory_bytes", "Memory that is left until puts are refused."},
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
     {"forest", "corrupt_checkpoints_total", "Checkpoints that the scrub has found corrupt."},
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     {"forest", "tree_changes_total", "Links that have entered or left the tree."},
     {"forest", "planned_epochs_total", "Epochs that this node has coordinated."},
     {"forest", "late_slots_total", "Slots whose first result came from a secondary replica."},
@@ -54,13 +46,9 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"shard", "slots", "Slot replicas on this node."},
     {"shard", "links", "Links in this node's slot replicas."},
     {"shard", "has_storage_failure", "1 if a slot replica cannot store its checkpoint."},
-<<<<<<< HEAD
     {"shard", "free_disk_bytes", "Free space for checkpoints."},
     {"shard", "free_memory_bytes", "Memory that is left until puts are refused."},
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
     {"shard", "corrupt_checkpoints_total", "Checkpoints that the scrub has found corrupt."},
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     {"shard", "searches_total", "Searches for the links that cross an epoch's cuts."},
     {"shard", "examined_links_total", "Links that those searches have examined."},
 });

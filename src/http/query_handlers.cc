@@ -87,27 +87,27 @@ Awaitable<Result<QueryResults>> AnswerThroughApi(Connection& connection, std::ve
 }
 
 // The query service has only one lane for batches, so this node's pool answers if it can.
-Awaitable<Result<QueryResults>> AnswerBatch(Connection& connection, QueriesRequest batch,
-                                            bool is_bulk) {
-  bool has_local_view = false;  // At min_version, but possibly without its path index.
+Awaitable<Result<QueryResults>> AnswerBatch(Connection& connection, std::vector<Query> queries,
+                                            ReadOptions options, bool is_bulk) {
+  if (is_bulk && !CoversVersionFloor(connection, options)) {
+    const Result<Version> version = co_await ReadVersion(connection, options);
+    if (!version) co_return version.error();
+    options = {*version, Consistency::kLocal};
+  }
   const auto answer_locally = [&]() -> Result<QueryResults> {
-    auto local = TryAnswerLocally(connection.context(), batch.queries, batch.min_version);
-    if (local) return std::move(*local);
-    has_local_view = is_bulk && TryAnswerLocally(connection.context(), {}, batch.min_version);
-    return Error{wire::UNAVAILABLE};
+    auto local = TryAnswerLocally(connection, queries, options);
+    if (!local) return Error{wire::UNAVAILABLE};
+    return std::move(*local);
   };
-  auto results =
-      co_await connection.RunWork<QueryResults>(is_bulk && batch.min_version, answer_locally);
-  if (!results && is_bulk && (!batch.min_version || has_local_view)) {
-    // The version of this answer is recent enough, and has its path index.
+  auto results = co_await connection.RunWork<QueryResults>(is_bulk, answer_locally);
+  if (!results && is_bulk && TryAnswerLocally(connection, {}, options)) {
+    // The local view lacks only its path index, for which this query waits.
     std::vector<Query> probe = {PathMaxQuery{}};
-    results = co_await connection.CallApi<QueryResults>(&Api::AnswerQueries, std::move(probe),
-                                                        batch.min_version);
+    results = co_await AnswerThroughApi(connection, std::move(probe), options);
     if (!results) co_return results;
-    batch.min_version = results->version;
     results = co_await connection.RunWork<QueryResults>(is_bulk, answer_locally);
   }
-  if (!results) results = co_await ForwardQueries(connection, std::move(batch));
+  if (!results) results = co_await AnswerThroughApi(connection, std::move(queries), options);
   co_return results;
 }
 
@@ -203,40 +203,8 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
     co_return MakeErrorResponse(*error);
   }
   const bool is_bulk = batch->queries.size() >= kMinBulkQueryCount;
-<<<<<<< HEAD
-  ReadOptions options{batch->min_version, batch->consistency.value_or(Consistency::kLinearizable)};
-  if (is_bulk && !CoversVersionFloor(connection, options)) {
-    // The gateway would answer on its own thread, for which this node's writes and probes wait. It
-    // only supplies the version.
-    const Result<Version> version = co_await ReadVersion(connection, options);
-    if (!version) co_return MakeErrorResponse(version.error());
-    options = {*version, Consistency::kLocal};
-  }
-
-  auto results = co_await connection.RunWork<QueryResults>(is_bulk, [&]() -> Result<QueryResults> {
-    auto local = TryAnswerLocally(connection, batch->queries, options);
-    if (!local) return Error{wire::UNAVAILABLE};
-    return std::move(*local);
-  });
-  if (!results) results = co_await AnswerThroughApi(connection, std::move(batch->queries), options);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  if (is_bulk && !batch->min_version) {
-    // The gateway would answer on its own thread, for which this node's writes and probes wait. It
-    // only supplies a linearizable version, by an empty batch.
-    const auto current = co_await ForwardQueries(connection, QueriesRequest());
-    if (!current) co_return MakeErrorResponse(current.error());
-    batch->min_version = current->version;
-  }
-
-  auto results = co_await connection.RunWork<QueryResults>(is_bulk, [&]() -> Result<QueryResults> {
-    auto local = TryAnswerLocally(connection.context(), batch->queries, batch->min_version);
-    if (!local) return Error{wire::UNAVAILABLE};
-    return std::move(*local);
-  });
-  if (!results) results = co_await ForwardQueries(connection, std::move(*batch));
-=======
-  const auto results = co_await AnswerBatch(connection, std::move(*batch), is_bulk);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  const ReadOptions options{batch->min_version, batch->consistency.value_or(Consistency::kLinearizable)};
+  const auto results = co_await AnswerBatch(connection, std::move(batch->queries), options, is_bulk);
   if (!results) co_return MakeErrorResponse(results.error());
 
   auto body = co_await connection.RunWork<std::string>(

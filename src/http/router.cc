@@ -35,20 +35,14 @@ constexpr auto kRoutes = std::to_array<Route>({
      Access::kWrite,
      HandleUpdates,
      {"session", "sequence", "decimal_separator", "bulk", "names", "name_bytes", "literal_names",
-<<<<<<< HEAD
       "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns",
       "row_names", "job_checksum", "check_appended_names", "offset"}},
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-      "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
-=======
-      "columns", "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
     {"POST",
      "/v1/what-if",
      Access::kRead,
      HandleWhatIf,
-     {"min_version", "decimal_separator", "names", "name_bytes", "literal_names", "columns",
-      "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns"}},
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+     {"consistency", "min_version", "decimal_separator", "names", "name_bytes", "literal_names", "columns",
+      "header", "delimiter", "encoding", "cost", "round_costs", "ignore_extra_columns", "row_names", "check_appended_names"}},
     {"POST", "/v1/sessions", Access::kWrite, HandleCreateSession},
     {"POST", "/v1/sessions/renew", Access::kWrite, HandleRenewSession, {"session"}},
     {"DELETE", "/v1/sessions/{session}", Access::kWrite, HandleCloseSession},
@@ -65,15 +59,9 @@ constexpr auto kRoutes = std::to_array<Route>({
      {"session", "first_link_id"}},
     {"GET", "/v1/sites", Access::kRead, HandleGetSites, {"site_ids"}},
     {"POST", "/v1/sites/add", Access::kWrite, HandleAddSites, {"dry_run", "literal_names"}},
-<<<<<<< HEAD
     {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"consistency", "min_version", "names"}},
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version", "names"}},
-=======
-    {"GET", "/v1/tree/links", Access::kRead, HandleExport, {"min_version", "names"}},
-    {"GET", "/v1/links", Access::kRead, HandleGraphExport, {"min_version", "names"}},
-    {"POST", "/v1/sites/links", Access::kRead, HandleSiteLinks, {"min_version", "names"}},
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    {"GET", "/v1/links", Access::kRead, HandleGraphExport, {"consistency", "min_version", "names"}},
+    {"POST", "/v1/sites/links", Access::kRead, HandleSiteLinks, {"consistency", "min_version", "names"}},
     {"GET",
      "/v1/watch",
      Access::kRead,

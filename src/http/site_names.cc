@@ -54,7 +54,6 @@ Awaitable<Result<StoredVariants>> FetchStoredVariants(Connection& connection,
   }
 }
 
-<<<<<<< HEAD
 wire::LookAlikeKeys ComputeLookAlikeKeys(const SiteNameTable& names) {
   wire::LookAlikeKeys keys;
   for (const std::string_view name : SplitSiteNames(names.lines()))
@@ -66,33 +65,20 @@ SiteNameCollector MakeSiteNameCollector(const RequestTarget& target, SiteResolve
   return SiteNameCollector(target.GetFlag("literal_names"),
                            std::bind_front(&SiteResolver::LookUpName, &resolver),
                            std::bind_front(&SiteResolver::LookUpVariant, &resolver));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::string json) {
-  const auto names = co_await FetchSiteNames(connection, FindNamedSites(json));
-  if (!names) co_return names.error();
-  co_return co_await connection.RunWork<std::string>(json.size() >= kMinBulkBodyBytes,
-                                                     [&] { return InsertSiteNames(json, *names); });
-=======
-Awaitable<Result<std::string>> InsertStoredNames(Connection& connection, std::string json) {
-  const bool is_bulk = json.size() >= kMinBulkBodyBytes;
-  auto ids = co_await connection.RunWork<std::vector<SiteId>>(is_bulk,
-                                                              [&] { return FindNamedSites(json); });
-  if (ids->empty()) co_return json;
-  const auto names = co_await FetchSiteNames(connection, std::move(*ids));
-  if (!names) co_return names.error();
-  co_return co_await connection.RunWork<std::string>(is_bulk,
-                                                     [&] { return InsertSiteNames(json, *names); });
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 HandlerResult InsertNamesInResponse(Connection& connection, HandlerResult handler) {
   std::optional<Response> response = co_await std::move(handler);
   if (!response) co_return response;
   const std::string& json = response->body;
-  const auto names = co_await FetchSiteNames(connection, FindNamedSites(json));
+  const bool is_bulk = json.size() >= kMinBulkBodyBytes;
+  auto ids = co_await connection.RunWork<std::vector<SiteId>>(is_bulk,
+                                                              [&] { return FindNamedSites(json); });
+  if (ids->empty()) co_return response;
+  const auto names = co_await FetchSiteNames(connection, std::move(*ids));
   if (!names) co_return MakeErrorResponse(names.error());
   auto body = co_await connection.RunWork<std::string>(
-      json.size() >= kMinBulkBodyBytes, [&] { return InsertSiteNames(json, *names); });
+      is_bulk, [&] { return InsertSiteNames(json, *names); });
   if (!body) co_return MakeErrorResponse(body.error());
   response->body = std::move(*body);
   co_return response;

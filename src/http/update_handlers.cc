@@ -180,37 +180,26 @@ HandlerResult HandleCloseSession(Connection& connection, Request& request) {
 
 Awaitable<Result<WriteRequest>> ParseUpdatesBody(Connection& connection, Request& request) {
   // Validating the largest valid binary body takes less than 1 ms.
-<<<<<<< HEAD
   const bool is_binary = request.encoding == UpdateEncoding::kBinary;
   const size_t name_byte_count = GetAppendedByteCount(request);
   const bool is_bulk = request.body.size() >= (is_binary ? 4 << 20 : kMinBulkBodyBytes) ||
                        name_byte_count >= kMinBulkBodyBytes;
   auto write =
       co_await ParseWithSiteNames<WriteRequest>(connection, is_bulk, [&](SiteResolver& resolver) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const size_t max_inline_bytes =
-      request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
-  auto write = co_await ParseWithSiteNames<WriteRequest>(
-      connection, request.body.size() >= max_inline_bytes, [&](SiteResolver& resolver) {
-=======
-  const size_t max_inline_bytes =
-      request.encoding == UpdateEncoding::kBinary ? 4 << 20 : kMinBulkBodyBytes;
-  return ParseWithSiteNames<WriteRequest>(
-      connection, request.body.size() >= max_inline_bytes, [&](SiteResolver& resolver) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         return ParseWriteRequest(request, MakeSiteNameCollector(request.target, resolver));
       });
+  if (write && is_binary) {
+    request.body.resize(request.body.size() - name_byte_count);
+    write->encoded_updates = std::move(request.body);
+  }
+  // The response may take seconds.
+  std::string().swap(request.body);
+  co_return write;
 }
 
 HandlerResult HandleUpdates(Connection& connection, Request& request) {
   auto write = co_await ParseUpdatesBody(connection, request);
   if (!write) co_return MakeErrorResponse(write.error());
-  if (is_binary) {
-    request.body.resize(request.body.size() - name_byte_count);
-    write->encoded_updates = std::move(request.body);
-  }
-  // An acknowledgement may take seconds.
-  std::string().swap(request.body);
 
   // Without a session, nothing else keeps a delayed write from following its client's next one.
   const auto handler_token = std::make_shared<std::monostate>();

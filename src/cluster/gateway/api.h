@@ -28,7 +28,8 @@ struct ExportPage {
   Version version;
   std::vector<Link> links;  // At most ClusterOptions::links_per_export_page, and possibly none.
   std::optional<ExportCursor> next;  // Absent on the last page.
-  uint64_t tree_link_count = 0;
+  // Of the whole export. A link export may start with empty pages that lack it.
+  uint64_t link_count = 0;
 };
 
 // The log leader's view of the cluster.

@@ -1,9 +1,12 @@
 // The gateway's part in backup and restore. It keeps no state, so each request may use another
 // node.
 #include "cluster/gateway/gateway.h"
+#include "cluster/member/checkpointer.h"
 
 namespace spantree {
 namespace {
+
+constexpr Duration kTransferTimeout = std::chrono::seconds(2);
 
 // Returns a callback that passes errors on to `callback`, and values through fill(value, reply).
 template <class Value, class Fill>
@@ -87,7 +90,7 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
   const auto handle_reply = [callback](Result<wire::Message> result) {
     wire::BackupReply reply;
     if (result) {
-      *reply.mutable_transfer() = std::move(*result->mutable_cluster()->mutable_link_range_reply());
+      *reply.mutable_transfer() = std::move(*result->mutable_checkpoint());
     } else {
       reply.mutable_transfer_error()->set_code(result.error().code);
       reply.mutable_transfer_error()->set_message(result.error().message);
@@ -97,10 +100,15 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
   if (FindNode(member.placement(), transfer.node()) == nullptr) {
     return handle_reply(Error{wire::NOT_FOUND, fmt::format("node {} is unknown", transfer.node())});
   }
+  const Address source{transfer.node(), ServiceKind::kShard};
   wire::Message message;
-  *message.mutable_cluster()->mutable_link_range_request() = transfer.range();
-  member.rpc().Call({transfer.node(), ServiceKind::kShard}, std::move(message),
-                    member.timeouts().GetBackupBlockTimeout(), handle_reply);
+  wire::CheckpointMessage& request = *message.mutable_checkpoint() = transfer.message();
+  if (request.has_open()) request.mutable_open()->set_name(GetSlotCheckpointName(transfer.slot()));
+  if (!request.has_close()) {
+    return member.rpc().Call(source, std::move(message), kTransferTimeout, handle_reply);
+  }
+  member.runtime().Send(source, std::move(message));
+  handle_reply(wire::Message());
 }
 
 }  // namespace
