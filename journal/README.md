@@ -11,11 +11,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [speculative-epochs](speculative-epochs.md): The protocol as a state machine, epochs on uncommitted deltas, and adaptive hedges
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
 - [epoch-roofline](epoch-roofline.md): The roofline of an epoch
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 - [earlier-figures](earlier-figures.md): Figures from before the second design was complete
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 - [early-stall](early-stall.md): The stall in the first seconds of load
 - [large-epochs](large-epochs.md): The rate at which a backlog drains
 - [shard-exchange](shard-exchange.md): Broadcasts and Borůvka steps among the shards
@@ -83,7 +79,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [lost-versions](lost-versions.md): Refusing a `min_version` that a restore has lost
 - [explicit-founding](explicit-founding.md): Why only `cluster init` founds a cluster
 - [leader-connectivity](leader-connectivity.md): A log leader that reaches only the voters
-<<<<<<< HEAD
+- [failure-monitor](failure-monitor.md): One failure monitor, relays around partial partitions, and one balancer
 - [comparing-old-files](comparing-old-files.md): Comparing the files of earlier releases instead of voting
 - [competing-histories](competing-histories.md): Competing histories
 - [offline-recovery](offline-recovery.md): Recovery from stopped directories, as a new generation
@@ -91,10 +87,6 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [health-indicators](health-indicators.md): What `/healthz`, `healthy` and `settled` mean
 - [stall-detection](stall-detection.md): Telling a stalled replica from a slow one
 - [suspected-bugs](suspected-bugs.md): Suspected bugs that are none
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-- [failure-monitor](failure-monitor.md): One failure monitor, relays around partial partitions, and one balancer
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 ## Runtime and network
 

@@ -51,13 +51,9 @@ retransmissions at every node that served the generator. Its machine had just ru
 
 With all changes (3df6cbd), the maximum lag of the full graph in its first 300 s was 305 ms instead of 869, and no election happened in 29 minutes of import and
 load. The changes were measured only together, and together with the new epoch protocol.
-<<<<<<< HEAD
 
 ## What was merged
 
 The changes above are those of the branch that ends at 2e6505c. Only the page-cache eviction was merged. The other three keep resident memory at
 its peak, and none was measured alone. Retaining every freed page would also undo the limit of 32 GiB on recycling, which keeps a large node
 within `vm.max_map_count`. So the result above does not apply to the merged code.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)

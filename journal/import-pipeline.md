@@ -103,7 +103,6 @@ per row, or 25 ms per burst of 400,000.
 
 The largest part of packing was decoding, with a mispredicted branch per field. Without branches its share of the samples fell by
 half, but the gateway's total CPU time did not change measurably. Packing on the HTTP threads was not built.
-<<<<<<< HEAD
 
 ## What was merged
 
@@ -119,6 +118,3 @@ The forest part alone, in three alternating runs of `bulk_benchmark --sites 2000
 | Merging, s | 2.58 to 2.66 | 1.55 to 1.58 |
 | CPU time of the process, s | 9.5 to 9.6 | 9.5 to 9.7 |
 | Peak bytes per site | 157 to 159 | 127 to 128 |
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)

@@ -36,6 +36,11 @@ void Balancer::PenalizeNode(NodeId node, Duration duration) {
   penalty_end_times_[node] = GetTime() + duration;
 }
 
+// The copy or its reply may be the message in transfer, or be queued behind it.
+bool Balancer::AwaitsTransfer(const OpenCall& call) const {
+  return call.watch && rpc_.IsTransferring(call.first_hop);
+}
+
 void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
   const TimePoint now = GetTime();
   if (call.watch && call.watch->HasFailed()) {
@@ -61,6 +66,7 @@ void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
       call.PermitsCopy() && (call.watch || now - call.start_time < call.policy.retry_timeout);
   if (awaits_reply || can_send) call.progress_time = now;
   if (!can_send || (now < call.send_time && (awaits_reply || !call.watch))) return;
+  if (awaits_reply && AwaitsTransfer(call)) return;
 
   if (awaits_reply && call.node != rpc_.runtime().GetAddress().node) {
     PenalizeNode(call.node, monitor_.timeouts().call_timeout);
@@ -89,7 +95,8 @@ void Balancer::SendCopy(uint64_t call_id, OpenCall& call, NodeId node) {
   call.send_time = GetTime() + hedge_delay * (1 + call.unrefused_count++);
   call.is_copy_lost = false;
   call.node = call.tried_nodes.emplace_back(node);
-  call.watch = std::make_unique<NodeWatch>(monitor_, rpc_.ChooseFirstHop(destination, copy).node);
+  call.first_hop = rpc_.ChooseFirstHop(destination, copy);
+  call.watch = std::make_unique<NodeWatch>(monitor_, call.first_hop.node);
   auto handle_reply = [this, call_id, copy_number = ++call.copy_count, node,
                        send_time = GetTime()](Result<wire::Message> reply) {
     if (reply) recent_latency_ = std::max(GetTime() - send_time, recent_latency_ * 3 / 4);
@@ -128,8 +135,10 @@ std::optional<Error> Balancer::CheckDeadlines(const OpenCall& call) const {
       now - (outage_start_time_ <= now ? outage_start_time_ : call.start_time) >=
           timeouts.GetRefusalTimeout();
   const Duration age = now - call.start_time;
-  if (!has_no_node && (!call.is_copy_lost || call.PermitsCopy()) &&
-      age < (call.watch ? call.policy.timeout : call.policy.retry_timeout)) {
+  const Duration timeout = AwaitsTransfer(call) ? call.policy.transfer_timeout
+                           : call.watch         ? call.policy.timeout
+                                                : call.policy.retry_timeout;
+  if (!has_no_node && (!call.is_copy_lost || call.PermitsCopy()) && age < timeout) {
     return std::nullopt;
   }
   return call.error.value_or(

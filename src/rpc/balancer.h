@@ -4,6 +4,7 @@
 // A call sends one copy of its request to the most preferred node. The next node gets a copy when
 // that one refuses, fails (rpc/failure_monitor.h), leaves the list or is late. Earlier copies stay
 // open, and the first final reply completes the call. A *round* ends when each node has had a copy.
+// A copy is not late while a slow transfer to or from its node makes progress.
 #pragma once
 
 #include <vector>
@@ -44,6 +45,8 @@ struct CallPolicy {
   Duration timeout{};
   // After this long, a refusal or a failed node completes the call.
   Duration retry_timeout = timeout;
+  // Replaces `timeout` while the latest copy awaits a transfer (Rpc::IsTransferring).
+  Duration transfer_timeout = timeout;
 };
 
 class Balancer {
@@ -74,6 +77,7 @@ class Balancer {
     uint64_t copy_count = 0;
     int unrefused_count = 0;
     NodeId node = 0;                   // Of the latest copy.
+    Address first_hop{};               // Of the latest copy.
     std::unique_ptr<NodeWatch> watch;  // Of its first hop. Null once it is answered or lost.
     std::vector<NodeId> tried_nodes;   // In this round.
     std::optional<Error> error;
@@ -86,6 +90,7 @@ class Balancer {
   };
 
   TimePoint GetTime() const { return rpc_.runtime().GetTime(); }
+  bool AwaitsTransfer(const OpenCall& call) const;
   void SendIfDue(uint64_t call_id, OpenCall& call);
   void SendCopy(uint64_t call_id, OpenCall& call, NodeId node);
   void HandleReply(uint64_t call_id, uint64_t copy_number, NodeId node,

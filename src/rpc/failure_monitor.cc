@@ -234,6 +234,14 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
     return std::nullopt;
   }
   Peer& peer = UsePeer(sender.node);
+  if (message.has_transfer_progress()) {
+    // TCP delivers no more bytes without a round trip. The report has no state of the sender.
+    if (!message.has_route() && !peer.relay) {
+      peer.silent_ticks = 0;
+      peer.reply_tick = tick_;
+    }
+    return sender;
+  }
   if (message.boot_id() != 0 && message.boot_id() != peer.boot_id &&
       std::exchange(peer.boot_id, message.boot_id()) != 0) {
     if (!IsFailed(peer)) ++peer.failure_count;

@@ -4,6 +4,7 @@
 // after Timeouts::failure_timeout without a round trip, which is any reply or an answered probe.
 //  - Probes travel between the monitor services, which have their own threads and connections. So a
 //    busy service or a large message is not a failure.
+//  - On a slow link, probes can wait behind a large message. Its progress counts as a round trip.
 //  - Time is counted in ticks of the monitor service, so a stall of this process fails no node.
 //  - A failed node is also probed through the nodes that have recently sent to this one. If one
 //    reaches it, that *relay* carries all messages in both directions until a direct probe is

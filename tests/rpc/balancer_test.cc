@@ -71,6 +71,20 @@ TEST_F(BalancerTest, FailedNodeDelaysOnlyTheFirstCall) {
   EXPECT_LE(latency, 2ms);
 }
 
+TEST_F(BalancerTest, SlowTransferPreventsHedgesAndExtendsTheTimeout) {
+  policy.transfer_timeout = 20s;
+  SetReplyDelay(1, 15s);
+  ReportSlowTransfer(1, 0, 15s);
+  EXPECT_TRUE(RunCall().has_value());
+  EXPECT_GE(latency, 15s);
+  EXPECT_EQ(GetRequestCounts(), (std::vector{1, 0, 0}));
+
+  SetReplyDelay(1, 25s);
+  ReportSlowTransfer(1, 0, 25s);
+  EXPECT_EQ(RunCall().error().code, wire::UNAVAILABLE);
+  EXPECT_NEAR(latency / 1ms, 20'000, 30);
+}
+
 TEST_F(BalancerTest, RefusalMovesToTheNextNodeAndAFinalErrorDoesNot) {
   SetRefusal(1, wire::UNAVAILABLE);
   SetRefusal(2, wire::TOO_LARGE);

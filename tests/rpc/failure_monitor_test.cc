@@ -68,6 +68,22 @@ TEST_F(FailureMonitorTest, ServiceThatDoesNotReplyIsNotAFailure) {
   EXPECT_FALSE(watch.HasFailed());
 }
 
+TEST_F(FailureMonitorTest, ProbesBehindASlowTransferFailNeitherEnd) {
+  world().network().SetFilter([](const Envelope& envelope) {
+    return envelope.message.has_probe() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  const NodeWatch receiver_watch(monitor, 1);
+  const NodeWatch sender_watch(GetMonitor(1), 0);
+  ReportSlowTransfer(1, 0, 3s);
+  world().RunFor(3s);
+  EXPECT_FALSE(receiver_watch.HasFailed());
+  EXPECT_FALSE(sender_watch.HasFailed());
+  EXPECT_FALSE(monitor.LacksCurrentForest(1));
+  world().RunFor(300ms);
+  EXPECT_TRUE(receiver_watch.HasFailed());
+  EXPECT_TRUE(sender_watch.HasFailed());
+}
+
 TEST_F(FailureMonitorTest, OwnPauseFailsNoNode) {
   const NodeWatch watch(monitor, 1);
   for (int step = 0; step < 20; ++step) {

@@ -36,6 +36,7 @@ class MonitoredService : public Service, private Runtime {
   }
   Address GetAddress() const override { return runtime_.GetAddress(); }
   TimePoint GetTime() const override { return runtime_.GetTime(); }
+  int64_t GetUnixTimeMs() const override { return runtime_.GetUnixTimeMs(); }
   uint64_t GetRandom() override { return runtime_.GetRandom(); }
   void Schedule(Duration delay, Task task) override { runtime_.Schedule(delay, std::move(task)); }
   void SetPeerAddress(NodeId /*node*/, const wire::PeerAddress& /*address*/) override {}
@@ -78,6 +79,20 @@ class MonitoredCluster {
         [&](const Result<wire::Message>& reply) { has_reply = reply.has_value(); });
     world_.RunUntil([&] { return has_reply.has_value(); }, 2 * kTimeout);
     return has_reply.value();
+  }
+
+  // Gives `receiver` the reports of a connection on which a message of `sender` arrives slowly.
+  void ReportSlowTransfer(NodeId sender, NodeId receiver, Duration duration) {
+    constexpr Duration kInterval = std::chrono::milliseconds(25);
+    wire::Message message;
+    message.mutable_transfer_progress()->set_node(sender);
+    message.mutable_transfer_progress()->set_service(static_cast<uint32_t>(ServiceKind::kGateway));
+    MonitoredService& service = GetService(receiver);
+    for (Duration delay{}; delay < duration; delay += kInterval) {
+      service.rpc().runtime().Schedule(delay, [&service, sender, message] {
+        service.HandleMessage({sender, ServiceKind::kGateway}, message);
+      });
+    }
   }
 
  private:
