@@ -3,8 +3,8 @@
 #include "cluster/member/diverged_checkpoint.h"
 #include "cluster/topology/map_planner.h"
 #include "graph/check.h"
-#include "log/members.h"
 #include "log/version_gap.h"
+#include "raft/members.h"
 #include "recovery/survivor_map.h"
 
 namespace spantree {

@@ -38,23 +38,15 @@ RaftGroup::RaftGroup(size_t founder_count, uint64_t seed, size_t spare_count)
 std::vector<std::string> RaftGroup::GetCommittedPayloads() const {
   std::vector<std::string> payloads;
   for (const auto& [entry, commit_term] : committed_) {
-    if (entry.header.kind == kUpdatesEntry) payloads.push_back(*entry.payload);
+    if (entry.header.kind == EntryKind::kPrefixedData) payloads.push_back(*entry.payload);
   }
   return payloads;
 }
 
 void RaftGroup::Restart(NodeId node) {
   Member& member = members_[node];
-<<<<<<< HEAD
   const RaftConfig config{node, known_members_, MixBits(++boot_count_),
-                          [](auto&...) { return true; }};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const RaftConfig config{node, known_members_, MixBits(++boot_count_), force_recovery,
-                          [](auto&...) { return RecoveryReview{.is_permitted = true}; }};
-=======
-  const RaftConfig config{node, known_members_, MixBits(++boot_count_), force_recovery,
-                          [](auto&&...) { return RecoveryReview{.is_permitted = true}; }};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+                          [](auto&&...) { return true; }};
   member = {std::make_unique<Raft>(config, member.disk), member.disk};
   member.raft->SetWitnessedIndex(UINT64_MAX);
   member.boot_term = leaders_.empty() ? 0 : leaders_.rbegin()->first;
@@ -82,7 +74,7 @@ void RaftGroup::AdvanceDisk(NodeId node) {
 
 LogIndex RaftGroup::Propose(NodeId leader, std::string payload) {
   Raft& raft = GetRaft(leader);
-  raft.Propose(MakeEntry(raft.log().GetLastHeader(), kUpdatesEntry, std::move(payload)));
+  raft.Propose(MakeEntry(raft.log().GetLastHeader(), EntryKind::kPrefixedData, std::move(payload)));
   FinishStep(leader);
   return raft.log().GetLastIndex();
 }

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "io/diverged_file.h"
-#include "log/history.h"
+#include "raft/history.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {

@@ -3,7 +3,7 @@
 
 #include "cluster/control/membership_file.h"
 #include "cluster/member/checkpointer.h"
-#include "log/members.h"
+#include "raft/members.h"
 #include "sim_runtime/disk.h"
 
 namespace spantree::sim {

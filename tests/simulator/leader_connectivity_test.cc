@@ -102,13 +102,7 @@ void ExpectOnlySlotsOfNodeMoved(const wire::Placement& before, const wire::Place
 // The parameter is the node count.
 class LeaderPartitionTest : public testing::TestWithParam<NodeId> {};
 
-<<<<<<< HEAD
 TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoWorkingReplicaIsReplaced) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoNodeIsReplaced) {
-=======
-TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneElectionAndNoNodeIsReplaced) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   uint64_t seed = GetParam();
   Duration max_outage{};
   for (const Targets targets :

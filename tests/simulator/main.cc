@@ -107,7 +107,7 @@ int main(int argc, char** argv) {
   app.add_flag("--resize", options.mode.resizes_cluster,
                "Add, drain and remove nodes during the faults");
   app.add_flag("--competing-deltas", options.mode.has_competing_deltas,
-               "Also partition the coordinators, so that slots follow deltas that lose");
+               "Also partition the coordinators, so that their deltas compete");
   app.add_flag("--old-disks", options.mode.returns_old_disks,
                "Return old and empty disks after member changes, also beyond the fault model")
       ->excludes("--bulk", "--resize", "--competing-deltas");

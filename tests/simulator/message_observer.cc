@@ -1,41 +1,26 @@
 #include "simulator/message_observer.h"
 
 #include "graph/check.h"
-<<<<<<< HEAD
-#include "log/entry.h"
-#include "log/members.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "log/entry.h"
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "log/packed_updates.h"
-#include "raft/entry.h"
+#include "raft/members.h"
 
 namespace spantree::sim {
 
 std::vector<UpdateRecord> MessageObserver::ObserveMessage(const Envelope& envelope) {
   const wire::Message& message = envelope.message;
   ObservePlacement(message.cluster().report_reply().placement());
-<<<<<<< HEAD
+  // A loading slot would wait forever to reach a history that starts after its labels.
+  const wire::LabelReply& labels = message.cluster().label_reply();
+  SPANTREE_CHECK(labels.history_version() <= labels.committed().version(),
+                 "history_version={} label_version={}", labels.history_version(),
+                 labels.committed().version());
   const wire::RaftMessage& raft = message.log().raft();
   for (const wire::LogEntry& entry : raft.append_request().entries()) ObserveEntry(entry);
   if (raft.term() == log_members_position_.term &&
       raft.append_request().commit_index() >= log_members_position_.index) {
     committed_log_members_ = log_members_;
   }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  for (const wire::LogEntry& entry : message.log().raft().append_request().entries())
-    ObserveEntry(entry);
-=======
-  // A loading slot would wait forever to reach a history that starts after its labels.
-  const wire::LabelReply& labels = message.cluster().label_reply();
-  SPANTREE_CHECK(labels.history_version() <= labels.committed().version(),
-                 "history_version={} label_version={}", labels.history_version(),
-                 labels.committed().version());
-  for (const wire::LogEntry& entry : message.log().raft().append_request().entries())
-    ObserveEntry(entry);
   if (message.log().has_chunk()) chunks_.AddChunk(message.log().chunk());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   const wire::LogReadRequest& request = message.log().read_request();
   if (request.slot_count() != 0) slot_request_ids_.insert(message.request_id());
   if (Version(request.after_version()) > last_version_) {
@@ -90,54 +75,26 @@ void MessageObserver::ObservePlacement(const wire::Placement& placement) {
     // An offline recovery may leave a slot with one replica, but no later map reduces one to that.
     if (placement.revision() >> kRevisionBitsPerRecovery !=
         placement_revision_ >> kRevisionBitsPerRecovery) {
-      for (int slot = 0; slot < placement.slots_size(); ++slot) {
-        if (placement.slots(slot).nodes_size() == 1) unreplicated_slots_.insert(slot);
+      for (int index = 0; index < placement.slots_size(); ++index) {
+        if (placement.slots(index).nodes_size() == 1) unreplicated_indexes_.insert(index);
       }
     }
     placement_revision_ = placement.revision();
     min_replica_count_ = SIZE_MAX;
-<<<<<<< HEAD
-    for (int slot = 0; slot < placement.slots_size(); ++slot) {
-      const wire::ReplicaSet& replicas = placement.slots(slot);
+    for (int index = 0; index < placement.slots_size(); ++index) {
+      const wire::ReplicaSet& replicas = placement.slots(index);
       if (std::min(replicas.nodes_size(), replicas.home_nodes_size()) > 1)
-        unreplicated_slots_.erase(slot);
+        unreplicated_indexes_.erase(index);
       // There is one slot per shard node.
       SPANTREE_CHECK(
           replicas.nodes_size() >=
-              (unreplicated_slots_.contains(slot) ? 1 : std::min(2, placement.slots_size())),
+              (unreplicated_indexes_.contains(index) ? 1 : std::min(2, placement.slots_size())),
           "a slot has replica_count={} at revision={}", replicas.nodes_size(),
           placement.revision());
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    for (const wire::ReplicaSet& replicas : placement.slots()) {
-      // There is one slot per shard node.
-      SPANTREE_CHECK(replicas.nodes_size() >= std::min(2, placement.slots_size()),
-                     "a slot has replica_count={} at revision={}", replicas.nodes_size(),
-                     placement.revision());
-=======
-    SlotCoverage coverage;
-    for (const wire::ReplicaSet& replicas : placement.slots()) {
-      const Slot slot(replicas.slot());
-      if (replicas.state() == wire::ReplicaSet::ACTIVE) coverage.AddSlot(slot);
-      // There was one slot per shard node when `slot` was created.
-      SPANTREE_CHECK(replicas.nodes_size() >= std::min<int>(2, slot.count()),
-                     "a slot has replica_count={} at revision={}", replicas.nodes_size(),
-                     placement.revision());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
       min_replica_count_ = std::min<size_t>(min_replica_count_, replicas.nodes_size());
     }
-    SPANTREE_CHECK(coverage.IsComplete(), "the active slots have coverage={} at revision={}",
-                   coverage.GetFraction(), placement.revision());
-    CountSlotResize(placement);
   }
   if (min_replica_count_ > 0) last_versions_[min_replica_count_] = last_version_;
-}
-
-void MessageObserver::CountSlotResize(const wire::Placement& placement) {
-  const uint32_t slot_count = Slot(placement.slots(0).slot()).count();
-  if (slot_count != Slot(placement.slots().rbegin()->slot()).count()) return;
-  split_count_ += slot_count > slot_count_.value_or(slot_count) ? 1 : 0;
-  merge_count_ += slot_count < slot_count_.value_or(slot_count) ? 1 : 0;
-  slot_count_ = slot_count;
 }
 
 size_t MessageObserver::GetMinReplicaCountSince(Version version) const {

@@ -5,8 +5,9 @@
 #include <optional>
 #include <set>
 
-#include "log/entry.h"
+#include "log/chunk_cache.h"
 #include "log/log_client.h"
+#include "raft/entry.h"
 #include "sim_runtime/network.h"
 
 namespace spantree::sim {
@@ -21,9 +22,6 @@ class MessageObserver {
   void ObservePlacement(const wire::Placement& placement);
 
   uint64_t placement_revision() const { return placement_revision_; }
-  // The completed increases and decreases of the slot count.
-  uint64_t split_count() const { return split_count_; }
-  uint64_t merge_count() const { return merge_count_; }
   // Returns the fewest replicas that any slot has had from `version` on.
   size_t GetMinReplicaCountSince(Version version) const;
   // The newest list that a leader has sent, committed or not.
@@ -40,7 +38,6 @@ class MessageObserver {
   void ObserveEntry(const wire::LogEntry& entry);
   // Returns false if `update` refers to a chunk that no message has carried yet.
   bool AddRecord(const wire::UpdateRecord& update, std::vector<UpdateRecord>& records);
-  void CountSlotResize(const wire::Placement& placement);
   void ReleaseDeferredRecords(std::vector<UpdateRecord>& records);
 
   ChunkCache chunks_;
@@ -49,11 +46,8 @@ class MessageObserver {
   wire::LogMembers committed_log_members_;
   bool has_had_sole_voter_ = false;
   std::set<SessionId> evicted_sessions_;
-  std::set<Slot> unreplicated_slots_;  // They have had one replica since the last recovery.
+  std::set<int> unreplicated_indexes_;  // Of slots with one replica since the last recovery.
   uint64_t placement_revision_ = 0;
-  std::optional<uint32_t> slot_count_;
-  uint64_t split_count_ = 0;
-  uint64_t merge_count_ = 0;
   size_t min_replica_count_ = 0;             // In the newest placement; 0 before the first.
   std::map<size_t, Version> last_versions_;  // By the values that min_replica_count_ has had.
   // A forest that is being recomputed reads single slots, and skips to the end of the log.

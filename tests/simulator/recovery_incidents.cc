@@ -1,6 +1,6 @@
 // Offline recoveries. The model follows the new generation, and the former nodes are unchecked.
 #include "io/diverged_file.h"
-#include "log/history.h"
+#include "raft/history.h"
 #include "simulator/offline_recovery.h"
 #include "simulator/old_disk_simulation.h"
 

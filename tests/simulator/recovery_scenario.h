@@ -1,7 +1,7 @@
 // The steps of scenarios with an offline recovery.
 #pragma once
 
-#include "log/history.h"
+#include "raft/history.h"
 #include "simulator/offline_recovery.h"
 #include "simulator/returning_disk_scenario.h"
 

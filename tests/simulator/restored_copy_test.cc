@@ -1,7 +1,7 @@
 // Data directories that were copied file by file return while the rest of the cluster is cut off.
 #include <gmock/gmock.h>
 
-#include "log/members.h"
+#include "raft/members.h"
 #include "simulator/offline_recovery.h"
 #include "simulator/returning_disk_scenario.h"
 

@@ -16,7 +16,7 @@ std::vector<NodeRoles> DrawRoles(Random& random) {
   const size_t node_count = random.DrawElement({1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9});
   if (random.DrawBool()) return ChooseRoles(node_count);
   std::vector<NodeRoles> nodes(node_count);
-  const auto assign_role = [&](bool NodeRoles::* role, size_t max_count) {
+  const auto assign_role = [&](bool NodeRoles::*role, size_t max_count) {
     for (size_t count = std::min(node_count, max_count); count > 0;) {
       if (!std::exchange(nodes[random.DrawBelow(node_count)].*role, true)) --count;
     }
@@ -166,12 +166,6 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose, SimulationMode mo
   result.counters = bed.cluster().counters();
   if (const uint64_t revision = bed.cluster().observer().placement_revision()) {
     result.counters["status.placement_changed"] = revision;
-  }
-  if (const uint64_t count = bed.cluster().observer().split_count()) {
-    result.counters["resize.slots_split"] = count;
-  }
-  if (const uint64_t count = bed.cluster().observer().merge_count()) {
-    result.counters["resize.slots_merged"] = count;
   }
   result.counters["simulation.events"] = bed.world().GetEventCount();
   result.counters["simulation.time_ms"] = bed.world().GetTime() / 1ms;

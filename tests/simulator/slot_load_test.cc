@@ -97,7 +97,6 @@ TEST_F(SlotLoadTest, WaitsForASlowLabelSourceIfNoOtherHasTheSplices) {
       20);
 }
 
-<<<<<<< HEAD
 TEST(LaggingShardTest, ServesAlthoughItsRoundTripOutlastsASmallHistory) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 2, kSlotCount));
   config.options.history_bytes = 1;
@@ -162,8 +161,8 @@ TEST(LaggingShardTest, ShortLagNeedsOneReplyHoweverSmallTheEpochs) {
   scenario.GetMachine(kLoadingNode).Resume();
   scenario.WaitUntilTruncated(scenario.client().floor());
   EXPECT_EQ(label_request_count, 0);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
+}
+
 // The observer rejects a reply whose history starts after its labels.
 TEST(LabelServerTest, ABulkRunCanEndDuringALookup) {
   ClusterConfig config = MakeConfig();
@@ -188,7 +187,6 @@ TEST(LabelServerTest, ABulkRunCanEndDuringALookup) {
   }
   ASSERT_NO_THROW(scenario.world().RunFor(1s));
   EXPECT_GT(reply_count, 10);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace
