@@ -26,7 +26,7 @@ class BulkAdmission {
   // Returns the role of `entry`, which is appended next.
   BulkRole AdmitEntry(const LogHeader& entry, BulkRole requested_role, Duration log_time);
 
-  void RecordDelta(const EntryHeader& delta, bool is_bulk_delta);
+  void RecordDelta(const LogHeader& delta, bool is_bulk_delta);
   // The replicas have the memory for the puts through `version`.
   void SetVersionLimit(Version version) { version_limit_ = version; }
   // No truncation comes while the log is retained, so bulk requests then take ordinary epochs.
@@ -57,20 +57,8 @@ class BulkAdmission {
 
   BulkRole ChooseRole(SessionId session, BulkRole requested_role, Duration log_time);
   bool HasDiskSpace(uint64_t put_count, uint64_t margin_factor) const;
-<<<<<<< HEAD
-  void RecordEntry(const EntryHeader& entry, BulkRole role);
-  void StartBackoff(Duration log_time) { backoff_end_time_ = log_time + options_.bulk_backoff; }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // True if an epoch ends inside the latest run, which exists.
-  bool HasRunEndedEarly() const;
-  void RecordEntry(const EntryHeader& entry, BulkRole role);
-  void DelayNextRun(Duration log_time) { next_run_time_ = std::max(next_run_time_, log_time); }
-=======
-  // True if an epoch ends inside the latest run, which exists.
-  bool HasRunEndedEarly() const;
   void RecordEntry(const LogHeader& entry, BulkRole role);
-  void DelayNextRun(Duration log_time) { next_run_time_ = std::max(next_run_time_, log_time); }
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  void StartBackoff(Duration log_time) { backoff_end_time_ = log_time + options_.bulk_backoff; }
 
   const RaftLog& log_;
   const LogState& committed_;

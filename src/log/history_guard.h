@@ -31,17 +31,9 @@ class HistoryGuard {
   // log's own. Discards the uncommitted entries that the Witness contradicts. Throws IoError for
   // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
-<<<<<<< HEAD
   // As in RaftConfig.
   bool PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
   void CompleteTimeline(const RaftLog& log, wire::Timeline& timeline) const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // As RaftConfig::review_recovery.
-  RecoveryReview ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
-=======
-  // As RaftConfig::review_recovery.
-  RecoveryReview ReviewRecovery(const RaftLog& log, uint64_t boots_hash, Term term);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   // Returns what the election waits for and the remedy. Empty if that is unknown.
   std::string DescribeWait(const Raft& raft) const;
 

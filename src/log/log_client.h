@@ -119,13 +119,7 @@ class LogClient {
   void CreateSession(Callback<SessionId> callback);
   // Any error but OUTCOME_UNKNOWN means that this call applied nothing, and never will.
   void Write(WriteRequest request, Callback<VersionRange> callback);
-<<<<<<< HEAD
   // See log/catalog.h. Errors are as for Write, and every request can be repeated.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // See log/catalog.h. After an error the request may have taken effect, and can be repeated.
-=======
-  // See log/catalog.h. Idempotent. Any error but OUTCOME_UNKNOWN means that it changed nothing.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback);
   // Starts a restore in an empty log, or gives that of the same backup a new session. Idempotent.
   void StartRestore(const wire::Restore& restore, Callback<wire::Restore> callback);
@@ -139,24 +133,13 @@ class LogClient {
   // HISTORY_TRUNCATED if the first requested record is gone; after any other, call again at once:
   // the client paces retries and moves away from a replica that is silent, behind or partitioned.
   void Read(const ReadRequest& request, Callback<ReadResult> callback);
-<<<<<<< HEAD
-  // Sends an idempotent request that is not the log's own to the leader's log service. For an
-  // AdminRequest that changes nodes, errors are as for Write.
-  void CallLeader(wire::Message request, Callback<wire::Message> callback);
-  // The route to the log has changed, and may have lost the open calls to the leader.
-  void ResendCalls() { leader_caller_.ResendCalls(); }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // Sends an idempotent request that is not the log's own to the leader's log service.
-  void CallLeader(wire::Message request, Callback<wire::Message> callback);
-  // The route to the log has changed, and may have lost the open calls to the leader.
-  void ResendCalls() { leader_caller_.ResendCalls(); }
-=======
-  // Sends an idempotent request that is not the log's own to the leader's log service.
+  // Sends an idempotent request that is not the log's own to the leader's log service. Unless `kind`
+  // is kRepeatable, errors are as for Write.
   void CallLeader(wire::Message request, CallKind kind, Callback<wire::Message> callback);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
  private:
-  void ProposePayload(wire::Message message, CallKind kind, Callback<wire::Message> callback);
+  void ProposePayload(wire::Message message, CallKind kind, Callback<wire::Message> callback,
+ AbandonmentCheck is_abandoned = nullptr);
   void AddSubscription(const ReadRequest& request, wire::Message& message) const;
   void SendBoundsRequest();
   // The parameters are those of ReadRequest.

@@ -7,7 +7,15 @@
 
 namespace spantree {
 
-<<<<<<< HEAD
+// When payloads travel as streams (docs/log.md). All values are positive.
+struct RelayOptions {
+  // The leader sends a smaller round to each follower, which saves one hop.
+  uint64_t min_round_bytes = 24 << 10;
+  // A client sends a smaller payload to the leader alone, over one connection.
+  uint64_t min_proposal_bytes = 192 << 10;
+  uint64_t max_chunk_bytes = 56 << 10;
+};
+
 // `node` has the memory for `put_count` puts after `accounted_version`.
 struct PutBudget {
   Version accounted_version;
@@ -23,16 +31,6 @@ struct PutLimit {
   std::vector<PutBudget> budgets;
   bool is_complete = false;  // The forest and each slot have a budget of a serving replica.
   uint64_t fallback_put_count = UINT64_MAX;  // The puts that may await their epoch otherwise.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-// When payloads travel as streams (docs/log.md). All values are positive.
-struct RelayOptions {
-  // The leader sends a smaller round to each follower, which saves one hop.
-  uint64_t min_round_bytes = 24 << 10;
-  // A client sends a smaller payload to the leader alone, over one connection.
-  uint64_t min_proposal_bytes = 192 << 10;
-  uint64_t max_chunk_bytes = 56 << 10;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 struct LogOptions {
@@ -61,24 +59,10 @@ struct LogOptions {
   Duration scrub_interval = std::chrono::seconds(60);
   // Writes are refused while less disk space than this is free.
   uint64_t min_free_disk_bytes = 256 << 20;
-<<<<<<< HEAD
   // Further space that must be free, for the node's next checkpoints. It changes at run time.
   uint64_t checkpoint_reserve_bytes = 0;
   PutLimit put_limit;  // It changes at run time.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // Lets a majority of restarted members elect a leader without the others, and although their
-  // logs are damaged. Off because it loses every acknowledged write that only the absent members or
-  // the damaged bytes held. Turn it on for one start, when those are gone for good. See
-  // journal/rejoining.md.
-  bool force_recovery = false;
-=======
-  // Lets a majority of restarted members elect a leader without the others, and although their
-  // logs are damaged. Off because it loses every acknowledged write that only the absent members or
-  // the damaged bytes held. Turn it on for one start, when those are gone for good. See
-  // journal/rejoining.md.
-  bool force_recovery = false;
   RelayOptions relay;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 }  // namespace spantree

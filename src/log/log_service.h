@@ -24,7 +24,6 @@ struct LogStatus {
   // Of each update outside a bulk run whose epoch this member committed as the leader: the log time
   // from its entry to that of the delta.
   LatencyHistogram<> epoch_lag;
-<<<<<<< HEAD
   Version min_slot_version;  // See LogState.
   // On the leader: members whose disk is hung or completely full.
   std::vector<NodeId> stalled_members;
@@ -35,14 +34,9 @@ struct LogStatus {
   uint64_t entry_header_bytes = 0;  // The memory that the entries take without their payloads.
   // On the leader: a majority has answered heartbeats that were sent after this time.
   TimePoint majority_time = TimePoint::min();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  Version min_slot_version;  // See LogState.
-=======
-  Version min_slot_version;    // See LogState.
   uint64_t fetched_bytes = 0;  // Of chunks that no relay delivered in time, in this boot.
   std::map<NodeId, uint64_t> match_indexes;  // On the leader: as Raft::GetMatchIndexes.
   bool has_corrupt_file = false;             // Found by the scrub, and not yet repaired.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 class LogService {

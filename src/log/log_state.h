@@ -37,18 +37,12 @@ class LogState {
   wire::LogBounds GetBounds() const;
 
  private:
-<<<<<<< HEAD
-  void RecordVersionGap(const EntryHeader& header);
+  void RecordVersionGap(const LogHeader& header);
   void RecordWrite(const Entry& entry);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  void RecordWrite(const EntryHeader& header);
-=======
-  void RecordWrite(const LogHeader& header);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void EndSession(SessionId id);
   void ExpireSessions(Duration min_last_use);
   void ApplyCommand(const Entry& entry);
-  void ApplyRestore(const EntryHeader& header, const wire::Restore& restore);
+  void ApplyRestore(const LogHeader& header, const wire::Restore& restore);
 
   LogHeader last_header_;
   Catalog catalog_;

@@ -12,8 +12,9 @@
 
 namespace spantree {
 
-// Stands for the heartbeats of the leader of `term` that are queued behind a large request.
-wire::RaftMessage MakeHeartbeat(uint64_t term);
+// Stands for the heartbeats of the leader of `term` that are queued behind a large request. It has
+// no sequence, so the leader does not consider the overtaken requests lost.
+wire::RaftMessage MakeHeartbeat(Term term, bool needs_response);
 
 class PeerTransport {
  public:
@@ -27,24 +28,16 @@ class PeerTransport {
   bool HandleMessage(const Caller& caller, wire::LogMessage& message);
 
  private:
-<<<<<<< HEAD
   // Makes `message` a duplicate of the last one to `destination`, if that has the same snapshot.
   void RepeatSnapshotRequest(NodeId destination, wire::RaftMessage& message);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   void ReceiveMessage(NodeId sender, wire::RaftMessage message);
   void ReceiveFragment(NodeId sender, wire::RaftFragment fragment);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   Runtime& runtime_;
-<<<<<<< HEAD
-  std::map<NodeId, wire::RaftMessage>
-      snapshot_requests_;  // The last of each, without its snapshot.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   PayloadDistributor& distributor_;
   const Receiver receive_;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // The last of each destination, without its snapshot.
+  std::map<NodeId, wire::RaftMessage> snapshot_requests_;
   // The latest incomplete message, by offset. Only one member leads, so one is enough.
   std::pair<uint64_t, uint64_t> term_and_sequence_;
   std::map<uint64_t, std::string> fragments_;

@@ -37,13 +37,9 @@ class Replica {
 
   void HandleMessage(const Caller& caller, wire::LogMessage message);
   void UpdateKnownMembers() { raft_.UpdateKnownMembers(context_.known_members); }
-<<<<<<< HEAD
   // Once it returns false, the replica does nothing more and is about to be restarted.
   bool CheckHistory();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   void RepairScrubbedFiles();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   const Raft& raft() const { return raft_; }
   void SetStopping() { raft_.SetStopping(); }

@@ -4,14 +4,8 @@
 #include <deque>
 
 #include "io/file_system.h"
-<<<<<<< HEAD
-#include "log/raft_log.h"
 #include "log/segment_format.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "log/raft_log.h"
-=======
 #include "raft/raft_log.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 

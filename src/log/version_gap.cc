@@ -20,7 +20,7 @@ Version ChooseGapEnd(Version max_seen_version, int64_t unix_time_ms) {
   return is_usable ? clock_version : max_seen_version + kSkippedCountWithoutClock;
 }
 
-void SkipVersions(EntryHeader& header, Version gap_end) {
+void SkipVersions(LogHeader& header, Version gap_end) {
   header.sequence = gap_end - header.version;
   header.version = gap_end;
 }

@@ -2,7 +2,7 @@
 // Readers get it as a request without updates that takes those versions.
 #pragma once
 
-#include "log/entry.h"
+#include "log/log_header.h"
 #include "wire/log.pb.h"
 
 namespace spantree {
@@ -18,14 +18,14 @@ inline constexpr int64_t kOriginUnixTimeMs = 1'767'225'600'000;
 // `max_seen_version`, and otherwise one far above `max_seen_version`.
 Version ChooseGapEnd(Version max_seen_version, int64_t unix_time_ms);
 // Raises the version of a command to `gap_end`.
-void SkipVersions(EntryHeader& header, Version gap_end);
+void SkipVersions(LogHeader& header, Version gap_end);
 
 // A command has no session, so the count takes the place of its sequence.
-inline uint64_t CountSkippedVersions(const EntryHeader& header) {
+inline uint64_t CountSkippedVersions(const LogHeader& header) {
   return header.kind == EntryKind::kCommand ? header.sequence : 0;
 }
 
-inline Version GetPreviousVersion(const EntryHeader& header) {
+inline Version GetPreviousVersion(const LogHeader& header) {
   return Version(header.version.value - header.update_count - CountSkippedVersions(header));
 }
 
