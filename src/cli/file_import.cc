@@ -1,13 +1,7 @@
 #include "cli/file_import.h"
 
 #include <boost/json.hpp>
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include <csignal>
-=======
-#include <csignal>
 #include <thread>
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 #include "cli/import_job.h"
 #include "cli/import_session.h"
@@ -24,31 +18,12 @@
 namespace spantree {
 namespace {
 
-<<<<<<< HEAD
+constexpr size_t kMaxParserThreadCount = 4;
+constexpr auto kStatusInterval = std::chrono::milliseconds(20);
 constexpr uint64_t kRowsPerSkip = 4096;
 constexpr std::string_view kUnknownRetentionText =
     "it is unknown whether the cluster still has the acknowledged rows: it does, unless it was "
     "restored, recovered or replaced meanwhile; in that case do not pass --skip-rows";
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-volatile std::sig_atomic_t is_interrupted = 0;
-
-// The first signal lets the pending requests finish, so that the report is exact.
-void HandleInterrupt(int signal_number) {
-  is_interrupted = 1;
-  std::signal(signal_number, SIG_DFL);
-}
-=======
-constexpr size_t kMaxParserThreadCount = 4;
-constexpr auto kStatusInterval = std::chrono::milliseconds(20);
-
-volatile std::sig_atomic_t is_interrupted = 0;
-
-// The first signal lets the pending requests finish, so that the report is exact.
-void HandleInterrupt(int signal_number) {
-  is_interrupted = 1;
-  std::signal(signal_number, SIG_DFL);
-}
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 class FileImport {
  public:
@@ -99,25 +74,9 @@ class FileImport {
       CheckSkippedRowCount(file_rows_->row_count);
     }
     CsvReader reader(input.stream(), options_.csv);
-<<<<<<< HEAD
     ignored_columns_ = reader.ListIgnoredColumns();
-    if (options_.has_explicit_first_link_id && reader.HasField(kLinkIdField)) {
-      throw InputError(
-          "the input has a link_id column; omit --first-link-id, or ignore the column with "
-          "--columns link_id=");
-    }
-    if (options_.job_name != "") OpenJob(input.FinishHash());
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    if (options_.has_explicit_first_link_id && reader.HasField(kLinkIdField)) {
-      throw InputError(
-          "the input has a link_id column; omit --first-link-id, or ignore the column with "
-          "--columns link_id=");
-    }
-    if (options_.job_name != "") ResumeJob(input.FinishHash());
-=======
     options_.CheckLinkIdColumn(reader);
-    if (options_.job_name != "") ResumeJob(input.FinishHash());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    if (options_.job_name != "") OpenJob(input.FinishHash());
     if (!file_rows_ && reader.NeedsDistinctIds()) pipe_link_ids_.emplace();
     SkipRows(reader);
     if (job_) SkipResumedRows(reader);
@@ -125,17 +84,11 @@ class FileImport {
       numbered_rows_.emplace(command_.options(), options_, skipped_row_count_);
       if (!options_.replaces_links) numbered_rows_->GuardIds(OpenSessionOnce());
     }
-<<<<<<< HEAD
     WriteRows(input, reader);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    WriteRows(reader);
-=======
-    WriteRows(reader);
     // Freeing gigabytes stalls a virtual machine's network for seconds (journal/early-stall.md).
     // Here that overlaps the wait for the result.
     pipe_link_ids_.reset();
     ReleaseFreeMemory(/*peak_array_bytes=*/0);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     if (numbered_rows_ && !report_.error) numbered_rows_->WarnOfRemainingLink(GetLastStoredRow());
   }
 
@@ -194,12 +147,7 @@ class FileImport {
   std::vector<Update> ReadRows(CsvReader& reader, size_t max_count) {
     std::vector<Update> rows = reader.ReadUpdates(max_count);
     // The validation of a file has preceded these rows, so their ids are final.
-    if (const std::string name = site_names_.TakeRevisedName(); !name.empty() && !file_rows_) {
-      throw InputError(fmt::format(
-          "the site {} precedes another site whose name is equal in Unicode NFC; they can be kept "
-          "apart only in a file, so save the pipe as one",
-          QuoteValue(name)));
-    }
+    if (!file_rows_) CheckPipeHasNoRevisedName(site_names_);
     if (!pipe_link_ids_) return rows;
     std::vector<LinkId> ids(rows.size());
     std::ranges::transform(rows, ids.begin(), [](const Update& row) { return row.link.id; });
@@ -215,10 +163,12 @@ class FileImport {
   // Precedes the sending of the first `row_count` rows after the skipped ones.
   void PrepareRows(uint64_t row_count) {
     if (numbered_rows_) numbered_rows_->CheckIdsAreUnused(skipped_row_count_ + row_count);
-    // A single request is atomic, so a refusal of its names stores nothing either.
+    // A single request is atomic, so a refusal of its names stores nothing either. A restart of the
+    // job precedes that request.
     const bool is_single_request =
         file_rows_ && file_rows_->row_count <= GetRowsPerRequest(options_.is_bulk == true);
-    site_name_client_.AddNewNames(site_names_.table(), /*needs_check=*/!is_single_request);
+    site_name_client_.AddNewNames(site_names_.table(),
+                                  /*needs_check=*/!is_single_request || options_.restarts_job);
   }
 
   // A bulk run rebuilds the forest, so it must be large relative to that. Of a pipe, `rows` is only
@@ -368,18 +318,7 @@ class FileImport {
   ClientCommand& command_;
   ImportOptions options_;
   SiteNameClient site_name_client_{command_.options()};
-<<<<<<< HEAD
-  SiteNameCollector site_names_{
-      options_.has_literal_names, [this](std::string_view name) { return IsStoredName(name); },
-      std::bind_front(&SiteNameClient::FindStoredVariant, &site_name_client_)};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  SiteNameCollector site_names_{options_.has_literal_names,
-                                [this](std::string_view name) { return IsStoredName(name); }};
-=======
-  SiteNameCollector site_names_{options_.has_literal_names, [this](std::string_view name) {
-                                  return site_name_client_.IsStoredName(name);
-                                }};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  SiteNameCollector site_names_ = site_name_client_.MakeCollector(options_.has_literal_names);
   std::optional<RowSummary> file_rows_;  // Absent for a pipe.
   std::vector<std::string> ignored_columns_;
   std::optional<DistinctLinkIds> pipe_link_ids_;

@@ -5,9 +5,7 @@
 #include "format/fields.h"
 #include "graph/check.h"
 #include "graph/parallel_for.h"
-#include "security/hosts.h"
 #include "server/peer_address.h"
-#include "server/processor_speed.h"
 
 namespace spantree {
 namespace {
@@ -41,8 +39,6 @@ NodeServerOptions ParseOptions(const NodeArguments& arguments) {
     *node.mutable_address() = ParseAddress("--advertise", arguments.advertised_address, port);
   }
   node.set_core_count(arguments.core_count);
-  // Nodes with loopback addresses share one machine.
-  if (!IsLoopbackHost(node.address().host())) node.set_processor_speed(MeasureProcessorSpeed());
   node.set_software_version(SPANTREE_VERSION);
   node.set_zone(arguments.zone);
   node.set_has_fixed_roles(arguments.role != "auto");

@@ -146,8 +146,11 @@ json::value WaitForNodes(ClientCommand& command, json::value list, const NodesAr
                          const std::vector<uint64_t>& ids, std::string& last_warning) {
   for (std::string last_text;; list = FetchNodeList(command)) {
     PrintNewWarning(list, last_warning);
-    const std::string text = DescribeRemainingWork(list, arguments, ids);
+    std::string text = DescribeRemainingWork(list, arguments, ids);
     if (text.empty()) return list;
+    for (const json::value& problem : list.at("problems").as_array()) {
+      text += fmt::format("; {}", problem.as_string().c_str());
+    }
     if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -165,29 +168,12 @@ void RunNodesCommand(ClientCommand& command, const NodesArguments& arguments) {
     if (!arguments.role.empty()) suffix += "&role=" + arguments.role;
     list = ChangeNodes(command, suffix);
   }
-<<<<<<< HEAD
   std::string last_warning;
   PrintNewWarning(list, last_warning);
   if (arguments.waits) {
     ClientCommand poller(arguments.action == "remove" ? AddRemainingEndpoints(command, list, ids)
                                                       : command.options());
     list = WaitForNodes(poller, std::move(list), arguments, ids, last_warning);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  for (std::string last_text; arguments.waits; list = CallAdminApi(command, "GET", "")) {
-    const std::string text = DescribeRemainingWork(list, arguments, ids);
-    if (text.empty()) break;
-    if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
-    std::this_thread::sleep_for(kPollInterval);
-=======
-  for (std::string last_text; arguments.waits; list = CallAdminApi(command, "GET", "")) {
-    std::string text = DescribeRemainingWork(list, arguments, ids);
-    if (text.empty()) break;
-    for (const json::value& problem : list.at("problems").as_array()) {
-      text += fmt::format("; {}", problem.as_string().c_str());
-    }
-    if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
-    std::this_thread::sleep_for(kPollInterval);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   WriteOutput(command.is_json() ? serialize(list) + '\n' : FormatNodeTable(list));
 }

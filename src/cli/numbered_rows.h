@@ -15,7 +15,7 @@ class NumberedRows {
   // Makes the log refuse a row of `session` whose id another client puts from now on. It precedes
   // CheckIdsAreUnused, which covers the earlier puts.
   void GuardIds(SessionId session);
-  // After GuardIds, throws InputError if a row up to `last_row` would replace a stored link.
+  // Without --replace, throws InputError if a row up to `last_row` would replace a stored link.
   void CheckIdsAreUnused(uint64_t last_row);
   // With --replace, an input that has become shorter leaves the last links of its predecessor.
   void WarnOfRemainingLink(uint64_t row_count);
@@ -26,7 +26,7 @@ class NumberedRows {
   ClientCommand command_;
   LinkId first_link_id_;
   bool replaces_links_;
-  bool needs_check_ = false;
+  bool needs_check_ = !replaces_links_;
   uint64_t checked_row_count_;
 };
 

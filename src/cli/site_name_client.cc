@@ -12,28 +12,16 @@ void SiteNameClient::AddNewNames(const SiteNameTable& names, bool needs_check) {
   boost::json::array sites;
   bool has_non_nfc_name = false;
   for (const std::string_view name :
-<<<<<<< HEAD
-       SplitSiteNames(std::string_view(names.lines()).substr(checked_byte_count_))) {
+       SplitSiteNames(std::string_view(names.lines()).substr(added_byte_count_))) {
+    unsent_ids_.insert(HashSiteName(name));
+    if (!needs_check) continue;
     const bool is_nfc = ConvertToNfc(name) == name;
     if (is_nfc) sites.emplace_back(boost::json::object{{"name", name}});
     has_non_nfc_name |= !is_nfc;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-       SplitSiteNames(std::string_view(names.lines()).substr(checked_byte_count_))) {
-    sites.emplace_back(boost::json::object{{"name", name}});
-=======
-       SplitSiteNames(std::string_view(names.lines()).substr(added_byte_count_))) {
-    if (needs_check) sites.emplace_back(boost::json::object{{"name", name}});
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    unsent_ids_.insert(HashSiteName(name));
   }
-<<<<<<< HEAD
   // The dry run would convert such a name, which name_bytes stores as written.
   if (has_non_nfc_name) FetchAllNamesOnce().FindNewLines(names.lines());
-  checked_byte_count_ = names.lines().size();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   added_byte_count_ = names.lines().size();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   if (sites.empty()) return;
   // A SiteNameCollector has already checked for suspect names.
   command_.SendRequest("POST", "/v1/sites/add?dry_run=true&literal_names=true",
@@ -84,6 +72,14 @@ bool SiteNameClient::TryFetchAllNames() {
   has_listing_failed_ = !response;
   if (response) AddFetchedNames(*response);
   return !has_listing_failed_;
+}
+
+SiteNameCollector SiteNameClient::MakeCollector(bool has_literal_names) {
+  const auto is_stored_name = [this](std::string_view name) {
+    return FetchAllNamesOnce().FindName(HashSiteName(name)) == name;
+  };
+  return SiteNameCollector(has_literal_names, is_stored_name,
+                           std::bind_front(&SiteNameClient::FindStoredVariant, this));
 }
 
 std::string SiteNameClient::FindStoredVariant(std::string_view name, uint64_t key) {

@@ -7,6 +7,7 @@
 #include "cli/client_command.h"
 #include "format/look_alike_index.h"
 #include "format/site_fields.h"
+#include "format/site_name_collector.h"
 
 namespace spantree {
 
@@ -37,15 +38,8 @@ class SiteNameClient {
   const SiteNameTable& FetchAllNamesOnce() {
     return std::exchange(has_fetched_all_, true) ? fetched_names_ : FetchAllNames();
   }
-<<<<<<< HEAD
-  // A SiteNameCollector::StoredVariantLookup.
-  std::string FindStoredVariant(std::string_view name, uint64_t key);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  bool IsStoredName(std::string_view name) {
-    return FetchAllNamesOnce().FindName(HashSiteName(name)) == name;
-  }
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // Returns a collector that looks up stored names in this object, which must outlive it.
+  SiteNameCollector MakeCollector(bool has_literal_names);
   // `text` is an id or a stored name.
   SiteId ResolveSite(std::string_view field_name, std::string_view text);
   std::string InsertNames(std::string_view json) {
@@ -55,6 +49,8 @@ class SiteNameClient {
   const SiteNameTable& fetched_names() const { return fetched_names_; }
 
  private:
+  // A SiteNameCollector::StoredVariantLookup.
+  std::string FindStoredVariant(std::string_view name, uint64_t key);
   const SiteNameTable& FetchTarget(const std::string& target);
   void AddFetchedNames(const boost::json::value& response);
 
@@ -63,14 +59,8 @@ class SiteNameClient {
   bool has_fetched_all_ = false;
   bool has_listing_failed_ = false;
   SiteNameTable fetched_names_;
-<<<<<<< HEAD
   LookAlikeIndex look_alike_index_;  // Of a prefix of `fetched_names_`.
-  size_t checked_byte_count_ = 0;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  size_t checked_byte_count_ = 0;
-=======
   size_t added_byte_count_ = 0;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   boost::unordered_flat_set<SiteId> unsent_ids_;
 };
 

@@ -157,24 +157,8 @@ void WatchTree(ClientCommand& command, const WatchFlags& flags) {
       [&](const auto& callback) { command.client().Watch(from_version, print_change, callback); });
 }
 
-<<<<<<< HEAD
-void AddExportCommand(CLI::App& app) {
-  const auto flags = std::make_shared<ExportFlags>();
-  CLI::App& command = *AddClientCommand(
-      app, "export", "Print the tree as graph.csv or GeoJSON", std::chrono::seconds(10),
-      [flags](ClientCommand& client) { ExportTree(client, *flags); });
-  AddReadOptions(command);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void AddExportCommand(CLI::App& app) {
-  const auto flags = std::make_shared<ExportFlags>();
-  CLI::App& command = *AddClientCommand(
-      app, "export", "Print the tree as graph.csv or GeoJSON", std::chrono::seconds(10),
-      [flags](ClientCommand& client) { ExportTree(client, *flags); });
-  AddMinVersionOption(command);
-=======
 void AddExportOptions(CLI::App& command, ExportFlags* flags) {
-  AddMinVersionOption(command);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  AddReadOptions(command);
   command.add_option("--format", flags->format, "By default csv, or geojson with --sites")
       ->check(CLI::IsMember({"csv", "geojson"}));
   command
@@ -230,8 +214,10 @@ void AddLinksCommand(CLI::App& app) {
         PrintExport(client, *flags, LinkSelection{ResolveSiteList(*site_list, names)});
       });
   command.add_option("site", site_list->sites)->type_name("ID|NAME");
-  command.add_option("--file", site_list->path,
-                     "A file with one site per line, or - for standard input");
+  command
+      .add_option("--file", site_list->path,
+                  "A file with one site per line, or - for standard input")
+      ->type_name("FILE|-");
   command.add_option("--file-encoding", site_list->encoding, "The encoding of that file")
       ->needs("--file");
   AddExportOptions(command, flags.get());

@@ -12,64 +12,11 @@ namespace {
 // Between two bulk runs, requests fail until the forest is rebuilt and the slots have reloaded.
 constexpr std::chrono::seconds kDefaultTimeout(600);
 
-<<<<<<< HEAD
-void AddFormatOptions(CLI::App& command, ImportOptions& options) {
-  AddCsvFlags(command, options.csv);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void AddFormatOptions(CLI::App& command, ImportOptions& options) {
-  command
-      .add_option("--columns", options.csv.layout.column_mapping,
-                  "The titles of op, link_id, site_a, site_b or cost, as in 'cost=Length km'")
-      ->type_name("FIELD=TITLE,...");
-  command.add_flag_callback(
-      "--no-header", [&] { options.csv.layout.has_header = false; },
-      "The input has no header; --columns takes indices, as in site_a=1,site_b=2,cost=3");
-  command.add_option_function<std::string>(
-      "--delimiter",
-      [&](const std::string& text) { options.csv.layout.delimiter = ParseDelimiter(text); },
-      "A character, tab, or space for any run of spaces and tabs; by default it is detected");
-  command.add_option("--encoding", options.csv.encoding,
-                     "The input's encoding, such as windows-1252 or utf-16; by default UTF-8");
-  command.add_flag("--ignore-extra-columns", options.csv.ignores_extra_columns,
-                   "Ignore other columns even if they seem to change a row's meaning");
-  command.add_option_function<std::string>(
-      "--cost", [&](const std::string& text) { options.csv.constant_cost = Cost::Parse(text); },
-      "The cost of every link, for an input without a cost column");
-  command.add_flag("--round-costs", options.csv.rounds_costs,
-                   "Round costs to 17 significant digits, half to even");
-  command.add_option_function<std::string>(
-      "--decimal-separator",
-      [&](const std::string& text) { options.csv.decimal_separator = ParseDecimalSeparator(text); },
-      "point or comma; by default it is detected, and an ambiguous cost is an error");
-=======
 void AddInputOptions(CLI::App& command, ImportOptions& options) {
   command.add_option("file", options.path, "The CSV file, plain or gzip, or - for standard input")
+      ->type_name("FILE|-")
       ->required();
-  command
-      .add_option("--columns", options.csv.layout.column_mapping,
-                  "The titles of op, link_id, site_a, site_b or cost, as in 'cost=Length km'")
-      ->type_name("FIELD=TITLE,...");
-  command.add_flag_callback(
-      "--no-header", [&] { options.csv.layout.has_header = false; },
-      "The input has no header; --columns takes indices, as in site_a=1,site_b=2,cost=3");
-  command.add_option_function<std::string>(
-      "--delimiter",
-      [&](const std::string& text) { options.csv.layout.delimiter = ParseDelimiter(text); },
-      "A character, tab, or space for any run of spaces and tabs; by default it is detected");
-  command.add_option("--encoding", options.csv.encoding,
-                     "The input's encoding, such as windows-1252 or utf-16; by default UTF-8");
-  command.add_flag("--ignore-extra-columns", options.csv.ignores_extra_columns,
-                   "Ignore other columns even if they seem to change a row's meaning");
-  command.add_option_function<std::string>(
-      "--cost", [&](const std::string& text) { options.csv.constant_cost = Cost::Parse(text); },
-      "The cost of every link, for an input without a cost column");
-  command.add_flag("--round-costs", options.csv.rounds_costs,
-                   "Round costs to 17 significant digits, half to even");
-  command.add_option_function<std::string>(
-      "--decimal-separator",
-      [&](const std::string& text) { options.csv.decimal_separator = ParseDecimalSeparator(text); },
-      "point or comma; by default it is detected, and an ambiguous cost is an error");
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  AddCsvFlags(command, options.csv);
   command.add_flag_function(
       "--site-names,!--no-site-names", [&](int64_t count) { options.has_site_names = count > 0; },
       "Sites may be names; by default if both sites of the first link are");
@@ -109,18 +56,7 @@ void AddUpdateCommand(CLI::App& app, const std::string& name, const std::string&
   CLI::App& command =
       *AddClientCommand(app, name, description, kDefaultTimeout,
                         [options](ClientCommand& command) { ImportFile(command, *options); });
-<<<<<<< HEAD
-  command.add_option("file", options->path, "The CSV file, plain or gzip, or - for standard input")
-      ->type_name("FILE|-")
-      ->required();
-  AddFormatOptions(command, *options);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  command.add_option("file", options->path, "The CSV file, plain or gzip, or - for standard input")
-      ->required();
-  AddFormatOptions(command, *options);
-=======
   AddInputOptions(command, *options);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   AddTransferOptions(command, *options);
 }
 
@@ -132,7 +68,7 @@ void AddWhatIfCommand(CLI::App& app) {
       std::chrono::seconds(60),
       [=](ClientCommand& client) { PrintWhatIf(client, *options, *prints_site_ids); });
   AddInputOptions(command, *options);
-  AddMinVersionOption(command);
+  AddReadOptions(command);
   command.add_flag("--site-ids", *prints_site_ids, kSiteIdsDescription);
 }
 

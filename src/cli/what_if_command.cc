@@ -3,6 +3,7 @@
 #include "cli/change_text.h"
 #include "cli/numbered_rows.h"
 #include "cli/site_name_client.h"
+#include "format/csv_validation.h"
 #include "format/distinct_link_ids.h"
 #include "format/input_file.h"
 #include "format/json_responses.h"
@@ -10,20 +11,28 @@
 namespace spantree {
 namespace {
 
-std::vector<Update> ReadScenario(const ClientOptions& client_options,
-                                 const ImportOptions& options) try {
+void CheckRowCount(uint64_t row_count) {
+  if (row_count <= kMaxUpdatesPerRequest) return;
+  throw InputError(fmt::format("the input has more than {} rows, which is the limit of a what-if",
+                               kMaxUpdatesPerRequest));
+}
+
+std::vector<Update> ReadScenario(const ClientOptions& client_options, ImportOptions options,
+                                 SiteNameCollector& site_names) try {
+  options.UseSiteNameCollector(site_names);
   InputFile input(options.path);
+  options.csv.is_pipe = !input.is_seekable();
+  if (input.is_seekable()) ValidateCsvFile(input, options.csv, CheckRowCount);
   CsvReader reader(input.stream(), options.csv);
   options.CheckLinkIdColumn(reader);
   std::vector<Update> updates = reader.ReadUpdates(kMaxUpdatesPerRequest + 1);
   if (updates.empty()) throw InputError("the input has no rows");
-  if (updates.size() > kMaxUpdatesPerRequest) {
-    throw InputError(fmt::format("the input has more than {} rows, which is the limit of a what-if",
-                                 kMaxUpdatesPerRequest));
-  }
-  if (reader.NeedsDistinctIds()) {
-    DistinctLinkIds ids;
-    for (const Update& update : updates) ids.AddIds({&update.link.id, 1});
+  CheckRowCount(updates.size());
+  if (options.csv.is_pipe) CheckPipeHasNoRevisedName(site_names);
+  if (options.csv.is_pipe && reader.NeedsDistinctIds()) {
+    std::vector<LinkId> ids(updates.size());
+    std::ranges::transform(updates, ids.begin(), [](const Update& row) { return row.link.id; });
+    DistinctLinkIds().AddIds(ids);
   }
   if (!reader.HasField(kLinkIdField)) {
     NumberedRows(client_options, options, 0).CheckIdsAreUnused(updates.size());
@@ -46,13 +55,10 @@ std::string DescribeWhatIf(const WhatIfResult& result, const SiteNameTable& name
 
 }  // namespace
 
-void PrintWhatIf(ClientCommand& command, ImportOptions options, bool prints_site_ids) {
+void PrintWhatIf(ClientCommand& command, const ImportOptions& options, bool prints_site_ids) {
   SiteNameClient stored_names(command.options());
-  SiteNameCollector input_names(options.has_literal_names, [&](std::string_view name) {
-    return stored_names.IsStoredName(name);
-  });
-  options.UseSiteNameCollector(input_names);
-  const std::vector<Update> updates = ReadScenario(command.options(), options);
+  SiteNameCollector input_names = stored_names.MakeCollector(options.has_literal_names);
+  const std::vector<Update> updates = ReadScenario(command.options(), options, input_names);
   const auto result = command.Await<WhatIfResult>(
       [&](const auto& callback) { command.client().RunWhatIf(updates, callback); });
 

@@ -6,6 +6,6 @@
 namespace spantree {
 
 // Reads the input as `spantree apply` does, and prints the effect that its rows would have.
-void PrintWhatIf(ClientCommand& command, ImportOptions options, bool prints_site_ids);
+void PrintWhatIf(ClientCommand& command, const ImportOptions& options, bool prints_site_ids);
 
 }  // namespace spantree

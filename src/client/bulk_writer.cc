@@ -88,20 +88,12 @@ class BulkWriter {
     ++pending_request_count_;
     sent_row_count_ += batch.updates.size();
     ReadNextBatch();  // Overlaps with the encoding in Write.
-<<<<<<< HEAD
     const WriteOptions write_options{batch.site_names, GetBulkRole(batch), batch.job_checksum,
                                      options_.checks_site_names, batch.source_offset};
     client_.WriteInBulk(batch.updates, write_options,
-                        [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    client_.WriteInBulk(batch.updates, batch.site_names, GetBulkRole(batch),
-                        [this, last_row = sent_row_count_](const Result<VersionRange>& range) {
-=======
-    client_.WriteInBulk(batch.updates, batch.site_names, GetBulkRole(batch),
                         [this, last_row = sent_row_count_,
                          start_time = Clock::now()](const Result<VersionRange>& range) {
                           AdaptBulkWindow(Clock::now() - start_time);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                           --pending_request_count_;
                           range ? RecordSuccess(last_row, *range)
                                 : RecordError(last_row, range.error());

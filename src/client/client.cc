@@ -19,15 +19,9 @@ using boost::asio::awaitable;
 // A node waits up to this long for the shards.
 constexpr Duration kAnalysisAllowance = std::chrono::seconds(1);
 
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// Ends with the character that precedes a further parameter.
-=======
 // A node answers or refuses a what-if within this time. An earlier retry would repeat its work.
 constexpr Duration kWhatIfAllowance = std::chrono::seconds(6);
 
-// Ends with the character that precedes a further parameter.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 std::string FormatSingleQueryTarget(const Query& query) {
   if (const auto* in_tree = std::get_if<InTreeQuery>(&query)) {
     return fmt::format("/v1/tree/links/{}", in_tree->link_id);
@@ -88,11 +82,9 @@ awaitable<Result<boost::json::value>> FetchAnalysis(Transport& transport,
 }
 
 awaitable<Result<WhatIfResult>> FetchWhatIf(Transport& transport, std::string_view body) {
-  HttpRequest request{"POST", "/v1/what-if", GetContentType(transport.options().update_encoding),
-                      body};
-  if (const auto floor = transport.version_floor()) {
-    request.target += fmt::format("?min_version={}", *floor);
-  }
+  if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
+  const HttpRequest request{"POST", AppendReadOptions("/v1/what-if", transport.GetReadOptions()),
+                            GetContentType(transport.options().update_encoding), body};
   const auto response = co_await transport.SendWithRetries(
       request, transport.GetAttemptTimeout(body.size()) + kWhatIfAllowance, nullptr);
   Result<WhatIfResult> result = ParseResponse(response, ParseWhatIf);

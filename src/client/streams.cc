@@ -134,27 +134,13 @@ class ChangeFeed {
 }  // namespace
 
 boost::asio::awaitable<Result<Version>> StreamExport(
-<<<<<<< HEAD
-    Transport& transport, std::function<void(std::span<const Link>)> on_links) {
-  if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    Transport& transport, std::function<void(std::span<const Link>)> on_links) {
-=======
     Transport& transport, std::optional<LinkSelection> selection,
     std::function<void(std::span<const Link>)> on_links) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  if (const auto error = co_await transport.CheckVersionGaps()) co_return *error;
   size_t searched_bytes = 0;
   bool has_header = false;
-<<<<<<< HEAD
   uint64_t link_count = 0;
-  HttpRequest request{.target = AppendReadOptions("/v1/tree/links", transport.GetReadOptions()),
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  bool has_links = false;
-  HttpRequest request{.target = "/v1/tree/links" + FormatFloorParameter(transport, "?"),
-=======
-  bool has_links = false;
   HttpRequest request{.target = selection ? "/v1/links" : "/v1/tree/links",
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                       .body_timeout = kExportPageTimeout};
   std::string body;
   if (selection && selection->sites) {
@@ -165,7 +151,7 @@ boost::asio::awaitable<Result<Version>> StreamExport(
     request.content_type = "application/json";
     request.body = body = FormatSites(*selection->sites);
   }
-  request.target += FormatFloorParameter(transport, "?");
+  request.target = AppendReadOptions(std::move(request.target), transport.GetReadOptions());
   request.consume_body = [&](HttpResponse& response) {
     transport.RaiseVersionFloor(GetStreamVersion(response));
     std::string lines = TakeCompleteLines(response.body, searched_bytes);
@@ -183,8 +169,8 @@ boost::asio::awaitable<Result<Version>> StreamExport(
     has_header = false;
     return link_count == 0;
   };
-<<<<<<< HEAD
-  const auto response = co_await transport.SendWithRetries(request, kStreamTimeout, can_retry);
+  const auto response = co_await transport.SendWithRetries(
+      request, selection ? kLinkExportStartTimeout : kStreamTimeout, can_retry);
   if (response && !response->link_count) {
     co_return Error{wire::INTERNAL,
                     "the export has no Spantree-Link-Count header, so it may be incomplete; "
@@ -198,12 +184,6 @@ boost::asio::awaitable<Result<Version>> StreamExport(
             "the export is incomplete: it has {} links, and its Spantree-Link-Count header is {}",
             link_count, *response->link_count)};
   }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const auto response = co_await transport.SendWithRetries(request, kStreamTimeout, can_retry);
-=======
-  const auto response = co_await transport.SendWithRetries(
-      request, selection ? kLinkExportStartTimeout : kStreamTimeout, can_retry);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   if (response) co_return GetStreamVersion(*response);
   if (link_count == 0) co_return response.error();
   co_return Error{response.error().code, "the export is incomplete: " + response.error().message};

@@ -60,8 +60,8 @@ void WriteSession::Write(std::string body, size_t update_count, const WriteOptio
   const Duration timeout = transport_->GetAttemptTimeout(update_count * kNominalBytesPerUpdate +
                                                          options.site_names.size());
   body += options.site_names;
-  writes_.push_back(
-      {std::move(body), std::move(callback), timeout, FormatParameters(options), update_count > 0});
+  writes_.push_back({std::move(body), std::move(callback), timeout, FormatParameters(options),
+                     update_count > 0, options.bulk_role != BulkRole::kNone});
   Advance();
 }
 
@@ -204,7 +204,7 @@ void WriteSession::AdjustWindow(size_t body_bytes, Duration latency, bool has_su
 
 void WriteSession::HandleAttemptError(PendingWrite& write, uint64_t sequence, const Error& error) {
   write.state = State::kWaiting;
-  write.awaits_next_run = error.code == wire::OVERLOADED && write.bulk_role != BulkRole::kNone;
+  write.awaits_next_run = error.code == wire::OVERLOADED && write.is_bulk;
   write.may_be_applied |= HasUnknownOutcome(error.code);
   if (failure_ && sequence >= failure_->sequence) return;
   if (IsRetryable(error.code) && is_retry_scheduled_) return;

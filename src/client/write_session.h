@@ -35,6 +35,7 @@ class WriteSession : public std::enable_shared_from_this<WriteSession> {
     Duration timeout;
     std::string parameters;  // Of the URL, after session and sequence.
     bool has_updates = true;
+    bool is_bulk = false;
     State state = State::kWaiting;
     bool may_be_applied = false;
     // Between two bulk runs, repeating the later writes would send at full rate for seconds.

@@ -6,31 +6,19 @@
 #include "format/site_fields.h"
 #include "format/unicode_text.h"
 #include "graph/check.h"
-<<<<<<< HEAD
-#include "graph/parallel_for.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "graph/decimal_digits.h"
-#include "graph/parallel_for.h"
-=======
-#include "graph/decimal_digits.h"
 #include "graph/parallel_algorithms.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
 
 constexpr size_t kMinPlainRowBytes = 8;
-<<<<<<< HEAD
-constexpr std::string_view kExtraColumnsRemedy =
-    "pass --ignore-extra-columns (HTTP: ignore_extra_columns=true)";
-constexpr std::string_view kLiteralNamesRemedy = "pass --literal-names (HTTP: literal_names=true)";
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 // Fewer rows do not repay starting the compute threads.
 constexpr size_t kMinParallelRowCount = 16'384;
 // These rows are parsed serially after each parallel step. They refill the buffer.
 constexpr size_t kSerialRowCount = 32;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+constexpr std::string_view kExtraColumnsRemedy =
+    "pass --ignore-extra-columns (HTTP: ignore_extra_columns=true)";
+constexpr std::string_view kLiteralNamesRemedy = "pass --literal-names (HTTP: literal_names=true)";
 
 // Indexed by UpdateField.
 constexpr auto kUpdateFields =
@@ -259,47 +247,11 @@ bool CsvReader::ReadRow(Update& update) {
   return true;
 }
 
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// psql ends a table with "(3 rows)", and sqlcmd with "(3 rows affected)".
-bool CsvReader::ConsumeRowCountFooter() {
-  std::string_view text = tokenizer_.fields()[0];
-  if (tokenizer_.fields().size() > 1 || !text.starts_with('(')) return false;
-  text.remove_prefix(1);
-  uint64_t expected_count = 0;
-  if (!ConsumeDigits(text, expected_count) || !text.starts_with(" row") || !text.ends_with(')'))
-    return false;
-  const uint64_t actual_count = row_count_ - std::exchange(row_count_at_footer_, row_count_);
-  if (actual_count == expected_count) return true;
-  throw InputError(
-      fmt::format("line {}: the footer counts {} rows, but the table has {}; export it again, or "
-                  "remove the footer",
-                  tokenizer_.line_number(), expected_count, actual_count));
-}
-
-=======
 void CsvReader::RecordOperation(Operation operation) {
   has_read_put_ |= operation == Operation::kPut;
   has_read_cost_ |= operation != Operation::kDelete;
 }
 
-// psql ends a table with "(3 rows)", and sqlcmd with "(3 rows affected)".
-bool CsvReader::ConsumeRowCountFooter() {
-  std::string_view text = tokenizer_.fields()[0];
-  if (tokenizer_.fields().size() > 1 || !text.starts_with('(')) return false;
-  text.remove_prefix(1);
-  uint64_t expected_count = 0;
-  if (!ConsumeDigits(text, expected_count) || !text.starts_with(" row") || !text.ends_with(')'))
-    return false;
-  const uint64_t actual_count = row_count_ - std::exchange(row_count_at_footer_, row_count_);
-  if (actual_count == expected_count) return true;
-  throw InputError(
-      fmt::format("line {}: the footer counts {} rows, but the table has {}; export it again, or "
-                  "remove the footer",
-                  tokenizer_.line_number(), expected_count, actual_count));
-}
-
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 // The field parsers also serve JSON, to which these options do not apply.
 std::string CsvReader::AppendRemedy(std::string message) const {
   if (IsTotalsLabel(tokenizer_.fields()[0])) {

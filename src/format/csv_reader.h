@@ -90,15 +90,7 @@ class CsvReader {
   bool ReadPlainRows(size_t max_count, std::vector<Update>& updates);
   void RecordOperation(Operation operation);
   PlainCsvDialect GetPlainDialect() const;
-<<<<<<< HEAD
-  bool ConsumePlainRow(size_t length);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  bool ConsumePlainRow(size_t length);
-  bool ConsumeRowCountFooter();
-=======
   bool ConsumePlainRows(size_t row_count, size_t byte_count);
-  bool ConsumeRowCountFooter();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   Update ParseRow();
   bool StartsWithSite() const;
   void CheckRowHasNoTotals() const;

@@ -69,4 +69,13 @@ std::vector<Update> ReadValidatedCsv(std::string_view text, const CsvOptions& op
   return updates;
 }
 
+void CheckPipeHasNoRevisedName(SiteNameCollector& site_names) {
+  const std::string name = site_names.TakeRevisedName();
+  if (name.empty()) return;
+  throw InputError(fmt::format(
+      "the site {} precedes another site whose name is equal in Unicode NFC; they can be kept "
+      "apart only in a file, so save the pipe as one",
+      QuoteValue(name)));
+}
+
 }  // namespace spantree

@@ -16,4 +16,8 @@ RowSummary ValidateCsvFile(InputFile& input, const CsvOptions& options,
 std::vector<Update> ReadValidatedCsv(std::string_view text, const CsvOptions& options,
                                      size_t max_count);
 
+// For a pipe, which cannot be read again as SiteNameCollector::TakeRevisedName demands. Throws
+// InputError if a name was revised.
+void CheckPipeHasNoRevisedName(SiteNameCollector& site_names);
+
 }  // namespace spantree

@@ -7,30 +7,12 @@
 #include "graph/parallel_for.h"
 
 namespace spantree {
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-namespace {
-
-const char* GetTemporaryDirectory() {
-  const char* const directory = std::getenv("TMPDIR");
-  return directory == nullptr ? P_tmpdir : directory;
-}
-
-[[noreturn]] void ThrowFileError(int error_number) {
-  throw std::system_error(error_number, std::generic_category(),
-                          fmt::format("cannot keep the link ids in a temporary file in TMPDIR={}",
-                                      GetTemporaryDirectory()));
-}
-
-}  // namespace
-=======
 namespace {
 
 // Fewer do not repay starting a thread.
 constexpr uint64_t kMinIdsPerThread = 1 << 16;
 
 }  // namespace
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 void DuplicateFinder::AddIds(std::span<const LinkId> ids) {
   id_count_ += ids.size();

@@ -35,13 +35,7 @@ class DuplicateFinder {
   size_t ids_per_block_;
   std::vector<Partition> partitions_{1 << kPartitionBits};
   std::optional<UnnamedFile> file_;
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  std::optional<FileDescriptor> file_;
-  off_t file_bytes_ = 0;
-=======
   uint64_t id_count_ = 0;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 }  // namespace spantree

@@ -50,11 +50,7 @@ class InputFile : private std::streambuf {
   size_t ReadCompressed(char* output, size_t max_bytes);
   void WaitForPipe() const;
   void RefillBuffer();
-<<<<<<< HEAD
   void VerifyBlock(uint64_t offset, std::string_view block);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void ReplacePipeWithCopy();
 
   FileDescriptor descriptor_;

@@ -38,16 +38,8 @@ function createChangeRow({ version, kind, link, oldCost, note }) {
   }
   const badge = createBadge(kind, TONES[kind]);
   const row = createRow([formatDecimal(version), badge, ...getLinkCells(link)]);
-<<<<<<< HEAD
-  row.addEventListener("pointerdown", () => pressedLink = link);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // A click would be lost if the table were redrawn before the button is released.
-  row.addEventListener("pointerdown", () => queryLink(link));
-=======
   if (kind === "repriced") row.lastChild.prepend(`${formatDecimal(oldCost)} → `);
-  // A click would be lost if the table were redrawn before the button is released.
-  row.addEventListener("pointerdown", () => queryLink(link));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  row.addEventListener("pointerdown", () => pressedLink = link);
   return row;
 }
 
