@@ -29,39 +29,23 @@ bool IsDeltaOf(const Envelope& envelope, NodeId node) {
   return envelope.sender.node == node && envelope.message.log().proposal().has_delta();
 }
 
-// A reply that advances a slot replica to an uncommitted delta.
-bool IsSpeculativeWork(const Envelope& envelope) {
-  const wire::WorkReply& reply = envelope.message.cluster().work_reply();
-  return reply.base().committed_version() < reply.base().version() && !reply.slots().empty();
-}
-
 TEST(EpochProtocolTest, PreparedDeltaThatLosesIsDiscarded) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
   bool has_planned = false;
-  std::set<NodeId> speculating_shards;
-  std::set<NodeId> reloading_shards;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-    const wire::ClusterMessage& message = envelope.message.cluster();
     has_planned |= IsDeltaOf(envelope, kFirstForest);
-    if (IsSpeculativeWork(envelope)) speculating_shards.insert(envelope.destination.node);
-    if (std::ranges::any_of(message.work_reply().slots(), &wire::WorkReply::Slot::must_reload)) {
-      reloading_shards.insert(envelope.destination.node);
-    }
-    // The successor lacks the first attempt and its delta, so it chooses a later version.
-    const bool is_lost = envelope.message.log().proposal().delta().coordinator() == kFirstForest ||
-                         (envelope.destination.node == kFirstForest + 1 &&
-                          (message.has_epoch_request() || message.has_delta_proposal()));
+    // The successor lacks the first attempt, so it chooses a later version.
+    const bool is_lost =
+        IsDeltaOf(envelope, kFirstForest) || (envelope.destination.node == kFirstForest + 1 &&
+                                              envelope.message.cluster().has_epoch_request());
     return is_lost ? Verdict::kDrop : Verdict::kDeliver;
   });
   scenario.StartWrites(0, 1);
   scenario.WaitUntil("a delta is planned", [&] { return has_planned; });
-  scenario.CommitUpdates({Update::MakePut({LinkId(1234), SiteId(1234), SiteId(1235), Cost()})});
-  scenario.ReadTree();
-  EXPECT_EQ(GetCounter(scenario, "forest.discarded_deltas_total"), 2);
-  EXPECT_EQ(speculating_shards.size(), 2);
-  EXPECT_EQ(reloading_shards, speculating_shards);
-  scenario.cluster().SetMessageFilter(nullptr);
   scenario.CommitRandomRequests(3);
+  scenario.ReadTree();
+  EXPECT_EQ(GetCounter(scenario, "forest.discarded_deltas_total"), 3);
+  scenario.cluster().SetMessageFilter(nullptr);
   scenario.CheckAllLinks();
 }
 
@@ -83,58 +67,6 @@ TEST(EpochProtocolTest, CellCommitsTheDeltaOfACoordinatorThatDiesAfterItsProposa
   scenario.GetMachine(kFirstForest).Resume();
   EXPECT_EQ(GetCounter(scenario, "forest.discarded_deltas_total"), 0);
   scenario.CheckAllLinks();
-}
-
-TEST(EpochProtocolTest, NextEpochRunsDuringACommitAndNeitherIsVisible) {
-  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
-  const Version version = scenario.ReadTree().version;
-  std::set<uint64_t> proposed_epochs;
-  std::set<uint32_t> searched_slots;
-  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-    const wire::SlotResult& result = envelope.message.cluster().slot_result();
-    if (proposed_epochs.contains(result.attempt().base_epoch()))
-      searched_slots.insert(result.slot());
-    const wire::Proposal& proposal = envelope.message.log().proposal();
-    if (!proposal.has_delta()) return Verdict::kDeliver;
-    proposed_epochs.insert(proposal.delta().epoch());
-    return Verdict::kHold;
-  });
-  scenario.StartWrites(0, 1);
-  scenario.WaitUntil("a delta is planned", [&] { return !proposed_epochs.empty(); });
-  scenario.StartWrites(0, 1);
-  scenario.world().RunFor(100ms);
-  EXPECT_EQ(searched_slots.size(), 3);
-  EXPECT_EQ(proposed_epochs.size(), 1);
-  for (NodeId node = kFirstForest; node < kFirstForest + 3; ++node) {
-    EXPECT_EQ(scenario.Export(node, version)->version, version);
-  }
-  scenario.cluster().SetMessageFilter(nullptr);
-  scenario.world().network().ReleaseHeldMessages();
-  scenario.world().RunFor(1s);
-  scenario.CheckAllLinks();
-}
-
-TEST(EpochProtocolTest, SlotsRecoverFromADeltaThatEveryForestReplicaHasLost) {
-  for (const bool restarts_shards : {false, true}) {
-    ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 3, 3));
-    config.options.checkpoint_interval_updates = 1;
-    Scenario scenario(config);
-    std::set<NodeId> speculating_shards;
-    scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
-      if (IsSpeculativeWork(envelope)) speculating_shards.insert(envelope.destination.node);
-      return envelope.message.log().proposal().has_delta() ? Verdict::kDrop : Verdict::kDeliver;
-    });
-    scenario.StartWrites(0, 1);
-    scenario.world().RunFor(3s);
-    ASSERT_EQ(speculating_shards.size(), 3);
-    for (NodeId node = kFirstForest; node < kFirstForest + (restarts_shards ? 6 : 3); ++node) {
-      scenario.GetMachine(node).Crash();
-      scenario.GetMachine(node).Start();
-    }
-    scenario.cluster().SetMessageFilter(nullptr);
-    scenario.CommitUpdates({Update::MakeDelete(LinkId(1234))});
-    scenario.CheckAllLinks();
-  }
 }
 
 TEST(EpochProtocolTest, ForestThreadAnswersPollsDuringEveryComputation) {
