@@ -37,11 +37,11 @@ def start_cluster(tmp_path):
 def nodes(tmp_path):
     nodes = Nodes(tmp_path)
     yield nodes
-<<<<<<< HEAD
-    for index, process in nodes.processes.items():
-        process.kill()
-        process.wait()
-        print((tmp_path / f"{index}.log").read_text())
+    for index in nodes.processes:
+        nodes.kill_node(index)
+    logs = "".join((tmp_path / f"{index}.log").read_text() for index in nodes.processes)
+    print(logs)
+    assert not re.findall(SANITIZER_REPORT, logs)
 
 
 @pytest.fixture
@@ -55,15 +55,3 @@ def sync(request, tmp_path, start_cluster):
         print(connector.read_log())
     table.server.stop()
     shutil.rmtree(table.server.directory)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    for index, process in nodes.processes.items():
-        process.kill()
-        process.wait()
-        print((tmp_path / f"{index}.log").read_text())
-=======
-    for index in nodes.processes:
-        nodes.kill_node(index)
-    logs = "".join((tmp_path / f"{index}.log").read_text() for index in nodes.processes)
-    print(logs)
-    assert not re.findall(SANITIZER_REPORT, logs)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)

@@ -24,29 +24,15 @@ class Nodes:
     def get_url(self, index: int) -> str:
         return f"http://127.0.0.1:{self.base_port + index}"
 
-<<<<<<< HEAD
     def start_node(
         self, index: int, seeds: Sequence[int], *flags: str, seeds_text: str = ""
     ) -> None:
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    def start_node(self, index: int, seeds: Sequence[int], *flags: str) -> None:
-=======
-    def start_node(self, index: int, seeds: Sequence[int], *flags: str) -> None:
-        self._start_process(index, *flags, "--seeds", ",".join(map(self.get_address, seeds)))
+        seeds_text = seeds_text or ",".join(map(self.get_address, seeds))
+        self._start_process(index, *flags, "--seeds", seeds_text)
 
     def _start_process(self, index: int, *flags: str) -> None:
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         command = [str(BINARY), "node", "--data-dir", f"{self.directory}/{index}", *flags]
-<<<<<<< HEAD
-        command += ["--seeds", seeds_text or ",".join(map(self.get_address, seeds))]
-        command += ["--http-threads", "1"]
-        command += ["--http-port", str(self.base_port + index)]
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        command += ["--seeds", ",".join(map(self.get_address, seeds)), "--http-threads", "1"]
-        command += ["--http-port", str(self.base_port + index)]
-=======
         command += ["--http-threads", "1", "--http-port", str(self.base_port + index)]
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         command += ["--peer-port", str(self.base_port + MAX_NODE_COUNT + index)]
         with (self.directory / f"{index}.log").open("w") as log_file:
             self.processes[index] = subprocess.Popen(command, stderr=log_file)
