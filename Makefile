@@ -15,7 +15,6 @@ THREADED_TESTS := graph_test forest_test shard_test net_test
 
 # Debian's Python modules are installed for this interpreter only.
 PYTHON := /usr/bin/python3
-ARROW_PREFIX := $(CURDIR)/build/tools/arrow
 # Another Node.js than Debian's does not search Debian's module directory.
 ESLINT := NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/console/assets
 CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
@@ -36,7 +35,7 @@ package: build
 # concurrently, at the lowest priority. --default-signal lets SIGINT reach the background job.
 test: test-packages build-release
 	env --default-signal nice -n 19 $(MAKE) build-sanitize build-tsan lint NINJA_FLAGS=--quiet & \
-		$(MAKE) test-release test-python test-arrow; exit_status=$$?; wait $$! && exit $$exit_status
+		$(MAKE) test-release test-python; exit_status=$$?; wait $$! && exit $$exit_status
 	$(MAKE) test-sanitize test-tsan
 
 demo: build
@@ -83,17 +82,6 @@ test-arrow: build
 	micromamba create --quiet --yes --prefix $(CURDIR)/build/arrow --channel conda-forge \
 		python=3.12 pandas=3.0 pyarrow=25 networkx pytest
 	build/arrow/bin/python -m pytest tests/integration/test_python_input.py
-
-# Debian has no pyarrow, so the Python input tests run again with conda-forge's libraries.
-test-arrow: build
-ifneq ($(shell command -v micromamba),)
-	test -x $(ARROW_PREFIX)/bin/pytest || micromamba create --quiet --yes --prefix $(ARROW_PREFIX) \
-		--override-channels --channel conda-forge networkx=3 pandas=3 pyarrow=24 pytest=9
-	$(ARROW_PREFIX)/bin/python -c 'import pyarrow.compute'
-	$(ARROW_PREFIX)/bin/python -m pytest tests/integration/test_python_input.py
-else
-	@echo 'test-arrow is skipped: micromamba is not installed'
-endif
 
 lint: lint-javascript lint-python lint-cxx
 

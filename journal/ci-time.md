@@ -26,10 +26,21 @@ machine.
 Extrapolated, a cold run takes about 9 minutes on 32 cores, where the Python tests are the critical
 path, and about 100 minutes on 2 cores.
 
+## More pytest workers
+
+With 1,196 Python tests, whose durations add up to 2,828 s, the Python stage was the critical path again.
+
+| Distribution | Python stage |
+|---|---|
+| 7 workers, whole files (`--dist loadfile`) | 547 s |
+| 12 workers, single tests (`--dist loadgroup`) | 389 s |
+
+A file's long tests no longer queue behind each other. The whole of `.ci/run` took 722 s on 32 cores at commit 7eac762.
+
 ## Not done
 
 - Linking Debian's shared fmt into the sanitizer build only was the first attempt. It leaves the cost in
   the release build, whose binary must not depend on that library.
-- Precompiled headers. Parsing is 27-50% of the time of three sampled files, so they are the next step.
+- Precompiled headers. Parsing is 27-50% of the time of three sampled files, and they saved 21-24% there.
   clang-tidy cannot read those of g++, and the test of a fresh clone relies on ccache, which needs
   weaker checks for them.

@@ -1,8 +1,8 @@
 // Slots divide the links by a hash of their ids.
 //
 // A slot is one of `count` equal ranges of the hash space, so its links never depend on a cluster
-// map. Slots with the same count are disjoint. While a cluster changes its slot count, slots with
-// different counts serve together and overlap.
+// map. Slots with the same count are disjoint. Messages carry `Slot::value`, while files and users
+// see `Slot::index()`.
 #pragma once
 
 #include <map>
@@ -25,7 +25,7 @@ constexpr uint32_t GetSlotIndex(LinkId link_id, uint32_t slot_count) {
 }
 
 struct Slot {
-  uint32_t value = 0;  // The form in messages and files. 0 is no slot.
+  uint32_t value = 0;  // The form in messages. 0 is no slot.
 
   constexpr Slot() = default;
   constexpr explicit Slot(uint32_t encoded_value) : value(encoded_value) {}

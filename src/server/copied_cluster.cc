@@ -9,7 +9,7 @@
 #include "io/logging.h"
 #include "io/posix_file_system.h"
 #include "io/struct_codec.h"
-#include "log/history.h"
+#include "raft/history.h"
 #include "server/data_directory.h"
 #include "server/directory_recovery.h"
 #include "server/peer_address.h"

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "graph/slot.h"
 #include "graph/small_tasks.h"
 
 namespace spantree {
@@ -51,7 +52,7 @@ TEST(IdDirectoryTest, LinksOfOneSlotSpreadOverAllBuckets) {
   constexpr uint32_t kAbsentCount = 1000;
   std::vector<LinkId> ids;
   for (uint64_t value = 0; ids.size() < kElementCount + kAbsentCount; ++value) {
-    if (GetSlot(LinkId(value), 8) == 0) ids.emplace_back(value);
+    if (GetSlotIndex(LinkId(value), 8) == 0) ids.emplace_back(value);
   }
   const IdDirectory directory(0, kElementCount, [&](uint32_t index) { return ids[index]; });
   uint64_t read_count = 0;
