@@ -20,8 +20,10 @@ Entry MakeRecoveryEntry(const EntryHeader& previous, const wire::RecoveryPlan& p
   *command.mutable_members() = plan.placement().log_members();
   *command.mutable_placement() = plan.placement();
   Entry entry = MakeEntry(previous, EntryKind::kCommand, command.SerializeAsString());
-  entry.header.term = plan.history().last_position().term();
-  SkipVersions(entry.header, Version(plan.first_version()));
+  LogHeader header = ToLogHeader(entry.header);
+  header.term = plan.history().last_position().term();
+  SkipVersions(header, Version(plan.first_version()));
+  entry.header = ToEntryHeader(header);
   return entry;
 }
 

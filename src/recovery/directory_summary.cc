@@ -2,12 +2,14 @@
 
 #include "cluster/control/membership_file.h"
 #include "cluster/member/checkpointer.h"
+#include "cluster/topology/slot_table.h"
 #include "graph/check.h"
 #include "io/diverged_file.h"
 #include "io/slot_checkpoint.h"
 #include "log/diverged_log.h"
 #include "log/history_guard.h"
 #include "log/log_comparison.h"
+#include "log/log_header.h"
 #include "log/log_state.h"
 #include "log/segment_store.h"
 #include "recovery/recovery.h"
@@ -47,7 +49,7 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
   const uint64_t cluster_id = membership.placement.cluster_id();
   StoredLog stored =
       SegmentStore(files, LogOptions().segment_bytes, {cluster_id, membership.node}).ReadLog();
-  const EntryHeader last = stored.GetLastHeader();
+  const LogHeader last = ToLogHeader(stored.GetLastHeader());
   summary.set_log_corruption(stored.corruption);
   summary.set_max_term(std::max({summary.max_term(), last.term, stored.hard_state.term,
                                  stored.hard_state.lost_position.term}));
@@ -69,7 +71,7 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
   wire::StoredLogSummary& result = *summary.mutable_log();
   *result.mutable_history() = get_history(last.index);
   const LogIndex commit_index = FindProvenCommitIndex(log);
-  result.set_committed_version(log.GetHeader(commit_index).version.value);
+  result.set_committed_version(GetLogHeader(log, commit_index).version.value);
   *result.mutable_committed_history() = get_history(commit_index);
   SampleEntries(log, result);
   result.set_last_version(last.version.value);
@@ -90,15 +92,15 @@ void SummarizeLog(FileSystem& files, const Membership& membership,
 
 // Omits a damaged file.
 void SummarizeSlotCheckpoint(FileSystem& files, const std::string& file_name, Slot slot,
-                             uint32_t slot_count, wire::DirectorySummary& summary) {
+                             wire::DirectorySummary& summary) {
   try {
     CheckpointReader reader(files.OpenFile(file_name), GetSlotCheckpointName(slot));
     const wire::History& origin = reader.history();
     if (!origin.timelines().empty() && origin.cluster_id() != summary.history().cluster_id())
       return;
-    while (const auto block = reader.ReadBlock()) CheckSlotBlock(slot, slot_count, *block);
+    while (const auto block = reader.ReadBlock()) CheckSlotBlock(slot, *block);
     wire::SlotCheckpointSummary& checkpoint = *summary.add_slot_checkpoints();
-    checkpoint.set_slot(slot);
+    checkpoint.set_slot(slot.index());
     checkpoint.set_epoch(reader.header().epoch.value);
     checkpoint.set_version(reader.header().version.value);
     *checkpoint.mutable_history() = origin;
@@ -109,14 +111,14 @@ void SummarizeSlotCheckpoint(FileSystem& files, const std::string& file_name, Sl
   }
 }
 
-void SummarizeSlotCheckpoints(FileSystem& files, uint32_t slot_count,
+void SummarizeSlotCheckpoints(FileSystem& files, const wire::Placement& placement,
                               wire::DirectorySummary& summary) {
   const std::vector<std::string> file_names = files.ListFiles();
-  for (Slot slot = 0; slot < slot_count; ++slot) {
+  for (const Slot slot : ListSlots(placement)) {
     const std::string name = GetSlotCheckpointName(slot);
     for (const std::string& file_name : file_names) {
       if (file_name == name || IsDivergedName(file_name, name)) {
-        SummarizeSlotCheckpoint(files, file_name, slot, slot_count, summary);
+        SummarizeSlotCheckpoint(files, file_name, slot, summary);
       }
     }
   }
@@ -157,7 +159,7 @@ wire::DirectorySummary ReadDirectorySummary(const ServiceDirectories& directorie
   RecordPlacement(summary, membership->placement);
   FinishLogRenames(directories.log);
   SummarizeLog(directories.log, *membership, summary);
-  SummarizeSlotCheckpoints(directories.shard, membership->placement.slots_size(), summary);
+  SummarizeSlotCheckpoints(directories.shard, membership->placement, summary);
   return summary;
 }
 

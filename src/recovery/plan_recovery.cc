@@ -3,6 +3,7 @@
 #include "cluster/member/diverged_checkpoint.h"
 #include "cluster/topology/map_planner.h"
 #include "graph/check.h"
+#include "log/timeline_state.h"
 #include "log/version_gap.h"
 #include "raft/members.h"
 #include "recovery/survivor_map.h"
@@ -144,7 +145,7 @@ void CheckSlotCheckpoints(const wire::DirectorySummary& source, const Survivors&
                           const wire::History& history) {
   const wire::StoredLogSummary& log = source.log();
   if (!log.has_min_checkpoint_version()) return;
-  std::set<Slot> missing_slots;
+  std::set<uint32_t> missing_slots;
   for (int slot = 0; slot < log.placement().slots_size(); ++slot) missing_slots.insert(slot);
   for (const auto& [node, summary] : survivors) {
     for (const wire::SlotCheckpointSummary& checkpoint : summary->slot_checkpoints()) {

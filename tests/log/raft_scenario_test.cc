@@ -123,6 +123,58 @@ TEST(RaftScenarioTest, EntryThatAwaitsItsRoundIsReplicatedWithoutADiskRead) {
   EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x", "y"));
 }
 
+// Returns the followers that A asks to start an election while it exchanges messages with `nodes`.
+std::set<NodeId> RunUntilLeaderStepsDown(RaftGroup& group, const std::set<NodeId>& nodes) {
+  std::set<NodeId> successors;
+  for (int tick = 0; tick < 20 && group.GetRaft(kA).IsLeader(); ++tick) {
+    group.Tick(kA);
+    group.Settle(nodes, [&](const Packet& packet) {
+      if (packet.body.append_request().starts_election()) successors.insert(packet.destination);
+      return true;
+    });
+  }
+  EXPECT_FALSE(group.GetRaft(kA).IsLeader());
+  return successors;
+}
+
+// With equal logs, the leader prefers the highest id.
+TEST(StepDownTest, SuccessorIsNeitherStalledNorStopping) {
+  RaftGroup group = StartGroup(5);
+  group.GetRaft(kE).SetStorageStalled(true);
+  group.GetRaft(kD).SetStopping();
+  group.RunTicks({kA, kB, kC, kD, kE}, 2);
+  group.GetRaft(kA).SetDiskNearlyFull(true);
+  EXPECT_THAT(RunUntilLeaderStepsDown(group, {kA, kB, kC, kD, kE}), ElementsAre(kC));
+  EXPECT_TRUE(group.GetRaft(kC).IsLeader());
+}
+
+// A transport that holds a request until its payload arrives delivers the round as a heartbeat.
+TEST(RaftScenarioTest, ConfirmationThatOvertakesItsRequestCommitsAndResendsNothing) {
+  RaftGroup group = StartGroup(3);
+  const LogIndex index = group.Propose(kA, "x");
+  group.StartRead(kA);
+  group.AdvanceDisk(kA);
+  const std::vector<Packet> held_packets = std::exchange(group.packets(), {});
+  for (const Packet& packet : held_packets) {
+    Packet heartbeat{packet.sender, packet.destination};
+    heartbeat.body.set_term(packet.body.term());
+    wire::AppendRequest& request = *heartbeat.body.mutable_append_request();
+    request.set_needs_response(true);
+    request.set_confirmation_round(packet.body.append_request().confirmation_round());
+    group.Deliver(heartbeat);
+  }
+  group.Settle({kA, kB, kC}, [](const Packet& packet) {
+    EXPECT_THAT(packet.body.append_request().entries(), IsEmpty());
+    return true;
+  });
+  EXPECT_EQ(group.confirmed_read_count(), 1);
+  EXPECT_LT(group.GetRaft(kA).commit_index(), index);
+
+  group.packets() = held_packets;
+  group.Settle({kA, kB, kC});
+  EXPECT_THAT(group.GetCommittedPayloads(), ElementsAre("x"));
+}
+
 TEST(RejoiningTest, BootstrapNeedsAllMembers) {
   RaftGroup group(3);
   group.RunTicks({kA, kB}, 100);

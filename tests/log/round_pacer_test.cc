@@ -84,6 +84,11 @@ TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostOneIntervalDespiteJitte
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
   ASSERT_TRUE(cluster.Write(MakeWrite(0)));
   const NodeId follower = cluster.GetOtherMember(cluster.WaitUntilSettled());
+  // The interval between rounds is the duration of a commit.
+  static constexpr Duration kSyncLatency = 9ms;
+  for (const NodeId member : cluster.members()) {
+    cluster.GetMachine(member).disk().options().sync_latency = kSyncLatency;
+  }
   std::deque<Duration> proposal_times;
   Duration max_delay{};
   size_t round_count = 0;
@@ -106,7 +111,7 @@ TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostOneIntervalDespiteJitte
   cluster.world().RunFor(50ms);
   EXPECT_EQ(entry_count, 1000);
   EXPECT_LE(round_count, 125);  // One per interval, and one per heartbeat.
-  EXPECT_LE(max_delay, RoundPacer::kMinRoundInterval + cluster.network().options().max_latency);
+  EXPECT_LE(max_delay, kSyncLatency + 3 * cluster.network().options().max_latency);
 }
 
 }  // namespace
