@@ -1,1 +1,1 @@
-spantree_add_library(backup DEPENDS spantree_client spantree_topology)
+spantree_add_library(backup DEPENDS spantree_client spantree_log)

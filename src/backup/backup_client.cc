@@ -28,18 +28,6 @@ wire::BackupReply BackupClient::Call(const wire::BackupRequest& request) {
   return reply;
 }
 
-wire::BackupReply::Layout BackupClient::FetchLayout() {
-  wire::BackupRequest request;
-  request.mutable_layout();
-  wire::BackupReply::Layout layout = Call(request).layout();
-  if (layout.slots().empty() || !Slot(layout.slots(0).slot()).IsValid()) {
-    throw CallError(
-        {wire::INVALID_ARGUMENT,
-         "the cluster runs release 0.1.0; back it up with the command of that release"});
-  }
-  return layout;
-}
-
 boost::json::object BackupClient::FetchObject(const std::string& method,
                                               const std::string& target) {
   const auto value = RunUntilComplete<boost::json::value>(io_context_, [&](const auto& callback) {

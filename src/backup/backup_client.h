@@ -19,7 +19,6 @@ class BackupClient {
       : options_(options), client_(io_context_, options), source_(source) {}
 
   wire::BackupReply Call(const wire::BackupRequest& request);
-  wire::BackupReply::Layout FetchLayout();
   boost::json::object FetchObject(const std::string& method, const std::string& target);
 
   boost::asio::io_context& io_context() { return io_context_; }

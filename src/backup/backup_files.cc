@@ -48,7 +48,7 @@ bool IsSecondReleaseBackupOfFirstRelease(const std::filesystem::path& directory)
 
 }  // namespace
 
-std::string GetBackupSlotName(uint32_t slot) { return fmt::format("slot-{}", slot); }
+std::string GetBackupSlotName(uint32_t slot_index) { return fmt::format("slot-{}", slot_index); }
 
 uint64_t CombineChecksums(std::span<const uint64_t> checksums) {
   return ComputeChecksum(AsBytes(checksums));

@@ -14,15 +14,9 @@ namespace spantree {
 
 inline constexpr const char* kBackupUpdatesName = "updates";
 inline constexpr const char* kBackupSiteNamesName = "site-names";
-<<<<<<< HEAD
 // A block of the updates file with this size holds no update, but the version after a version gap.
 inline constexpr size_t kBackupGapBlockBytes = sizeof(Version);
-std::string GetBackupSlotName(Slot slot);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-std::string GetBackupSlotName(Slot slot);
-=======
-std::string GetBackupSlotName(uint32_t slot);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+std::string GetBackupSlotName(uint32_t slot_index);
 
 struct BackupManifest {
   Version GetVersion() const { return Version(tree.at("version").to_number<uint64_t>()); }

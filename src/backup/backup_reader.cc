@@ -9,11 +9,11 @@ namespace spantree {
 BackupReader::BackupReader(std::filesystem::path directory)
     : directory_(std::move(directory)), manifest_(ReadManifest(directory_)), file_(OpenFile(0)) {
   std::vector<uint64_t> checksums;
-  for (uint32_t slot = 0; slot < manifest_.slot_count; ++slot) {
-    const CheckpointReader links = OpenFile(slot);
+  for (uint32_t index = 0; index < manifest_.slot_count; ++index) {
+    const CheckpointReader links = OpenFile(index);
     slot_versions_.push_back(links.header().version);
     checksums.push_back(ScanBlocks(links, [&](std::string_view block) {
-      CheckSlotBlock(slot, manifest_.slot_count, block);
+      CheckSlotBlock(Slot(index, manifest_.slot_count), block);
       link_count_ += block.size() / sizeof(Link);
     }));
   }

@@ -1,26 +1,26 @@
 // A backup is what a replica recovers from: a checkpoint of each slot, and the log from before the
 // oldest of them. The cluster retains nothing for it, so one thread follows the log throughout.
 #include <future>
+#include <random>
+#include <ranges>
 
 #include "backup/backup.h"
-#include "backup/slot_copier.h"
+#include "backup/backup_client.h"
+#include "io/checkpoint_transfer.h"
 #include "io/posix_file_system.h"
-<<<<<<< HEAD
 #include "io/slot_checkpoint.h"
 #include "io/struct_codec.h"
 #include "io/temporary_file.h"
 #include "log/job_table.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "io/temporary_file.h"
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+using Layout = wire::BackupReply::Layout;
+
 constexpr size_t kDownloadThreadCount = 4;
 constexpr int kMaxBackupAttempts = 20;
-<<<<<<< HEAD
 constexpr int kMaxTransferAttempts = 3;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
@@ -48,36 +48,6 @@ wire::CheckpointMessage CallSource(BackupClient& client, const wire::BackupReque
     std::this_thread::sleep_for(kRetryDelay);
   }
 }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-constexpr int kMaxTransferAttempts = 3;
-constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
-
-// One replica's checkpoint is unusable.
-class SourceError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
-Layout FetchLayout(BackupClient& client) {
-  wire::BackupRequest request;
-  request.mutable_layout();
-  return client.Call(request).layout();
-}
-
-wire::CheckpointMessage CallSource(BackupClient& client, const wire::BackupRequest& request) {
-  for (int attempt = 1;; ++attempt) {
-    wire::BackupReply reply = client.Call(request);
-    if (reply.has_transfer()) return std::move(*reply.mutable_transfer());
-    // Only a transfer that has begun is worth waiting for.
-    if (attempt == kMaxTransferAttempts || request.transfer().message().has_open()) {
-      throw SourceError(reply.transfer_error().message());
-    }
-    std::this_thread::sleep_for(kRetryDelay);
-  }
-}
-=======
-constexpr Duration kPollInterval = std::chrono::milliseconds(100);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 class BackupAttempt {
  public:
@@ -89,19 +59,12 @@ class BackupAttempt {
   ~BackupAttempt() { is_cancelled_ = true; }
 
   BackupManifest Run() {
-<<<<<<< HEAD
     BackupManifest manifest{.slot_count = static_cast<uint32_t>(layout_.slots_size()),
                             .lost_versions = layout_.lost_versions()};
     // A node of release 0.1.0 does not send the field. Any version before its restore may be lost.
     if (!layout_.has_lost_versions()) {
       AddLostVersions(manifest.lost_versions, Version(0), Version(layout_.base_version()));
     }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    BackupManifest manifest{.slot_count = static_cast<uint32_t>(layout_.slots_size()),
-                            .lost_versions = layout_.lost_versions()};
-=======
-    BackupManifest manifest{.slot_count = slot_count_, .lost_versions = layout_.lost_versions()};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     WriteCheckpoint(
         files_, kBackupUpdatesName, {.version = log_version_}, [&](const BlockSink& sink) {
           // The start of the log is truncated soonest, so it is copied before the long downloads.
@@ -110,7 +73,7 @@ class BackupAttempt {
             downloads_.push_back(std::async(std::launch::async, [this] { DownloadSlots(); }));
           }
           for (std::future<void>& download : downloads_) {
-            while (download.wait_for(kPollInterval) != std::future_status::ready) {
+            while (download.wait_for(kRetryDelay) != std::future_status::ready) {
               CopyUpdatesThroughTree(/*is_linearizable=*/false, sink);
             }
             download.get();
@@ -125,16 +88,8 @@ class BackupAttempt {
     WriteCheckpoint(files_, kBackupSiteNamesName, {}, [&](const BlockSink& sink) {
       sink(client_.Call(request).catalog().site_names());
     });
-<<<<<<< HEAD
     if (FetchLayout(client_).forced_recovery_count() != layout_.forced_recovery_count()) {
       throw CallError({wire::HISTORY_TRUNCATED, "a recovery overlapped the backup"});
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    if (FetchLayout(client_).forced_recovery_count() != layout_.forced_recovery_count()) {
-      throw CallError({wire::HISTORY_TRUNCATED, "a forced log recovery overlapped the backup"});
-=======
-    if (client_.FetchLayout().forced_recovery_count() != layout_.forced_recovery_count()) {
-      throw CallError({wire::HISTORY_TRUNCATED, "a forced log recovery overlapped the backup"});
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     }
     for (const char* name : {kBackupUpdatesName, kBackupSiteNamesName}) {
       checksums_.push_back(ScanBlocks(OpenBackupFile(directory_ / name)));
@@ -184,25 +139,25 @@ class BackupAttempt {
   }
 
   void DownloadSlots() {
-<<<<<<< HEAD
     BackupClient client(options_, source_);
-    for (Slot slot = next_slot_++; slot < checksums_.size(); slot = next_slot_++) {
-      checksums_[slot] = DownloadSlot(client, slot);
+    const uint32_t slot_count = layout_.slots_size();
+    for (uint32_t index = next_slot_index_++; index < slot_count; index = next_slot_index_++) {
+      checksums_[index] = DownloadSlot(client, Slot(index, slot_count));
     }
   }
 
   uint64_t DownloadSlot(BackupClient& client, Slot slot) {
-    const std::string name = GetBackupSlotName(slot);
+    const std::string name = GetBackupSlotName(slot.index());
     const auto deadline = Clock::now() + options_.retry_timeout;
-    for (wire::ReplicaSet replicas = layout_.slots(slot);;
-         replicas = FetchLayout(client).slots(slot)) {
+    for (wire::ReplicaSet replicas = layout_.slots(slot.index());;
+         replicas = FetchLayout(client).slots(slot.index())) {
       std::string causes;
       // The primary is on the critical path of every epoch, so it comes last.
       for (const NodeId node : std::views::reverse(replicas.nodes())) {
         try {
           DownloadCheckpoint(client, slot, node);
           return ScanBlocks(OpenBackupFile(directory_ / name),
-                            std::bind_front(CheckSlotBlock, slot, layout_.slots_size()));
+                            std::bind_front(CheckSlotBlock, slot));
         } catch (const SourceError& error) {
           causes += fmt::format("; node {}: {}", node, error.what());
         } catch (const CorruptionError& error) {
@@ -217,7 +172,7 @@ class BackupAttempt {
       }
       if (Clock::now() > deadline) {
         throw CallError(
-            {wire::UNAVAILABLE, fmt::format("slot {} has no usable checkpoint{}", slot, causes)});
+            {wire::UNAVAILABLE, fmt::format("slot {} has no usable checkpoint{}", slot.index(), causes)});
       }
       std::this_thread::sleep_for(kRetryDelay);
     }
@@ -226,67 +181,32 @@ class BackupAttempt {
   void DownloadCheckpoint(BackupClient& client, Slot slot, NodeId node) {
     wire::BackupRequest request;
     request.mutable_transfer()->set_node(node);
-    request.mutable_transfer()->set_slot(slot);
+    request.mutable_transfer()->set_slot_index(slot.index());
     wire::CheckpointMessage& message = *request.mutable_transfer()->mutable_message();
     std::random_device random;
     message.set_transfer_id(std::uniform_int_distribution<uint64_t>()(random));
     const auto call_source = [&] {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    BackupClient client(options_);
-    for (Slot slot = next_slot_++; slot < checksums_.size(); slot = next_slot_++) {
-      checksums_[slot] = DownloadSlot(client, slot);
-    }
-  }
-
-  uint64_t DownloadSlot(BackupClient& client, Slot slot) {
-    const std::string name = GetBackupSlotName(slot);
-    const auto deadline = Clock::now() + options_.retry_timeout;
-    for (wire::ReplicaSet replicas = layout_.slots(slot);;
-         replicas = FetchLayout(client).slots(slot)) {
-      std::string causes;
-      // The primary is on the critical path of every epoch, so it comes last.
-      for (const NodeId node : std::views::reverse(replicas.nodes())) {
-        try {
-          DownloadCheckpoint(client, slot, node);
-          return ScanBlocks(OpenBackupFile(directory_ / name));
-        } catch (const SourceError& error) {
-          causes += fmt::format("; node {}: {}", node, error.what());
-        } catch (const CorruptionError& error) {
-          causes += fmt::format("; node {}: {}", node, error.what());
-        }
-      }
-      if (layout_.truncated_version() == layout_.base_version()) {
-        // The copied log holds every update of the slot.
-        WriteCheckpoint(files_, name, {.version = Version(layout_.base_version())},
-                        [](const BlockSink&) {});
-        return ScanBlocks(OpenBackupFile(directory_ / name));
-      }
-      if (Clock::now() > deadline) {
-        throw CallError(
-            {wire::UNAVAILABLE, fmt::format("slot {} has no usable checkpoint{}", slot, causes)});
-      }
-      std::this_thread::sleep_for(kRetryDelay);
-    }
-  }
-
-  void DownloadCheckpoint(BackupClient& client, Slot slot, NodeId node) {
-    wire::BackupRequest request;
-    request.mutable_transfer()->set_node(node);
-    request.mutable_transfer()->set_slot(slot);
-    wire::CheckpointMessage& message = *request.mutable_transfer()->mutable_message();
-    std::random_device random;
-    message.set_transfer_id(std::uniform_int_distribution<uint64_t>()(random));
-    const auto call_source = [&] {
-=======
-    SlotCopier copier(options_, layout_, files_, [this](uint64_t link_count) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
       if (is_cancelled_) throw std::runtime_error("the backup attempt is cancelled");
-      ReportProgress(link_count);
-    });
-    for (uint32_t index = next_slot_++; index < slot_count_; index = next_slot_++) {
-      copier.CopySlot(Slot(index, slot_count_));
-      checksums_[index] = ScanBlocks(OpenBackupFile(directory_ / GetBackupSlotName(index)));
+      return CallSource(client, request);
+    };
+    message.mutable_open();
+    const wire::CheckpointOffer offer = call_source().offer();
+    const bool is_continued = offer.version() >= layout_.truncated_version();
+    TemporaryFile file(files_, GetBackupSlotName(slot.index()));
+    for (uint64_t offset = 0; is_continued && offset < offer.byte_count();
+         offset += kCheckpointChunkBytes) {
+      message.mutable_read()->set_offset(offset);
+      const wire::CheckpointMessage reply = call_source();
+      file.Write(offset, reply.chunk());
+      ReportProgress(reply.chunk().size() / sizeof(Link));
     }
+    message.mutable_close();
+    call_source();
+    if (!is_continued) {
+      throw SourceError(fmt::format("its version {} is below truncated_version={}", offer.version(),
+                                    layout_.truncated_version()));
+    }
+    file.Commit(GetBackupSlotName(slot.index()));
   }
 
   void ReportProgress(uint64_t row_count) {
@@ -300,20 +220,13 @@ class BackupAttempt {
   const ProgressCallback& on_progress_;
   bool has_version_gap_ = false;
   BackupClient client_{options_};
-<<<<<<< HEAD
   const Layout layout_ = FetchLayout(client_);
   const std::optional<ClusterGeneration> source_ = client_.source();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const Layout layout_ = FetchLayout(client_);
-=======
-  const wire::BackupReply::Layout layout_ = client_.FetchLayout();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   Version log_version_{layout_.truncated_version()};
-  const uint32_t slot_count_ = Slot(layout_.slots(0).slot()).count();
-  std::vector<uint64_t> checksums_ = std::vector<uint64_t>(slot_count_);
+  std::vector<uint64_t> checksums_ = std::vector<uint64_t>(layout_.slots_size());
   std::mutex progress_mutex_;
   uint64_t row_count_ = 0;
-  std::atomic<uint32_t> next_slot_ = 0;
+  std::atomic<uint32_t> next_slot_index_ = 0;
   std::atomic<bool> is_cancelled_ = false;
   std::vector<std::future<void>> downloads_;  // Last, so that they end before the other members.
 };

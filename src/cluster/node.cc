@@ -25,33 +25,19 @@ NodeContext CreateContext(ClusterOptions options, wire::JoinRequest identity,
           membership.is_restored_copy,
           membership.first_release_revision,
           ClusterMap(std::move(membership.placement)),
-<<<<<<< HEAD
           Witness(std::move(membership.history),
-                  membership.is_confirmed && !membership.is_restored_copy)};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-          Witness(std::move(membership.history), membership.is_confirmed)};
-=======
-          Witness(std::move(membership.history), membership.is_confirmed),
+                  membership.is_confirmed && !membership.is_restored_copy),
           FailureMonitor(membership.node, options.timeouts)};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace
 
 Node::Node(const ClusterOptions& options, wire::JoinRequest identity, Membership membership)
-<<<<<<< HEAD
     : context_(CreateContext(options, std::move(identity), membership)),
-      published_view_(std::make_unique<PublishedView>(context_.witness)) {
+      published_view_(std::make_unique<PublishedView>(context_.witness)),
+      snapshot_orders_(std::make_unique<SnapshotOrders>()) {
   context_.status.SetOutages(std::move(membership.outages));
 }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    : context_(CreateContext(options, std::move(identity), std::move(membership))),
-      published_view_(std::make_unique<PublishedView>(context_.witness)) {}
-=======
-    : context_(CreateContext(options, std::move(identity), std::move(membership))),
-      published_view_(std::make_unique<PublishedView>(context_.witness)),
-      snapshot_orders_(std::make_unique<SnapshotOrders>()) {}
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 Node::~Node() = default;
 

@@ -21,7 +21,7 @@ bool IsBulkDelta(const DeltaRecord& delta) { return delta.payload.starts_with(kB
 BulkFollower::ActiveRun::ActiveRun(Member& member, Version base_version,
                                    std::optional<Version> committed_version)
     : run(member, base_version, committed_version),
-      feed(base_version, member.slots().front().count()) {}
+      feed(base_version, member.slot_count()) {}
 
 void BulkFollower::LimitRead(const ForestView& view, ReadRequest& request) const {
   if (active_) {

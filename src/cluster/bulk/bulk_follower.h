@@ -33,24 +33,16 @@ class BulkFollower {
 
   // Of the active run's tree, or 0.
   uint64_t GetSiteCount() const { return active_ ? active_->run.site_count() : 0; }
-<<<<<<< HEAD
   // GetSiteCount includes the sites of the active run's puts through this version.
   std::optional<Version> GetCountedVersion() const {
     return active_ ? std::optional(active_->run.counted_version()) : std::nullopt;
   }
-  wire::RunUpdatesReply GetRunUpdates(const wire::RunUpdatesRequest& request,
-                                      Version history_version) const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  wire::RunUpdatesReply GetRunUpdates(const wire::RunUpdatesRequest& request,
-                                      Version history_version) const;
-=======
 
   // Tells a shard node to stage the run that awaits its epoch, if there is one.
   void AnnounceRun(const ForestView& view, Address shard) const;
   void HandleStagingRequest(const Caller& caller, const wire::StagingRequest& request);
   void HandleRunUpdatesRequest(const Caller& caller, const wire::RunUpdatesRequest& request,
                                Version history_version);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
  private:
   struct ActiveRun {

@@ -47,9 +47,9 @@ void CheckpointComparison::ComputeDigest(const std::string& file_name,
     RunDiskTask<uint64_t>(
         member_.runtime(), wire::INTERNAL,
         [&files = member_.runtime().GetFileSystem(), file_name, is_copy = file_name != name_,
-         reader, slot = slot_, slot_count = member_.slot_count(), updates = *updates] {
+         reader, slot = slot_, updates = *updates] {
           uint64_t digest = 0;
-          ReplaySlot(reader.get(), slot, slot_count, *updates, [&](std::span<const Link> links) {
+          ReplaySlot(reader.get(), slot, *updates, [&](std::span<const Link> links) {
             for (const Link& link : links) digest += ComputeChecksum(GetStructBytes(link));
           });
           if (is_copy) files.RemoveFile(file_name);
@@ -93,7 +93,7 @@ std::optional<std::string> CheckpointComparison::FindObstacle() const {
   }
   // Each epoch after the recovery has used a replica of this slot, whose file may be a missing one.
   if (cause_ == ComparisonCause::kForcedRecoveryAfterMap &&
-      std::cmp_less(equal_nodes_.size(), member_.placement().slots(slot_).home_nodes_size())) {
+      std::cmp_less(equal_nodes_.size(), FindSlotReplicas(member_.placement(), slot_).home_nodes_size())) {
     return fmt::format(
         "the only files, on {}, may be of a history that a forced recovery of release 0.1.0 has "
         "discarded. Restore the file of another replica. Or, to keep these links, stop the other "
@@ -111,12 +111,12 @@ void CheckpointComparison::CompareNextPeer() {
         wire::NOT_FOUND,
         fmt::format(
             "slot {} has checkpoints of an earlier release, and {}; see docs/upgrade-conflicts.md",
-            slot_, *obstacle)});
+            slot_.index(), *obstacle)});
   }
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(), std::vector{remaining_peers_.back()}, name_,
       CheckpointHeader{Epoch(0), bounds_.truncated_version}, min_free_bytes_,
-      std::bind_front(CheckSlotBlock, slot_, member_.slot_count()),
+      std::bind_front(CheckSlotBlock, slot_),
       [this](const Result<CheckpointHeader>& header) {
         if (!header) return RecordPeerResult(header.error());
         ComputeDigest(GetComparisonFileName(name_),

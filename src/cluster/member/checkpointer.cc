@@ -41,46 +41,11 @@ bool IsCommitted(const CheckpointHeader& header, const LogBounds& bounds) {
   return header.version <= bounds.last_epoch_version && header.epoch <= bounds.last_epoch;
 }
 
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-}  // namespace
-
-=======
-// Reads one block per step. The lane runs the steps in sequence, so they can share this object.
-class CheckpointVerifier {
- public:
-  CheckpointVerifier(FileSystem& files, std::string name, Version claimed_version)
-      : files_(files), name_(std::move(name)), claimed_version_(claimed_version) {}
-
-  std::optional<uint64_t> VerifyNextBlock() {
-    if (!reader_) file_ = files_.OpenFile(name_);
-    if (!file_) throw CorruptionError("the file is missing");
-    if (!reader_ && reader_.emplace(file_, name_).header().version < claimed_version_) {
-      throw CorruptionError("an older file has replaced it");
-    }
-    if (const std::optional<std::string> block = reader_->ReadBlock()) return block->size();
-    reader_.reset();
-    file_.reset();
-    return std::nullopt;
-  }
-
- private:
-  FileSystem& files_;
-  const std::string name_;
-  const Version claimed_version_;
-  std::shared_ptr<File> file_;
-  std::optional<CheckpointReader> reader_;
-};
-
-}  // namespace
-
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 bool IsInHistory(const Witness& witness, const CheckpointReader& checkpoint) {
   const CheckpointHeader& header = checkpoint.header();
   return witness.ContainsState(checkpoint.history(), header.epoch, header.version);
 }
 
-<<<<<<< HEAD
 // A forced recovery of release 0.1.0 left no timeline, and its checkpoints have no history.
 // The witness has the count once it has heard from a leader, or from a node that has.
 uint64_t CountUnrecordedRecoveries(const NodeContext& context) {
@@ -122,6 +87,41 @@ ComparisonCause GetComparisonCause(const NodeContext& context, const CheckpointR
                                                      : ComparisonCause::kForcedRecovery;
 }
 
+// Reads one block per step. The lane runs the steps in sequence, so they can share this object.
+class CheckpointVerifier {
+ public:
+  CheckpointVerifier(FileSystem& files, std::string name, std::optional<Slot> slot,
+                     Version claimed_version)
+      : files_(files), name_(std::move(name)), slot_(slot), claimed_version_(claimed_version) {}
+
+  std::optional<uint64_t> VerifyNextBlock() {
+    if (!reader_) OpenFile();
+    const std::optional<std::string> block = reader_->ReadBlock();
+    if (!block) {
+      reader_.reset();
+      return std::nullopt;
+    }
+    if (slot_) CheckSlotBlock(*slot_, *block);
+    return block->size();
+  }
+
+ private:
+  void OpenFile() {
+    reader_ = CheckpointReader::Open(files_, name_);
+    if (!reader_) throw CorruptionError("the file is missing");
+    if (reader_->header().version < claimed_version_) {
+      throw CorruptionError(fmt::format("its version {} is below claimed_version={}",
+                                        reader_->header().version, claimed_version_));
+    }
+  }
+
+  FileSystem& files_;
+  const std::string name_;
+  const std::optional<Slot> slot_;
+  const Version claimed_version_;
+  std::shared_ptr<CheckpointReader> reader_;  // Null between two passes.
+};
+
 }  // namespace
 
 bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& checkpoint,
@@ -130,13 +130,8 @@ bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& chec
          IsInHistory(context.witness, checkpoint);
 }
 
-std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
+std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot.index()); }
 
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot); }
-
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
                              const std::set<std::string>& kept_names, const Witness& witness) {
   for (const std::string& name : file_system.ListFiles()) {
@@ -188,15 +183,8 @@ Checkpointer::~Checkpointer() = default;
 
 void Checkpointer::FindRecoveryPoint(const Callback<RecoveryPoint>& callback) {
   lifetime_.Renew();
-<<<<<<< HEAD
   download_.reset();
   comparison_.reset();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  download_.reset();
-=======
-  forest_download_.reset();
-  slot_download_.reset();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   is_writing_ = false;
   Claim({});
   member_.log().ReadBounds(lifetime_.Guard([this, callback](const Result<LogBounds>& bounds) {
@@ -265,50 +253,24 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     return callback(RecoveryPoint{nullptr, bounds});
   }
 
-  auto complete_download = [this, callback =
-                                      std::move(callback)](const Result<CheckpointHeader>& header) {
-    if (header) {
-      LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
-      is_local_file_damaged_ = false;
-      // The file can be newer than `bounds`, so it is checked against current ones.
-      return FindRecoveryPoint(callback);
-    }
-    if (header.error().code == wire::DISK_FULL) {
-      member_.RecordStorageFailure(header.error().message);
-    }
-    callback(header.error());
-  };
-  if (slot_) {
-    slot_download_ = std::make_unique<SlotDownload>(member_, *slot_, bounds.truncated_version,
-                                                    std::move(complete_download));
-    return;
-  }
-
+  const wire::Placement& placement = member_.placement();
   const Address self = member_.runtime().GetAddress();
-<<<<<<< HEAD
   std::vector<Address> peers =
-      GetAddresses(slot_ ? placement.slots(*slot_) : placement.forest(), self.service);
+      GetAddresses(slot_ ? FindSlotReplicas(placement, *slot_) : placement.forest(), self.service);
   const std::vector<Address> assigned_peers = peers;
   // Only the assigned replicas take part in a comparison.
   if (slot_ && !comparison_cause && not_found_count_ > 0) {
     AddUnassignedSources(placement, not_found_count_ - 1, peers);
   }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  std::vector<Address> peers =
-      GetAddresses(slot_ ? placement.slots(*slot_) : placement.forest(), self.service);
-=======
-  std::vector<Address> peers = GetAddresses(member_.placement().forest(), self.service);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   std::erase(peers, self);
-  // A few serving forests suffice. Before a rebuild, all must have been asked.
+  // In a large cluster a few serving forests suffice. Before a rebuild, all must have been asked.
   const std::vector<NodeId> nearby_forests = member_.ListNearbyForests(8);
-  if (member_.IsForestServing(nearby_forests.back())) {
+  if (!slot_ && member_.layout().is_large() && member_.IsForestServing(nearby_forests.back())) {
     std::erase_if(peers,
                   [&](Address peer) { return std::ranges::count(nearby_forests, peer.node) == 0; });
   }
-<<<<<<< HEAD
-  const auto check_block = [slot = slot_, count = member_.slot_count()](std::string_view block) {
-    if (slot) CheckSlotBlock(*slot, count, block);
+  const auto check_block = [slot = slot_](std::string_view block) {
+    if (slot) CheckSlotBlock(*slot, block);
   };
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(), peers, name_, GetMinimumHeader(bounds),
@@ -350,37 +312,12 @@ void Checkpointer::CompareLocalFile(ComparisonCause cause, std::vector<Address> 
         RejectRecoveryPoint(header.error().message);
         callback(header.error());
       });
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), std::move(peers), name_, GetMinimumHeader(bounds),
-      [this, callback = std::move(callback)](const Result<CheckpointHeader>& header) {
-        if (header) {
-          LogInfo(member_.runtime(), "downloaded {} at version {}", name_, header->version);
-          is_local_file_damaged_ = false;
-          // The file can be newer than `bounds`, so it is checked against current ones.
-          return FindRecoveryPoint(callback);
-        }
-        if (header.error().code == wire::DISK_FULL) {
-          member_.RecordStorageFailure(header.error().message);
-        }
-        callback(header.error());
-      });
-=======
-  forest_download_ =
-      std::make_unique<CheckpointDownload>(member_.rpc(), std::move(peers), name_,
-                                           GetMinimumHeader(bounds), std::move(complete_download));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) {
-<<<<<<< HEAD
   failure_time_.reset();
   not_found_count_ = 0;
   stored_bytes_ = point.reader ? point.reader->file_bytes() : 0;
-  Claim(point.GetHeader());
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void Checkpointer::ClaimRecoveryPoint(const RecoveryPoint& point) { Claim(point.GetHeader()); }
-=======
   Claim(point.GetHeader());
   if (point.reader) StartScrub();
 }
@@ -390,7 +327,7 @@ void Checkpointer::StartScrub() {
   Runtime& runtime = member_.runtime();
   scrub_step_ = std::bind_front(
       &CheckpointVerifier::VerifyNextBlock,
-      std::make_shared<CheckpointVerifier>(runtime.GetFileSystem(), name_, claim_.version));
+      std::make_shared<CheckpointVerifier>(runtime.GetFileSystem(), name_, slot_, claim_.version));
   scrubber_.emplace(
       runtime, member_.options().checkpoint_interval, [this] { return scrub_step_; },
       [this](const std::string& cause) {
@@ -399,7 +336,6 @@ void Checkpointer::StartScrub() {
         Claim({});
         MakeDue();
       });
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void Checkpointer::RejectRecoveryPoint(std::string_view cause) {
@@ -427,28 +363,14 @@ void Checkpointer::RestartInterval() {
 }
 
 bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
-<<<<<<< HEAD
   const uint64_t factor = std::clamp<uint64_t>(
-      slot_ ? estimated_bytes * member_.slot_count() / kAllSlotsBytesPerInterval
+      slot_ ? estimated_bytes * slot_->count() / kAllSlotsBytesPerInterval
             : estimated_bytes / kForestBytesPerInterval,
       1, kMaxIntervalFactor);
   const Version required_version = member_.required_checkpoint_version();
   return is_due_ || failure_time_.has_value() || member_.is_log_full() ||
          (claim_.version < required_version && required_version <= version) ||
          version >= claim_.version + interval_updates_ * factor ||
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const uint64_t factor = std::clamp<uint64_t>(
-      slot_ ? estimated_bytes * member_.slot_count() / kAllSlotsBytesPerInterval
-            : estimated_bytes / kForestBytesPerInterval,
-      1, kMaxIntervalFactor);
-  return is_due_ || version >= claim_.version + interval_updates_ * factor ||
-=======
-  const uint64_t factor =
-      std::clamp<uint64_t>(slot_ ? estimated_bytes * slot_->count() / kAllSlotsBytesPerInterval
-                                 : estimated_bytes / kForestBytesPerInterval,
-                           1, kMaxIntervalFactor);
-  return is_due_ || version >= claim_.version + interval_updates_ * factor ||
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
          member_.runtime().GetTime() >=
              interval_start_time_ + interval_ * static_cast<int64_t>(factor);
 }
@@ -476,12 +398,7 @@ void Checkpointer::WriteIfDue(const CheckpointHeader& state, uint64_t estimated_
   const std::optional<wire::History> history = member_.GetOwnHistory();
   if (!history) return;
   is_writing_ = true;
-<<<<<<< HEAD
   written_bytes_ = std::make_shared<std::atomic<uint64_t>>(0);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  write_start_time_ = now;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   RunDiskTask<CheckpointHeader>(
       runtime, wire::INTERNAL,
       [&files, name = name_, state, history, written_bytes = written_bytes_,
@@ -523,17 +440,11 @@ void Checkpointer::FillClaim(wire::ReplicaReport& report) const {
   report.set_slot(slot_.value_or(Slot()).value);
   report.set_checkpoint_version(claim_.version.value);
   report.set_checkpoint_epoch(claim_.epoch.value);
-<<<<<<< HEAD
   report.set_checkpoint_bytes(std::max(estimated_bytes_, stored_bytes_));
   report.set_disk_bytes(stored_bytes_ + (is_writing_ ? written_bytes_->load() : 0));
   report.set_progress_count(progress_count_ + (download_ ? download_->written_chunk_count() : 0));
   if (!wait_reason_.empty()) report.set_wait_reason(wait_reason_);
   if (failure_time_) report.set_stall_ms((member_.runtime().GetTime() - *failure_time_) / 1ms + 1);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  report.set_is_checkpoint_overdue(is_writing_ && member_.runtime().GetTime() - write_start_time_ >
-                                                      member_.options().replacement_timeout);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace spantree

@@ -29,6 +29,12 @@ void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metric
   AddMetric(metrics, "network_sent_messages_total", usage.network.sent_messages);
 }
 
+wire::Message MakeBootProbe() {
+  wire::Message probe;
+  probe.mutable_cluster()->mutable_boot_probe();
+  return probe;
+}
+
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
   if (is_known_to_leader) return rpc.Reply(caller, {});
   rpc.ReplyWithError(caller, {wire::UNAVAILABLE, "the service is starting"});
@@ -106,7 +112,7 @@ void Member::RefreshPlacement() {
   const std::shared_ptr<const wire::Placement> placement = context_.map.GetPlacement();
   if (std::exchange(placement_, placement) == placement) return;
   layout_ = {*placement, options(), node()};
-  slots_ = ListActiveSlots(*placement);
+  slots_ = ListSlots(*placement);
 }
 
 void Member::PublishStatus(const wire::ServiceReport& report) {
@@ -275,9 +281,9 @@ void Member::RemoveObsoleteCheckpoints(Version truncated_version) {
   truncated_version_ = truncated_version;
   std::set<std::string> assigned_names;
   if (FindReplica(placement_->forest(), node())) assigned_names.emplace(kForestCheckpointName);
-  for (const wire::ReplicaSet& replicas : placement_->slots()) {
-    if (FindReplica(replicas, node())) {
-      assigned_names.insert(GetSlotCheckpointName(Slot(replicas.slot())));
+  for (const Slot slot : slots_) {
+    if (FindReplica(FindSlotReplicas(*placement_, slot), node())) {
+      assigned_names.insert(GetSlotCheckpointName(slot));
     }
   }
   runtime().RunInBackground(

@@ -24,6 +24,7 @@ Duration GetReportInterval(const wire::Placement& placement);
 void AddResourceMetrics(google::protobuf::RepeatedPtrField<wire::Metric>& metrics,
                         const ResourceUsage& usage);
 
+wire::Message MakeBootProbe();
 void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader);
 
 // `replicas` is in ascending order of slot. Returns null if it lacks `slot`.
@@ -101,7 +102,7 @@ class Member : public Service {
   SourceSpeedTable source_speeds_;
   std::shared_ptr<const wire::Placement> placement_;
   CellLayout layout_;
-  std::vector<Slot> slots_ = ListActiveSlots(*placement_);
+  std::vector<Slot> slots_ = ListSlots(*placement_);
   std::set<NodeId> serving_forests_;
   Version truncated_version_;
   wire::ReportStamp last_reply_stamp_;

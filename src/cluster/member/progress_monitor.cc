@@ -36,12 +36,12 @@ void ProgressMonitor::RecordReply(const ReplicaReports& replicas, const wire::Re
   if (reply.serving_forests().empty()) return;
   for (const wire::ReplicaReport& replica : replicas) {
     if (!HasWork(replica, reply)) continue;
-    const auto previous = previous_states.find(replica.slot());
+    const auto previous = previous_states.find(Slot(replica.slot()));
     if (previous == previous_states.end()) {
-      states_[replica.slot()] = {.step = {GetProgress(replica)}};
+      states_[Slot(replica.slot())] = {.step = {GetProgress(replica)}};
       continue;
     }
-    State& state = states_[replica.slot()] = previous->second;
+    State& state = states_[Slot(replica.slot())] = previous->second;
     if (state.step.progress != GetProgress(replica)) {
       state.step = {GetProgress(replica)};
     } else if (is_transferring && !replica.has_version() &&
@@ -79,7 +79,7 @@ void ProgressMonitor::MarkStalledReplicas(ReplicaReports& replicas, TimePoint no
                 [&](const auto& entry) { return now - entry.second >= replacement_timeout_ / 2; });
   for (wire::ReplicaReport& replica : replicas) {
     Duration duration = disk.IsStalled() ? disk.stall_duration : Duration();
-    if (const auto entry = states_.find(replica.slot()); entry != states_.end()) {
+    if (const auto entry = states_.find(Slot(replica.slot())); entry != states_.end()) {
       const auto& [step, round, full_log_duration] = entry->second;
       if (step.progress == GetProgress(replica) && step.idle_duration >= kStallTimeout) {
         duration = std::max(duration, step.idle_duration);
@@ -95,8 +95,8 @@ void ProgressMonitor::MarkStalledReplicas(ReplicaReports& replicas, TimePoint no
     replica.set_stall_ms(
         std::max<uint64_t>(replica.stall_ms(), duration / std::chrono::milliseconds(1)));
     if (GetStallDuration(replica) > replacement_timeout_ / 2)
-      long_stall_times_[replica.slot()] = now;
-    replica.set_has_recent_stall(long_stall_times_.contains(replica.slot()));
+      long_stall_times_[Slot(replica.slot())] = now;
+    replica.set_has_recent_stall(long_stall_times_.contains(Slot(replica.slot())));
   }
 }
 

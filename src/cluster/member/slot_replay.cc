@@ -12,7 +12,7 @@ void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version afte
   if (after_version == through_version) return callback(earlier_updates);
   const ReadRequest request{.after_version = after_version,
                             .through_version = through_version,
-                            .filter = SlotFilter{slot, member.slot_count()}};
+                            .filter = slot};
   member.log().Read(request, lifetime.Guard([=, &member,
                                              &lifetime](const Result<ReadResult>& records) {
     // INVALID_ARGUMENT: `after_version` is not a request boundary of the log.
@@ -31,7 +31,7 @@ void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version afte
   }));
 }
 
-void ReplaySlot(CheckpointReader* checkpoint, Slot slot, uint32_t slot_count,
+void ReplaySlot(CheckpointReader* checkpoint, Slot slot,
                 std::string_view encoded_updates,
                 const std::function<void(std::span<const Link>)>& sink) {
   const std::vector<Update> updates = DecodeUpdates(encoded_updates);
@@ -39,7 +39,7 @@ void ReplaySlot(CheckpointReader* checkpoint, Slot slot, uint32_t slot_count,
   for (const Update& update : updates) updated_links.try_emplace(update.link.id);
   while (const std::optional<std::string> block =
              checkpoint ? checkpoint->ReadBlock() : std::nullopt) {
-    CheckSlotBlock(slot, slot_count, *block);
+    CheckSlotBlock(slot, *block);
     std::vector<Link> links = DecodeArray<Link>(*block);
     std::erase_if(links, [&](const Link& link) {
       const auto entry = updated_links.find(link.id);

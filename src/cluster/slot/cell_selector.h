@@ -1,16 +1,8 @@
 // The Balancer policy of a shard node's calls to a forest replica. The node stays with the replica
 // that answered last, and returns to its home only once that has answered.
 //
-<<<<<<< HEAD
-// In a large cluster it changes cells later, and only among three at a time. A stall that affects
-// all cells would otherwise connect every shard node to every one of them.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// In a large cluster it changes cells later, and only among three. A stall that affects all cells
-// would otherwise connect every shard node to every one of them.
-=======
 // It lists few replicas, since a stall of all cells would otherwise connect every shard node to
 // each of them.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #pragma once
 
 #include "cluster/member/member.h"

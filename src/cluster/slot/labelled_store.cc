@@ -9,8 +9,7 @@ namespace spantree {
 SpliceRun::SpliceRun(const wire::SpliceRun& run)
     : epoch(run.epoch()),
       version(run.version()),
-      tour_hash(run.tour_hash()),
-      committed_version(run.committed_version()) {
+      tour_hash(run.tour_hash()) {
   for (const std::string& encoded : run.splices()) {
     splices.push_back(std::make_shared<const Splice>(DecodeSplice(encoded)));
   }
@@ -27,23 +26,13 @@ LabelledStore::LabelledStore(Runtime& runtime, Segment segment, Version base_ver
 
 void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> updates,
                             std::string_view encoded_labels, Version version) {
-  const uint64_t splice_count = run.epoch - label_epoch_.value_or(run.epoch);
+  const uint64_t splice_count = run.epoch - label_epoch_;
   SPANTREE_CHECK(splice_count <= run.splices.size() && version <= run.version,
                  "splice_count={} available={} version={} committed_version={}", splice_count,
                  run.splices.size(), version, run.version);
   for (const auto& splice : std::span(run.splices).last(splice_count)) links_.ApplySplice(splice);
-<<<<<<< HEAD
-  if (!label_epoch_) no_ops_ = NoOpLog(version);  // The version of the checkpoint.
-  no_ops_.AddBatch(version_, version, updates.size(),
-                   links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  if (!label_epoch_) no_ops_ = NoOpLog(version);  // The version of the checkpoint.
-  no_ops_.AddBatch(version_, version,
-                   links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
-=======
-  no_ops_->AddBatch(version_, version,
+  no_ops_->AddBatch(version_, version, updates.size(),
                     links_.ApplyUpdates(updates, DecodeArray<TourPosition>(encoded_labels)));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   version_ = version;
   label_epoch_ = run.epoch;
   tour_hash_ = run.tour_hash;

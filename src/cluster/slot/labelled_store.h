@@ -19,7 +19,6 @@ struct SpliceRun {
   Epoch epoch;
   Version version;
   uint64_t tour_hash;
-  Version committed_version;
   std::vector<std::shared_ptr<const Splice>> splices;
 };
 
@@ -36,7 +35,7 @@ class LabelledStore {
   const LinkStore& links() const { return links_; }
   std::shared_ptr<const NoOpLog> no_ops() const { return no_ops_; }
   Version version() const { return version_; }
-  std::optional<Epoch> label_epoch() const { return label_epoch_; }
+  Epoch label_epoch() const { return label_epoch_; }
   uint64_t tour_hash() const { return tour_hash_; }
 
   // Moves the labels to run.epoch, then applies committed `updates`, which end at `version`.
@@ -51,7 +50,7 @@ class LabelledStore {
   LinkStore links_;
   std::shared_ptr<NoOpLog> no_ops_;  // Shared with the snapshots.
   Version version_;
-  std::optional<Epoch> label_epoch_;
+  Epoch label_epoch_;
   uint64_t tour_hash_ = 0;
   Lifetime lifetime_;
 };

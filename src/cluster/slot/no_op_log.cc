@@ -8,14 +8,8 @@ void NoOpLog::AddBatch(Version from_version, Version version, uint64_t update_co
                        std::vector<uint32_t> indexes) {
   if (indexes.empty()) return;
   indexes.shrink_to_fit();
-<<<<<<< HEAD
-  batches_.push_back({from_version, version, update_count, std::move(indexes)});
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  batches_.push_back({from_version, version, std::move(indexes)});
-=======
   const std::scoped_lock lock(mutex_);
-  batches_.push_back({from_version, version, std::move(indexes)});
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  batches_.push_back({from_version, version, update_count, std::move(indexes)});
   for (byte_count_ += batches_.back().GetByteCount(); byte_count_ > max_bytes_;
        batches_.pop_front()) {
     byte_count_ -= batches_.front().GetByteCount();

@@ -6,14 +6,11 @@
 #include "cluster/member/stage_timer.h"
 #include "cluster/topology/placement.h"
 #include "cluster/topology/sizing.h"
-#include "graph/large_array.h"
 #include "graph/link_codec.h"
 
 namespace spantree {
 namespace {
 
-// Freeing much memory at once stalls the network of a virtual machine (journal/early-stall.md).
-constexpr uint64_t kReleasedBytesPerReport = 8 << 20;
 constexpr Duration kIdlePollDelay = std::chrono::milliseconds(50);
 // While searches and their results are below these limits, the second replica of each slot is
 // eager. That doubles the node's searches and its cell's input, and shortens a hedge to one round
@@ -38,9 +35,6 @@ void ShardService::HandleClusterMessage(const Caller& caller, wire::ClusterMessa
     snapshot_orders_.TakeSnapshots(std::bind_front(&ShardService::FindStore, this));
     return rpc().Reply(caller, {});
   }
-  if (message.has_link_range_request()) {
-    return link_ranges_.HandleRequest(caller, message.link_range_request());
-  }
   if (message.has_merge()) return merges_.HandleMessage(std::move(*message.mutable_merge()));
   if (message.has_shared_payload()) {
     return payloads_.AddPayload(std::move(*message.mutable_shared_payload()));
@@ -59,19 +53,12 @@ void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
     return FindReplica(FindSlotReplicas(placement(), slot), node());
   };
   slot_order_.clear();
-  slots_without_primary_ = std::exchange(retired_slots_, {});
-  std::erase_if(replicas_, [&](const auto& entry) {
-    if (find_index(entry.first)) return false;
-    dropped_bytes_ += entry.second->GetLinkCount() * kMemoryBytesPerLink;
-    return true;
-  });
-  ReleaseDroppedMemory();
-  for (const wire::ReplicaSet& replicas : placement().slots()) {
-    if (!FindReplica(replicas, node())) continue;
-    const Slot slot(replicas.slot());
+  for (const Slot slot : slots()) {
+    if (!find_index(slot)) {
+      replicas_.erase(slot);
+      continue;
+    }
     slot_order_.push_back(slot);
-    if (replicas.state() == wire::ReplicaSet::RETIRED) retired_slots_.insert(slot);
-    if (replicas.state() == wire::ReplicaSet::LOADING) slots_without_primary_.insert(slot);
     if (!replicas_.contains(slot)) {
       replicas_[slot] = std::make_unique<SlotReplica>(*this, load_sources_, slot);
     }
@@ -81,28 +68,13 @@ void ShardService::HandleReportReply(const wire::ReportReply& /*reply*/) {
   load_sources_.ProbeHomeCell();
 }
 
-void ShardService::ReleaseDroppedMemory() {
-  if (dropped_bytes_ < kReleasedBytesPerReport) return;
-  dropped_bytes_ -= kReleasedBytesPerReport;
-  runtime().RunInBackground(
-      Lane::kCompute,
-      [peak_bytes = GetMemoryReserve().peak_array_bytes] {
-        const uint64_t array_bytes = GetMappedArrayBytes() + GetRetainedArrayBytes();
-        ReleaseFreeMemory(std::max(peak_bytes + kReleasedBytesPerReport, array_bytes) -
-                          kReleasedBytesPerReport);
-      },
-      [] {});
-}
-
 void ShardService::PollCell(bool has_missed_broadcast) {
   wire::Message message;
   wire::WorkRequest& request = *message.mutable_cluster()->mutable_work_request();
   for (const Slot slot : slot_order_) replicas_.at(slot)->AddState(request);
   for (wire::WorkRequest::Slot& state : *request.mutable_slots()) {
-    const wire::ReplicaSet& replicas = FindSlotReplicas(placement(), Slot(state.slot()));
-    const std::optional<size_t> index = slots_without_primary_.contains(Slot(state.slot()))
-                                            ? std::nullopt
-                                            : FindReplica(replicas, node());
+    const std::optional<size_t> index =
+        FindReplica(FindSlotReplicas(placement(), Slot(state.slot())), node());
     state.set_is_secondary(index != 0);
     state.set_is_eager(index == 1 && last_result_bytes_ < kMaxEagerResultBytes &&
                        mean_search_duration_ < kMaxEagerSearchDuration);
@@ -228,7 +200,7 @@ MemoryReserve ShardService::GetMemoryReserve() const {
     max_link_count = std::max(max_link_count, replica->GetLinkCount());
     reserve.peak_array_bytes += replica->GetLinkCount() * kArrayBytesPerLink;
     // Staged puts are large arrays too, which would otherwise count toward the other reserves.
-    const uint64_t put_count = replica->EstimateStagedPutCount();
+    const uint64_t put_count = replica->GetStagedPutCount();
     reserve.peak_array_bytes += put_count * sizeof(Link);
     reserve.staged_bytes += put_count * (kMemoryBytesPerLink - sizeof(Link));
   }
@@ -242,7 +214,6 @@ MemoryReserve ShardService::GetMemoryReserve() const {
 }
 
 void ShardService::FillReport(wire::ServiceReport& report) {
-  link_ranges_.ExpireTransfers();
   uint64_t link_count = 0;
   std::optional<Version> min_version;
   for (const auto& [slot, replica] : replicas_) {

@@ -3,9 +3,7 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
-#include "cluster/slot/link_range_server.h"
 #include "cluster/slot/merge_driver.h"
 #include "cluster/slot/payload_cache.h"
 #include "cluster/slot/slot_replica.h"
@@ -25,7 +23,6 @@ class ShardService : public Member {
   void HandleReportReply(const wire::ReportReply& reply) override;
 
   const LabelledStore* FindStore(Slot slot) const;
-  void ReleaseDroppedMemory();
   void PollCell(bool has_missed_broadcast = false);
   // The next poll waits for all results, since the cell would otherwise ask for them again.
   void FinishTask();
@@ -38,18 +35,12 @@ class ShardService : public Member {
   CellSelector cells_;
   CellSelector load_sources_;
   std::map<Slot, std::unique_ptr<SlotReplica>> replicas_;
-  std::set<Slot> retired_slots_;
-  // The loading slots, and those that were already retired at the previous report. By then their
-  // successors search, and no certificate merge waits for them when they are deleted.
-  std::set<Slot> slots_without_primary_;
   std::vector<Slot> slot_order_;  // The primary first, so that each slot has an early result.
-  LinkRangeServer link_ranges_{*this};
   PayloadCache payloads_{runtime()};
   MergeDriver merges_{runtime()};
   CriticalPath work_path_;      // From the last work reply to the start of RunWork.
   size_t open_task_count_ = 0;  // RunWork, and its unfinished searches.
   SpliceRun last_run_{wire::SpliceRun()};
-  uint64_t dropped_bytes_ = 0;  // Of former replicas, and not yet returned to the kernel.
   size_t last_result_bytes_ = 0;
   Duration mean_search_duration_{};
   uint64_t search_count_ = 0;

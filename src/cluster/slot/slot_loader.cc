@@ -4,12 +4,8 @@
 #include "graph/array_codec.h"
 #include "io/disk_task.h"
 #include "io/logging.h"
-<<<<<<< HEAD
 #include "io/slot_checkpoint.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 #include "shard/tier.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
@@ -31,28 +27,7 @@ SlotLoader::SlotLoader(Member& member, CellSelector& cells, Checkpointer& checkp
       exchange_(exchange),
       slot_(slot),
       min_version_(min_version),
-<<<<<<< HEAD
-      callback_(std::move(callback)),
-      store_(std::move(store)) {
-  if (store_) {
-    replayed_version_ = store_->version();
-    LabelBatch(store_->version(), &SlotLoader::ReadLog);
-  } else {
-    Start();
-  }
-}
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-      callback_(std::move(callback)),
-      store_(std::move(store)) {
-  if (store_) {
-    LabelBatch(store_->version(), &SlotLoader::ReadLog);
-  } else {
-    Start();
-  }
-}
-=======
       listener_(std::move(listener)) {}
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 void SlotLoader::LoadCheckpoint() {
   checkpointer_.FindRecoveryPoint(lifetime_.Guard([this](const Result<RecoveryPoint>& point) {
@@ -76,87 +51,47 @@ void SlotLoader::RelabelStore(std::unique_ptr<LabelledStore> store) {
 
 void SlotLoader::ContinueStore(std::unique_ptr<LabelledStore> store) {
   store_ = std::move(store);
+  replayed_version_ = store_->version();
   wire::LabelRequest& request = *label_request_.mutable_cluster()->mutable_label_request();
-  request.set_label_epoch(store_->label_epoch()->value);
+  request.set_label_epoch(store_->label_epoch().value);
   request.set_tour_hash(store_->tour_hash());
   ApplyUpdates({}, store_->version());
 }
 
 void SlotLoader::Restart(std::string_view cause) {
-  LogWarning(member_.runtime(), "loading slot {} failed and is retried: {}", slot_, cause);
+  LogWarning(member_.runtime(), "loading slot {} failed and is retried: {}", slot_.index(), cause);
   blocks_.clear();
   labeller_.reset();
   store_.reset();
-<<<<<<< HEAD
-  point_ = {};
+  label_request_.Clear();
   replayed_version_.reset();
   is_checkpoint_empty_ = false;
   missing_tree_link_.reset();
-  member_.runtime().Schedule(kRestartDelay, lifetime_.Guard([this] { Start(); }));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  point_ = {};
-  member_.runtime().Schedule(kRestartDelay, lifetime_.Guard([this] { Start(); }));
-=======
-  label_request_.Clear();
   member_.runtime().Schedule(member_.timeouts().GetLoadRetryDelay(),
                              lifetime_.Guard([this] { LoadCheckpoint(); }));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
-<<<<<<< HEAD
 void SlotLoader::RejectCheckpoint(std::string_view cause) {
   checkpointer_.RejectRecoveryPoint(cause);
   Restart(cause);
 }
 
-void SlotLoader::ReadBlock() {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void SlotLoader::ReadBlock() {
-=======
 void SlotLoader::ReadBlock(const RecoveryPoint& point) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   using Block = std::optional<std::string>;
   RunDiskTask<Block>(
       member_.runtime(), wire::INTERNAL,
-<<<<<<< HEAD
-      [reader = point_.reader, slot = slot_, slot_count = member_.slot_count()] {
+      [reader = point.reader, slot = slot_] {
         Block block = reader ? reader->ReadBlock() : Block();
-        if (block) CheckSlotBlock(slot, slot_count, *block);
+        if (block) CheckSlotBlock(slot, *block);
         return block;
       },
-      lifetime_.Guard([this](const Result<Block>& block) {
-        if (!block) return RejectCheckpoint(block.error().message);
-        const Version version = point_.GetHeader().version;
-        batch_.clear();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-      [reader = point_.reader] { return reader ? reader->ReadBlock() : Block(); },
-      lifetime_.Guard([this](const Result<Block>& block) {
-        if (!block) {
-          checkpointer_.RejectRecoveryPoint(block.error().message);
-          return Restart(block.error().message);
-        }
-        const Version version = point_.GetHeader().version;
-        batch_.clear();
-=======
-      [reader = point.reader] { return reader ? reader->ReadBlock() : Block(); },
       lifetime_.Guard([this, point](const Result<Block>& block) {
-        if (!block) {
-          checkpointer_.RejectRecoveryPoint(block.error().message);
-          return Restart(block.error().message);
-        }
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        if (!block) return RejectCheckpoint(block.error().message);
+        checkpointer_.RecordProgress();
         if (!*block) {
-<<<<<<< HEAD
-          is_checkpoint_empty_ = point_.reader && !store_->label_epoch();
-          checkpointer_.ClaimRecoveryPoint(point_);
-          return LabelBatch(version, &SlotLoader::ReadLog);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-          checkpointer_.ClaimRecoveryPoint(point_);
-          return LabelBatch(version, &SlotLoader::ReadLog);
-=======
+          is_checkpoint_empty_ = point.reader && blocks_.empty();
           checkpointer_.ClaimRecoveryPoint(point);
           return SortLinks(nullptr, point.bounds.last_epoch_version);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         }
         blocks_.push_back(DecodeLinkBlock(**block));
         ReadBlock(point);
@@ -168,16 +103,18 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
   base_version_ = version_;
   if (stager_.base_version() == base_version_ && committed_version > base_version_) {
     if (!stager_.CompleteRun(committed_version)) {
-      return member_.runtime().Schedule(member_.timeouts().retry_delay, lifetime_.Guard([=, this] {
-        SortLinks(snapshot, committed_version);
-      }));
+      return member_.runtime().Schedule(
+          member_.timeouts().retry_delay,
+          lifetime_.Guard([=, this, staged_version = stager_.version()] {
+            if (stager_.version() > staged_version) checkpointer_.RecordProgress();
+            SortLinks(snapshot, committed_version);
+          }));
     }
     version_ = stager_.TakePuts(committed_version, blocks_);
   }
   const auto segment = std::make_shared<Segment>();
   const auto blocks = std::make_shared<std::vector<LinkBlock>>(std::exchange(blocks_, {}));
-  member_.runtime().RunInBackground(
-      Lane::kCompute,
+  RunComputeJob(
       [segment, blocks, snapshot = std::move(snapshot)]() mutable {
         if (snapshot) {
           auto position = blocks->begin();
@@ -188,17 +125,17 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
         }
         *segment = BuildUnlabelledSegment(std::move(*blocks));
       },
-      lifetime_.Guard([this, segment, committed_version] {
-        if (version_ > base_version_ && version_ == committed_version) {
+      [this, segment, committed_version] {
+        if (version_ > base_version_ && version_ == committed_version && !is_checkpoint_empty_) {
           LogInfo(member_.runtime(), "sorted the {} links of slot {} at version {}",
-                  segment->links().size(), slot_, version_);
+                  segment->links().size(), slot_.index(), version_);
           LinkStore links(*segment);
           listener_.on_run_sorted(version_, links);
         }
         labeller_ = std::make_shared<SegmentLabeller>(std::move(*segment),
                                                       member_.options().links_per_checkpoint_block);
         LabelNextBlock();
-      }));
+      });
 }
 
 void SlotLoader::LabelNextBlock() {
@@ -209,7 +146,7 @@ void SlotLoader::LabelNextBlock() {
                 const SpliceRun run(reply.committed());
                 for (const auto& splice : run.splices) labeller_->ApplySplice(*splice);
                 labeller_->SetLabels(*block_index, DecodeArray<TourPosition>(reply.labels()));
-                if (version_ > base_version_) {
+                if (version_ > base_version_ && !is_checkpoint_empty_) {
                   exchange_.ExchangeLabels(version_, *block_index, reply, *labeller_);
                 }
                 LabelNextBlock();
@@ -219,19 +156,38 @@ void SlotLoader::LabelNextBlock() {
 // The store would otherwise build the position index during its first epochs.
 void SlotLoader::IndexSegment() {
   const auto segment = std::make_shared<Segment>();
-  member_.runtime().RunInBackground(
-      Lane::kCompute,
+  RunComputeJob(
       [segment, labeller = std::move(labeller_)] {
         Tier tier(GetIdentitySplice(), std::move(*labeller).FinishSegment());
         tier.IndexPositions();
         *segment = tier.segment();
       },
-      lifetime_.Guard([this, segment] {
+      [this, segment] {
         const wire::LabelRequest& request = label_request_.cluster().label_request();
-        ContinueStore(std::make_unique<LabelledStore>(
+        auto store = std::make_unique<LabelledStore>(
             member_.runtime(), std::move(*segment), base_version_, version_,
-            Epoch(request.label_epoch()), request.tour_hash()));
-      }));
+            Epoch(request.label_epoch()), request.tour_hash());
+        if (missing_tree_link_ && !store->links().FindLinks({&*missing_tree_link_, 1}).empty()) {
+          missing_tree_link_.reset();  // A staged put has stored it.
+        }
+        ContinueStore(std::move(store));
+      });
+}
+
+void SlotLoader::RunComputeJob(Task job, Task on_complete) {
+  RecordJobProgress();
+  member_.runtime().RunInBackground(Lane::kCompute, std::move(job),
+                                    lifetime_.Guard([this, on_complete = std::move(on_complete)] {
+                                      job_lifetime_.Renew();
+                                      on_complete();
+                                    }));
+}
+
+// A job waits for neither a disk nor a peer, and on a large slot it exceeds the stall timeout.
+void SlotLoader::RecordJobProgress() {
+  checkpointer_.RecordProgress();
+  member_.runtime().Schedule(ProgressMonitor::kStallTimeout / 4,
+                             job_lifetime_.Guard([this] { RecordJobProgress(); }));
 }
 
 void SlotLoader::ReadLog() {
@@ -245,7 +201,7 @@ void SlotLoader::ReadLog() {
           "the slot's own checkpoint, or restore a backup",
           *missing_tree_link_));
     }
-    LogInfo(member_.runtime(), "loaded slot {} at version {}", slot_, version);
+    LogInfo(member_.runtime(), "loaded slot {} at version {}", slot_.index(), version);
     return std::function(listener_.on_loaded)(std::move(store_));
   }
   const ReadRequest request{
@@ -265,7 +221,10 @@ void SlotLoader::ReadLog() {
 
 void SlotLoader::ApplyUpdates(std::vector<Update> updates, Version version) {
   std::vector<SiteId> sites;
-  for (const Update& update : updates) AppendPutSites(update, sites);
+  for (const Update& update : updates) {
+    AppendPutSites(update, sites);
+    if (update.link.id == missing_tree_link_) missing_tree_link_.reset();
+  }
   FetchLabels(sites, version,
               [this, updates = std::move(updates), version](const wire::LabelReply& reply) {
                 store_->Advance(SpliceRun(reply.committed()), updates, reply.labels(), version);
@@ -277,6 +236,8 @@ void SlotLoader::FetchLabels(std::span<const SiteId> sites, Version version, Lab
   wire::LabelRequest& request = *label_request_.mutable_cluster()->mutable_label_request();
   request.set_min_version(std::max(version, min_version_).value);
   request.set_sites(EncodeArray(sites));
+  request.clear_tree_link_slot();
+  if (is_checkpoint_empty_ && !request.has_label_epoch()) request.set_tree_link_slot(slot_.value);
   label_handler_ = std::move(handler);
   SendLabelRequest();
 }
@@ -301,58 +262,12 @@ void SlotLoader::SendLabelRequestToLastSource() {
                      }));
 }
 
-<<<<<<< HEAD
-wire::Message SlotLoader::MakeLabelRequest(Version version) const {
-  std::vector<SiteId> sites;
-  for (const Update& update : batch_) AppendPutSites(update, sites);
-  wire::Message message;
-  wire::LabelRequest& request = *message.mutable_cluster()->mutable_label_request();
-  request.set_min_version(std::max(version, min_version_).value);
-  if (store_->label_epoch()) request.set_label_epoch(store_->label_epoch()->value);
-  request.set_tour_hash(store_->tour_hash());
-  request.set_sites(EncodeArray(sites));
-  if (is_checkpoint_empty_ && !store_->label_epoch()) request.set_tree_link_slot(slot_);
-  return message;
-}
-
-void SlotLoader::ApplyBatch(const CellReply& labels, Version version, Step next) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-wire::Message SlotLoader::MakeLabelRequest(Version version) const {
-  std::vector<SiteId> sites;
-  for (const Update& update : batch_) AppendPutSites(update, sites);
-  wire::Message message;
-  wire::LabelRequest& request = *message.mutable_cluster()->mutable_label_request();
-  request.set_min_version(std::max(version, min_version_).value);
-  if (store_->label_epoch()) request.set_label_epoch(store_->label_epoch()->value);
-  request.set_tour_hash(store_->tour_hash());
-  request.set_sites(EncodeArray(sites));
-  return message;
-}
-
-void SlotLoader::ApplyBatch(const CellReply& labels, Version version, Step next) {
-=======
 void SlotLoader::HandleLabels(const CellReply& labels) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   const wire::LabelReply& reply = labels.message.cluster().label_reply();
   checkpointer_.RecordProgress();
   label_source_ = labels.cell;
   cell_version_ = Version(reply.committed().version());
-<<<<<<< HEAD
-  // The slot's own cell may have less history than the source of the labels.
-  if (!store_->label_epoch()) min_version_ = cell_version_;
   if (reply.has_tree_link_id()) missing_tree_link_ = LinkId(reply.tree_link_id());
-  if (missing_tree_link_ && std::ranges::any_of(batch_, [this](const Update& update) {
-        return update.link.id == missing_tree_link_;
-      })) {
-    missing_tree_link_.reset();
-  }
-  store_->Advance(SpliceRun(reply.committed()), batch_, reply.labels(), version);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // The slot's own cell may have less history than the source of the labels.
-  if (!store_->label_epoch()) min_version_ = cell_version_;
-  store_->Advance(SpliceRun(reply.committed()), batch_, reply.labels(), version);
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   cell_history_version_ = Version(reply.history_version());
   wire::LabelRequest& request = *label_request_.mutable_cluster()->mutable_label_request();
   // The slot's own cell may have less history than the source of the labels.

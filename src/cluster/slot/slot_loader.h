@@ -46,18 +46,15 @@ class SlotLoader {
   using LabelHandler = std::function<void(const wire::LabelReply&)>;
 
   void Restart(std::string_view cause);
-<<<<<<< HEAD
   void RejectCheckpoint(std::string_view cause);
-  void ReadBlock();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  void ReadBlock();
-=======
   void ReadBlock(const RecoveryPoint& point);
   // The links at `version_` are those of `blocks_`, or of `snapshot` unless that is null.
   void SortLinks(std::shared_ptr<const LinkSnapshot> snapshot, Version committed_version);
   void LabelNextBlock();
   void IndexSegment();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // Runs `job` on Lane::kCompute, and then `on_complete`.
+  void RunComputeJob(Task job, Task on_complete);
+  void RecordJobProgress();
   void ReadLog();
   void ApplyUpdates(std::vector<Update> updates, Version version);
 
@@ -74,28 +71,6 @@ class SlotLoader {
   LabelExchange& exchange_;
   const Slot slot_;
   Version min_version_;
-<<<<<<< HEAD
-  const std::function<void(std::unique_ptr<LabelledStore>)> callback_;
-  RecoveryPoint point_;
-  std::unique_ptr<LabelledStore> store_;
-  std::vector<Update> batch_;
-  std::optional<Address> label_source_;  // Of the last batch.
-  Version cell_version_;                 // As of the last batch.
-  Version cell_history_version_;         // As of the last batch.
-  std::optional<Version> replayed_version_;
-  // An empty checkpoint may stem from another slot's file of an earlier release. It is wrong if the
-  // tree has a link of this slot that no later update has stored.
-  bool is_checkpoint_empty_ = false;
-  std::optional<LinkId> missing_tree_link_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const std::function<void(std::unique_ptr<LabelledStore>)> callback_;
-  RecoveryPoint point_;
-  std::unique_ptr<LabelledStore> store_;
-  std::vector<Update> batch_;
-  std::optional<Address> label_source_;  // Of the last batch.
-  Version cell_version_;                 // As of the last batch.
-  Version cell_history_version_;         // As of the last batch.
-=======
   const Listener listener_;
 
   std::vector<LinkBlock> blocks_;              // In step 1.
@@ -109,7 +84,13 @@ class SlotLoader {
   std::optional<Address> label_source_;  // Of the last reply.
   Version cell_version_;                 // As of the last reply.
   Version cell_history_version_;         // As of the last reply.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  std::optional<Version> replayed_version_;
+  // An empty checkpoint may stem from another slot's file of an earlier release. It is wrong if the
+  // tree has a link of this slot that no later update has stored. Until that is known, this loader
+  // writes no checkpoint and exchanges no labels.
+  bool is_checkpoint_empty_ = false;
+  std::optional<LinkId> missing_tree_link_;
+  Lifetime job_lifetime_;  // Renewed when a compute job completes.
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,4 @@
-// One replica of one slot. Only committed updates change its links. Its labels may follow a delta
-// that is not committed yet; it reloads if that one loses.
+// One replica of one slot. Only committed epochs change its links.
 #pragma once
 
 #include <memory>
@@ -26,12 +25,12 @@ class SlotReplica {
   // Null while loading.
   LabelledStore* store() { return store_.get(); }
   void FillReport(wire::ReplicaReport& report) const;
-  uint64_t EstimateStagedPutCount() const { return stager_.EstimatePutCount(); }
+  uint64_t GetStagedPutCount() const { return stager_.GetPutCount(); }
   uint64_t GetLinkCount() const { return store_ ? store_->links().GetLinkCount() : 0; }
 
  private:
-  // Continues `store_` unless that is null.
-  void Load(Version min_version);
+  // Stops serving. The caller starts the returned loader.
+  SlotLoader& CreateLoader(Version min_version);
   void WriteCheckpointIfDue();
   void OfferCheckpoint(Version version, LinkStore& links);
 
@@ -48,7 +47,6 @@ class SlotReplica {
   // The last attempt, which is usually the next epoch: its updates need not be sent twice.
   std::vector<Update> attempt_updates_;
   Version attempt_version_;
-  Version committed_version_;  // Of the last epoch that is known to be committed.
   std::optional<TimePoint> checkpoint_deadline_;  // Present while a rebuild delays checkpoints.
 };
 

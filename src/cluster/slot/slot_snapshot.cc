@@ -9,7 +9,7 @@ namespace spantree {
 SlotSnapshot::SlotSnapshot(Slot slot, const LabelledStore& replica, bool needs_labels)
     : slot_(slot),
       version_(replica.version()),
-      epoch_(*replica.label_epoch()),
+      epoch_(replica.label_epoch()),
       replica_no_ops_(replica.no_ops()),
       later_no_ops_(version_, /*max_bytes=*/SIZE_MAX) {
   initial_state_.set_version(version_.value);
@@ -65,7 +65,7 @@ bool SlotSnapshot::Advance(const wire::SlotRequest& request,
   } else {
     no_op_indexes = link_set_->ApplyUpdates(updates);
   }
-  later_no_ops_.AddBatch(version_, Version(request.version()), std::move(no_op_indexes));
+  later_no_ops_.AddBatch(version_, Version(request.version()), updates.size(), std::move(no_op_indexes));
   version_ = Version(request.version());
   epoch_ = Epoch(request.epoch());
   return true;

@@ -106,7 +106,7 @@ Version SlotStager::TakePuts(Version version, std::vector<LinkBlock>& output) {
   }
   blocks_.clear();
   StopReading();
-  return end_version;
+  return version_ = end_version;
 }
 
 }  // namespace spantree

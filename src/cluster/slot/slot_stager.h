@@ -14,6 +14,8 @@ class SlotStager {
 
   // Absent unless it has a run.
   std::optional<Version> base_version() const { return base_version_; }
+  // The puts through this version are staged, or have been taken.
+  Version version() const { return version_; }
   uint64_t GetPutCount() const;
 
   // Stages the run after `base_version`, which reaches at least `version`, unless it has a later
