@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "graph/slot.h"
 #include "shard/net_changes.h"
 
 namespace spantree {
@@ -85,15 +84,28 @@ void LinkSet::SelectSites(std::vector<SiteId> sites) {
   if (!sites_) sites_ = std::move(sites);
 }
 
-std::vector<Link> LinkSet::ReadLinks(LinkKey last_key, uint64_t first_hash, size_t max_link_count) {
-  if (sites_ && selected_links_.empty()) {
+const LinkBitmap& LinkSet::GetSelectedLinks(size_t tier_index) {
+  if (!sites_) return tiers_[tier_index].is_live();
+  if (selected_links_.empty()) {
     const SiteFilter filter(*sites_);
     for (const Tier& tier : tiers_) selected_links_.push_back(SelectLinks(tier, filter));
   }
+  return selected_links_[tier_index];
+}
+
+uint64_t LinkSet::CountLinks() {
+  uint64_t link_count = 0;
+  for (size_t index = 0; index < tiers_.size(); ++index) {
+    link_count += GetSelectedLinks(index).CountSetBits(0, tiers_[index].segment().links().size());
+  }
+  return link_count;
+}
+
+std::vector<Link> LinkSet::ReadLinks(LinkKey last_key, size_t max_link_count) {
   std::vector<TierCursor> cursors;
   for (size_t index = 0; index < tiers_.size(); ++index) {
     const std::span<const Link> links = tiers_[index].segment().links();
-    TierCursor cursor{links, sites_ ? &selected_links_[index] : &tiers_[index].is_live()};
+    TierCursor cursor{links, &GetSelectedLinks(index)};
     if (cursor.SeekLink(std::ranges::upper_bound(links, last_key, {},
                                                  [](const Link& link) { return GetKey(link); }) -
                         links.begin())) {
@@ -105,8 +117,7 @@ std::vector<Link> LinkSet::ReadLinks(LinkKey last_key, uint64_t first_hash, size
   std::vector<Link> links;
   while (!cursors.empty() && links.size() < max_link_count) {
     TierCursor& lightest = cursors.back();
-    const Link& link = lightest.links[lightest.index];
-    if (GetSlotHash(link.id) >= first_hash) links.push_back(link);
+    links.push_back(lightest.links[lightest.index]);
     if (!lightest.SeekLink(lightest.index + 1)) {
       cursors.pop_back();
       continue;

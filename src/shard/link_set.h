@@ -20,14 +20,17 @@ class LinkSet {
   // Limits ReadLinks to the links with an end in `sites`. No updates may follow, and a repeated
   // call does nothing.
   void SelectSites(std::vector<SiteId> sites);
-  // Returns the lightest `max_link_count` links above `last_key` whose GetSlotHash is at least
-  // `first_hash`, in LinkKey order. After SelectSites, the first call scans all links.
-  std::vector<Link> ReadLinks(LinkKey last_key, uint64_t first_hash, size_t max_link_count);
+  // After SelectSites, the first call of these two scans all links.
+  uint64_t CountLinks();
+  // Returns the lightest `max_link_count` links above `last_key`, in LinkKey order.
+  std::vector<Link> ReadLinks(LinkKey last_key, size_t max_link_count);
 
  private:
+  const LinkBitmap& GetSelectedLinks(size_t tier_index);
+
   std::vector<Tier> tiers_;
   std::optional<std::vector<SiteId>> sites_;
-  std::vector<LinkBitmap> selected_links_;  // By tier, once ReadLinks has applied `sites_`.
+  std::vector<LinkBitmap> selected_links_;  // By tier, once `sites_` is applied.
 };
 
 // Omits the links that are absent.

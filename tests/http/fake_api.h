@@ -128,7 +128,7 @@ class FakeApi : public Api {
 
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override {
     if (InjectError(cursor.cancels ? "CancelExport" : "Export", callback)) return;
-    ExportPage page{.version = GetVersion(), .tree_link_count = state_.links.size()};
+    ExportPage page{.version = GetVersion(), .link_count = state_.links.size()};
     auto entry = state_.links.lower_bound(LinkId(cursor.offset));
     for (; entry != state_.links.end() && page.links.size() < state_.links_per_page; ++entry) {
       page.links.push_back(entry->second);

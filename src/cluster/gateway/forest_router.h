@@ -1,8 +1,11 @@
 // The Balancer policy of a gateway's reads at the forest replicas.
 #pragma once
 
+#include <set>
+
 #include "cluster/member/member.h"
 #include "cluster/member/published_view.h"
+#include "rpc/balancer.h"
 
 namespace spantree {
 
@@ -19,16 +22,26 @@ class ForestRouter {
   // Tries the replicas in turn until one answers or the read times out. The gateway received the
   // read at `arrival_time`.
   void Read(wire::ForestRequest request, TimePoint arrival_time, Callback<ForestReply> callback);
-  // Tries only `node`, once. The timeouts are those of Rpc::Call.
+  // Tries only `node`, once. `timeout` is that of Rpc::Call.
   void ReadAt(NodeId node, wire::ForestRequest request, Duration timeout,
               Callback<ForestReply> callback);
   // Has the failure monitor check the node that would get the next read.
   void MonitorPreferredForest() { member_.failure_monitor().ExpectReply(ListForests().front()); }
 
  private:
+  struct OpenRead {
+    bool is_costly = false;
+    bool reads_history = false;
+    std::optional<Error> truncation;  // The latest, if it reads the history.
+    std::set<NodeId> truncated_nodes;
+  };
+
   // The replicas that this node reads from, in order of preference.
   std::vector<NodeId> ListForests() const;
-  ReplyAction ReviewReply(bool is_costly, NodeId node, const Result<wire::Message>& reply);
+  ReplyAction ReviewReply(const std::shared_ptr<OpenRead>& read, NodeId node, const Result<wire::Message>& reply);
+  // A serving replica that has not reported a truncation.
+  std::optional<NodeId> FindPossibleSource(const OpenRead& read) const;
+  Error ExplainFailure(const OpenRead& read, Error error) const;
 
   Member& member_;
   const PublishedView& published_view_;

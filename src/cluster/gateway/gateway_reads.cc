@@ -12,12 +12,15 @@ wire::ForestRequest EncodeCursor(ExportCursor cursor) {
   wire::ForestRequest request;
   request.mutable_export_cursor()->set_export_id(cursor.export_id);
   request.mutable_export_cursor()->set_offset(cursor.offset);
+  request.mutable_export_cursor()->set_keeps_view(cursor.keeps_view);
+  request.mutable_export_cursor()->set_cancels(cursor.cancels);
   return request;
 }
 
 ExportPage DecodeExportPage(const ForestReply& reply) {
   const wire::ExportReply& encoded = reply.message.export_reply();
   ExportPage page{Version(encoded.version()), DecodeArray<Link>(encoded.links())};
+  page.link_count = encoded.link_count();
   if (encoded.has_next())
     page.next = {reply.node, encoded.next().export_id(), encoded.next().offset()};
   return page;
@@ -42,9 +45,9 @@ std::optional<QueryResults> TryAnswerLocally(const PublishedView& published_view
   return view ? std::optional(view->AnswerQueries(queries)) : std::nullopt;
 }
 
-void Gateway::ReadForest(wire::ForestRequest request, std::optional<Version> min_version,
+void Gateway::ReadForest(wire::ForestRequest request, std::optional<Version> local_version,
                          Callback<ForestReply> callback) {
-  ResolveMinVersion(min_version,
+  ResolveMinVersion(local_version,
                     [this, request = std::move(request), arrival_time = runtime().GetTime(),
                      callback = std::move(callback)](const Result<Version>& version) mutable {
                       if (!version) return callback(version.error());
@@ -62,39 +65,39 @@ void Gateway::ReadForest(wire::ForestRequest request, std::optional<Version> min
                     });
 }
 
-void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> min_version,
+void Gateway::AnswerQueries(std::vector<Query> queries, std::optional<Version> local_version,
                             Callback<QueryResults> callback) {
   wire::ForestRequest request;
   request.set_queries(EncodeQueries(queries));
-  ReadForest(std::move(request), min_version,
+  ReadForest(std::move(request), local_version,
              MapResult<ForestReply>(std::move(callback), [](const ForestReply& reply) {
                return DecodeQueryResults(reply.message.query_reply());
              }));
 }
 
-void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> min_version,
+void Gateway::AnswerAnalysis(const AnalysisQuery& query, std::optional<Version> local_version,
                              Callback<AnalysisResult> callback) {
-  if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) min_version = no_ops->versions.last;
+  if (const auto* no_ops = std::get_if<NoOpsQuery>(&query)) local_version = no_ops->versions.last;
   wire::ForestRequest request;
   *request.mutable_analysis() = EncodeAnalysisQuery(query);
-  ReadForest(std::move(request), min_version,
+  ReadForest(std::move(request), local_version,
              MapResult<ForestReply>(std::move(callback), [](const ForestReply& reply) {
                return DecodeAnalysisResult(reply.message.analysis_reply());
              }));
 }
 
-void Gateway::StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) {
-  ReadForest(EncodeCursor({}), min_version,
+void Gateway::StartExport(std::optional<Version> local_version, Callback<ExportPage> callback) {
+  ReadForest(EncodeCursor({}), local_version,
              MapResult<ForestReply>(std::move(callback), DecodeExportPage));
 }
 
 // A forest replica only chooses the version. This node's query service reads the links.
-void Gateway::StartLinkExport(const LinkSelection& selection, std::optional<Version> min_version,
+void Gateway::StartLinkExport(const LinkSelection& selection, std::optional<Version> local_version,
                               Callback<ExportPage> callback) {
   wire::ForestRequest request;
   wire::LinkSelection& encoded = *request.mutable_link_selection();
   if (selection.sites) encoded.set_sites(EncodeArray(*selection.sites));
-  ReadForest(std::move(request), min_version,
+  ReadForest(std::move(request), local_version,
              [this, callback = std::move(callback)](const Result<ForestReply>& reply) {
                if (!reply) return callback(reply.error());
                wire::ForestRequest local_request;
@@ -109,18 +112,11 @@ void Gateway::ContinueExport(ExportCursor cursor, Callback<ExportPage> callback)
                  MapResult<ForestReply>(std::move(callback), DecodeExportPage));
 }
 
-void Gateway::CancelExport(ExportCursor cursor) {
-  wire::ForestRequest request = EncodeCursor(cursor);
-  request.mutable_export_cursor()->set_is_cancellation(true);
-  router_.ReadAt(cursor.node, std::move(request), timeouts().GetExportPageTimeout(),
-                 [](const auto& /*reply*/) {});
-}
-
 void Gateway::ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) {
   wire::ForestRequest request;
   request.set_changes_from_version(from_version.value);
-  const Version min_version = std::max(from_version, from_version + 1);  // Without overflow.
-  ReadForest(std::move(request), min_version,
+  const Version local_version = std::max(from_version, from_version + 1);  // Without overflow.
+  ReadForest(std::move(request), local_version,
              MapResult<ForestReply>(std::move(callback), DecodeChanges));
 }
 

@@ -3,7 +3,7 @@
 #include "cluster/codec/analysis_codec.h"
 #include "cluster/codec/slot_query.h"
 #include "cluster/query/link_details_query.h"
-#include "cluster/query/link_export_server.h"
+#include "cluster/query/link_export.h"
 #include "cluster/query/no_op_query.h"
 #include "cluster/query/what_if_query.h"
 

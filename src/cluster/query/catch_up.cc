@@ -33,27 +33,19 @@ void AddUpdates(const SnapshotContext& context, const EpochRange& range,
     wire::SlotRequest::Target* target;
     std::vector<SiteId> put_sites;
   };
-  std::map<Slot, std::vector<CatchUp>> by_slot;
-  for (auto& target : *request.mutable_targets()) by_slot[Slot(target.slot())].push_back({&target});
-  std::vector<Slot> slots;
-  std::vector<std::span<CatchUp>> by_index;
-  for (auto& [slot, catch_ups] : by_slot) {
-    slots.push_back(slot);
-    by_index.emplace_back(catch_ups);
+  std::vector<std::vector<CatchUp>> by_slot_index(context.slots.size());
+  for (auto& target : *request.mutable_targets()) {
+    by_slot_index[Slot(target.slot()).index()].push_back({&target});
   }
-
-  const SlotFinder finder(slots);
   range.VisitUpdates([&](Version version, const Update& update) {
-    finder.VisitSlots(update.link.id, [&](size_t index) {
-      for (auto& [target, put_sites] : by_index[index]) {
-        if (version.value <= target->snapshot().version()) continue;
-        AppendEncodedUpdate(update, *target->mutable_updates());
-        if (!request.needs_labels() || update.operation != Operation::kPut) continue;
-        put_sites.insert(put_sites.end(), {update.link.site_a, update.link.site_b});
-      }
-    });
+    for (auto& [target, put_sites] : by_slot_index[context.GetSlot(update.link.id).index()]) {
+      if (version.value <= target->snapshot().version()) continue;
+      AppendEncodedUpdate(update, *target->mutable_updates());
+      if (!request.needs_labels() || update.operation != Operation::kPut) continue;
+      put_sites.insert(put_sites.end(), {update.link.site_a, update.link.site_b});
+    }
   });
-  for (const std::span<CatchUp> catch_ups : by_index) {
+  for (const std::vector<CatchUp>& catch_ups : by_slot_index) {
     for (const auto& [target, put_sites] : catch_ups) {
       target->set_labels(EncodeArray(context.view->GetPositions(put_sites)));
     }

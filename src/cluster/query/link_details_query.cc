@@ -67,19 +67,13 @@ std::optional<SlotTask> LinkDetailsQuery::StartQuery(const SnapshotContext& cont
   RemoveDuplicates(tolerance_link_ids_);
   const EpochCuts& cuts = analysis_.emplace(context.view, link_ids_, tolerance_link_ids_).cuts();
 
-  const SlotFinder finder(context.slots);
   std::map<Slot, wire::LinkLookup> lookups;
   for (const LinkId id : analysis_->non_tree_link_ids()) {
-    finder.VisitSlots(id, [&](size_t index) {
-      lookups[context.slots[index]].mutable_link_ids()->append(AsBytes(std::array{id}));
-    });
+    lookups[context.GetSlot(id)].mutable_link_ids()->append(AsBytes(std::array{id}));
   }
   for (const TreeLink& cut : cuts.links) {
     if (IsVirtual(cut.link)) continue;
-    finder.VisitSlots(cut.link.id, [&](size_t index) {
-      lookups[context.slots[index]].mutable_cut_link_ids()->append(
-          AsBytes(std::array{cut.link.id}));
-    });
+    lookups[context.GetSlot(cut.link.id)].mutable_cut_link_ids()->append(AsBytes(std::array{cut.link.id}));
   }
   SlotTask task = cuts.links.empty()
                       ? SlotTask{&kFindLinksFunction}

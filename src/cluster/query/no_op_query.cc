@@ -25,13 +25,12 @@ std::vector<wire::NoOpReport::Slot> SelectReplicas(const wire::NoOpReport& repor
   return replicas;
 }
 
-// The versions of the updates of each of `slots`.
-std::vector<std::vector<Version>> ListVersionsBySlot(const EpochRange& range,
-                                                     std::span<const Slot> slots) {
-  const SlotFinder finder(slots);
-  std::vector<std::vector<Version>> versions(slots.size());
+// The versions of the updates of each slot, by its index.
+std::vector<std::vector<Version>> ListVersionsBySlot(const SnapshotContext& context,
+                                                     const EpochRange& range) {
+  std::vector<std::vector<Version>> versions(context.slots.size());
   range.VisitUpdates([&](Version version, const Update& update) {
-    finder.VisitSlots(update.link.id, [&](size_t index) { versions[index].push_back(version); });
+    versions[context.GetSlot(update.link.id).index()].push_back(version);
   });
   return versions;
 }
@@ -61,34 +60,38 @@ std::optional<SlotTask> NoOpVersionsQuery::StartQuery(const SnapshotContext& con
 std::optional<SlotTask> NoOpVersionsQuery::ContinueQuery(const SnapshotContext& context,
                                                          std::string_view output) {
   const auto replicas = SelectReplicas(ParseMessage<wire::NoOpReport>(output));
-  std::vector<Slot> slots;
   Version from_version = versions_.last;
+  // No batch ends after the view, since no snapshot is ahead of it.
+  Version last_version = versions_.last;
   for (const wire::NoOpReport::Slot& replica : replicas) {
-    slots.emplace_back(replica.slot());
     first_retained_version_ = std::max(first_retained_version_, Version(replica.first_version()));
     if (replica.no_ops().empty()) continue;
     from_version = std::min(from_version, Version(replica.no_ops(0).from_version()));
+    last_version = std::max(last_version, Version(replica.no_ops().rbegin()->version()));
   }
   if (from_version == versions_.last) return std::nullopt;
 
-  const EpochRange range = context.epochs->GetRange(from_version, versions_.last);
-  const auto versions_by_slot = ListVersionsBySlot(range, slots);
-  for (size_t slot_index = 0; slot_index < slots.size(); ++slot_index) {
-    const std::vector<Version>& versions = versions_by_slot[slot_index];
-    for (const wire::NoOpBatch& batch : replicas[slot_index].no_ops()) {
-      if (Version(batch.from_version()) < range.first_version) {
-        first_retained_version_ = std::max(first_retained_version_, Version(batch.version() + 1));
-        continue;
-      }
+  const EpochRange range = context.epochs->GetRange(from_version, last_version);
+  first_retained_version_ = std::max(first_retained_version_, range.first_version + 1);
+  const auto versions_by_slot = ListVersionsBySlot(context, range);
+  for (const wire::NoOpReport::Slot& replica : replicas) {
+    const std::vector<Version>& versions = versions_by_slot[Slot(replica.slot()).index()];
+    for (const wire::NoOpBatch& batch : replica.no_ops()) {
       const std::span batch_versions(
-          std::ranges::upper_bound(versions, Version(batch.from_version())), versions.end());
+          std::ranges::upper_bound(versions, Version(batch.from_version())),
+          std::ranges::upper_bound(versions, Version(batch.version())));
+      // The indexes of a batch that starts before the history are counted from its end.
+      const uint64_t first_index = Version(batch.from_version()) < range.first_version
+                                       ? batch.update_count() - batch_versions.size()
+                                       : 0;
       for (const uint32_t index : batch.indexes()) {
-        if (index < batch_versions.size()) no_op_versions_.push_back(batch_versions[index]);
+        if (index >= first_index && index - first_index < batch_versions.size()) {
+          no_op_versions_.push_back(batch_versions[index - first_index]);
+        }
       }
     }
   }
   std::ranges::sort(no_op_versions_);
-  no_op_versions_.erase(std::ranges::unique(no_op_versions_).begin(), no_op_versions_.end());
   return std::nullopt;
 }
 

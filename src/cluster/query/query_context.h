@@ -10,6 +10,9 @@ namespace spantree {
 // The memory that reads may hold on one node (docs/limits.md). Each budget admits one request of
 // any size.
 struct QueryBudgets {
+  // A full node grants this fraction of a budget, from the margin above its memory threshold.
+  static constexpr uint64_t kFullNodeDivisor = 8;
+
   explicit QueryBudgets(uint64_t memory_limit_bytes)
       : waiting_request_bytes(memory_limit_bytes / 64),
         export_page_bytes(memory_limit_bytes / 16),
@@ -41,10 +44,16 @@ struct QueryContext {
     runtime.Send({destination, ServiceKind::kQuery}, std::move(message));
   }
 
-  // Whether the node refuses puts for lack of memory. Callable a few times a second.
-  bool IsMemoryFull() const {
+  // What is left after the services' reserves until the node refuses puts. It reads a file.
+  int64_t MeasureFreeBytes() const {
     const uint64_t max_bytes = node.options.max_memory_utilization * runtime.GetMemoryLimitBytes();
-    return runtime.MeasureRequiredMemory(/*peak_array_bytes=*/0, max_bytes) > max_bytes;
+    return static_cast<int64_t>(max_bytes - runtime.MeasureRequiredMemory(/*peak_array_bytes=*/0, max_bytes));
+  }
+  bool IsMemoryFull() const { return MeasureFreeBytes() < 0; }
+  // Readers may not take the memory that is reserved for rebuilds and epochs.
+  bool FitsBudget(uint64_t byte_count, uint64_t budget_bytes) const {
+    return byte_count <= budget_bytes / QueryBudgets::kFullNodeDivisor ||
+           (byte_count <= budget_bytes && std::cmp_less_equal(byte_count, MeasureFreeBytes()));
   }
 
   // Runs compute() on `lane`, then consume(result) on the service's thread.

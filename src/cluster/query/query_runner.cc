@@ -15,13 +15,11 @@ constexpr ScatterGather::Timing kPinTiming{
 constexpr int kMaxAttemptCount = 8;
 
 std::vector<Slot> ListUncoveredSlots(const SlotTask& task, const auto& replicas) {
-  SlotCoverage coverage;
-  for (const auto& replica : replicas) {
-    if (task.inputs.contains(Slot(replica.slot()))) coverage.AddSlot(Slot(replica.slot()));
-  }
+  std::set<Slot> covered_slots;
+  for (const auto& replica : replicas) covered_slots.emplace(replica.slot());
   std::vector<Slot> slots;
   for (const auto& [slot, input] : task.inputs) {
-    if (!coverage.ContainsSlot(slot)) slots.push_back(slot);
+    if (!covered_slots.contains(slot)) slots.push_back(slot);
   }
   return slots;
 }
@@ -52,7 +50,7 @@ void QueryRunner::StartAttempt() {
   snapshot_id_ = context_.runtime.GetRandom();
   min_version_ = requested_version_;
   placement_ = context_.node.map.GetPlacement();
-  step_context_.slots = ListActiveSlots(*placement_);
+  step_context_.slots = ListSlots(*placement_);
   if (!steps_->PinsSlotsFirst()) return ChooseView();
   PinSlots(step_context_.slots, /*uses_all_replicas=*/false, [this] { ChooseView(); });
 }

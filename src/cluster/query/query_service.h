@@ -3,10 +3,11 @@
 // a read.
 //
 // Its thread answers what takes microseconds. The other work runs on lanes of lower priority:
-//   kSecondCompute  batches of queries, and long paths
+//   kSecondCompute  batches of queries
+//   kLongPath       long paths
 //   kQueryStep      an origin's steps
 //   kCompute        a relay's merging of outputs
-//   kQuery          lookups in snapshots, and large changes
+//   kQuery          lookups in snapshots, short paths, and large changes
 //   kSlotTask       searches in snapshots
 //   kExport         the pages of exports
 #pragma once

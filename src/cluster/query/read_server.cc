@@ -11,12 +11,11 @@ namespace {
 using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
-// A longer path would delay the single queries, so it is computed on a lane.
-constexpr size_t kMaxForegroundPathLinkCount = 256;
 constexpr uint64_t kMaxChangesReplyBytes = 1 << 20;
 // The lane finishes either within a gateway's timeout. The bytes are two full batches.
 constexpr uint64_t kMaxPendingQueryBytes = 4 << 20;
-constexpr size_t kMaxPendingPathCount = 8;
+constexpr size_t kMaxLongPathCount = 8;
+constexpr size_t kMaxShortPathCount = 512;
 // A pinned view can keep a whole superseded index in memory.
 constexpr size_t kMaxExportCount = 4;
 constexpr Duration kExportTimeout = 300s;
@@ -61,6 +60,7 @@ wire::ClusterMessage ReadExportPage(const ForestView& view, uint64_t offset,
   wire::ExportReply& page = *answer.mutable_export_reply();
   page.set_version(view.GetVersion().value);
   page.set_links(EncodeArray(links));
+  page.set_link_count(view.GetSummary().link_count);
   if (next_offset) page.mutable_next()->set_offset(*next_offset);
   return answer;
 }
@@ -150,18 +150,22 @@ void ForestReadServer::AnswerQueries(const Caller& caller, const SharedView& vie
 
 void ForestReadServer::AnswerPath(const Caller& caller, const SharedView& view,
                                   const PathQuery& query) {
-  if (auto answer = FindPath(*view, query, kMaxForegroundPathLinkCount)) {
-    return context_.SendAnswer(caller, std::move(answer));
+  auto foreground_answer =
+      FindPath(*view, query, std::min<size_t>(query.max_link_count, kMaxForegroundPathLinkCount));
+  if (foreground_answer || query.max_link_count <= kMaxForegroundPathLinkCount) {
+    return context_.SendAnswer(caller, std::move(foreground_answer));
   }
-  if (pending_path_count_ >= kMaxPendingPathCount) {
-    return context_.SendAnswer(
-        caller, MakeOverloadError(fmt::format("{} pending paths", pending_path_count_)));
+  const bool is_short = query.max_link_count <= kMaxShortPathLinkCount;
+  size_t& path_count = is_short ? short_path_count_ : long_path_count_;
+  if (path_count >= (is_short ? kMaxShortPathCount : kMaxLongPathCount)) {
+    return context_.SendAnswer(caller, MakeOverloadError(fmt::format("{} pending paths", path_count)));
   }
-  ++pending_path_count_;
+  ++path_count;
   context_.ComputeOnLane(
-      Lane::kSecondCompute, [view, query] { return FindPath(*view, query, kMaxPathLinkCount); },
-      [this, caller](Result<wire::ClusterMessage> answer) {
-        --pending_path_count_;
+      is_short ? Lane::kQuery : Lane::kLongPath,
+      [view, query] { return FindPath(*view, query, query.max_link_count); },
+      [this, caller, &path_count](Result<wire::ClusterMessage> answer) {
+        --path_count;
         context_.SendAnswer(caller, std::move(answer));
       });
 }
@@ -192,12 +196,12 @@ void ForestReadServer::SendExportPage(const Caller& caller, const SharedView& vi
       [view, offset = cursor.offset(), max_link_count] {
         return ReadExportPage(*view, offset, max_link_count);
       },
-      [this, caller, view, known_id = cursor.export_id()](wire::ClusterMessage answer) {
+      [this, caller, view, known_id = cursor.export_id(), keeps_view = cursor.keeps_view()](wire::ClusterMessage answer) {
         if (answer.export_reply().has_next()) {
           const Result<uint64_t> export_id = known_id != 0 ? known_id : PinExport(view);
           if (!export_id) return context_.SendAnswer(caller, export_id.error());
           answer.mutable_export_reply()->mutable_next()->set_export_id(*export_id);
-        } else {
+        } else if (!keeps_view) {
           exports_.erase(known_id);
         }
         context_.SendAnswer(caller, std::move(answer));
@@ -206,7 +210,10 @@ void ForestReadServer::SendExportPage(const Caller& caller, const SharedView& vi
 
 void ForestReadServer::ContinueExport(const Caller& caller,
                                       const wire::ForestRequest::ExportCursor& cursor) {
-  if (cursor.is_cancellation()) exports_.erase(cursor.export_id());
+  if (cursor.cancels()) {
+    exports_.erase(cursor.export_id());
+    return context_.SendAnswer(caller, wire::ClusterMessage());
+  }
   const auto entry = exports_.find(cursor.export_id());
   if (entry == exports_.end()) {
     return context_.SendAnswer(
@@ -219,7 +226,7 @@ void ForestReadServer::ContinueExport(const Caller& caller,
 }
 
 Result<uint64_t> ForestReadServer::PinExport(const SharedView& view) {
-  if (exports_.size() >= kMaxExportCount) ExpireExports(kContendedExportTimeout);
+  if (exports_.size() >= kMaxExportCount) EvictLongestIdleExport();
   if (exports_.size() >= kMaxExportCount) {
     return Error{wire::OVERLOADED,
                  fmt::format("node {} is already serving {} exports",
@@ -231,17 +238,20 @@ Result<uint64_t> ForestReadServer::PinExport(const SharedView& view) {
   return export_id;
 }
 
-void ForestReadServer::ExpireExports(Duration idle_timeout) {
-  std::erase_if(exports_, [&](const auto& entry) {
-    return context_.runtime.GetTime() - entry.second.use_time > idle_timeout;
-  });
+void ForestReadServer::EvictLongestIdleExport() {
+  const auto entry = std::ranges::min_element(
+      exports_, {}, [](const auto& candidate) { return candidate.second.use_time; });
+  if (context_.runtime.GetTime() - entry->second.use_time > kContendedExportTimeout)
+    exports_.erase(entry);
 }
 
 void ForestReadServer::ScheduleExportExpiry() {
   if (exports_.empty() || std::exchange(is_expiry_scheduled_, true)) return;
   context_.runtime.Schedule(kExportExpiryInterval, [this] {
     is_expiry_scheduled_ = false;
-    ExpireExports(kExportTimeout);
+    std::erase_if(exports_, [&](const auto& entry) {
+      return context_.runtime.GetTime() - entry.second.use_time > kExportTimeout;
+    });
     // Otherwise a slow or abandoned export would make the cluster refuse puts.
     const SharedView view = views_.published_view().GetReplica().view;
     std::erase_if(exports_, [&](const auto& entry) {

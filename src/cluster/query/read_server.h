@@ -32,7 +32,7 @@ class ForestReadServer {
   void ContinueExport(const Caller& caller, const wire::ForestRequest::ExportCursor& cursor);
   // Returns the id of the new export.
   Result<uint64_t> PinExport(const SharedView& view);
-  void ExpireExports(Duration idle_timeout);
+  void EvictLongestIdleExport();
   void ScheduleExportExpiry();
   Error MakeOverloadError(std::string_view load) const;
 
@@ -41,7 +41,8 @@ class ForestReadServer {
   AnalysisServer analysis_server_;
   uint64_t waiting_bytes_ = 0;
   uint64_t pending_query_bytes_ = 0;  // On the query lane.
-  size_t pending_path_count_ = 0;
+  size_t short_path_count_ = 0;  // On Lane::kQuery.
+  size_t long_path_count_ = 0;   // On Lane::kLongPath.
   std::map<uint64_t, PinnedExport> exports_;
   bool is_expiry_scheduled_ = false;
 };

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::array kFunctions = {
     &kFindLinksFunction,   &kFindReplacementsFunction, &kFindNoOpsFunction,
-    &kSelectLinksFunction, &kReadLinkPageFunction,     &kWhatIfFunction,
+    &kSelectLinksFunction, &kReadLinkPageFunction,     &kWhatIfFunction, &kCountLinksFunction,
 };
 
 }  // namespace

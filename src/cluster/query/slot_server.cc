@@ -59,7 +59,7 @@ void SlotServer::FinishPin(SlotKey key, uint64_t nonce, std::shared_ptr<SlotSnap
   }
   if (!snapshot) {
     RefuseRequest(entry->second.route, key.second, wire::UNAVAILABLE, "the replica is loading");
-  } else if (byte_count >= context_.budgets.snapshot_bytes) {
+  } else if (!context_.FitsBudget(byte_count, context_.budgets.snapshot_bytes)) {
     RefuseRequest(entry->second.route, key.second, wire::OVERLOADED,
                   fmt::format("other queries hold {} bytes of snapshots", byte_count));
   } else {

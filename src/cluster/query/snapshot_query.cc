@@ -1,7 +1,5 @@
 #include "cluster/query/snapshot_query.h"
 
-#include <algorithm>
-
 namespace spantree {
 
 std::string CombineOutputs(const SlotFunction& function, std::string_view shared_input,
@@ -18,17 +16,6 @@ SlotTask SnapshotContext::CreateTaskForAllSlots(const SlotFunction& function,
   SlotTask task{&function, std::move(shared_input)};
   for (const Slot slot : slots) task.inputs.try_emplace(slot);
   return task;
-}
-
-SlotFinder::SlotFinder(std::span<const Slot> slots) {
-  for (uint32_t index = 0; index < slots.size(); ++index) {
-    const size_t count = slots[index].count();
-    auto indexes = std::ranges::find(indexes_by_count_, count, std::ranges::size);
-    if (indexes == indexes_by_count_.end()) {
-      indexes = indexes_by_count_.emplace(indexes, count, kAbsent);
-    }
-    (*indexes)[slots[index].index()] = index;
-  }
 }
 
 }  // namespace spantree

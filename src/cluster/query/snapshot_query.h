@@ -19,7 +19,7 @@ namespace spantree {
 struct SlotFunction {
   std::string (*run)(SlotSnapshot& snapshot, std::string_view shared_input, std::string_view input,
                      Runtime& runtime);  // Only for RecordComputation.
-  // Merges outputs of `run` or of itself, in any order. Slots may overlap, and a slot's output may
+  // Merges outputs of `run` or of itself, in any order. A slot's output may
   // be repeated, so a link may occur more than once. Null stands for concatenation.
   std::string (*combine)(std::string_view shared_input,
                          std::span<const std::string> outputs) = nullptr;
@@ -44,30 +44,11 @@ struct SlotTask {
 struct SnapshotContext {
   std::shared_ptr<const ForestView> view;  // Its path index is built.
   std::shared_ptr<const CommittedEpochs> epochs;
-  std::vector<Slot> slots;  // They cover the hash space, by first_hash, and may overlap.
+  std::vector<Slot> slots;  // All, by index.
 
+  Slot GetSlot(LinkId link_id) const { return slots[GetSlotIndex(link_id, slots.size())]; }
   // A task with an empty input for each of `slots`.
   SlotTask CreateTaskForAllSlots(const SlotFunction& function, std::string shared_input) const;
-};
-
-// Finds the slots that store a link.
-class SlotFinder {
- public:
-  explicit SlotFinder(std::span<const Slot> slots);
-
-  // Calls visit(index) for each slots[index] that contains `link_id`.
-  template <class Visit>
-  void VisitSlots(LinkId link_id, Visit visit) const {
-    for (const std::vector<uint32_t>& indexes : indexes_by_count_) {
-      const uint32_t index = indexes[GetSlotIndex(link_id, indexes.size())];
-      if (index != kAbsent) visit(index);
-    }
-  }
-
- private:
-  static constexpr uint32_t kAbsent = UINT32_MAX;
-
-  std::vector<std::vector<uint32_t>> indexes_by_count_;  // Each by Slot::index().
 };
 
 // Both steps return the next task, or nullopt once the query has its result.

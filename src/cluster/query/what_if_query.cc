@@ -25,10 +25,8 @@ class WhatIfSnapshotQuery : public SnapshotQuery {
   std::optional<SlotTask> StartQuery(const SnapshotContext& context) override {
     cuts_ = FindCuts(*context.view, updates_);
     std::vector<std::string> inputs(context.slots.size());
-    const SlotFinder finder(context.slots);
     for (const Update& update : updates_) {
-      finder.VisitSlots(update.link.id,
-                        [&](size_t index) { AppendEncodedUpdate(update, inputs[index]); });
+      AppendEncodedUpdate(update, inputs[context.GetSlot(update.link.id).index()]);
     }
     SlotTask task{&kWhatIfFunction, EncodeFragments(cuts_.fragments)};
     for (size_t index = 0; index < inputs.size(); ++index) {
