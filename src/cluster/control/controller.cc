@@ -5,18 +5,12 @@
 #include "cluster/control/bulk_version_limit.h"
 #include "cluster/member/checkpointer.h"
 #include "io/logging.h"
-<<<<<<< HEAD
-#include "log/members.h"
 #include "log/put_admission.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 #include "raft/members.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
 
-<<<<<<< HEAD
 // The entries of a retained log stay within the memory that a node keeps free.
 constexpr uint64_t kMemoryPerRetainedByte = 32;
 // A leader with outages sends a notice in every report interval.
@@ -25,30 +19,10 @@ constexpr int kMaxIntervalsWithoutNotice = 8;
 constexpr Duration kMaxMajorityAge = std::chrono::seconds(1);
 // Until a node has received the map, freed a dropped replica and reported its memory.
 constexpr int kIntervalsToReleaseReplica = 6;
-
-ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
-  ApplyTotals totals;
-  for (const wire::Metric& metric : report.metrics()) {
-    if (metric.name() == "apply_microseconds_total") totals.duration = Duration(metric.value());
-    if (metric.name() == "tree_changes_total") totals.change_count = metric.value();
-  }
-  return totals;
-}
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-ApplyTotals GetApplyTotals(const wire::ServiceReport& report) {
-  ApplyTotals totals;
-  for (const wire::Metric& metric : report.metrics()) {
-    if (metric.name() == "apply_microseconds_total") totals.duration = Duration(metric.value());
-    if (metric.name() == "tree_changes_total") totals.change_count = metric.value();
-  }
-  return totals;
-}
-=======
 // Every replica looks unavailable to a new leader until it has reported.
 constexpr Duration kMinReportedUnavailability = std::chrono::seconds(2);
-// The outage of a member that has begun its repair is known by the next turn.
-constexpr uint64_t kIntervalsPerRepairTurn = 4;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+// The outage of a member that has begun its repair is known by the next permit.
+constexpr uint64_t kIntervalsPerRepairPermit = 4;
 
 bool IsRestoring(const LogService& log) {
   const LogBounds bounds = log.GetBounds();
@@ -73,7 +47,6 @@ Controller::Controller(Rpc& rpc, LogService& log, NodeContext& context, Reconcil
 }
 
 void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& message) {
-<<<<<<< HEAD
   if (message.has_outage_notice()) {
     const wire::OutageNotice& notice = message.outage_notice();
     if (notice.term() != log_.GetStatus().term) return;
@@ -81,13 +54,10 @@ void Controller::HandleMessage(const Caller& caller, wire::ClusterMessage& messa
     reports_.capacities().HandleNotice(notice);
     intervals_without_notice_ = 0;
     return ApplyOutages();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  if (message.has_outage_list()) {
-    const wire::OutageList& list = message.outage_list();
-    if (outages_.AdoptOutages(list, rpc_.runtime().GetTime())) RepairLogInTurn(list.sequence());
+  }
+  if (message.has_repair_permit()) {
+    if (message.repair_permit().term() == log_.GetStatus().term) log_.RepairScrubbedFiles();
     return;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   if (!RefreshLeadership()) return log_.RedirectToLeader(caller);
   if (message.has_report_batch()) {
@@ -108,12 +78,8 @@ bool Controller::RefreshLeadership() {
     inherited_version_ = log_.GetBounds().last_version;
     reports_.StartTerm(term);
     health_.reset();
-<<<<<<< HEAD
     leaving_nodes_.clear();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
     available_time_ = rpc_.runtime().GetTime();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   context_.map.Update(rpc_.runtime(), log_.GetPlacement());
   reports_.SetPlacement(context_.map.GetPlacement());
@@ -148,8 +114,8 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
       reply.add_serving_forests(node);
     }
   }
-  if (rpc_.runtime().GetTime() - available_time_ > kMinReportedUnavailability &&
-      !RefreshHealth().is_available) {
+  if (health_ && !health_->unserved_sets.empty() &&
+      rpc_.runtime().GetTime() - available_time_ > kMinReportedUnavailability) {
     reply.set_unavailability_cause(health_->problems.front());
   }
   rpc_.Reply(caller, std::move(message));
@@ -159,7 +125,6 @@ void Controller::RunPeriodicTasks() {
   rpc_.runtime().Schedule(GetReportInterval(*context_.map.GetPlacement()),
                           [this] { RunPeriodicTasks(); });
   PublishOwnStatus();
-<<<<<<< HEAD
   const bool is_leader = RefreshLeadership();
   if (!is_leader) {
     // A follower needs it for the first writes after its election.
@@ -167,18 +132,7 @@ void Controller::RunPeriodicTasks() {
     return ExpireOutages();
   }
   log_.SetBulkVersionLimit(ComputeBulkVersionLimit(reports_));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  if (!RefreshLeadership()) return;
-  UpdatePutRefusal();
-=======
-  outages_.RecordLogProgress(log_.GetBounds().last_epoch_version, log_.GetStatus().commit_index,
-                             rpc_.runtime().GetTime());
-  if (!RefreshLeadership()) return;
-  if (RefreshHealth().is_available) available_time_ = rpc_.runtime().GetTime();
-  UpdatePutRefusal();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   TruncateLog();
-<<<<<<< HEAD
   reports_.UpdateProvenCapacities();
   reconciler_.Reconcile(reports_.placement(), reports_.claim_revision(),
                         std::bind_front(&Controller::GetCondition, this));
@@ -191,6 +145,27 @@ void Controller::RunPeriodicTasks() {
   UpdateLogRetention();
   RefreshHealth();
   PublishOutages();
+  SendRepairPermit();
+}
+
+// A member does not vote during its repair, so only one starts at a time, and only while a majority
+// remains without it.
+void Controller::SendRepairPermit() {
+  if (++repair_interval_count_ % kIntervalsPerRepairPermit != 0) return;
+  const LogStatus status = log_.GetStatus();
+  const auto& voters = log_.GetMembers().voters();
+  const auto is_active = [&](NodeId node) {
+    return std::ranges::count(status.active_members, node) > 0;
+  };
+  if (std::cmp_less(voters.size(), kReplicaCount) || !log_.GetMembers().target().empty() ||
+      !status.stalled_members.empty() || !std::ranges::all_of(voters, is_active)) {
+    return;
+  }
+  const auto index =
+      static_cast<int>(repair_interval_count_ / kIntervalsPerRepairPermit % voters.size());
+  wire::Message message;
+  message.mutable_cluster()->mutable_repair_permit()->set_term(status.term);
+  rpc_.Send({voters[index], ServiceKind::kLog}, std::move(message));
 }
 
 void Controller::PublishOutages() {
@@ -245,7 +220,7 @@ bool Controller::IsMemoryFull(Address address, const ReportTable::ServiceState& 
       return true;
   }
   if (!reconciler_.outages().full_services().contains(address)) return false;
-  if (!is_reachable) return !GetCondition(address, 0).is_failed;
+  if (!is_reachable) return !GetCondition(address, Slot()).is_failed;
   // The first report of a boot has no replicas.
   return !state.report.has_last_reply() ||
          !std::ranges::all_of(state.report.replicas(), &wire::ReplicaReport::is_serving);
@@ -280,35 +255,6 @@ void Controller::UpdateLeavingNodes() {
   }
   std::erase_if(leaving_nodes_,
                 [](const auto& entry) { return entry.second > kIntervalsToReleaseReplica; });
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  reconciler_.Reconcile(reports_.placement(), std::bind_front(&Controller::GetCondition, this));
-=======
-  ShareOutages();
-  reconciler_.Reconcile(reports_.placement(), {std::bind_front(&Controller::GetNodeHealth, this),
-                                               std::bind_front(&Controller::GetCondition, this)});
-}
-
-void Controller::ShareOutages() {
-  Runtime& runtime = rpc_.runtime();
-  wire::Message message;
-  const wire::OutageList& list = *message.mutable_cluster()->mutable_outage_list() =
-      outages_.UpdateOutages(reports_, log_.GetStatus(), runtime.GetTime());
-  for (const NodeId node : log_.GetMembers().voters()) {
-    if (node != runtime.GetAddress().node) runtime.Send({node, ServiceKind::kLog}, message);
-  }
-  RepairLogInTurn(list.sequence());
-}
-
-// A member does not vote during its repair, so only one starts at a time, and only while a majority
-// remains without it.
-void Controller::RepairLogInTurn(uint64_t sequence) {
-  const auto& voters = log_.GetMembers().voters();
-  if (std::cmp_less(voters.size(), kReplicaCount) || sequence % kIntervalsPerRepairTurn != 0 ||
-      outages_.HasLogOutage())
-    return;
-  const auto index = static_cast<int>(sequence / kIntervalsPerRepairTurn % voters.size());
-  if (voters[index] == rpc_.runtime().GetAddress().node) log_.RepairScrubbedFiles();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void Controller::UpdatePutRefusal() {
@@ -358,15 +304,16 @@ bool Controller::IsStalledForTimeout(Address address, const wire::ReplicaReport&
   return report.stall_ms() > 0 &&
          (GetStallDuration(report) > context_.options.replacement_timeout ||
           HasTimedOut(address)) &&
-         CanReplaceReplica(address, report.slot(), report.is_serving());
+         CanReplaceReplica(address, Slot(report.slot()), report.is_serving());
 }
 
 // A set whose members have all failed keeps them all, even the dead ones. So a reachable replica
 // counts only if another works, and one that still serves only after the dead ones have left.
 bool Controller::CanReplaceReplica(Address address, Slot slot, bool is_serving) const {
   const wire::Placement& placement = reports_.placement();
-  const wire::ReplicaSet& replicas =
-      address.service == ServiceKind::kForest ? placement.forest() : placement.slots(slot);
+  const wire::ReplicaSet& replicas = address.service == ServiceKind::kForest
+                                         ? placement.forest()
+                                         : FindSlotReplicas(placement, slot);
   const RestartMonitor& restarts = reports_.services().at(address).restarts;
   bool has_working_peer = false;
   bool has_dead_peer = false;
@@ -390,70 +337,30 @@ ReplicaCondition Controller::GetCondition(Address address, Slot slot) const {
   const ReportTable::ServiceState& state = entry->second;
   const wire::ReplicaReport* report = reports_.FindReport(address, slot);
   const wire::ReplicaReport* claim = reports_.FindClaim(address, slot);
-<<<<<<< HEAD
   const bool is_in_crash_loop = state.restarts.is_in_crash_loop();
   const bool has_timed_out = report != nullptr && reports_.IsReachable(state)
                                  ? IsStalledForTimeout(address, *report)
                                  : HasTimedOut(address);
-  return {
-      .is_failed = has_timed_out ||
-                   (is_in_crash_loop && CanReplaceReplica(address, slot, /*is_serving=*/false)),
-      .is_healthy =
-          reports_.IsHealthy(state) && !state.report.has_recent_stall() && !is_in_crash_loop,
-      .is_stalled = reports_.IsReachable(state) &&
-                    (state.has_stalled_replica || state.report.has_storage_failure() ||
-                     state.report.has_recent_stall()),
-      .free_memory_bytes = state.report.free_memory_bytes(),
-      .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
-                     Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
-      .memory_bytes =
-          report != nullptr
-              ? reports_.GetReplicaBytes(address, *report, context_.options.max_memory_utilization)
-              : 0,
-      .apply_totals = address.service == ServiceKind::kForest && reports_.IsServing(address, slot)
-                          ? std::optional(GetApplyTotals(state.report))
-                          : std::nullopt,
-      .proven_capacity = reports_.GetProvenCapacity(address)};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  return {
-      .is_failed =
-          rpc_.runtime().GetTime() - state.healthy_time > context_.options.replacement_timeout,
-      .is_healthy = reports_.IsReachable(state) && !state.report.has_storage_failure(),
-      .free_memory_bytes = state.report.free_memory_bytes(),
-      .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
-                     Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
-      .memory_bytes = report != nullptr ? report->memory_bytes() : 0,
-      .apply_totals = address.service == ServiceKind::kForest && reports_.IsServing(address, slot)
-                          ? std::optional(GetApplyTotals(state.report))
-                          : std::nullopt};
-=======
-  const bool is_replica_failed = outages_.IsReplicaFailed(address, slot);
-  const bool is_healthy = reports_.IsHealthy(address);
-  return {.is_failed = is_replica_failed || (!is_healthy && outages_.IsServiceFailed(address)),
-          .is_healthy = is_healthy && !is_replica_failed,
+  const bool is_failed =
+      has_timed_out || (is_in_crash_loop && CanReplaceReplica(address, slot, /*is_serving=*/false));
+  return {.is_failed = is_failed,
+          .is_healthy =
+              reports_.IsHealthy(state) && !state.report.has_recent_stall() && !is_in_crash_loop,
+          .is_stalled = reports_.IsReachable(state) &&
+                        (state.has_stalled_replica || state.report.has_storage_failure() ||
+                         state.report.has_recent_stall()),
           .free_memory_bytes = state.report.free_memory_bytes(),
           .has_replica = claim != nullptr && reports_.IsServing(address, slot) &&
                          Version(claim->checkpoint_version()) >= log_.GetBounds().truncated_version,
-          .memory_bytes = report != nullptr ? report->memory_bytes() : 0,
-          .is_lost = is_replica_failed ||
-                     (!reports_.IsReachable(state) &&
-                      outages_.GetDownTime(address) > context_.options.timeouts.GetJobTimeout()),
-          .apply_ns_per_change = report != nullptr ? report->apply_ns_per_change() : 0};
-}
-
-NodeHealth Controller::GetNodeHealth(NodeId node) const {
-  const Address log{node, ServiceKind::kLog};
-  const bool is_log_behind = outages_.IsReplicaFailed(log, Slot());
-  ReplicaCondition condition = GetCondition({node, ServiceKind::kForest}, Slot());
-  const wire::NodeInfo* info = FindNode(reports_.placement(), node);
-  if (info != nullptr && GetRoles(*info).log) {
-    condition.is_healthy = std::ranges::count(log_.GetStatus().active_members, node) > 0 ||
-                           reports_.IsHealthy({node, ServiceKind::kGateway});
-    condition.is_failed = is_log_behind || outages_.IsServiceFailed(log);
-  }
-  if (condition.is_healthy && !is_log_behind) return NodeHealth::kHealthy;
-  return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+          .memory_bytes = report != nullptr
+                              ? reports_.GetReplicaBytes(address, *report,
+                                                         context_.options.max_memory_utilization)
+                              : 0,
+          .is_lost =
+              is_failed || (!reports_.IsReachable(state) &&
+                            reports_.HasTimedOut(state, context_.options.timeouts.GetJobTimeout())),
+          .apply_ns_per_change = report != nullptr ? report->apply_ns_per_change() : 0,
+          .proven_capacity = reports_.GetProvenCapacity(address)};
 }
 
 }  // namespace spantree

@@ -1,24 +1,13 @@
 // Runs beside each log replica and acts on the leader: it collects the reports of all services,
 // drives the reconciler, truncates the log and answers status requests.
 //
-// Its state is soft. A new leader starts without reports, and therefore without claims. It
-// inherits only the durations of the outages.
+// Its state is soft. A new leader starts without reports, and therefore without claims.
 #pragma once
 
-<<<<<<< HEAD
 #include "cluster/control/health_prober.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-#include "cluster/control/outage_table.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "cluster/control/reconciler.h"
-<<<<<<< HEAD
 #include "cluster/control/replica_outage_monitor.h"
 #include "cluster/control/report_table.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "cluster/control/report_table.h"
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "cluster/topology/map_transfer.h"
 
 namespace spantree {
@@ -41,25 +30,18 @@ class Controller {
     std::optional<NodeId> coordinator;
     // Of each service that is assigned replicas: whether all of them serve.
     std::map<Address, bool> is_serving;
-    std::vector<std::string> problems;  // As in StatusReply.
+    std::vector<std::string> problems;  // Begins with those of `unserved_sets`.
   };
 
   // Forgets the reports of earlier terms. Returns false unless this replica is the serving leader.
   bool RefreshLeadership();
   void RunPeriodicTasks();
   ReplicaCondition GetCondition(Address address, Slot slot) const;
-<<<<<<< HEAD
   // Unreachable, or with a storage failure, for the replacement timeout.
   bool HasTimedOut(Address address) const;
   // For a replica that is in the report of a reachable service.
   bool IsStalledForTimeout(Address address, const wire::ReplicaReport& report) const;
   bool CanReplaceReplica(Address address, Slot slot, bool is_serving) const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  NodeHealth GetNodeHealth(NodeId node) const;
-  void ShareOutages();
-  void RepairLogInTurn(uint64_t sequence);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void TruncateLog();
   void UpdateLeavingNodes();
   void UpdatePutRefusal();
@@ -69,6 +51,7 @@ class Controller {
   void ApplyOutages();
   bool IsMemoryFull(Address address, const ReportTable::ServiceState& state) const;
   void UpdateLogRetention();
+  void SendRepairPermit();
 
   void HandleReports(const Caller& caller, wire::ReportBatch& batch);
 
@@ -80,17 +63,10 @@ class Controller {
   void HandleAdminRequest(const Caller& caller, const wire::AdminRequest& request);
   void HandleStatusRequest(const Caller& caller, const wire::StatusRequest& request);
   Health ComputeHealth() const;
-<<<<<<< HEAD
   void RefreshHealth();
   // These two use `health_`.
   wire::StatusReply GetStatus(const wire::StatusRequest& request) const;
   bool HoldsReplica(NodeId node) const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  wire::StatusReply GetStatus(const wire::StatusRequest& request);
-=======
-  const Health& RefreshHealth();
-  wire::StatusReply GetStatus(const wire::StatusRequest& request);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void AddOwnStatus(wire::StatusReply& status) const;
   void PublishOwnStatus();
 
@@ -100,10 +76,10 @@ class Controller {
   Reconciler& reconciler_;
   MapTransfer map_transfer_;
   ReportTable reports_;
-  OutageTable outages_{context_.options.replacement_timeout};
   Version inherited_version_;  // Linearizable reads wait for it, as it may have been acknowledged.
   std::optional<Health> health_;
-<<<<<<< HEAD
+  TimePoint available_time_;  // When `health_` last had no unserved set, or the term began.
+  uint64_t repair_interval_count_ = 0;
   ReplicaOutageMonitor outage_monitor_;
   std::set<Address> requested_targets_;  // Further ones, for the next round of probes.
   // The report intervals since FindNodesLosingReplicas last returned each node.
@@ -111,10 +87,6 @@ class Controller {
   size_t probing_change_count_ = 0;
   int intervals_without_notice_ = 0;  // While another member leads.
   HealthProber prober_{rpc_, [this] { return TakeProbeTargets(); }};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  TimePoint available_time_;  // When the cluster was last available, or the term began.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 }  // namespace spantree

@@ -11,19 +11,10 @@
 namespace spantree {
 namespace {
 
-<<<<<<< HEAD
 // Health checks and scrapes then cost the leader O(1) each. In a small cluster a report ends it
 // too.
 constexpr Duration kMaxHealthAge = std::chrono::milliseconds(250);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// In a large cluster, every node's health checks and scrapes then cost the leader O(1) each.
-constexpr Duration kMaxHealthAge = std::chrono::milliseconds(250);
-=======
-// The health takes time linear in the nodes. This age per node bounds the leader's load from the
-// health checks and scrapes of all nodes.
-constexpr Duration kHealthAgePerNode = std::chrono::microseconds(250);
 constexpr size_t kMaxProblemCount = 16;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 auto& AddService(wire::StatusReply& status, Address address, std::string_view state) {
   wire::StatusReply::Service& service = *status.add_services();
@@ -145,12 +136,13 @@ void Controller::RefreshHealth() {
   const wire::Placement& placement = reports_.placement();
   const std::tuple inputs(
       placement.revision(),
-      IsLargeCluster(placement, context_.options) ? 0 : reports_.stamp().batch_number(),
+      GetTreeDepth(placement, context_.options) > 1 ? 0 : reports_.stamp().batch_number(),
       log_.GetStatus().min_slot_version);
   const TimePoint now = rpc_.runtime().GetTime();
   if (health_ && health_->inputs == inputs && now - health_->time < kMaxHealthAge) return;
   health_ = ComputeHealth();
   health_->inputs = inputs;
+  if (health_->unserved_sets.empty()) available_time_ = now;
   // So a client that has seen an available status gets no refusal for an earlier outage.
   std::optional<Error> refusal = outage_monitor_.CheckOutage(reports_, health_->unserved_sets,
                                                              log_.GetBounds().last_epoch, now);
@@ -174,9 +166,11 @@ Controller::Health Controller::ComputeHealth() const {
       serving_count += is_replica_serving ? 1 : 0;
       health.is_serving.try_emplace({node, service}, true).first->second &= is_replica_serving;
     }
-<<<<<<< HEAD
     if (serving_count == 0) {
       health.unserved_sets.push_back({service, slot});
+      if (health.problems.size() < kMaxProblemCount) {
+        health.problems.push_back(DescribeLostSet(reports_, replicas, {service, slot}));
+      }
       if (health.wait_reason.empty()) {
         health.wait_reason = FindWaitReason(reports_, replicas, service, slot);
       }
@@ -184,20 +178,12 @@ Controller::Health Controller::ComputeHealth() const {
         return reports_.AwaitsFirstReport({node, service});
       });
     }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    if (serving_count == 0) health.is_available = false;
-=======
-    if (serving_count == 0 && replicas.state() == wire::ReplicaSet::ACTIVE) {
-      health.is_available = false;
-      health.problems.push_back(DescribeLostSet(reports_, replicas, service));
-    }
     const size_t required_count = service == ServiceKind::kForest
                                       ? CountRequiredForests(reports_.placement(), context_.options)
                                       : replicas.home_nodes_size();
     const size_t home_count = std::ranges::count_if(replicas.home_nodes(), [&](NodeId node) {
       return FindReplica(replicas, node).has_value();
     });
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     // A larger set is about to lose its substitutes, and with them the exports that they serve.
     if (serving_count < replicas.nodes_size() ||
         std::cmp_not_equal(replicas.nodes_size(), std::max(required_count, home_count))) {
@@ -217,19 +203,9 @@ Controller::Health Controller::ComputeHealth() const {
     // A dropped forest replica accepts exports until it learns of the new placement.
     if (!health.is_serving.contains(address)) health.is_healthy = false;
   }
-  if (!reconciler_.blocked_change().empty())
-    health.problems.push_back(reconciler_.blocked_change());
-  AppendNodeProblems(reports_, outages_, health.problems);
+  AppendNodeProblems(reports_, health.problems);
   health.problems.resize(std::min(health.problems.size(), kMaxProblemCount));
   return health;
-}
-
-const Controller::Health& Controller::RefreshHealth() {
-  if (!health_ || rpc_.runtime().GetTime() - health_->time >
-                      kHealthAgePerNode * reports_.placement().nodes_size()) {
-    health_ = ComputeHealth();
-  }
-  return *health_;
 }
 
 void Controller::AddOwnStatus(wire::StatusReply& status) const {
@@ -257,15 +233,6 @@ void Controller::PublishOwnStatus() {
 wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) const {
   wire::StatusReply status;
   const wire::Placement& placement = reports_.placement();
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  if (!health_ || !IsLargeCluster(placement, context_.options) ||
-      rpc_.runtime().GetTime() - health_->time > kMaxHealthAge) {
-    health_ = ComputeHealth();
-  }
-=======
-  for (const std::string& problem : RefreshHealth().problems) status.add_problems(problem);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   status.set_leader(rpc_.runtime().GetAddress().node);
   if (health_->coordinator) status.set_coordinator(*health_->coordinator);
   status.set_bounds(std::string(GetStructBytes(log_.GetBounds())));
@@ -275,12 +242,17 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   const LogStatus log_status = log_.GetStatus();
   if (log_status.is_quorum_stalled) {
     status.set_outage_cause(MakeStalledQuorumError(log_status.stalled_members).message);
+    status.add_problems(status.outage_cause());
   } else if (!health_->wait_reason.empty()) {
     status.set_outage_cause(health_->wait_reason);
   } else if (!health_->unserved_sets.empty()) {
     status.set_outage_cause("the forest or a slot has no serving replica");
   }
   status.set_is_available(status.outage_cause().empty());
+  status.mutable_problems()->Add(health_->problems.begin(), health_->problems.end());
+  if (std::string problem = reconciler_.DescribeBlockedChange(placement); !problem.empty()) {
+    status.add_problems(std::move(problem));
+  }
   for (const NodeId node : ListLogMembers(log_.GetMembers())) {
     const bool is_stalled = std::ranges::count(log_status.stalled_members, node) > 0;
     if (is_stalled) status.set_is_healthy(false);
@@ -298,7 +270,6 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
   for (const auto& [address, state] :
        std::ranges::subrange(services.lower_bound({request.node()}), services.end())) {
     if (request.has_node() && request.node() != address.node) break;
-    if (address.service == ServiceKind::kGateway) continue;
     const bool is_forest = address.service == ServiceKind::kForest;
     const auto entry = health_->is_serving.find(address);
     const bool is_assigned = entry != health_->is_serving.end();

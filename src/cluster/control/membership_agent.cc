@@ -54,22 +54,8 @@ MembershipAgent::MembershipAgent(Member& member, NodeContext& context)
   member.runtime().Schedule({}, [this] { RunPeriodicTasks(); });
 }
 
-<<<<<<< HEAD
 void MembershipAgent::RecordReportReply(const wire::ReportReply& reply) {
-  map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void MembershipAgent::RecordReportReply() {
-  map_request_time_ = member_.runtime().GetTime() + kReportTimeout;
-  report_reply_time_ = member_.runtime().GetTime();
-  // Without a leader of this history, the map could be from the files of another.
-  context_.witness.RecordMembersRevision(member_.placement().log_members().revision());
-=======
-void MembershipAgent::RecordReportReply() {
   map_request_time_ = member_.runtime().GetTime() + member_.timeouts().GetReportReplyTimeout();
-  report_reply_time_ = member_.runtime().GetTime();
-  // Without a leader of this history, the map could be from the files of another.
-  context_.witness.RecordMembersRevision(member_.placement().log_members().revision());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   store_.ConfirmWitness();
   if (!reply.has_recent_majority()) return;
   // The relays delay a report by less than this. A later reply may have waited for a paused
@@ -146,39 +132,21 @@ void MembershipAgent::RequestMapFrom(const wire::PeerAddress& address,
                      });
 }
 
-<<<<<<< HEAD
 // Each node notifies its successors in the table, so that no emptied member founds a cluster. In a
 // large cluster only a few nodes notify the seeds and the log members. Those include nodes without
 // the log role, since the receivers may be all of the log members.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// In a large cluster only a few nodes send them. Those include nodes without the log role, since
-// the receivers may be all of the log members.
-=======
-// Only a few nodes send them if all would exceed a log member's fan-out. Those include nodes
-// without the log role, since the receivers may be all of the log members.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 void MembershipAgent::SendNotices(const wire::Placement& placement) {
   const NodeId self = member_.node();
-<<<<<<< HEAD
   std::vector<wire::PeerAddress> addresses;
   addresses.reserve(kNotifiedSuccessorCount);
   for (int rank = 0; rank < kNotifiedSuccessorCount; ++rank) {
     addresses.push_back(GetSuccessorAddress(placement, self, rank));
   }
-  if (!member_.layout().is_large() || IsVoter(placement.log_members(), self) ||
+  if (GetTreeDepth(placement, context_.options) == 1 || IsVoter(placement.log_members(), self) ||
       placement.forest().nodes(0) == self || FindReplica(*placement.slots().rbegin(), self)) {
     for (const auto* list : {&placement.founding_seeds(), &placement.log_member_addresses()}) {
       addresses.insert(addresses.end(), list->begin(), list->end());
     }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  if (member_.layout().is_large() && !IsVoter(placement.log_members(), self) &&
-      placement.forest().nodes(0) != self && !FindReplica(*placement.slots().rbegin(), self)) {
-    return;
-=======
-  if (GetTreeDepth(placement, context_.options) > 1 && !IsVoter(placement.log_members(), self) &&
-      placement.forest().nodes(0) != self && !FindReplica(*placement.slots().rbegin(), self)) {
-    return;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   wire::Message message;
   wire::ClusterNotice& notice = *AddMembership(message).mutable_cluster_notice();

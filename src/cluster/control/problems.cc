@@ -1,64 +1,54 @@
 #include "cluster/control/problems.h"
 
-#include <set>
-
 #include "io/logging.h"
 
 namespace spantree {
 namespace {
 
-std::string GetSetName(ServiceKind service, Slot slot) {
-  return service == ServiceKind::kShard ? fmt::format("slot {}", slot)
-                                        : fmt::format("the {}", GetServiceName(service));
-}
-
-std::set<NodeId> ListSupersededNodes(const ReportTable& reports) {
-  std::set<NodeId> nodes;
-  for (const auto& [address, state] : reports.services()) {
-    for (const NodeId node : state.report.superseded_nodes()) {
-      if (reports.IsReachable(state) && FindNode(reports.placement(), node) &&
-          !reports.IsHealthy({node, ServiceKind::kGateway})) {
-        nodes.insert(node);
-      }
-    }
+// Returns an empty string if the service works.
+std::string_view DescribeFault(const ReportTable::ServiceState& state) {
+  if (state.report.has_storage_failure()) return "cannot write its checkpoints; check its disk";
+  if (state.restarts.is_in_crash_loop())
+    return "restarts repeatedly; check its memory and messages";
+  if (state.has_stalled_replica || state.report.has_recent_stall()) {
+    return "has not caught up in time; check its disk, its network and its messages";
   }
-  return nodes;
+  return "";
 }
 
 }  // namespace
 
+std::string DescribeSet(ReplicaSetId set) {
+  return set.service == ServiceKind::kForest ? "the forest"
+                                             : fmt::format("slot {}", set.slot.index());
+}
+
 std::string DescribeLostSet(const ReportTable& reports, const wire::ReplicaSet& replicas,
-                            ServiceKind service) {
+                            ReplicaSetId set) {
   std::vector<std::string> states;
   for (const NodeId node : replicas.nodes()) {
-    const bool is_reachable = reports.IsReachable(reports.services().at({node, service}));
+    const bool is_reachable = reports.IsNodeReachable({node, set.service});
     states.push_back(
         fmt::format("node {} is {}", node, is_reachable ? "recovering" : "unreachable"));
   }
-  return fmt::format("{} has no serving replica ({}); if that lasts, start one of these nodes{}",
-                     GetSetName(service, Slot(replicas.slot())), fmt::join(states, ", "),
-                     service == ServiceKind::kShard ? " with its data, or restore a backup" : "");
+  return fmt::format(
+      "{} has no serving replica ({}); if that lasts, start one of these nodes{}", DescribeSet(set),
+      fmt::join(states, ", "),
+      set.service == ServiceKind::kShard ? " with its data, or restore a backup" : "");
 }
 
-void AppendNodeProblems(const ReportTable& reports, const OutageTable& outages,
-                        std::vector<std::string>& problems) {
-  for (const NodeId node : ListSupersededNodes(reports)) {
+void AppendNodeProblems(const ReportTable& reports, std::vector<std::string>& problems) {
+  for (const NodeId node : reports.ListSupersededNodes()) {
     problems.push_back(fmt::format(
         "node {} has a superseded history; save its data directory, empty it and restart the node",
         node));
   }
-  const auto check_replicas = [&](const auto& nodes, ServiceKind service, Slot slot) {
-    for (const NodeId node : nodes) {
-      if (!outages.IsReplicaFailed({node, service}, slot)) continue;
-      problems.push_back(fmt::format(
-          "node {} has not caught up with {} in time; check its disk, its network and its messages",
-          node, GetSetName(service, slot)));
-    }
-  };
-  check_replicas(FindNodes(reports.placement(), &NodeRoles::log), ServiceKind::kLog, Slot());
-  VisitReplicaSets(reports.placement(), [&](const auto& replicas, ServiceKind service, Slot slot) {
-    check_replicas(replicas.home_nodes(), service, slot);
-  });
+  for (const auto& [address, state] : reports.services()) {
+    const std::string_view fault = DescribeFault(state);
+    if (fault.empty() || !reports.IsReachable(state)) continue;
+    problems.push_back(fmt::format("the {} service of node {} {}", GetServiceName(address.service),
+                                   address.node, fault));
+  }
 }
 
 }  // namespace spantree

@@ -1,6 +1,7 @@
 #include "cluster/control/reconciler.h"
 
 #include "cluster/control/join_protocol.h"
+#include "cluster/member/member.h"
 #include "cluster/topology/node_admin.h"
 #include "io/logging.h"
 #include "raft/members.h"
@@ -9,15 +10,10 @@ namespace spantree {
 namespace {
 
 constexpr Duration kBlockedChangeWarningInterval = std::chrono::seconds(10);
-<<<<<<< HEAD
 constexpr Duration kMemoryCheckInterval = std::chrono::seconds(5);
 constexpr uint64_t kMemoryChecksPerWarning = 12;
 constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 constexpr Duration kRemovalConfirmationTimeout = std::chrono::seconds(2);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-constexpr Duration kProbeTimeout = std::chrono::seconds(1);
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 // A revision voids the claims. Moves pause until all are back, so that truncation continues.
 constexpr int kIntervalsBetweenMoves = 3;
 
@@ -51,27 +47,18 @@ void LogChanges(const Runtime& runtime, const wire::Placement& current,
             fmt::join(to.nodes(), " "));
   };
   log_move("the forest", current.forest(), next.forest());
-  for (const wire::ReplicaSet& replicas : next.slots()) {
-    const Slot slot(replicas.slot());
-    const wire::ReplicaSet& previous = FindSlotReplicas(current, slot);
-    log_move(fmt::format("slot {}", slot), previous, replicas);
-    if (previous.state() == replicas.state()) continue;
-    LogInfo(runtime, "slot {} becomes {}", slot, wire::ReplicaSet::State_Name(replicas.state()));
+  for (int slot = 0; slot < current.slots_size(); ++slot) {
+    log_move(fmt::format("slot {}", slot), current.slots(slot), next.slots(slot));
   }
 }
 
 }  // namespace
 
-<<<<<<< HEAD
 void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revision,
                            const ConditionSource& get_condition) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void Reconciler::Reconcile(const wire::Placement& placement, const ConditionSource& get_condition) {
-=======
-void Reconciler::Reconcile(const wire::Placement& placement, const ClusterHealth& cluster_health) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   const LogStatus status = log_.GetStatus();
   if (std::exchange(term_, status.term) != status.term) {
+    log_contacts_.clear();
     join_requests_.clear();
     witnesses_ = {};
     blocked_index_.reset();
@@ -81,7 +68,8 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ClusterHealth
     unchanged_interval_count_ = 0;
   }
   unchanged_interval_count_ = std::min(unchanged_interval_count_ + 1, kIntervalsBetweenMoves);
-  health_ = cluster_health;
+  get_condition_ = get_condition;
+  ProbeLogNodes(placement, status);
 
   witnesses_.StartInterval(placement, rpc_.runtime().GetTime() + kRemovalConfirmationTimeout);
   const wire::StoredEvidence witnessed =
@@ -103,29 +91,13 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ClusterHealth
                                 : request.placement_revision() < placement.last_removal_revision();
     if (!is_removed) AdmitNode(next, request.node());
   }
-<<<<<<< HEAD
   // A plan reads each condition dozens of times, which at 4,096 slots would delay the heartbeats.
   const ConditionSource get_cached_condition = CacheSlotConditions(placement, get_condition);
   ClusterHealth health = GetHealth(placement);
   health.get_condition = std::cref(get_cached_condition);
-  PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
-  if (unchanged_interval_count_ == kIntervalsBetweenMoves) {
-    cell_ranking_.ExchangeSlowNode(*next.mutable_forest(), CountEpochJobs(next, context_.options),
-                                   get_condition, rpc_.runtime().GetTime());
-  }
+  PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves, context_.options);
   if (unchanged_interval_count_ == kIntervalsBetweenMoves) CheckMemoryBlock(placement, health);
   retained_node_ = FindRetainedNode(next, get_cached_condition);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const ClusterHealth health = GetHealth(placement);
-  PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
-  if (unchanged_interval_count_ == kIntervalsBetweenMoves) {
-    cell_ranking_.ExchangeSlowNode(*next.mutable_forest(), CountEpochJobs(next, context_.options),
-                                   get_condition, rpc_.runtime().GetTime());
-  }
-=======
-  const ClusterHealth health = GetHealth(placement);
-  PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves, context_.options);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   // From the committed map, so that every log member can learn the addresses of the new ones.
   const std::vector<NodeId> log_members = ChooseLogMembers(placement, health.get_health);
   ProposeChange(placement, std::move(next));
@@ -137,12 +109,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, const ClusterHealth
       witnessed.commit_index() < status.commit_index) {
     ReportBlockedChange(placement, witnessed.commit_index());
   } else {
-<<<<<<< HEAD
     blocked_index_.reset();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-    blocked_change_.clear();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
 }
 
@@ -167,25 +134,16 @@ void Reconciler::ReportBlockedChange(const wire::Placement& placement, uint64_t 
   if (blocked_index_ != witnessed_index) blocked_index_.reset();
   if (now < next_blocked_check_time_) return;
   next_blocked_check_time_ = now + kBlockedChangeWarningInterval;
-  blocked_change_.clear();
   if (std::exchange(last_witnessed_index_, witnessed_index) != witnessed_index) return;
-<<<<<<< HEAD
   blocked_index_ = witnessed_index;
   LogWarning(rpc_.runtime(), "{}", witnesses_.DescribeMissingWitnesses(placement, witnessed_index));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  LogWarning(
-      rpc_.runtime(),
-      "a change of the log members needs a majority of all nodes; start or remove the nodes {}",
-      fmt::join(witnesses_.ListLaggingNodes(placement, witnessed_index), ", "));
-=======
-  blocked_change_ = fmt::format(
-      "a change of the log members needs a majority of all nodes; start or remove the nodes {}",
-      fmt::join(witnesses_.ListLaggingNodes(placement, witnessed_index), ", "));
-  LogWarning(rpc_.runtime(), "{}", blocked_change_);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
-<<<<<<< HEAD
+std::string Reconciler::DescribeBlockedChange(const wire::Placement& placement) const {
+  if (!HasRunInTerm() || !blocked_index_) return "";
+  return witnesses_.DescribeMissingWitnesses(placement, *blocked_index_);
+}
+
 // A node that has only the log role sends no reports, and a learner is not an active member.
 void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus& status) {
   // A node whose log disk hangs or is full would otherwise get the role back.
@@ -250,39 +208,10 @@ std::vector<NodeId> Reconciler::ListRespondingLogNodes() const {
   return nodes;
 }
 
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// A node that has only the log role sends no reports, and a learner is not an active member.
-void Reconciler::ProbeLogNodes(const wire::Placement& placement, const LogStatus& status) {
-  const std::vector<NodeId> nodes = FindNodes(placement, &NodeRoles::log);
-  std::erase_if(log_contacts_,
-                [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first); });
-  const auto record_contact = [this](NodeId node, bool is_responding) {
-    const auto entry = log_contacts_.find(node);
-    if (entry == log_contacts_.end()) return;
-    entry->second.is_responding = is_responding;
-    if (is_responding) entry->second.time = rpc_.runtime().GetTime();
-  };
-  for (const NodeId node : nodes) {
-    log_contacts_.try_emplace(node, LogContact{rpc_.runtime().GetTime()});
-    if (std::ranges::count(status.active_members, node) > 0) {
-      record_contact(node, true);
-      continue;
-    }
-    rpc_.Call({node, ServiceKind::kLog}, MakeBootProbe(), kProbeTimeout,
-              [record_contact, node](const Result<wire::Message>& reply) {
-                record_contact(node, reply || reply.error().code != wire::TIMEOUT);
-              });
-  }
-}
-
-=======
-// A node that joins in the next revision has not reported yet.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
   const auto get_health = [this, first_new_id = placement.next_node_id()](NodeId node) {
-<<<<<<< HEAD
     if (node >= first_new_id) return NodeHealth::kHealthy;
-    ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, 0);
+    ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, Slot());
     if (const auto entry = log_contacts_.find(node); entry != log_contacts_.end()) {
       condition.is_healthy = entry->second.is_responding == true;
       condition.is_failed =
@@ -291,27 +220,8 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
     }
     if (condition.is_healthy) return NodeHealth::kHealthy;
     return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    if (node >= first_new_id) return NodeHealth::kHealthy;
-    ReplicaCondition condition = get_condition_({node, ServiceKind::kForest}, 0);
-    if (const auto entry = log_contacts_.find(node); entry != log_contacts_.end()) {
-      condition.is_healthy = entry->second.is_responding;
-      condition.is_failed =
-          rpc_.runtime().GetTime() - entry->second.time > context_.options.replacement_timeout;
-    }
-    if (condition.is_healthy) return NodeHealth::kHealthy;
-    return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
-=======
-    return node >= first_new_id ? NodeHealth::kHealthy : health_.get_health(node);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   };
-<<<<<<< HEAD
   return {get_health, get_condition_, context_.options.max_memory_utilization};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  return {get_health, get_condition_};
-=======
-  return {get_health, health_.get_condition};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {
@@ -380,16 +290,10 @@ void Reconciler::HandleAdminRequest(const Caller& caller, const wire::AdminReque
   if (witnesses_.IsConfirmationPending(*placement, rpc_.runtime().GetTime())) return;
   wire::Message reply;
   wire::NodeList& list = *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
-<<<<<<< HEAD
   if (!probes.silent_nodes().empty() || !probes.unready_nodes().empty()) list.set_is_settled(false);
   if (blocked_index_ || !witnesses_.HasRemainingMajority(*placement)) {
     list.set_warning(witnesses_.DescribeMissingWitnesses(*placement, blocked_index_.value_or(0)));
   }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  *AddMembership(reply).mutable_node_list() = ListNodes(*placement, health);
-=======
-  if (!blocked_change_.empty()) list.add_problems(blocked_change_);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   rpc_.Reply(caller, std::move(reply));
 }
 

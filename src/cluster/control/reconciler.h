@@ -21,7 +21,6 @@ class Reconciler {
       : rpc_(rpc), log_(log), context_(context) {}
 
   // Call it once per report interval on the serving leader. `placement` is the committed one, and
-<<<<<<< HEAD
   // `get_condition` stays valid. All nodes that have asked to join enter in one revision.
   // `claim_revision` is that of the ReportTable.
   void Reconcile(const wire::Placement& placement, uint64_t claim_revision,
@@ -46,36 +45,19 @@ class Reconciler {
   OutageTable& outages() { return outages_; }
   // True while the nodes are to release their free pages, which count as used until then.
   bool NeedsFreeMemory() const { return rpc_.runtime().GetTime() < memory_request_end_; }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // `get_condition` stays valid. All nodes that have asked to join enter in one revision.
-  void Reconcile(const wire::Placement& placement, const ConditionSource& get_condition);
-  void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
-=======
-  // `cluster_health` stays valid. All nodes that have asked to join enter in one revision.
-  void Reconcile(const wire::Placement& placement, const ClusterHealth& cluster_health);
-  void HandleMessage(const Caller& caller, const wire::MembershipMessage& message);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   WitnessTable& witnesses() { return witnesses_; }
   // Empty unless a change of the log members makes no progress.
-  const std::string& blocked_change() const { return blocked_change_; }
+  std::string DescribeBlockedChange(const wire::Placement& placement) const;
 
  private:
-<<<<<<< HEAD
   struct LogContact {
     TimePoint time;                     // Of the last reply to any leader, or of the first probe.
     std::optional<bool> is_responding;  // Absent until the first probe of this term is complete.
   };
 
   void CheckMemoryBlock(const wire::Placement& placement, const ClusterHealth& health);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  struct LogContact {
-    TimePoint time;  // Of the last reply, or of the first probe.
-    bool is_responding = false;
-  };
-
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void ReportBlockedChange(const wire::Placement& placement, uint64_t witnessed_index);
+  void ProbeLogNodes(const wire::Placement& placement, const LogStatus& status);
   ClusterHealth GetHealth(const wire::Placement& placement) const;
   // The same, corrected by `silent_nodes_`.
   ClusterHealth GetHealth(const wire::Placement& placement, const wire::AdminRequest& request,
@@ -87,38 +69,20 @@ class Reconciler {
   LogService& log_;
   NodeContext& context_;
   uint64_t term_ = 0;  // Of the last Reconcile.
-<<<<<<< HEAD
   ConditionSource get_condition_;
   std::optional<NodeId> retained_node_;
   std::map<NodeId, LogContact> log_contacts_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  ConditionSource get_condition_;
-  std::map<NodeId, LogContact> log_contacts_;
-=======
-  ClusterHealth health_;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   std::map<AddressKey, wire::JoinRequest> join_requests_;
-<<<<<<< HEAD
   std::set<NodeId> silent_nodes_;  // In the probes for the last AdminRequest.
-  CellRanking cell_ranking_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  CellRanking cell_ranking_;
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   WitnessTable witnesses_;
   OutageTable outages_;
   std::optional<uint64_t> last_witnessed_index_;  // At the last check for a blocked member change.
   std::optional<uint64_t> blocked_index_;         // The same, while that change stays blocked.
   TimePoint next_blocked_check_time_ = TimePoint::min();
-<<<<<<< HEAD
   TimePoint next_memory_check_time_ = TimePoint::min();
   TimePoint memory_request_end_ = TimePoint::min();
   TimePoint admin_memory_end_ = TimePoint::min();  // Of the last release for an AdminRequest.
   uint64_t memory_block_count_ = 0;                // Consecutive checks that have found a block.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  std::string blocked_change_;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   uint64_t last_revision_ = 0;
   int unchanged_interval_count_ = 0;
 };

@@ -22,10 +22,6 @@ std::set<NodeId> ListShardsKnownOnlyToCells(const ReportTable& reports) {
   return nodes;
 }
 
-std::string DescribeSet(ReplicaSetId set) {
-  return set.service == ServiceKind::kForest ? "the forest" : fmt::format("slot {}", set.slot);
-}
-
 }  // namespace
 
 std::optional<Error> ReplicaOutageMonitor::CheckOutage(const ReportTable& reports,
@@ -41,7 +37,8 @@ std::optional<Error> ReplicaOutageMonitor::CheckOutage(const ReportTable& report
   bool has_outage = false;
   for (const ReplicaSetId set : unserved_sets) {
     const bool is_forest = set.service == ServiceKind::kForest;
-    const auto& nodes = (is_forest ? placement.forest() : placement.slots(set.slot)).nodes();
+    const auto& nodes =
+        (is_forest ? placement.forest() : FindSlotReplicas(placement, set.slot)).nodes();
     const auto may_serve = [&](NodeId node) {
       return reports.AwaitsFirstReport({node, set.service}) ||
              (!is_forest && working_shards.contains(node));

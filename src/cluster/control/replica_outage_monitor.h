@@ -5,14 +5,9 @@
 #include <optional>
 #include <span>
 
-#include "cluster/control/report_table.h"
+#include "cluster/control/problems.h"
 
 namespace spantree {
-
-struct ReplicaSetId {
-  ServiceKind service;
-  Slot slot = 0;
-};
 
 class ReplicaOutageMonitor {
  public:

@@ -1,8 +1,7 @@
 #include "cluster/control/report_table.h"
 
-#include "cluster/member/progress_monitor.h"
-
 #include "cluster/member/member.h"
+#include "cluster/member/progress_monitor.h"
 #include "cluster/topology/sizing.h"
 
 namespace spantree {
@@ -46,6 +45,7 @@ void ReportTable::StartTerm(uint64_t term) {
   services_.clear();
   batch_times_.clear();
   node_report_times_.clear();
+  superseded_times_.clear();
 }
 
 void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& placement) {
@@ -59,8 +59,7 @@ void ReportTable::SetPlacement(const std::shared_ptr<const wire::Placement>& pla
   std::erase_if(services_,
                 [&](const auto& entry) { return !IsServiceActive(*placement, entry.first); });
   for (const wire::NodeInfo& node : placement->nodes()) {
-    for (const ServiceKind kind :
-         {ServiceKind::kForest, ServiceKind::kShard, ServiceKind::kGateway}) {
+    for (const ServiceKind kind : {ServiceKind::kForest, ServiceKind::kShard}) {
       if (!IsServiceActive(*placement, {node.id(), kind})) continue;
       const TimePoint now = runtime_.GetTime();
       services_.try_emplace(
@@ -78,6 +77,9 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch, const Clus
   stamp_.set_batch_number(stamp_.batch_number() + 1);
   for (wire::ServiceReport& report : *batch.mutable_reports()) {
     node_report_times_[report.node()] = now;
+    for (const NodeId node : report.superseded_nodes()) {
+      if (FindNode(*placement_, node)) superseded_times_[node] = now;
+    }
     const auto entry = services_.find({report.node(), static_cast<ServiceKind>(report.service())});
     if (entry == services_.end()) continue;
     ServiceState& state = entry->second;
@@ -111,33 +113,26 @@ bool ReportTable::IsReachable(const ServiceState& state) const {
          batch_times_.at(*state.hub) - *state.report_time < GetReportTimeout() * 3 / 2;
 }
 
-<<<<<<< HEAD
 bool ReportTable::IsNodeReachable(Address address) const {
   const auto service = services_.find(address);
   if (service != services_.end() && IsReachable(service->second)) return true;
   const auto node = node_report_times_.find(address.node);
   return node != node_report_times_.end() && runtime_.GetTime() - node->second < GetReportTimeout();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-bool ReportTable::IsHealthy(Address address) const {
-  const auto entry = services_.find(address);
-  return entry != services_.end() && IsReachable(entry->second) &&
-         !entry->second.report.has_storage_failure();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+}
+
+std::vector<NodeId> ReportTable::ListSupersededNodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, time] : superseded_times_) {
+    if (runtime_.GetTime() - time < GetReportTimeout() && FindNode(*placement_, node) &&
+        !IsNodeReachable({node, ServiceKind::kGateway})) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
 }
 
 const wire::ReplicaReport* ReportTable::FindReport(Address address, Slot slot) const {
-<<<<<<< HEAD
   return FindReplicaReport(services_.at(address).report.replicas(), slot);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const wire::ServiceReport& report = services_.at(address).report;
-  const auto found = std::ranges::find(report.replicas(), slot, &wire::ReplicaReport::slot);
-  return found == report.replicas().end() ? nullptr : &*found;
-=======
-  const wire::ServiceReport& report = services_.at(address).report;
-  const auto found = std::ranges::find(report.replicas(), slot.value, &wire::ReplicaReport::slot);
-  return found == report.replicas().end() ? nullptr : &*found;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 const wire::ReplicaReport* ReportTable::FindClaim(Address address, Slot slot) const {

@@ -1,4 +1,4 @@
-// The latest report of each forest, shard and gateway service, on the log leader.
+// The latest report of each forest and shard service, on the log leader.
 //
 // A hub or the network can deliver a report after one of the service's next boot, which has voided
 // its claims. Boots have no durable order, since a disk can be old, so each report repeats the
@@ -12,38 +12,10 @@
 #include "cluster/control/outage_table.h"
 #include "cluster/control/restart_monitor.h"
 #include "cluster/topology/cluster_map.h"
-<<<<<<< HEAD
 #include "cluster/topology/placement.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "graph/ids.h"
-=======
-#include "graph/slot.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-// Calls `visit(replicas, service, slot)` for the forest, as slot 0, and for each slot.
-template <class Visitor>
-void VisitReplicaSets(const wire::Placement& placement, Visitor visit) {
-  visit(placement.forest(), ServiceKind::kForest, Slot{0});
-  for (int slot = 0; slot < placement.slots_size(); ++slot) {
-    visit(placement.slots(slot), ServiceKind::kShard, static_cast<Slot>(slot));
-  }
-}
-
-=======
-// Calls `visit(replicas, service, slot)` for the forest, as Slot(), and for each slot.
-template <class Visitor>
-void VisitReplicaSets(const wire::Placement& placement, Visitor visit) {
-  visit(placement.forest(), ServiceKind::kForest, Slot());
-  for (const wire::ReplicaSet& replicas : placement.slots()) {
-    visit(replicas, ServiceKind::kShard, Slot(replicas.slot()));
-  }
-}
-
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 class ReportTable {
  public:
   struct ServiceState {
@@ -81,14 +53,10 @@ class ReportTable {
 
   // A service whose hub is silent too remains reachable for as long as it needs to find another.
   bool IsReachable(const ServiceState& state) const;
-<<<<<<< HEAD
   // The service is reachable, or its thread is busy while another service of its node reports.
   bool IsNodeReachable(Address address) const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  // Reachable, and without a storage failure. Accepts any address.
-  bool IsHealthy(Address address) const;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  // The nodes that do not report, and whose history is superseded according to a recent report.
+  std::vector<NodeId> ListSupersededNodes() const;
   // Null unless the service's last report has this replica.
   const wire::ReplicaReport* FindReport(Address address, Slot slot) const;
   // The same, but also null if that report may predate this term or the placement: the service
@@ -127,6 +95,7 @@ class ReportTable {
   CapacityTable capacities_;                       // Remains valid in later terms.
   std::map<NodeId, TimePoint> batch_times_;        // Of each hub's last batch.
   std::map<NodeId, TimePoint> node_report_times_;  // Of any service, including the gateway.
+  std::map<NodeId, TimePoint> superseded_times_;   // Of the last report that named each node.
 };
 
 }  // namespace spantree
