@@ -6,21 +6,36 @@ from . import _model as model
 from ._batching import BatchReader, BatchWriter, WriteOrder
 from ._credentials import Credentials
 from ._endpoint import parse_url
-<<<<<<< HEAD
+from ._link_stream import LinkStream, encode_sites, open_link_stream
 from ._model import Consistency
 from ._reader import Reader, ReadOptions, convert_sites, encode_query
 from ._source_writer import SourceWriter, decode_source, format_source_path
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-from ._reader import Reader, convert_sites, encode_query
-=======
-from ._link_stream import LinkStream, encode_sites, open_link_stream
-from ._reader import Reader, convert_sites, encode_query
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from ._sources import Columns
 from ._transport import Transport
 from ._updates import EncodedUpdates
 from ._values import Answer, convert_id, encode_json, make_decoder
-from ._writer import MAX_ROWS_PER_REQUEST, Writer
+from ._writer import MAX_ROWS_PER_REQUEST, Writer, check_unused_ids
+
+
+def _encode_graph(
+    links: Iterable[Any],
+    columns: Columns | None,
+    first_link_id: int | None,
+    replace: bool,
+    max_count: int | None = None,
+) -> tuple[EncodedUpdates, range]:
+    """Returns the puts, and those of their link ids that must not be in use."""
+    first_id = (
+        1 if first_link_id is None else convert_id("first_link_id", first_link_id)
+    )
+    updates = EncodedUpdates(links, columns or {}, first_id, max_count)
+    if first_link_id is not None and updates.numbered_count < len(updates.objects):
+        raise ValueError(
+            "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
+        )
+    return updates, range(
+        first_id, first_id + (0 if replace else updates.numbered_count)
+    )
 
 
 class Client:
@@ -65,7 +80,9 @@ class Client:
         ca_file = os.fspath(ca_file) if ca_file else os.environ.get("SPANTREE_CA_FILE")
         urls = [
             parse_url(endpoint.strip(), "https" if ca_file else "http")
-            for endpoint in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)
+            for endpoint in (
+                endpoints.split(",") if isinstance(endpoints, str) else endpoints
+            )
         ]
         uses_tls = any(url.scheme == "https" for url in urls)
         token_file = os.fspath(token_file) if token_file else None
@@ -108,46 +125,26 @@ class Client:
         `first_link_id`; if such an id is in use, that is an error unless `replace` is set.
         `literal_names` accepts new site names that resemble a missing value or an id, such as NA.
         """
-<<<<<<< HEAD
-        first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
-        updates = EncodedUpdates(links, columns or {}, first_id)
-        if first_link_id is not None and updates.numbered_count < len(updates.objects):
-            raise ValueError(
-                "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
-            )
-        unused_ids = range(first_id, first_id + (0 if replace else updates.numbered_count))
+        updates, unused_ids = _encode_graph(links, columns, first_link_id, replace)
         self._write_order.select_queue(None)
-        return self._writer.write_graph(updates, unused_ids)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
-        updates = EncodedUpdates(links, columns or {}, first_id)
-        if first_link_id is not None and updates.numbered_count < len(updates.objects):
-            raise ValueError(
-                "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
-            )
-        if updates.numbered_count and not replace:
-            self._writer.check_unused_ids(range(first_id, first_id + updates.numbered_count))
-        return self._writer.write_graph(updates)
-=======
-        updates = self._encode_graph(links, columns, first_link_id, replace)
-        return self._writer.write_graph(updates, literal_names)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        return self._writer.write_graph(updates, unused_ids, literal_names)
 
     def apply_updates(
-        self, updates: Iterable[Any], *, columns: Columns | None = None, literal_names: bool = False
+        self,
+        updates: Iterable[Any],
+        *,
+        columns: Columns | None = None,
+        literal_names: bool = False,
     ) -> model.WriteResult:
         """Applies Put, Delete and Reprice objects, or rows or a DataFrame with an op field.
 
         They apply in order and exactly once, and each 100,000 atomically. Raises WriteError.
         """
         encoded = EncodedUpdates(updates, columns or {}, None)
-<<<<<<< HEAD
         self._write_order.select_queue(None)
-        return self._writer.write_rows(encoded.objects, encoded.site_texts)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        return self._writer.write_rows(encoded.objects, encoded.site_texts)
-=======
-        return self._writer.write_rows(encoded.objects, literal_names, encoded.site_texts)
+        return self._writer.write_rows(
+            encoded.objects, literal_names, encoded.site_texts
+        )
 
     def run_what_if(
         self,
@@ -158,31 +155,44 @@ class Client:
         replace: bool = False,
         literal_names: bool = False,
         min_version: int | None = None,
+        consistency: Consistency | None = None,
     ) -> model.WhatIf:
         """Returns the effect that up to 100,000 updates would have, and stores nothing.
 
         `updates` is an input of apply_updates or, with `first_link_id`, a graph without link ids
         as for put_links.
         """
-        max_count = MAX_ROWS_PER_REQUEST
+        options, max_count = ReadOptions(min_version, consistency), MAX_ROWS_PER_REQUEST
         if first_link_id is None:
             scenario = EncodedUpdates(updates, columns or {}, None, max_count + 1)
+            unused_ids = range(0)
         else:
-            scenario = self._encode_graph(updates, columns, first_link_id, replace, max_count + 1)
+            scenario, unused_ids = _encode_graph(
+                updates, columns, first_link_id, replace, max_count + 1
+            )
         if not scenario.objects:
             raise ValueError("updates is empty; expected at least one row")
         if len(scenario.objects) > max_count:
-            raise ValueError(f"updates has more than {max_count} rows, the limit of a what-if")
-        return self._reader.run_what_if(scenario, literal_names, min_version)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+            raise ValueError(
+                f"updates has more than {max_count} rows, the limit of a what-if"
+            )
 
-    def open_source(self, name: str) -> SourceWriter:
+        def fetch_links(request: dict[str, Any], is_first: bool) -> Any:
+            body = encode_json(request).encode()
+            return self._reader.read_json("/v1/link-queries", options, body)
+
+        check_unused_ids(unused_ids, fetch_links)
+        return self._reader.run_what_if(scenario, literal_names, options)
+
+    def open_source(self, name: str, *, literal_names: bool = False) -> SourceWriter:
         """Returns the writer of a feed, with its stored offset, and fences the previous writer."""
-        return SourceWriter(self._writer, self._write_order, name)
+        return SourceWriter(self._writer, self._write_order, name, literal_names)
 
     def list_sources(self) -> list[model.Source]:
         """Linearizable, and fences no writer."""
-        return list(map(decode_source, self._reader.fetch_json("/v1/sources")["sources"]))
+        return list(
+            map(decode_source, self._reader.fetch_json("/v1/sources")["sources"])
+        )
 
     def delete_source(self, name: str) -> None:
         """Fences the source's writer and removes its offset. Its links stay."""
@@ -193,23 +203,19 @@ class Client:
         indices, first_index = [], 0
         for versions in result.version_ranges:
             response = self._reader.fetch_json(
-                f"/v1/no-ops?first_version={versions[0]}&version={versions[-1]}", may_be_stale=True
+                f"/v1/no-ops?first_version={versions[0]}&version={versions[-1]}",
+                may_be_stale=True,
             )
             indices += [
-                first_index + versions.index(version) for version in response["no_op_versions"]
+                first_index + versions.index(version)
+                for version in response["no_op_versions"]
             ]
             first_index += len(versions)
         return indices
 
     def create_batch_writer(self, *, literal_names: bool = False) -> BatchWriter:
         """Returns a writer that combines single updates into requests."""
-<<<<<<< HEAD
-        return BatchWriter(self._writer, self._write_order)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        return BatchWriter(self._writer)
-=======
-        return BatchWriter(self._writer, literal_names)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+        return BatchWriter(self._writer, self._write_order, literal_names)
 
     def create_batch_reader(self) -> BatchReader:
         """Returns a reader that combines single queries into requests."""
@@ -245,7 +251,10 @@ class Client:
         """Returns the most expensive link on the tree path."""
         sites = convert_sites(site_a, site_b)
         return self._read_links(
-            model.PathMax, "/v1/tree/path-max", ReadOptions(min_version, consistency), **sites
+            model.PathMax,
+            "/v1/tree/path-max",
+            ReadOptions(min_version, consistency),
+            **sites,
         )
 
     def get_path(
@@ -269,7 +278,9 @@ class Client:
         consistency: Consistency | None = None,
     ) -> model.LinkDetails:
         path = f"/v1/links/{convert_id('link_id', link_id)}"
-        return self._read_links(model.LinkDetails, path, ReadOptions(min_version, consistency))
+        return self._read_links(
+            model.LinkDetails, path, ReadOptions(min_version, consistency)
+        )
 
     def get_tolerance(
         self,
@@ -279,7 +290,9 @@ class Client:
         consistency: Consistency | None = None,
     ) -> model.Tolerance:
         path = f"/v1/links/{convert_id('link_id', link_id)}/tolerance"
-        return self._read_links(model.Tolerance, path, ReadOptions(min_version, consistency))
+        return self._read_links(
+            model.Tolerance, path, ReadOptions(min_version, consistency)
+        )
 
     def get_tolerances(
         self,
@@ -317,26 +330,28 @@ class Client:
     ) -> model.Tree:
         return self._reader.export_tree(ReadOptions(min_version, consistency))
 
-<<<<<<< HEAD
+    def export_graph(
+        self, *, min_version: int | None = None, consistency: Consistency | None = None
+    ) -> LinkStream:
+        """Streams all links, also those outside the tree, at one version."""
+        options = ReadOptions(min_version, consistency)
+        return open_link_stream(self._reader, self._transport, None, options)
+
+    def export_site_links(
+        self,
+        sites: Iterable[model.Site],
+        *,
+        min_version: int | None = None,
+        consistency: Consistency | None = None,
+    ) -> LinkStream:
+        """Streams the links with an end among up to 100,000 `sites`, at one version."""
+        options = ReadOptions(min_version, consistency)
+        body = encode_sites(self._reader, sites)
+        return open_link_stream(self._reader, self._transport, body, options)
+
     def watch_tree(
         self, from_version: int | None = None, *, consistency: Consistency | None = None
     ) -> Iterator[model.TreeChange]:
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    def watch_tree(self, from_version: int | None = None) -> Iterator[model.TreeChange]:
-=======
-    def export_graph(self, *, min_version: int | None = None) -> LinkStream:
-        """Streams all links, also those outside the tree, at one version."""
-        return open_link_stream(self._reader, self._transport, None, min_version)
-
-    def export_site_links(
-        self, sites: Iterable[model.Site], *, min_version: int | None = None
-    ) -> LinkStream:
-        """Streams the links with an end among up to 100,000 `sites`, at one version."""
-        body = encode_sites(self._reader, sites)
-        return open_link_stream(self._reader, self._transport, body, min_version)
-
-    def watch_tree(self, from_version: int | None = None) -> Iterator[model.TreeChange]:
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         """Yields every change after `from_version`, or after this call, across node failures.
 
         Raises SpantreeError with the code history_truncated if the reader falls too far behind.
@@ -346,27 +361,15 @@ class Client:
     def get_status(self) -> dict[str, Any]:
         return dict(self._reader.fetch_json("/v1/status"))
 
-    def _encode_graph(
-        self,
-        links: Iterable[Any],
-        columns: Columns | None,
-        first_link_id: int | None,
-        replace: bool,
-        max_count: int | None = None,
-    ) -> EncodedUpdates:
-        first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
-        updates = EncodedUpdates(links, columns or {}, first_id, max_count)
-        if first_link_id is not None and updates.numbered_count < len(updates.objects):
-            raise ValueError(
-                "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
-            )
-        if updates.numbered_count and not replace:
-            self._writer.check_unused_ids(range(first_id, first_id + updates.numbered_count))
-        return updates
-
     def _read_links(
-        self, answer_type: type[Answer], path: str, options: ReadOptions, **parameters: Any
+        self,
+        answer_type: type[Answer],
+        path: str,
+        options: ReadOptions,
+        **parameters: Any,
     ) -> Answer:
         """Reads an answer that contains links, whose sites may have names."""
         parameters["names"] = self._reader.names_flag
-        return make_decoder(answer_type)(self._reader.read_json(path, options, **parameters))
+        return make_decoder(answer_type)(
+            self._reader.read_json(path, options, **parameters)
+        )

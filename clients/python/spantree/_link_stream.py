@@ -9,7 +9,7 @@ from typing import Any, BinaryIO
 
 from . import _model as model
 from ._errors import RetryableError, SpantreeError
-from ._reader import Reader
+from ._reader import Reader, ReadOptions, get_export_link_count
 from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
 from ._values import convert_site, decode_csv_site, encode_json, replace_site_names
 
@@ -43,12 +43,17 @@ class LinkStream:
     def __iter__(self) -> Iterator[model.Link]:
         # A name has no line break, but may have characters at which str.splitlines splits.
         rows = csv.reader(
-            line for block in self._read_blocks() for line in block[:-1].decode().split("\n")
+            line
+            for block in self._read_blocks()
+            for line in block[:-1].decode().split("\n")
         )
         next(rows)
         for link_id, site_a, site_b, cost in rows:
             yield model.Link(
-                int(link_id), decode_csv_site(site_a), decode_csv_site(site_b), Decimal(cost)
+                int(link_id),
+                decode_csv_site(site_a),
+                decode_csv_site(site_b),
+                Decimal(cost),
             )
 
     def write_csv(self, output: BinaryIO) -> int:
@@ -72,7 +77,9 @@ class LinkStream:
 
     def _read_blocks(self) -> Iterator[bytes]:
         if self._is_used:
-            raise ValueError("a LinkStream can be read only once; keep list(stream) instead")
+            raise ValueError(
+                "a LinkStream can be read only once; keep list(stream) instead"
+            )
         self._is_used = True
         yield from self._blocks
         if self._is_closed:
@@ -81,29 +88,47 @@ class LinkStream:
 
 def encode_sites(reader: Reader, sites: Iterable[model.Site]) -> bytes:
     if isinstance(sites, (str, bytes)) or not isinstance(sites, Iterable):
-        raise ValueError(f"sites {sites!r} is not a collection of sites; pass [{sites!r}]")
-    rows = [{"site_a": convert_site("site", site)} for site in islice(sites, _MAX_SITE_COUNT + 1)]
+        raise ValueError(
+            f"sites {sites!r} is not a collection of sites; pass [{sites!r}]"
+        )
+    rows = [
+        {"site_a": convert_site("site", site)}
+        for site in islice(sites, _MAX_SITE_COUNT + 1)
+    ]
     if len(rows) > _MAX_SITE_COUNT:
         message = f"sites has more than {_MAX_SITE_COUNT} elements; divide it, or use export_graph"
         raise SpantreeError("too_large", message)
 
     def encode_rows(site_rows: list[dict[str, Any]]) -> bytes:
-        return encode_json({"sites": [{"site": row["site_a"]} for row in site_rows]}).encode()
+        return encode_json(
+            {"sites": [{"site": row["site_a"]} for row in site_rows]}
+        ).encode()
 
     if len(body := encode_rows(rows)) <= MAX_BODY_BYTES:
         return body
-    return encode_rows(replace_site_names(rows, reader.fetch_json("/v1/sites")["sites"]))
+    return encode_rows(
+        replace_site_names(rows, reader.fetch_json("/v1/sites")["sites"])
+    )
 
 
 def _read_whole_lines(response: Any) -> Blocks:
-    """read1 raises IncompleteRead if the connection closes before the last chunk."""
+    """read1 raises IncompleteRead if the connection closes before the last chunk.
+
+    A proxy may turn that reset into an orderly end, so the lines are counted too.
+    """
+    expected_count = get_export_link_count(response.headers)
+    link_count = -1  # The first line is the header.
     rest = b""
     while chunk := response.read1(_BLOCK_BYTES):
         lines, newline, rest = (rest + chunk).rpartition(b"\n")
         if newline:
+            link_count += lines.count(b"\n") + 1
             yield lines + newline
-    if rest:
-        raise RetryableError("unavailable", "the response ends within a line")
+    if rest or link_count != expected_count:
+        message = (
+            f"it has {max(link_count, 0)} links, and its Spantree-Link-Count header is"
+        )
+        raise RetryableError("unavailable", f"{message} {expected_count}")
 
 
 def _download_csv(
@@ -133,7 +158,7 @@ def _download_csv(
 
 
 def open_link_stream(
-    reader: Reader, transport: Transport, body: bytes | None, min_version: int | None
+    reader: Reader, transport: Transport, body: bytes | None, options: ReadOptions
 ) -> LinkStream:
     """`body` is from encode_sites, or None for the whole graph."""
 
@@ -144,5 +169,7 @@ def open_link_stream(
 
     path = "/v1/links" if body is None else "/v1/sites/links"
     return LinkStream(
-        *reader.read_above_floor(path, {"names": reader.names_flag}, body, min_version, open_stream)
+        *reader.read_above_floor(
+            path, {"names": reader.names_flag}, body, options, open_stream
+        )
     )

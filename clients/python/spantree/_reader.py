@@ -15,7 +15,13 @@ from urllib.parse import quote, urlencode
 from . import _model as model
 from ._errors import LostVersionError, Retention, RetryableError, SpantreeError
 from ._process import ProcessLocal, get_process_key
-from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
+from ._transport import (
+    MAX_BODY_BYTES,
+    MIN_ATTEMPT_TIMEOUT_S,
+    Request,
+    RetryState,
+    Transport,
+)
 from ._updates import EncodedUpdates, encode_updates_body
 from ._values import (
     convert_id,
@@ -49,7 +55,9 @@ class ReadOptions:
 
     def __post_init__(self) -> None:
         if self.consistency not in (None, "linearizable", "local"):
-            raise ValueError(f"consistency {self.consistency!r} is not 'linearizable' or 'local'")
+            raise ValueError(
+                f"consistency {self.consistency!r} is not 'linearizable' or 'local'"
+            )
 
 
 def make_local_total_request(min_version: int) -> Request:
@@ -59,7 +67,10 @@ def make_local_total_request(min_version: int) -> Request:
 
 
 def convert_sites(site_a: model.Site, site_b: model.Site) -> dict[str, Any]:
-    return {"site_a": convert_site("site_a", site_a), "site_b": convert_site("site_b", site_b)}
+    return {
+        "site_a": convert_site("site_a", site_a),
+        "site_b": convert_site("site_b", site_b),
+    }
 
 
 def encode_query(query: model.Query) -> EncodedQuery:
@@ -77,15 +88,19 @@ def _parse_json_response(headers: Any, body: bytes) -> tuple[Any, int, Any]:
     return headers, response["version"], response
 
 
-def _parse_export_response(headers: Any, body: bytes) -> tuple[Any, int, bytes]:
+def get_export_link_count(headers: Any) -> int:
     if "Spantree-Link-Count" not in headers:
         raise SpantreeError(
             "internal",
             "the export has no Spantree-Link-Count header, so it may be incomplete; upgrade the "
             "nodes first, or let the proxy forward that header",
         )
+    return int(headers["Spantree-Link-Count"])
+
+
+def _parse_export_response(headers: Any, body: bytes) -> tuple[Any, int, bytes]:
     # A proxy may turn a reset into an orderly end. No name contains a line feed.
-    if body.count(b"\n") != 1 + int(headers["Spantree-Link-Count"]):
+    if body.count(b"\n") != 1 + get_export_link_count(headers):
         raise http.client.IncompleteRead(body)
     return headers, int(headers["Spantree-Version"]), body
 
@@ -94,27 +109,28 @@ def _parse_watch_line(line: bytes) -> Any:
     """Returns an empty dictionary for a heartbeat."""
     message = json.loads(line) if line.strip() else {}
     if error := message.get("error"):
-        error_type = SpantreeError if error["code"] == "history_truncated" else RetryableError
+        error_type = (
+            SpantreeError if error["code"] == "history_truncated" else RetryableError
+        )
         raise error_type(error["code"], error["message"])
     return message
 
 
 class Reader:
     def __init__(
-        self, transport: Transport, timeout_s: float, is_linearizable: bool, has_site_names: bool
+        self,
+        transport: Transport,
+        timeout_s: float,
+        is_linearizable: bool,
+        has_site_names: bool,
     ) -> None:
         self.version_floor: int | None = None
         self.names_flag = "true" if has_site_names else "false"
         self._floor_lock = ProcessLocal(threading.RLock)
-<<<<<<< HEAD
         # Of the last cluster that is known to have every update up to the floor.
         self._floor_cluster_id: str | None = None
         # The floor before each jump that may be the gap of a recovery.
         self._unverified_floors: set[int] = set()
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-        self._floor_cluster_id: str | None = None
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         self._transport = transport
         self._timeout_s = timeout_s
         self._is_linearizable = is_linearizable
@@ -157,7 +173,9 @@ class Reader:
             )
             cluster_id = headers["Spantree-Cluster-Id"]
             if cluster_id and self._floor_cluster_id not in (None, cluster_id):
-                raise SpantreeError("history_truncated", f"the cluster id is now {cluster_id}")
+                raise SpantreeError(
+                    "history_truncated", f"the cluster id is now {cluster_id}"
+                )
             return current_version
 
         try:
@@ -188,20 +206,9 @@ class Reader:
             self._await_version(floor)
         self._floor_cluster_id = cluster_id
 
-    def check_cluster(self, headers: Any, version: int | None = None) -> None:
-        """Raises history_truncated if a restore has lost the version floor.
-
-        A restored cluster has a new id, and its versions exceed the floor, so a request without
-        min_version would succeed. `headers` and `version` are those of a response.
-        """
-        cluster_id, floor = headers["Spantree-Cluster-Id"], self.version_floor
-        if floor and cluster_id != self._floor_cluster_id:
-            if (self.fetch_json("/v1/tree")["version"] if version is None else version) < floor:
-                return  # The restore may start later.
-            self.fetch_json(f"/v1/tree?min_version={floor}", may_be_stale=True)
-        self._floor_cluster_id = cluster_id
-
-    def fetch_json(self, target: str, content: object = None, may_be_stale: bool = False) -> Any:
+    def fetch_json(
+        self, target: str, content: object = None, may_be_stale: bool = False
+    ) -> Any:
         """Sends a request that neither uses nor raises the version floor."""
         body = None if content is None else encode_json(content).encode()
         request = Request("POST" if body else "GET", target, body, may_be_stale)
@@ -229,34 +236,42 @@ class Reader:
             for query, result in zip(queries, response["results"], strict=True)
         ]
 
-<<<<<<< HEAD
-    def export_tree(self, options: ReadOptions) -> model.Tree:
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    def export_tree(self, min_version: int | None) -> model.Tree:
-=======
     def run_what_if(
-        self, scenario: EncodedUpdates, literal_names: bool, min_version: int | None
+        self, scenario: EncodedUpdates, literal_names: bool, options: ReadOptions
     ) -> model.WhatIf:
         body = encode_updates_body(scenario.objects)
         if len(body) > MAX_BODY_BYTES:
             sites = self.fetch_json("/v1/sites")["sites"]
             updates = replace_site_names(json.loads(body)["updates"], sites)
             body = encode_json({"updates": updates}).encode()
-        flags = {"names": self.names_flag, "literal_names": encode_json(bool(literal_names))}
-        if any(isinstance(decode_site(text), str) for text in scenario.site_texts):
-            flags["names"] = "true"
-        return make_decoder(model.WhatIf)(self.read_json("/v1/what-if", min_version, body, **flags))
+        has_names = any(
+            isinstance(decode_site(text), str) for text in scenario.site_texts
+        )
+        response = self.read_json(
+            "/v1/what-if",
+            options,
+            body,
+            names="true" if has_names else self.names_flag,
+            literal_names=encode_json(bool(literal_names)),
+        )
+        return make_decoder(model.WhatIf)(response)
 
-    def export_tree(self, min_version: int | None) -> model.Tree:
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    def export_tree(self, options: ReadOptions) -> model.Tree:
         version, body = self._send_read(
-            "/v1/tree/links", {"names": self.names_flag}, None, options, _parse_export_response
+            "/v1/tree/links",
+            {"names": self.names_flag},
+            None,
+            options,
+            _parse_export_response,
         )
         rows = csv.reader(io.TextIOWrapper(io.BytesIO(body), "utf-8", newline=""))
         next(rows)
         links = [
             model.Link(
-                int(link_id), decode_csv_site(site_a), decode_csv_site(site_b), Decimal(cost)
+                int(link_id),
+                decode_csv_site(site_a),
+                decode_csv_site(site_b),
+                Decimal(cost),
             )
             for link_id, site_a, site_b, cost in rows
         ]
@@ -272,9 +287,13 @@ class Reader:
         # A version up to the floor, such as an export's, belongs to the cluster that was last used.
         version = convert_id("from_version", from_version)
         is_known = 0 < version <= (self.version_floor or 0)
-        return self._iterate_changes(version, self._floor_cluster_id if is_known else None)
+        return self._iterate_changes(
+            version, self._floor_cluster_id if is_known else None
+        )
 
-    def _iterate_changes(self, version: int, cluster_id: str | None) -> Iterator[model.TreeChange]:
+    def _iterate_changes(
+        self, version: int, cluster_id: str | None
+    ) -> Iterator[model.TreeChange]:
         decode_change = make_decoder(model.TreeChange)
         # An idle feed sends its header and its heartbeats only every 0.5 s.
         state = RetryState(max(self._timeout_s, MIN_ATTEMPT_TIMEOUT_S))
@@ -296,14 +315,11 @@ class Reader:
                     # A forked child resumes on a connection of its own.
                     while process_key == get_process_key():
                         if not (line := response.readline()).endswith(b"\n"):
-                            raise RetryableError("unavailable", "the node has ended the watch")
+                            raise RetryableError(
+                                "unavailable", "the node has ended the watch"
+                            )
                         if message := _parse_watch_line(line):
-<<<<<<< HEAD
                             self.check_cluster(response.headers)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-                            self.check_cluster(response.headers, message["version"])
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                             self.raise_floor(version := message["version"])
                             self.check_version_gap()
                             yield decode_change(message)
@@ -312,7 +328,9 @@ class Reader:
                 self._transport.wait_before_retry(state, failure)
 
     def _await_version(self, version: int) -> None:
-        self._transport.send_request(make_local_total_request(version), RetryState(self._timeout_s))
+        self._transport.send_request(
+            make_local_total_request(version), RetryState(self._timeout_s)
+        )
 
     def _send_read(
         self,
@@ -323,54 +341,42 @@ class Reader:
         parse_response: ParseResponse,
     ) -> tuple[int, Any]:
         def fetch_answer(request: Request, state: RetryState) -> tuple[Any, int, Any]:
-            headers, text = self._transport.send_request(request, state)
-            return headers, *parse_response(headers, text)
+            return self._transport.fetch_response(request, state, parse_response)
 
-        return self.read_above_floor(path, parameters, body, min_version, fetch_answer)
+        return self.read_above_floor(path, parameters, body, options, fetch_answer)
 
     def read_above_floor(
         self,
         path: str,
         parameters: dict[str, object],
         body: bytes | None,
-        min_version: int | None,
+        options: ReadOptions,
         fetch_answer: Callable[[Request, RetryState], tuple[Any, int, Any]],
     ) -> tuple[int, Any]:
         """`fetch_answer` returns the headers, the version and the content of a response."""
         floor = self.version_floor
         if options.min_version is not None:
             # The node must see the caller's value, which may be lost although the floor is not.
-            parameters["min_version"] = min_version = convert_id("min_version", options.min_version)
+            parameters["min_version"] = min_version = convert_id(
+                "min_version", options.min_version
+            )
             floor = max(min_version, floor or 0)
         if options.consistency is not None:
             is_local = options.consistency == "local"
         else:
-            is_local = (options.min_version if self._is_linearizable else floor) is not None
+            is_local = (
+                options.min_version if self._is_linearizable else floor
+            ) is not None
         state = RetryState(self._timeout_s)
         while True:
             if is_local:
                 parameters["consistency"] = "local"
                 parameters.setdefault("min_version", floor or 0)
             target = f"{path}?{urlencode(parameters, quote_via=quote)}"
-<<<<<<< HEAD
             request = Request("POST" if body else "GET", target, body, is_local)
-            headers, version, content = self._transport.fetch_response(
-                request, state, parse_response
-            )
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-            request = Request("POST" if body else "GET", target, body, may_be_stale)
-            version, content = parse_response(*self._transport.send_request(request, state))
-=======
-            request = Request("POST" if body else "GET", target, body, may_be_stale)
             headers, version, content = fetch_answer(request, state)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
             if version >= (floor or 0):
-<<<<<<< HEAD
                 self.check_cluster(headers)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-                self.check_cluster(headers, version)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                 self.raise_floor(version)
                 self.check_version_gap()
                 return version, content

@@ -6,19 +6,12 @@ prevents it from applying later, so each write first closes such sessions.
 
 import json
 import multiprocessing.util
-<<<<<<< HEAD
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlencode
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-from typing import NamedTuple
-=======
-from collections.abc import Callable
-from typing import Any, NamedTuple
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 from ._errors import LostVersionError, SpantreeError
 from ._idle_pool import IdlePool
@@ -70,14 +63,18 @@ class UnacknowledgedSessions:
         self._locks.pop(session_id, None)
 
 
-def _close_session(transport: Transport, session_id: str, state: RetryState | None = None) -> None:
+def _close_session(
+    transport: Transport, session_id: str, state: RetryState | None = None
+) -> None:
     """Without `state` it gives up within a second."""
     state = state or RetryState(_CLOSE_TIMEOUT_S, _CLOSE_ATTEMPT_COUNT)
     transport.send_request(Request("DELETE", f"/v1/sessions/{session_id}"), state)
 
 
 def _release_resources(
-    transport: Transport, idle_sessions: IdlePool[Session], unacknowledged: UnacknowledgedSessions
+    transport: Transport,
+    idle_sessions: IdlePool[Session],
+    unacknowledged: UnacknowledgedSessions,
 ) -> None:
     """Stops at the first session that the cluster does not close."""
     with suppress(SpantreeError):
@@ -116,7 +113,6 @@ def _parse_new_session(headers: Any, body: bytes) -> tuple[Any, Session]:
 class SessionPool:
     """The sessions of one client in one process."""
 
-<<<<<<< HEAD
     def __init__(
         self,
         transport: Transport,
@@ -124,27 +120,19 @@ class SessionPool:
         check_cluster: Callable[[Any], None],
         check_lost_version: Callable[[int, float], None],
     ) -> None:
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    def __init__(self, transport: Transport) -> None:
-=======
-    def __init__(self, transport: Transport, check_cluster: Callable[[Any], None]) -> None:
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         """`check_cluster` gets the response headers of each new session, before its first write."""
         self._transport = transport
-<<<<<<< HEAD
         self._unacknowledged = unacknowledged
         self._check_cluster = check_cluster
         self._check_lost_version = check_lost_version
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-        self._check_cluster = check_cluster
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         # A session is reused only after a success, so its next sequence is always known.
         self._idle_sessions = IdlePool[Session]()
         self._resources = transport, self._idle_sessions, unacknowledged
         # Unlike weakref.finalize, it also runs when a multiprocessing worker exits, and never
         # in a forked child.
-        multiprocessing.util.Finalize(self, _release_resources, self._resources, exitpriority=0)
+        multiprocessing.util.Finalize(
+            self, _release_resources, self._resources, exitpriority=0
+        )
 
     def release_resources(self) -> None:
         """Closes the sessions and connections that are not in use."""
@@ -183,8 +171,13 @@ class SessionPool:
         except SpantreeError as error:
             # Every node gives an invalid request the same answer.
             if state.may_be_applied and error.code != "invalid_argument":
-                if error.code in ("session_expired", "sequence_conflict") and session.last_version:
-                    self._check_lost_version(session.last_version, max(state.get_remaining_s(), 0))
+                if (
+                    error.code in ("session_expired", "sequence_conflict")
+                    and session.last_version
+                ):
+                    self._check_lost_version(
+                        session.last_version, max(state.get_remaining_s(), 0)
+                    )
                 raise SpantreeError("outcome_unknown", error.message) from None
             raise
         session.next_sequence += 1
@@ -201,9 +194,13 @@ class SessionPool:
             session = self._open_session(state)
         process_key = get_process_key()
         try:
-            target = f"{path}?{urlencode({'session': session.session_id, **parameters})}"
+            target = (
+                f"{path}?{urlencode({'session': session.session_id, **parameters})}"
+            )
             with _report_as_not_applied():
-                response = self._transport.send_request(Request("POST", target, b""), state)
+                response = self._transport.send_request(
+                    Request("POST", target, b""), state
+                )
             yield session, response
         finally:
             # The exit of a forked child must not end its parent's session.
@@ -234,30 +231,17 @@ class SessionPool:
         for session, idle_s in self._idle_sessions.take_items():
             if idle_s < _MAX_SESSION_IDLE_S:
                 return session
-<<<<<<< HEAD
             _close_session(self._transport, session.session_id, state)
         return self._open_session(state)
 
     def _open_session(self, state: RetryState) -> Session:
         request = Request("POST", "/v1/sessions", b"")
-        headers, session = self._transport.fetch_response(request, state, _parse_new_session)
+        headers, session = self._transport.fetch_response(
+            request, state, _parse_new_session
+        )
         try:
             self._check_cluster(headers)
         except SpantreeError:
             _close_session(self._transport, session.session_id, state)
             raise
         return session
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-            self._abandoned_sessions.add_item(session)
-        _, text = self._transport.send_request(Request("POST", "/v1/sessions", b""), state)
-        # The cluster has just responded, so this is unlikely to wait.
-        _close_sessions(self._transport, self._abandoned_sessions)
-        return _Session(json.loads(text)["session"], 1)
-=======
-            self._abandoned_sessions.add_item(session)
-        headers, text = self._transport.send_request(Request("POST", "/v1/sessions", b""), state)
-        # The cluster has just responded, so this is unlikely to wait.
-        _close_sessions(self._transport, self._abandoned_sessions)
-        self._check_cluster(headers)
-        return _Session(json.loads(text)["session"], 1)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)

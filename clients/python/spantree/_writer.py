@@ -10,22 +10,10 @@ from urllib.parse import quote
 from . import _model as model
 from ._errors import LostVersionError, SpantreeError, WriteError
 from ._process import ProcessLocal
-<<<<<<< HEAD
 from ._reader import Reader, make_local_total_request
 from ._sessions import Session, SessionPool, UnacknowledgedSessions
 from ._transport import MAX_BODY_BYTES, RetryState, Transport
-from ._updates import EncodedUpdates
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-from ._reader import Reader
-from ._sessions import SessionPool
-from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
-from ._updates import EncodedUpdates
-=======
-from ._reader import Reader
-from ._sessions import SessionPool
-from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
 from ._updates import EncodedUpdates, encode_updates_body
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from ._values import collect_site_texts, decode_site, encode_json, replace_site_names
 
 MAX_ROWS_PER_REQUEST = 100_000
@@ -35,13 +23,30 @@ _MIN_BULK_ROW_COUNT = 1_000_000
 _BULK_TIMEOUT_S = 600.0
 
 
+def check_unused_ids(
+    link_ids: range, fetch_links: Callable[[dict[str, Any], bool], Any]
+) -> None:
+    """fetch_links(request, is_first) returns the response of POST /v1/link-queries."""
+    for start in range(0, len(link_ids), _MAX_LINKS_PER_QUERY):
+        queries = [
+            {"link_id": link_id} for link_id in link_ids[start:][:_MAX_LINKS_PER_QUERY]
+        ]
+        response = fetch_links({"links": queries}, start == 0)
+        if links := [
+            result["link"] for result in response["results"] if result["link"]
+        ]:
+            raise ValueError(
+                f"numbering from first_link_id={link_ids.start} would replace the stored link "
+                f"{links[0]['link_id']}; pass another first_link_id, or replace=True"
+            )
+
+
 class Writer:
     def __init__(self, transport: Transport, timeout_s: float, reader: Reader) -> None:
         self._transport = transport
         self._timeout_s = timeout_s
         self._reader = reader
         self._sessions = ProcessLocal(
-<<<<<<< HEAD
             functools.partial(
                 SessionPool,
                 transport,
@@ -49,49 +54,55 @@ class Writer:
                 reader.check_cluster,
                 reader.check_lost_version,
             )
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        self._sessions = ProcessLocal(functools.partial(SessionPool, transport))
-=======
-            functools.partial(SessionPool, transport, reader.check_cluster)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         )
 
     def release_resources(self) -> None:
         self._sessions.get_value().release_resources()
 
-<<<<<<< HEAD
     def open_source(self, path: str) -> AbstractContextManager[tuple[Session, Any]]:
-        return self._sessions.get_value().open_dedicated_session(path, RetryState(self._timeout_s))
+        return self._sessions.get_value().open_dedicated_session(
+            path, RetryState(self._timeout_s)
+        )
 
     def delete_source(self, path: str) -> None:
         self._sessions.get_value().delete_source(path, RetryState(self._timeout_s))
 
     def make_error(
-        self, cause: SpantreeError, stored_count: int, version: int, unknown_count: int = 0
+        self,
+        cause: SpantreeError,
+        stored_count: int,
+        version: int,
+        unknown_count: int = 0,
     ) -> WriteError:
         """`version` is that of the last of the `stored_count` acknowledged updates."""
         if stored_count == 0 or cause.code == "history_truncated":
             return WriteError(cause.code, cause.message, stored_count, unknown_count)
         retention = self._reader.check_retention(version)
         if retention == "lost":
-            message = (
-                f"version {version} may have been lost by a restore, a recovery or a new cluster"
+            message = f"version {version} may have been lost by a restore, a recovery or a new cluster"
+            cause = SpantreeError(
+                "history_truncated", f"{message}; the write failed with {cause}"
             )
-            cause = SpantreeError("history_truncated", f"{message}; the write failed with {cause}")
-        return WriteError(cause.code, cause.message, stored_count, unknown_count, retention)
+        return WriteError(
+            cause.code, cause.message, stored_count, unknown_count, retention
+        )
 
     @contextmanager
-    def _raise_as_write_error(self, stored_count: int = 0, version: int = 0) -> Iterator[None]:
+    def _raise_as_write_error(
+        self, stored_count: int = 0, version: int = 0
+    ) -> Iterator[None]:
         """For the reads before and after the requests of a write."""
         try:
             yield
         except SpantreeError as error:
             raise self.make_error(error, stored_count, version) from None
 
-    def write_graph(self, updates: EncodedUpdates, unused_ids: range) -> model.WriteResult:
+    def write_graph(
+        self, updates: EncodedUpdates, unused_ids: range, literal_names: bool
+    ) -> model.WriteResult:
         """`unused_ids` is empty, or has the ids of all rows, none of which may replace a link."""
         if not unused_ids:
-            return self.write_puts(updates, None)
+            return self.write_puts(updates, literal_names, None)
         pool, state = self._sessions.get_value(), RetryState(self._timeout_s)
         with ExitStack() as stack:
             with self._raise_as_write_error():
@@ -103,42 +114,15 @@ class Writer:
                 # The guard covers only the puts of other clients after its version.
                 if guard["version"] > 0:
                     self._check_unused_ids(unused_ids, session, guard["version"])
-            result = self.write_puts(updates, session)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    def write_graph(self, updates: EncodedUpdates) -> model.WriteResult:
-        """A graph that is large relative to the tree is sent as a bulk run."""
-        row_count = len(updates.objects)
-        is_bulk = (
-            row_count >= _MIN_BULK_ROW_COUNT
-            and row_count >= self._reader.read_json("/v1/tree")["site_count"]
-        )
-        result = self.write_rows(updates.objects, updates.site_texts, is_bulk)
-        if is_bulk:
-            request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
-            try:
-                self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
-            finally:
-                self._reader.raise_floor(result.version)
-=======
-    def write_graph(self, updates: EncodedUpdates, literal_names: bool) -> model.WriteResult:
-        """A graph that is large relative to the tree is sent as a bulk run."""
-        row_count = len(updates.objects)
-        is_bulk = (
-            row_count >= _MIN_BULK_ROW_COUNT
-            and row_count >= self._reader.read_json("/v1/tree")["site_count"]
-        )
-        result = self.write_rows(updates.objects, literal_names, updates.site_texts, is_bulk)
-        if is_bulk:
-            request = Request("GET", f"/v1/tree?min_version={result.version}", may_be_stale=True)
-            try:
-                self._transport.send_request(request, RetryState(_BULK_TIMEOUT_S))
-            finally:
-                self._reader.raise_floor(result.version)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+            result = self.write_puts(updates, literal_names, session)
         return result
 
     def write_puts(
-        self, updates: EncodedUpdates, session: Session | None, offset: str | None = None
+        self,
+        updates: EncodedUpdates,
+        literal_names: bool,
+        session: Session | None,
+        offset: str | None = None,
     ) -> model.WriteResult:
         """A graph that is large relative to the tree is sent as a bulk run."""
         row_count = len(updates.objects)
@@ -147,7 +131,9 @@ class Writer:
                 row_count >= _MIN_BULK_ROW_COUNT
                 and row_count >= self._reader.read_json("/v1/tree")["site_count"]
             )
-        result = self.write_rows(updates.objects, updates.site_texts, is_bulk, session, offset)
+        result = self.write_rows(
+            updates.objects, literal_names, updates.site_texts, is_bulk, session, offset
+        )
         if is_bulk:
             request = make_local_total_request(result.version)
             try:
@@ -165,43 +151,32 @@ class Writer:
             with self._raise_as_write_error(row_count, result.version):
                 self._reader.check_version_gap()
 
-    def _check_unused_ids(self, link_ids: range, session: Session, version: int) -> None:
-        for start in range(0, len(link_ids), _MAX_LINKS_PER_QUERY):
-            if start > 0:
-                self._sessions.get_value().renew_session(session, RetryState(self._timeout_s))
-            queries = [{"link_id": link_id} for link_id in link_ids[start:][:_MAX_LINKS_PER_QUERY]]
-            response = self._reader.fetch_json(
-                f"/v1/link-queries?consistency=local&min_version={version}",
-                {"links": queries},
-                may_be_stale=True,
-            )
-            if links := [result["link"] for result in response["results"] if result["link"]]:
-                raise ValueError(
-                    f"numbering from first_link_id={link_ids.start} would replace the stored link "
-                    f"{links[0]['link_id']}; pass another first_link_id, or replace=True"
+    def _check_unused_ids(
+        self, link_ids: range, session: Session, version: int
+    ) -> None:
+        def fetch_links(request: dict[str, Any], is_first: bool) -> Any:
+            if not is_first:
+                self._sessions.get_value().renew_session(
+                    session, RetryState(self._timeout_s)
                 )
+            target = f"/v1/link-queries?consistency=local&min_version={version}"
+            return self._reader.fetch_json(target, request, may_be_stale=True)
+
+        check_unused_ids(link_ids, fetch_links)
 
     def write_rows(
         self,
         all_rows: list[str],
-<<<<<<< HEAD
+        literal_names: bool,
         site_texts: Iterable[str] = (),
         is_bulk: bool = False,
         session: Session | None = None,
         offset: str | None = None,
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        self, all_rows: list[str], site_texts: Iterable[str] = (), is_bulk: bool = False
-=======
-        literal_names: bool,
-        site_texts: Iterable[str] = (),
-        is_bulk: bool = False,
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     ) -> model.WriteResult:
         """After a successful bulk run, the caller raises the version floor and checks for gaps."""
         timeout_s = max(self._timeout_s, _BULK_TIMEOUT_S if is_bulk else 0)
         result = model.WriteResult([])
         stored_count = 0
-        name_option = f"literal_names={encode_json(bool(literal_names))}"
         rows: list[str] = []
         state = RetryState(timeout_s)
         pool = self._sessions.get_value()
@@ -212,37 +187,23 @@ class Writer:
             self._reader.check_version_gap()
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
-<<<<<<< HEAD
-                self._validate_site_names(site_texts)
-            offset_parameter = "" if offset is None else f"&offset={quote(offset, safe='')}"
+                self._validate_site_names(site_texts, literal_names)
+            offset_parameter = (
+                "" if offset is None else f"&offset={quote(offset, safe='')}"
+            )
             if offset_parameter and not all_rows:
-                send_write(f"bulk=false{offset_parameter}", self._encode_body([])[0], state)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-                self._validate_site_names(site_texts)
-=======
-                self._validate_site_names(site_texts, name_option)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+                send_write(
+                    f"bulk=false{offset_parameter}", encode_updates_body([]), state
+                )
             while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
                 is_last = stored_count + len(rows) == len(all_rows)
-<<<<<<< HEAD
-                bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
-                body, parameters = self._encode_body(rows)
+                bulk_flag = (
+                    ("stage_last" if is_last else "stage") if is_bulk else "false"
+                )
+                body, parameters = self._encode_body(rows, literal_names)
                 parameters += offset_parameter if is_last else ""
                 state.restart_timeout()
                 versions = send_write(f"{parameters}&bulk={bulk_flag}", body, state)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-                bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
-                body, parameters = self._encode_body(rows)
-                versions = self._sessions.get_value().send_write(
-                    f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s)
-                )
-=======
-                bulk_flag = ("last" if is_last else "true") if is_bulk else "false"
-                body, parameters = self._encode_body(rows, name_option)
-                versions = self._sessions.get_value().send_write(
-                    f"{parameters}&bulk={bulk_flag}", body, RetryState(timeout_s)
-                )
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
                 result.version_ranges.append(versions)
                 # A floor inside a bulk run would block other threads' reads until the run ends.
                 if not is_bulk:
@@ -262,24 +223,33 @@ class Writer:
             self._check_version_gaps(result, stored_count)
         return result
 
-    def _encode_body(self, rows: list[str], name_option: str) -> tuple[bytes, str]:
+    def _encode_body(self, rows: list[str], literal_names: bool) -> tuple[bytes, str]:
         """Returns the body and the URL parameters that describe it."""
         body = encode_updates_body(rows)
         if len(body) <= MAX_BODY_BYTES:
-            return body, f"names=true&{name_option}"
+            return (
+                body,
+                "names=true&literal_names=true" if literal_names else "names=true",
+            )
         # Only long names exceed the limit. Splitting the request would break its atomicity.
         updates = json.loads(body)["updates"]
-        sites = self._validate_site_names(collect_site_texts(updates), name_option)
+        sites = self._validate_site_names(collect_site_texts(updates), literal_names)
         names = "".join(f"{site['name']}\n" for site in sites).encode()
         body = encode_json({"updates": replace_site_names(updates, sites)}).encode()
-        return body + names, f"name_bytes={len(names)}&check_appended_names=true"
+        check_flag = encode_json(not literal_names)
+        return (
+            body + names,
+            f"name_bytes={len(names)}&check_appended_names={check_flag}",
+        )
 
     def _validate_site_names(
-        self, site_texts: Iterable[str], name_option: str
+        self, site_texts: Iterable[str], literal_names: bool
     ) -> list[dict[str, str]]:
         """Returns the names with their ids, and stores nothing."""
-        sites = [{"name": text} for text in site_texts if isinstance(decode_site(text), str)]
+        sites = [
+            {"name": text} for text in site_texts if isinstance(decode_site(text), str)
+        ]
         if sites:
-            target = f"/v1/sites/add?dry_run=true&{name_option}"
+            target = f"/v1/sites/add?dry_run=true&literal_names={encode_json(bool(literal_names))}"
             sites = self._reader.fetch_json(target, {"sites": sites})["sites"]
         return sites
