@@ -100,21 +100,6 @@ void ForestService::RebuildFromShards() {
 
 void ForestService::PublishReplica() {
   const ForestReplica& replica = components_->replica;
-<<<<<<< HEAD
-  published_view_.SetBaseVersion(replica.restored_version());
-  published_view_.SetView(replica.CanAnswerReads() ? replica.view() : nullptr);
-  components_->cell.HandleProgress();
-  components_->coordinator.HandleProgress();
-  components_->slot_query_relay.HandleProgress();
-  components_->read_server.HandleProgress();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  published_view_.SetBaseVersion(replica.start_bounds().base_version);
-  published_view_.SetView(replica.CanAnswerReads() ? replica.view() : nullptr);
-  components_->cell.HandleProgress();
-  components_->coordinator.HandleProgress();
-  components_->slot_query_relay.HandleProgress();
-  components_->read_server.HandleProgress();
-=======
   const bool is_awaited = published_view_.SetReplica(
       {replica.view(), replica.history().committed_epochs(), components_->published_bounds,
        replica.IsCurrent() ? runtime().GetTime() + kCurrentReplicaTimeout : TimePoint::min(),
@@ -123,7 +108,6 @@ void ForestService::PublishReplica() {
   wire::Message message;
   message.mutable_cluster()->mutable_view_published();
   runtime().Send({node(), ServiceKind::kQuery}, std::move(message));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void ForestService::HandleProgress() {
@@ -190,29 +174,13 @@ void ForestService::LimitSiteCount(wire::ServiceReport& report) const {
 void ForestService::FillReport(wire::ServiceReport& report) {
   if (!checkpointer_) return;
   // The steps of a recovery have their own timeouts, or compute for long without a measurable unit.
-  if (!components_) checkpointer_->RecordProgress();
+  if (!components_ || components_->replica.pipeline().IsAwaitingRebuild())
+    checkpointer_->RecordProgress();
   checkpointer_->FillClaim(*report.add_replicas());
   if (!components_) return;
-<<<<<<< HEAD
-  // Otherwise a slow or abandoned export would make the cluster refuse puts.
-  if (report.is_memory_full()) components_->read_server.ExpireSupersededExports();
   LimitSiteCount(report);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // Otherwise a slow or abandoned export would make the cluster refuse puts.
-  if (report.is_memory_full()) components_->read_server.ExpireSupersededExports();
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   components_->replica.FillReport(report);
-<<<<<<< HEAD
-  components_->cell.FillReport(report);
-  components_->coordinator.FillReport(report);
-  components_->slot_query_relay.FillReport(report);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  components_->cell.FillReport(report);
-  components_->coordinator.FillReport(report);
-=======
   components_->epochs.FillReport(report);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace spantree

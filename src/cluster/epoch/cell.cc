@@ -13,74 +13,16 @@ constexpr uint64_t kCutWeight = 6;
 constexpr uint64_t kMaxAssumedUpdateCount = 1000;
 // After an epoch, a cell expects the next attempt for this long if updates are waiting.
 constexpr Duration kNextAttemptTimeout = std::chrono::milliseconds(500);
+// Below the leader's report timeout, so that it does not prolong the detection of a dead shard.
+constexpr Duration kMaxReportedPollAge = std::chrono::seconds(1);
 
 }  // namespace
 
-<<<<<<< HEAD
-Cell::Cell(Member& member, const ForestReplica& replica, Task on_coverage)
-    : member_(member),
-      replica_(replica),
-      on_coverage_(std::move(on_coverage)),
-      feed_(member.runtime(), replica, member.slot_count(), member.options().max_epoch_updates) {}
-
-uint64_t Cell::CountRequestedUpdates() const {
-  const ForestView& view = *replica_.view();
-  const auto [base_epoch, version] = requested_attempt_;
-  return base_epoch == view.GetEpoch() && version > view.GetVersion() ? version - view.GetVersion()
-                                                                      : 0;
-}
-
-void Cell::RequestOwnAttempt(const wire::EpochRequest& request) {
-  own_base_epoch_ = Epoch(request.attempt().base_epoch());
-  RequestAttempt(request);
-}
-
-void Cell::RequestAttempt(const wire::EpochRequest& request) {
-  const Epoch base_epoch(request.attempt().base_epoch());
-  if (base_epoch < requested_attempt_.first) return;
-  if (base_epoch > requested_attempt_.first) state_.hedged_slots.clear();
-  is_anticipated_attempt_ = false;
-  state_.hedged_slots.insert(request.hedged_slots().begin(), request.hedged_slots().end());
-  if (const std::pair attempt(base_epoch, Version(request.attempt().version()));
-      attempt > requested_attempt_) {
-    requested_attempt_ = attempt;
-    request_time_ = member_.runtime().GetTime();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-Cell::Cell(Member& member, const ForestReplica& replica, Task on_coverage)
-    : member_(member),
-      replica_(replica),
-      on_coverage_(std::move(on_coverage)),
-      feed_(member.runtime(), replica, member.slot_count()) {}
-
-uint64_t Cell::CountRequestedUpdates() const {
-  const ForestView& view = *replica_.view();
-  const auto [base_epoch, version] = requested_attempt_;
-  return base_epoch == view.GetEpoch() && version > view.GetVersion() ? version - view.GetVersion()
-                                                                      : 0;
-}
-
-void Cell::RequestOwnAttempt(const wire::EpochRequest& request) {
-  own_base_epoch_ = Epoch(request.attempt().base_epoch());
-  RequestAttempt(request);
-}
-
-void Cell::RequestAttempt(const wire::EpochRequest& request) {
-  const Epoch base_epoch(request.attempt().base_epoch());
-  if (base_epoch < requested_attempt_.first) return;
-  if (base_epoch > requested_attempt_.first) state_.hedged_slots.clear();
-  is_anticipated_attempt_ = false;
-  state_.hedged_slots.insert(request.hedged_slots().begin(), request.hedged_slots().end());
-  if (const std::pair attempt(base_epoch, Version(request.attempt().version()));
-      attempt > requested_attempt_) {
-    requested_attempt_ = attempt;
-    request_time_ = member_.runtime().GetTime();
-=======
 std::optional<Version> Cell::FindRequestedVersion() const {
   std::optional<Version> version;
   for (const auto& [coordinator, request] : requests_) {
     if (request.is_assumed || !IsOnBase(request)) continue;
     version = std::max<std::optional<Version>>(version, Version(request.id.version()));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
   return version;
 }
@@ -89,12 +31,6 @@ bool Cell::IsLargeAttempt(uint64_t update_count) const {
   return update_count > 0 &&
          update_count + kCutWeight * last_cut_count_ >=
              std::min(kMinLargeAttemptWeight, context_.options.max_epoch_updates / 2);
-}
-
-bool Cell::HasServedCompetitor(NodeId coordinator, Epoch base_epoch) const {
-  return std::ranges::any_of(served_coordinators_, [&](const auto& served) {
-    return served.first == base_epoch && served.second != coordinator;
-  });
 }
 
 bool Cell::HasShards() const {
@@ -113,35 +49,13 @@ void Cell::HandleProgress() {
   AssumeRequest();
   StartRequestedAttempt();
   if (base_ && !started_version_) {
+    const EpochHistory& history = context_.forest.history;
     // The primaries need not wait for the coordinator's request to advance.
-    state_.is_large = context_.now - base_time_ < kNextAttemptTimeout &&
-                      IsLargeAttempt(context_.forest.history.last_version() - base_->GetVersion());
+    state_.is_large =
+        context_.now - base_time_ < kNextAttemptTimeout &&
+        IsLargeAttempt(history.CountUpdates(base_->GetVersion(), history.last_version()));
   }
   dispatcher_.AnswerPollsWithWork();
-<<<<<<< HEAD
-  std::vector<Update> updates;
-  state_.attempt = MeasureStage(member_.runtime(), cut_duration_, [&] {
-    updates = replica_.history().GetUpdates(view->GetVersion(), requested_attempt_.second);
-    return std::make_unique<Attempt>(view, requested_attempt_.second, updates,
-                                     member_.slot_count());
-  });
-  feed_.AddPartition(view->GetVersion(), requested_attempt_.second, updates);
-  cut_path_ = CriticalPath(request_time_);
-  cut_path_.EndStage(PathStage::kCellWait, attempt_start_time_);
-  cut_path_.EndStage(PathStage::kCut, member_.runtime().GetTime());
-  result_path_ = cut_path_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  std::vector<Update> updates;
-  state_.attempt = MeasureStage(member_.runtime(), cut_duration_, [&] {
-    updates = replica_.history().GetUpdates(view->GetVersion(), requested_attempt_.second);
-    return std::make_unique<Attempt>(view, updates, member_.slot_count());
-  });
-  feed_.AddPartition(view->GetVersion(), updates);
-  cut_path_ = CriticalPath(request_time_);
-  cut_path_.EndStage(PathStage::kCellWait, attempt_start_time_);
-  cut_path_.EndStage(PathStage::kCut, member_.runtime().GetTime());
-  result_path_ = cut_path_;
-=======
 }
 
 void Cell::ChangeBase(std::shared_ptr<const ForestView> base) {
@@ -156,7 +70,6 @@ void Cell::ChangeBase(std::shared_ptr<const ForestView> base) {
   state_.forwarder.reset();
   state_.hedged_slots.clear();
   const Epoch epoch = context_.forest.view->GetEpoch();
-  std::erase_if(served_coordinators_, [epoch](const auto& served) { return served.first < epoch; });
   std::erase_if(requests_,
                 [epoch](const auto& entry) { return Epoch(entry.second.id.base_epoch()) < epoch; });
 }
@@ -180,7 +93,8 @@ void Cell::AssumeRequest() {
   }
   const wire::AttemptId id =
       MakeAttemptId(*base_, context_.forest.history.FindBoundary(base_->GetVersion(), 1));
-  if (CountUpdates(id) == 0 || CountUpdates(id) > kMaxAssumedUpdateCount) return;
+  const uint64_t update_count = context_.CountUpdates(id);
+  if (update_count == 0 || update_count > kMaxAssumedUpdateCount) return;
   requests_[coordinator] = {.id = id, .arrival_time = context_.now, .is_assumed = true};
 }
 
@@ -189,7 +103,8 @@ void Cell::HandleRequest(NodeId coordinator, const wire::EpochRequest& request) 
   Request& stored = requests_.try_emplace(coordinator, id, context_.now).first->second;
   if (id.base_epoch() < stored.id.base_epoch()) return;
   if (id.base_epoch() > stored.id.base_epoch()) stored = {id, context_.now};
-  // The coordinator may have left a base that lost, so only the current base orders versions.
+  // The start of a restore changes the base without an epoch, so only the current base orders
+  // versions.
   const bool is_outdated =
       IsOnBase(stored) && (!HasBase(id, *base_) || id.version() < stored.id.version());
   if (!is_outdated && !IsSameAttempt(id, stored.id)) {
@@ -209,7 +124,6 @@ void Cell::HandleRequest(NodeId coordinator, const wire::EpochRequest& request) 
     // A coordinator on a lower version has none of this attempt's results.
     state_.forwarder->RepeatResults(
         coordinator, IsSameAttempt(id, GetAttempt()->id) ? Slot(slot) : kWholeHashSpace);
-    dispatcher_.RecordMissingSlot(Slot(slot));
   }
 }
 
@@ -230,19 +144,18 @@ void Cell::StartRequestedAttempt() {
 }
 
 void Cell::StartAttempt(const Request& request) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   ++attempt_count_;
   started_version_ = Version(request.id.version());
   cut_path_ = CriticalPath(request.arrival_time);
   cut_path_.EndStage(PathStage::kCellWait, context_.now);
   cut_lifetime_.Renew();
   state_.forwarder.reset();
-  state_.is_large = IsLargeAttempt(CountUpdates(request.id));
+  state_.is_large = IsLargeAttempt(context_.CountUpdates(request.id));
   context_.StartComputation(
-      Computation::kCut, CountUpdates(request.id),
-      [base = base_,
+      Computation::kCut, context_.CountUpdates(request.id),
+      [base = base_, version = *started_version_,
        updates = context_.forest.history.GetUpdates(base_->GetVersion(), *started_version_)] {
-        return std::make_shared<const Attempt>(base, updates.DecodeRecords());
+        return std::make_shared<const Attempt>(base, version, updates.DecodeRecords());
       },
       cut_lifetime_.Guard([this, start_time = context_.now](auto attempt) {
         cut_path_.EndStage(PathStage::kCut, context_.now);
@@ -260,7 +173,6 @@ void Cell::ApplyRequests() {
     if (!IsOnBase(request)) continue;
     state_.hedged_slots.insert(request.hedged_slots.begin(), request.hedged_slots.end());
     if (!state_.forwarder) continue;
-    served_coordinators_.emplace(base_->GetEpoch(), coordinator);
     state_.forwarder->AddSubscriber(coordinator);
     for (const Slot slot : request.hedged_slots) state_.forwarder->HedgeSlot(slot);
   }
@@ -268,6 +180,7 @@ void Cell::ApplyRequests() {
 }
 
 void Cell::HandleWorkRequest(const Caller& caller, wire::WorkRequest request) {
+  poll_times_[caller.address.node] = context_.now;
   if (!request.slots().empty()) {
     last_poll_time_ = context_.now;
     StartRequestedAttempt();
@@ -296,6 +209,9 @@ TimePoint Cell::GetDeadline() const {
 
 void Cell::FillReport(wire::ServiceReport& report) const {
   AddMetric(*report.mutable_metrics(), "attempts_total", attempt_count_);
+  for (const auto& [shard, poll_time] : poll_times_) {
+    if (context_.now - poll_time < kMaxReportedPollAge) report.add_polling_shards(shard);
+  }
 }
 
 }  // namespace spantree

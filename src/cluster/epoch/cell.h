@@ -24,8 +24,6 @@ class Cell {
   std::optional<Version> FindRequestedVersion() const;
   // See WorkDispatcher.
   bool IsLargeAttempt(uint64_t update_count) const;
-  // True if a node other than `coordinator` may have got results on `base_epoch` from this cell.
-  bool HasServedCompetitor(NodeId coordinator, Epoch base_epoch) const;
 
   // The ForestState has changed.
   void HandleProgress();
@@ -60,13 +58,13 @@ class Cell {
   EpochContext& context_;
   AttemptState state_;
   WorkDispatcher dispatcher_{context_, state_};
-  std::shared_ptr<const ForestView> base_;                  // As of the last HandleProgress.
-  TimePoint base_time_;                                     // Of its last change.
-  std::map<NodeId, Request> requests_;                      // By coordinator.
-  std::optional<Version> started_version_;                  // Of the attempt on `base_`.
-  std::set<std::pair<Epoch, NodeId>> served_coordinators_;  // From the committed epoch on.
+  std::shared_ptr<const ForestView> base_;  // As of the last HandleProgress.
+  TimePoint base_time_;                     // Of its last change.
+  std::map<NodeId, Request> requests_;      // By coordinator.
+  std::optional<Version> started_version_;  // Of the attempt on `base_`.
   std::optional<TimePoint> last_poll_time_;
-  CriticalPath cut_path_;  // From the request until the cuts were found.
+  std::map<NodeId, TimePoint> poll_times_;  // By shard node.
+  CriticalPath cut_path_;                   // From the request until the cuts were found.
   uint64_t last_cut_count_ = 0;
   uint64_t attempt_count_ = 0;
   Lifetime cut_lifetime_;

@@ -7,12 +7,20 @@ namespace spantree {
 void CommittedEpochs::AddEpoch(std::shared_ptr<const CommittedEpoch> epoch) {
   const std::scoped_lock lock(mutex_);
   epochs_.push_back(std::move(epoch));
+  DropHiddenEpochs();
 }
 
-void CommittedEpochs::DropOldestEpoch() {
+void CommittedEpochs::DropEpochsBefore(Version version) {
   const std::scoped_lock lock(mutex_);
-  first_version_ = epochs_.front()->GetVersion();
-  epochs_.pop_front();
+  first_version_ = std::max(first_version_, version);
+  DropHiddenEpochs();
+}
+
+void CommittedEpochs::DropHiddenEpochs() {
+  while (!epochs_.empty() && Version(epochs_.front()->change.from_version()) < first_version_) {
+    first_version_ = std::max(first_version_, epochs_.front()->GetVersion());
+    epochs_.pop_front();
+  }
 }
 
 Version CommittedEpochs::GetFirstVersion() const {

@@ -1,5 +1,8 @@
 // The committed epochs that a forest replica retains, for readers on other threads. They share the
 // records with the replica's EpochHistory. Thread-safe; the lock is held only to copy pointers.
+//
+// It has nothing from before a version gap (log/version_gap.h), so the versions of its epochs count
+// their updates.
 #pragma once
 
 #include <deque>
@@ -49,8 +52,10 @@ class CommittedEpochs {
  public:
   explicit CommittedEpochs(Version first_version) : first_version_(first_version) {}
 
+  // An epoch that starts before GetFirstVersion() is dropped at once.
   void AddEpoch(std::shared_ptr<const CommittedEpoch> epoch);
-  void DropOldestEpoch();
+  // Drops the epochs that start before `version`, which may be above the last epoch's.
+  void DropEpochsBefore(Version version);
 
   Version GetFirstVersion() const;
   // The retained epochs that overlap the versions (from_version, version]. It stops after the epoch
@@ -59,6 +64,8 @@ class CommittedEpochs {
                       uint64_t max_change_bytes = UINT64_MAX) const;
 
  private:
+  void DropHiddenEpochs();
+
   mutable std::mutex mutex_;
   Version first_version_;
   std::deque<std::shared_ptr<const CommittedEpoch>> epochs_;

@@ -1,20 +1,7 @@
 #include "cluster/epoch/coordinator.h"
 
-<<<<<<< HEAD
-#include <algorithm>
-#include <numeric>
-
-#include "cluster/member/stage_timer.h"
-#include "cluster/topology/sizing.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include <algorithm>
-#include <numeric>
-
-#include "cluster/member/stage_timer.h"
-=======
 #include "cluster/member/metrics.h"
 #include "graph/link_codec.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
@@ -50,7 +37,8 @@ void Coordinator::AdvanceState() {
       !context_.is_available(context_.node)) {
     choice_.StopWaiting();
   } else if (const Version version = ChooseVersion(*base);
-             choice_.ShouldStartAttempt(base->GetEpoch(), version - base->GetVersion())) {
+             choice_.ShouldStartAttempt(base->GetEpoch(), context_.forest.history.CountUpdates(
+                                                              base->GetVersion(), version))) {
     StartRound(MakeAttemptId(*base, version));
   }
   if (round_) AdvanceRound();
@@ -63,18 +51,18 @@ TimePoint Coordinator::GetDeadline() const {
 Version Coordinator::ChooseVersion(const ForestView& base) const {
   // The attempt of another coordinator is continued, since the cells already have its results.
   if (const std::optional<Version> version = cell_.FindRequestedVersion()) return *version;
-  return context_.forest.history.FindBoundary(base.GetVersion(),
-                                              limit_.GetUpdateLimit(base.GetSummary().site_count));
+  const uint64_t update_count = std::min(limit_.GetUpdateLimit(base.GetSummary().site_count),
+                                         context_.topology.max_epoch_update_count);
+  return context_.forest.history.FindBoundary(base.GetVersion(), update_count);
 }
 
 void Coordinator::StartRound(wire::AttemptId id) {
-  const bool is_large = cell_.IsLargeAttempt(CountUpdates(id));
+  const bool is_large = cell_.IsLargeAttempt(context_.CountUpdates(id));
   const ScatterGather::Timing timing = {
       kMinHedgeDelay, hedge_policy_.GetLatencyFactor(is_large),
-      context_.options.timeouts.GetEpochRetryTimeout(CountUpdates(id))};
+      context_.options.timeouts.GetEpochRetryTimeout(context_.CountUpdates(id))};
   round_.emplace(std::move(id), timing, context_.now);
   round_->is_large = is_large;
-  if (context_.forest.pending && !context_.forest.pending->is_committed) ++speculative_count_;
   SendRequest({hedge_policy_.late_slots()});
 }
 
@@ -94,152 +82,17 @@ void Coordinator::AdvanceRound() {
       IsSameAttempt(attempt->id, round_->id)) {
     MergeResults(attempt);
   }
-  const std::optional<PendingEpoch>& pending = context_.forest.pending;
-  if (round_->payload && (!pending || pending->is_committed)) ProposeDelta();
+  if (round_->payload) ProposeDelta();
 }
 
-<<<<<<< HEAD
-Version Coordinator::ChooseVersion() const {
-  // The attempt of a failed coordinator is continued, since the cells already have its results.
-  const Attempt* attempt = cell_.attempt();
-  if (attempt != nullptr && !cell_.is_anticipated_attempt()) return attempt->version();
-  const ForestView& view = *replica_.view();
-  const uint64_t update_count = std::min(limit_.GetUpdateLimit(view.GetSummary().site_count),
-                                         GetMaxEpochUpdateCount(member_.placement()));
-  return replica_.history().FindBoundary(view.GetVersion(), update_count);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-Version Coordinator::ChooseVersion() const {
-  // The attempt of a failed coordinator is continued, since the cells already have its results.
-  const Attempt* attempt = cell_.attempt();
-  if (attempt != nullptr && !cell_.is_anticipated_attempt()) return attempt->version();
-  const ForestView& view = *replica_.view();
-  return replica_.history().FindBoundary(view.GetVersion(),
-                                         limit_.GetUpdateLimit(view.GetSummary().site_count));
-=======
 bool Coordinator::NeedsRequest(NodeId node) const {
   const EpochTopology& topology = context_.topology;
   const auto contact = contact_times_.find(node);
   return topology.IsCell(node) || topology.GetRank(node) < topology.GetRank(context_.node) ||
          (contact != contact_times_.end() &&
           context_.now - contact->second < context_.options.timeouts.GetCellContactTimeout());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
-<<<<<<< HEAD
-NodeId Coordinator::GetIncumbent() const {
-  return replica_.last_coordinator().value_or(member_.layout().takeover_order().front());
-}
-
-void Coordinator::StartCollecting() {
-  phase_ = Phase::kCollecting;
-  phase_start_time_ = collect_start_time_ = member_.runtime().GetTime();
-  base_version_ = replica_.view()->GetVersion();
-  is_hedge_scheduled_ = false;
-  ScheduleRetry();
-  RequestResults(std::exchange(late_slots_, {}), /*is_retry=*/false);
-}
-
-void Coordinator::ScheduleRetry() {
-  member_.runtime().Schedule(GetRetryTimeout(CountEpochUpdates()), lifetime_.Guard([this] {
-    if (phase_ != Phase::kCollecting) return;
-    ScheduleRetry();
-    RequestResults(ListMissingSlots(), /*is_retry=*/true);
-  }));
-}
-
-// Called at the median slot's result. The delay scales with its latency, and so with the epoch. In
-// a large one, a secondary has yet to advance and search, so it overtakes only a very late primary.
-void Coordinator::ScheduleHedge() {
-  const Duration latency = member_.runtime().GetTime() - phase_start_time_;
-  const Duration delay = kMinHedgeDelay + (cell_.is_large_attempt() ? 3 : 1) * latency / 4;
-  member_.runtime().Schedule(delay, lifetime_.Guard([this] {
-    // Results that arrived while this thread was busy are handled first.
-    member_.runtime().Schedule(Duration(0), lifetime_.Guard([this] {
-      if (phase_ != Phase::kCollecting) return;
-      ++hedge_count_;
-      RequestResults(ListMissingSlots(), /*is_retry=*/false);
-    }));
-  }));
-}
-
-std::vector<Slot> Coordinator::ListMissingSlots() const {
-  if (const Attempt* attempt = cell_.attempt()) return attempt->ListMissingSlots();
-  // A rival has asked the cell for a later attempt.
-  std::vector<Slot> slots(member_.slot_count());
-  std::iota(slots.begin(), slots.end(), 0);
-  return slots;
-}
-
-void Coordinator::RequestResults(const std::vector<Slot>& hedged_slots, bool is_retry) {
-  wire::Message message;
-  wire::EpochRequest& request = *message.mutable_cluster()->mutable_epoch_request();
-  replica_.FillBase(request);
-  request.mutable_attempt()->set_version(ChooseVersion().value);
-  request.mutable_hedged_slots()->Assign(hedged_slots.begin(), hedged_slots.end());
-  if (is_retry) *request.mutable_missing_slots() = request.hedged_slots();
-  // A takeover is announced to all replicas, so that they watch this node instead.
-  const bool is_broadcast = is_retry || GetIncumbent() != member_.node();
-  for (const NodeId node : member_.placement().forest().nodes()) {
-    if (node != member_.node() && (is_broadcast || directory_.NeedsRequest(node, epoch_))) {
-      member_.rpc().Send({node, ServiceKind::kForest}, message);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-NodeId Coordinator::GetIncumbent() const {
-  return replica_.last_coordinator().value_or(member_.layout().takeover_order().front());
-}
-
-void Coordinator::StartCollecting() {
-  phase_ = Phase::kCollecting;
-  phase_start_time_ = collect_start_time_ = member_.runtime().GetTime();
-  base_version_ = replica_.view()->GetVersion();
-  is_hedge_scheduled_ = false;
-  ScheduleRetry();
-  RequestResults(std::exchange(late_slots_, {}), /*is_retry=*/false);
-}
-
-void Coordinator::ScheduleRetry() {
-  member_.runtime().Schedule(GetRetryTimeout(CountEpochUpdates()), lifetime_.Guard([this] {
-    if (phase_ != Phase::kCollecting) return;
-    ScheduleRetry();
-    RequestResults(ListMissingSlots(), /*is_retry=*/true);
-  }));
-}
-
-// Called at the median slot's result. The delay scales with its latency, and so with the epoch. In
-// a large one, a secondary has yet to advance and search, so it overtakes only a very late primary.
-void Coordinator::ScheduleHedge() {
-  const Duration latency = member_.runtime().GetTime() - phase_start_time_;
-  const Duration delay = kMinHedgeDelay + (cell_.is_large_attempt() ? 3 : 1) * latency / 4;
-  member_.runtime().Schedule(delay, lifetime_.Guard([this] {
-    // Results that arrived while this thread was busy are handled first.
-    member_.runtime().Schedule(Duration(0), lifetime_.Guard([this] {
-      if (phase_ != Phase::kCollecting) return;
-      ++hedge_count_;
-      RequestResults(ListMissingSlots(), /*is_retry=*/false);
-    }));
-  }));
-}
-
-std::vector<Slot> Coordinator::ListMissingSlots() const {
-  if (const Attempt* attempt = cell_.attempt()) return attempt->ListMissingSlots();
-  // A rival has asked the cell for a later attempt.
-  std::vector<Slot> slots(member_.slot_count());
-  std::iota(slots.begin(), slots.end(), 0);
-  return slots;
-}
-
-void Coordinator::RequestResults(const std::vector<Slot>& hedged_slots, bool is_retry) {
-  wire::Message message;
-  wire::EpochRequest& request = *message.mutable_cluster()->mutable_epoch_request();
-  replica_.FillBase(request);
-  request.mutable_attempt()->set_version(ChooseVersion().value);
-  request.mutable_hedged_slots()->Assign(hedged_slots.begin(), hedged_slots.end());
-  if (is_retry) *request.mutable_missing_slots() = request.hedged_slots();
-  // A takeover is announced to all replicas, so that they watch this node instead.
-  const bool is_broadcast = is_retry || GetIncumbent() != member_.node();
-  for (const NodeId node : member_.placement().forest().nodes()) {
-    if (node != member_.node() && (is_broadcast || directory_.NeedsRequest(node, epoch_))) {
-      member_.runtime().Send({node, ServiceKind::kForest}, message);
-=======
 void Coordinator::SendRequest(const ScatterGather::Request& due) {
   wire::ClusterMessage message;
   wire::EpochRequest& request = *message.mutable_epoch_request();
@@ -252,7 +105,6 @@ void Coordinator::SendRequest(const ScatterGather::Request& due) {
   for (const NodeId node : context_.topology.takeover_order) {
     if (node != context_.node && (is_for_all || NeedsRequest(node))) {
       context_.SendToForest(node, message);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     }
   }
   context_.SendToForest(context_.node, std::move(message));
@@ -284,7 +136,7 @@ void Coordinator::MergeResults(std::shared_ptr<const Attempt> attempt) {
   round_->is_computing = true;
   context_.StartComputation(
       is_complete ? Computation::kPlan : Computation::kMerge,
-      is_complete ? CountUpdates(round_->id) : cut_count,
+      is_complete ? context_.CountUpdates(round_->id) : cut_count,
       [attempt = std::move(attempt), is_complete, candidates = round_->candidates,
        results = std::exchange(round_->unmerged_results, {})]() -> std::optional<std::string> {
         for (const wire::CellResult& result : results) AppendCandidates(result, *candidates);
@@ -307,9 +159,8 @@ void Coordinator::ProposeDelta() {
   hedge_policy_.RecordEpoch(round_->is_large, round_->has_hedged, round_->gather.ListLateSlots());
   late_slot_count_ += hedge_policy_.late_slots().size();
   ++planned_count_;
-  planned_update_count_ += CountUpdates(round_->id);
+  planned_update_count_ += context_.CountUpdates(round_->id);
   delta_bytes_ += round_->payload->size();
-  round_->path.EndStage(PathStage::kCommitWait, context_.now);
   proposed_epoch_ = {round_->id, round_->start_time, round_->path};
   relay_.ProposeDelta(round_->id, std::move(*round_->payload));
   round_.reset();
@@ -317,9 +168,9 @@ void Coordinator::ProposeDelta() {
 
 void Coordinator::RecordProposedEpoch() {
   auto [id, start_time, path] = *std::exchange(proposed_epoch_, std::nullopt);
-  path.EndStage(PathStage::kApply, context_.now);
+  path.EndStage(PathStage::kApplyAndCommit, context_.now);
   std::ranges::transform(path_durations_, path.durations(), path_durations_.begin(), std::plus());
-  limit_.RecordEpoch(CountUpdates(id), context_.now - start_time);
+  limit_.RecordEpoch(context_.CountUpdates(id), context_.now - start_time);
 }
 
 std::vector<NodeId> Coordinator::ListWatchedNodes() const {
@@ -338,7 +189,6 @@ void Coordinator::FillReport(wire::ServiceReport& report) const {
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "planned_epochs_total", planned_count_);
   AddMetric(metrics, "planned_updates_total", planned_update_count_);
-  AddMetric(metrics, "speculative_attempts_total", speculative_count_);
   AddMetric(metrics, "hedges_total", hedge_count_);
   AddMetric(metrics, "late_slots_total", late_slot_count_);
   AddMetric(metrics, "cuts_total", cut_count_);

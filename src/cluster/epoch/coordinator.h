@@ -1,8 +1,9 @@
 // Drives epochs: it chooses where an epoch ends, gathers the cells' results until they cover the
-// hash space, and plans the delta. The next attempt starts as soon as that delta is applied, but
-// its own delta is proposed only once its base is committed.
+// hash space, and plans the delta. The next attempt starts once that delta is committed and
+// applied.
 #pragma once
 
+#include "cluster/epoch/cell.h"
 #include "cluster/epoch/coordinator_choice.h"
 #include "cluster/epoch/delta_relay.h"
 #include "cluster/epoch/epoch_limit.h"
@@ -76,7 +77,6 @@ class Coordinator {
   std::array<Duration, kPathStageNames.size()> path_durations_{};
   uint64_t planned_count_ = 0;
   uint64_t planned_update_count_ = 0;
-  uint64_t speculative_count_ = 0;
   uint64_t hedge_count_ = 0;
   uint64_t late_slot_count_ = 0;
   uint64_t cut_count_ = 0;

@@ -1,6 +1,5 @@
 #include "cluster/epoch/coordinator_choice.h"
 
-#include "cluster/epoch/attempt.h"
 #include "cluster/member/metrics.h"
 
 namespace spantree {
@@ -8,8 +7,7 @@ namespace spantree {
 bool CoordinatorChoice::ShouldStartAttempt(Epoch base_epoch, uint64_t update_count) {
   if (is_active_) return true;
   const TimePoint now = context_.now;
-  // No coordinator can finish an epoch before its base is committed.
-  if (!wait_ || wait_->base_epoch != base_epoch || context_.forest.pending) {
+  if (!wait_ || wait_->base_epoch != base_epoch) {
     wait_ = {base_epoch, now, now, update_count};
   }
   wait_->check_time = now + context_.options.timeouts.GetTakeoverCheckInterval();
@@ -33,7 +31,8 @@ bool CoordinatorChoice::ShouldStartAttempt(Epoch base_epoch, uint64_t update_cou
 void CoordinatorChoice::HandleRequest(NodeId coordinator, const wire::EpochRequest& request) {
   const EpochTopology& topology = context_.topology;
   max_map_revision_ = std::max(max_map_revision_, request.map_revision());
-  if (wait_) wait_->update_count = std::max(wait_->update_count, CountUpdates(request.attempt()));
+  if (wait_)
+    wait_->update_count = std::max(wait_->update_count, context_.CountUpdates(request.attempt()));
   // Neither a retry nor a request on an old epoch shows that its sender can finish an epoch.
   if (!request.missing_slots().empty() ||
       Epoch(request.attempt().base_epoch()) < context_.forest.view->GetEpoch()) {

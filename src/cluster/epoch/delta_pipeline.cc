@@ -43,11 +43,11 @@ AppliedDelta ApplyDelta(Runtime& runtime, const DeltaRecord& delta, Forest& fore
 }  // namespace
 
 DeltaPipeline::DeltaPipeline(Runtime& runtime, std::unique_ptr<Forest> forest,
-                             uint64_t max_history_bytes, Task on_progress)
+                             const ClusterOptions& options, Task on_progress)
     : runtime_(runtime),
-      max_history_bytes_(max_history_bytes),
+      options_(options),
       on_progress_(std::move(on_progress)),
-      state_(forest->GetView(), max_history_bytes) {
+      state_(forest->GetView(), options) {
   ReplaceForest(std::move(forest));
 }
 
@@ -75,8 +75,10 @@ void DeltaPipeline::AddRecords(std::vector<UpdateRecord> updates, std::vector<De
 void DeltaPipeline::AddProposal(wire::DeltaProposal proposal) {
   const Epoch base_epoch(proposal.attempt().base_epoch());
   if (base_epoch < state_.view->GetEpoch() + (state_.pending ? 1 : 0)) return;
+  const wire::AttemptId attempt = proposal.attempt();
   if (!proposals_.contains(base_epoch)) proposals_[base_epoch] = std::move(proposal);
   if (proposals_.size() > kMaxProposalCount) proposals_.erase(std::prev(proposals_.end()));
+  ConfirmBase(attempt);
   AdvanceState();
 }
 
@@ -88,14 +90,14 @@ void DeltaPipeline::ConfirmDelta(const std::shared_ptr<const DeltaRecord>& delta
   }
 }
 
-void DeltaPipeline::AllowSpeculation(const std::shared_ptr<const DeltaRecord>& delta) {
-  if (!state_.pending || state_.pending->delta != delta) return;
-  state_.pending->is_speculative = true;
-  on_progress_();
+void DeltaPipeline::ConfirmBase(const wire::AttemptId& attempt) {
+  if (latest_attempt_ && attempt.base_epoch() <= latest_attempt_->base_epoch()) return;
+  latest_attempt_ = attempt;
+  if (state_.pending && !state_.pending->is_committed) AdvanceState();
 }
 
 void DeltaPipeline::RestartHistory(std::unique_ptr<Forest> forest, NodeId coordinator) {
-  state_ = ForestState(forest->GetView(), max_history_bytes_);
+  state_ = ForestState(forest->GetView(), options_);
   state_.last_coordinator = coordinator;
   ReplaceForest(std::move(forest));
   AdvanceState();
@@ -107,16 +109,12 @@ void DeltaPipeline::AdvanceState() {
   on_progress_();
 }
 
-bool DeltaPipeline::IsBaseOfProposal(const ForestView& view) const {
-  const auto proposal = proposals_.find(view.GetEpoch());
-  return proposal != proposals_.end() && HasBase(proposal->second.attempt(), view);
-}
-
 void DeltaPipeline::ResolvePendingEpoch() {
   PendingEpoch& pending = *state_.pending;
   if (committed_deltas_.empty()) {
     if (!pending.view || pending.delta->version > state_.history.last_version()) return;
-    if (!IsBaseOfProposal(*pending.view)) return;
+    if (!latest_attempt_ || !HasBase(*latest_attempt_, *pending.view)) return;
+    ++confirmed_count_;
     committed_deltas_.push_back(pending.delta);
   }
   if (pending.is_committed || IsSameDelta(*pending.delta, *committed_deltas_.front())) {
@@ -137,14 +135,14 @@ void DeltaPipeline::PublishEpoch() {
   publication_time_ = runtime_.GetTime();
   commit_wait_duration_ += publication_time_ - encoding_end_time_;
   state_.history.SetSpliceRetention(publication_time_ < retention_end_time_);
-  state_.history.AddEpoch(*state_.view, *std::move(pending.encoded));
+  state_.history.AddEpoch(*state_.view, *std::move(pending.encoded), publication_time_);
 }
 
 void DeltaPipeline::StartNextDelta() {
   const Epoch epoch = state_.view->GetEpoch();
   if (!committed_deltas_.empty()) {
     state_.pending = {.delta = committed_deltas_.front(), .is_committed = true};
-  } else if (IsBaseOfProposal(*state_.view)) {
+  } else if (proposals_.contains(epoch) && HasBase(proposals_.at(epoch).attempt(), *state_.view)) {
     wire::DeltaProposal& proposal = proposals_.at(epoch);
     ++prepared_count_;
     state_.pending = {.delta = std::make_shared<const DeltaRecord>(DeltaRecord{
@@ -174,7 +172,7 @@ void DeltaPipeline::ApplyPendingDelta() {
   };
   forest_->ModifyForest([&runtime = runtime_, applied, delta = state_.pending->delta](
                             Forest& forest) { *applied = ApplyDelta(runtime, *delta, forest); },
-                        encode_epoch);
+                        is_replaying_, encode_epoch);
 }
 
 bool DeltaPipeline::CanReplayBatch() const {
@@ -205,6 +203,7 @@ void DeltaPipeline::ReplayBatch() {
           batch->tree_change_count += CountTreeChanges(applied);
         }
       },
+      is_replaying_,
       [this, batch, start_time = runtime_.GetTime()] {
         encoding_end_time_ = runtime_.GetTime();
         RecordApplyTime(batch->tree_change_count, encoding_end_time_ - start_time);
@@ -256,6 +255,7 @@ void DeltaPipeline::FillReport(wire::ServiceReport& report) const {
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "tree_changes_total", tree_change_count_);
   AddMetric(metrics, "prepared_deltas_total", prepared_count_);
+  AddMetric(metrics, "confirmed_deltas_total", confirmed_count_);
   AddMetric(metrics, "discarded_deltas_total", discarded_count_);
   AddMetric(metrics, "apply_microseconds_total", apply_duration_.count());
   AddMetric(metrics, "commit_wait_microseconds_total", commit_wait_duration_.count());

@@ -18,7 +18,7 @@ inline constexpr std::string_view kTourResetDelta;
 class DeltaPipeline {
  public:
   // `on_progress` is called after each change of state(), and may call this object.
-  DeltaPipeline(Runtime& runtime, std::unique_ptr<Forest> forest, uint64_t max_history_bytes,
+  DeltaPipeline(Runtime& runtime, std::unique_ptr<Forest> forest, const ClusterOptions& options,
                 Task on_progress);
 
   const ForestState& state() const { return state_; }
@@ -30,11 +30,19 @@ class DeltaPipeline {
   void AddRecords(std::vector<UpdateRecord> updates, std::vector<DeltaRecord> deltas);
   // Also confirms the delta that leads to its base.
   void AddProposal(wire::DeltaProposal proposal);
-  // Both do nothing unless `delta` is the pending one.
+  // Does nothing unless `delta` is the pending one.
   void ConfirmDelta(const std::shared_ptr<const DeltaRecord>& delta);
-  void AllowSpeculation(const std::shared_ptr<const DeltaRecord>& delta);
+  // Attempts start only on committed views. If the pending delta leads to the base of `attempt`, it
+  // is therefore published without waiting for the log.
+  void ConfirmBase(const wire::AttemptId& attempt);
   // Continues with a committed forest to which no splice leads. Requires an empty queue.
   void RestartHistory(std::unique_ptr<Forest> forest, NodeId coordinator);
+
+  // A replay is faster than the epochs were. If it outran the rebuilds of the base, a forest that
+  // fitted into the node's memory could exceed it at every start. So deltas wait for an overdue
+  // rebuild until this call.
+  void FinishReplay() { is_replaying_ = false; }
+  bool IsAwaitingRebuild() const { return forest_->IsAwaitingRebuild(); }
 
   // A slot is loading, so the history retains more splices for a while.
   void RetainSplices();
@@ -46,7 +54,6 @@ class DeltaPipeline {
   void ReplaceForest(std::unique_ptr<Forest> forest);
   void AdvanceState();
   void ResolvePendingEpoch();
-  bool IsBaseOfProposal(const ForestView& view) const;
   void StartNextDelta();
   void ApplyPendingDelta();
   bool CanReplayBatch() const;
@@ -57,17 +64,21 @@ class DeltaPipeline {
   void PublishEpoch();
 
   Runtime& runtime_;
-  const uint64_t max_history_bytes_;
+  const ClusterOptions& options_;
   const Task on_progress_;
   ForestState state_;
   std::optional<MaintainedForest> forest_;  // Always set. At the pending epoch, if there is one.
   std::deque<std::shared_ptr<const DeltaRecord>> committed_deltas_;
   std::map<Epoch, wire::DeltaProposal> proposals_;  // By base epoch.
+  std::optional<wire::AttemptId>
+      latest_attempt_;  // Of the highest base that is known to be committed.
+  bool is_replaying_ = true;
   TimePoint retention_end_time_ = TimePoint::min();
   TimePoint encoding_end_time_;  // Of the pending epoch.
   TimePoint publication_time_;
   uint64_t tree_change_count_ = 0;
   uint64_t prepared_count_ = 0;
+  uint64_t confirmed_count_ = 0;
   uint64_t discarded_count_ = 0;
   Duration apply_duration_{};
   ApplySpeed apply_speed_;

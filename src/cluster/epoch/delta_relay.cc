@@ -51,30 +51,13 @@ void DeltaRelay::AdvanceState() {
 }
 
 void DeltaRelay::StartCommit() {
-  const EpochTopology& topology = context_.topology;
-  const NodeId coordinator = delta_->coordinator;
-  const bool is_own = coordinator == context_.node;
+  const bool is_own = delta_->coordinator == context_.node;
   attempt_ = MakeAttemptId(*context_.forest.view, delta_->version);
-  const auto rank = static_cast<int>(topology.GetRank(context_.node));
-  commit_time_ =
-      context_.now + (is_own ? 0 : std::max(rank, 1)) *
-                         context_.options.timeouts.GetEpochRetryTimeout(CountUpdates(attempt_));
+  const auto rank = static_cast<int>(context_.topology.GetRank(context_.node));
+  commit_time_ = context_.now +
+                 (is_own ? 0 : std::max(rank, 1)) * context_.options.timeouts.GetEpochRetryTimeout(
+                                                        context_.CountUpdates(attempt_));
   has_sent_commit_ = false;
-
-  const bool needs_receipt = topology.IsCell(coordinator) && topology.IsCell(context_.node);
-  if (needs_receipt && !is_own) {
-    wire::ClusterMessage receipt;
-    *receipt.mutable_delta_receipt() = attempt_;
-    context_.SendToForest(coordinator, std::move(receipt));
-  }
-  awaits_receipt_ = !cell_.HasServedCompetitor(coordinator, Epoch(attempt_.base_epoch()));
-  if (!needs_receipt || !is_own) HandleReceipt(attempt_);
-}
-
-void DeltaRelay::HandleReceipt(const wire::AttemptId& attempt) {
-  if (delta_ && IsSameAttempt(attempt, attempt_) && std::exchange(awaits_receipt_, false)) {
-    context_.actions.emplace_back(SpeculateAction{delta_});
-  }
 }
 
 // A competing coordinator lacks the delta, and needs longer for its own than a commit takes.
@@ -90,9 +73,10 @@ void DeltaRelay::HandleCommitError(const std::shared_ptr<const DeltaRecord>& del
   if (delta != delta_) return;
   // STALE_EPOCH is retried too: the competing delta may be uncommitted and may yet be lost.
   commit_time_ =
-      context_.now + (error.code == wire::STALE_EPOCH
-                          ? context_.options.timeouts.GetEpochRetryTimeout(CountUpdates(attempt_))
-                          : context_.options.timeouts.retry_delay);
+      context_.now +
+      (error.code == wire::STALE_EPOCH
+           ? context_.options.timeouts.GetEpochRetryTimeout(context_.CountUpdates(attempt_))
+           : context_.options.timeouts.retry_delay);
 }
 
 }  // namespace spantree

@@ -37,18 +37,13 @@ struct PrepareAction {
   wire::DeltaProposal proposal;
 };
 
-// For DeltaPipeline::AllowSpeculation.
-struct SpeculateAction {
-  std::shared_ptr<const DeltaRecord> delta;
-};
-
 // A success is passed to DeltaPipeline::ConfirmDelta, an error to EpochProtocol::HandleCommitError.
 struct CommitAction {
   std::shared_ptr<const DeltaRecord> delta;
 };
 
-using EpochAction = std::variant<SendAction, BroadcastAction, ComputeAction, PrepareAction,
-                                 SpeculateAction, CommitAction>;
+using EpochAction =
+    std::variant<SendAction, BroadcastAction, ComputeAction, PrepareAction, CommitAction>;
 
 // The part of the cluster map that epochs use. It affects speed, never a result.
 struct EpochTopology {
@@ -62,6 +57,7 @@ struct EpochTopology {
   std::vector<NodeId> cells;
   std::vector<NodeId> serving_nodes;  // The forest replicas that the controller hears from.
   std::vector<Slot> slots;
+  uint64_t max_epoch_update_count = UINT64_MAX;  // For which the nodes reserve memory.
 };
 
 // After this long without updates, cells spend messages to shorten the next epoch.
@@ -73,6 +69,8 @@ struct EpochContext {
     *message.mutable_cluster() = std::move(body);
     actions.emplace_back(SendAction{{destination, ServiceKind::kForest}, std::move(message)});
   }
+
+  uint64_t CountUpdates(const wire::AttemptId& id) const { return forest.history.CountUpdates(id); }
 
   // `finish` gets the result of `work`, which must own everything that it reads.
   template <class Work, class Finish>

@@ -1,6 +1,7 @@
 #include "cluster/epoch/epoch_driver.h"
 
 #include "cluster/member/stage_timer.h"
+#include "cluster/topology/sizing.h"
 #include "rpc/broadcast.h"
 
 namespace spantree {
@@ -27,9 +28,11 @@ EpochDriver::EpochDriver(Member& member, ForestReplica& replica)
 
 void EpochDriver::UpdateTopology() {
   const CellLayout& layout = member_.layout();
-  EpochTopology& topology = context_.topology = {.revision = member_.placement().revision(),
-                                                 .takeover_order = layout.takeover_order(),
-                                                 .slots = member_.slots()};
+  EpochTopology& topology =
+      context_.topology = {.revision = member_.placement().revision(),
+                           .takeover_order = layout.takeover_order(),
+                           .slots = member_.slots(),
+                           .max_epoch_update_count = GetMaxEpochUpdateCount(member_.placement())};
   for (const NodeId node : topology.takeover_order) {
     if (layout.IsCell(node)) topology.cells.push_back(node);
     if (member_.IsForestServing(node)) topology.serving_nodes.push_back(node);
@@ -46,6 +49,8 @@ void EpochDriver::HandleMessage(const Caller& caller, wire::ClusterMessage messa
   if (message.has_delta_proposal()) {
     return replica_.AddProposal(std::move(*message.mutable_delta_proposal()));
   }
+  if (message.has_epoch_request())
+    replica_.pipeline().ConfirmBase(message.epoch_request().attempt());
   RunEvent([&] { protocol_.HandleMessage(caller, std::move(message)); });
 }
 
@@ -91,10 +96,6 @@ void EpochDriver::PerformAction(PrepareAction action) {
   replica_.AddProposal(std::move(action.proposal));
 }
 
-void EpochDriver::PerformAction(const SpeculateAction& action) {
-  replica_.pipeline().AllowSpeculation(action.delta);
-}
-
 void EpochDriver::PerformAction(const CommitAction& action) {
   member_.log().CommitDelta(
       *action.delta, lifetime_.Guard([this, delta = action.delta](const Result<Epoch>& result) {
@@ -138,7 +139,8 @@ void EpochDriver::UpdateWatches() {
   for (const NodeId node : nodes) watches_.try_emplace(node, member_.failure_monitor(), node);
 }
 
-void EpochDriver::FillReport(wire::ServiceReport& report) const {
+void EpochDriver::FillReport(wire::ServiceReport& report) {
+  context_.now = member_.runtime().GetTime();
   auto& metrics = *report.mutable_metrics();
   AddMetric(metrics, "is_cell", member_.layout().IsCell(member_.node()) ? 1 : 0);
   AddMetric(metrics, "has_epoch_job", member_.layout().HasEpochJob(member_.node()) ? 1 : 0);

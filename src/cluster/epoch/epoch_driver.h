@@ -19,7 +19,7 @@ class EpochDriver {
   // Call it after each reply of the controller.
   void UpdateTopology();
 
-  void FillReport(wire::ServiceReport& report) const;
+  void FillReport(wire::ServiceReport& report);
 
  private:
   void RunEvent(const Task& event);
@@ -27,7 +27,6 @@ class EpochDriver {
   void PerformAction(const BroadcastAction& action);
   void PerformAction(ComputeAction action);
   void PerformAction(PrepareAction action);
-  void PerformAction(const SpeculateAction& action);
   void PerformAction(const CommitAction& action);
   void ScheduleTimer();
   bool IsAvailable(NodeId node) const;

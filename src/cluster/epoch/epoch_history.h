@@ -9,13 +9,9 @@
 #include <optional>
 #include <vector>
 
-<<<<<<< HEAD
-#include "cluster/topology/config.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 #include "cluster/codec/shared_payloads.h"
 #include "cluster/epoch/committed_epochs.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+#include "cluster/topology/config.h"
 #include "forest/forest_view.h"
 #include "graph/splice.h"
 #include "log/log_client.h"
@@ -36,7 +32,7 @@ struct EncodedEpoch {
 
 EncodedEpoch EncodeEpoch(const Splice* splice, const TreeChange& change);
 // Returns a run that leads to `view`, without its splices.
-wire::SpliceRun DescribeSpliceRun(const ForestView& view, Version committed_version);
+wire::SpliceRun DescribeSpliceRun(const ForestView& view);
 
 class EpochHistory {
  public:
@@ -44,80 +40,55 @@ class EpochHistory {
   EpochHistory(const ForestView& view, const ClusterOptions& options);
 
   // The retained updates are (first_version(), last_version()].
-  Version first_retained_version() const { return first_version_; }
-  // Clients see nothing from before a version gap (log/version_gap.h).
-  Version first_version() const { return std::max(first_version_, gap_end_version_); }
+  Version first_version() const { return first_version_; }
   Version last_version() const { return last_version_; }
 
   // By how much it can grow in a forest of `site_count` sites.
   uint64_t GetUnusedBytes(uint64_t site_count) const;
 
   void AddUpdates(UpdateRecord record);
-<<<<<<< HEAD
-  // Records the epoch that led to `view`. `splice` is null if that epoch reset the tour.
-  void AddEpoch(const ForestView& view, const Splice* splice, const TreeChange& change,
-                TimePoint now);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // Records the epoch that led to `view`. `splice` is null if that epoch reset the tour.
-  void AddEpoch(const ForestView& view, const Splice* splice, const TreeChange& change);
-=======
   // Records the epoch that led to `view`.
-  void AddEpoch(const ForestView& view, EncodedEpoch epoch);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  void AddEpoch(const ForestView& view, EncodedEpoch epoch, TimePoint now);
   // Whether later calls of AddEpoch retain the splices of dropped epochs.
   void SetSpliceRetention(bool is_enabled) { retains_splices_ = is_enabled; }
 
   // Both bounds must be retained request boundaries.
   UpdateRange GetUpdates(Version from_version, Version version) const;
-  // The first request boundary at least `update_count` after `from_version`, or last_version().
+  // The versions in (from_version, version], without those of the gaps up to last_version().
+  uint64_t CountUpdates(Version from_version, Version version) const;
+  uint64_t CountUpdates(const wire::AttemptId& id) const {
+    return CountUpdates(Version(id.base_version()), Version(id.version()));
+  }
+  // The first request boundary at least `update_count` versions after `from_version`, or
+  // last_version().
   Version FindBoundary(Version from_version, uint64_t update_count) const;
 
   // True if the retained splices lead from a tour with `tour_hash` at `epoch` to the current one.
-<<<<<<< HEAD
   bool CanTranslate(Epoch epoch, uint64_t tour_hash) const;
   // Both require CanTranslate for `from_epoch`.
   bool ExceedsSpliceLimit(Epoch from_epoch) const;
-  void FillSpliceRun(Epoch from_epoch, wire::SpliceRun& run) const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  bool CanTranslate(Epoch epoch, uint64_t tour_hash) const;
-  // Requires CanTranslate for `from_epoch`.
-  void FillSpliceRun(Epoch from_epoch, wire::SpliceRun& run) const;
-=======
-  // After a competing delta with the same payload, a replica's `link_version` can exceed the next
-  // epoch's version. That epoch may remove a site of those links, which invalidates their labels.
-  bool CanTranslate(Epoch epoch, uint64_t tour_hash, Version link_version = {}) const;
-  // Requires CanTranslate for `from_epoch`.
   std::vector<std::shared_ptr<const SharedPayload>> ListSplices(Epoch from_epoch) const;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   std::shared_ptr<const CommittedEpochs> committed_epochs() const { return committed_epochs_; }
 
  private:
   using Records = std::deque<std::shared_ptr<const UpdateRecord>>;
+  // No update has a version in (from_version, version]. See log/version_gap.h.
+  struct VersionGap {
+    Version from_version;
+    Version version;
+  };
   struct SpliceEntry {
     uint64_t base_tour_hash = 0;
-<<<<<<< HEAD
-    std::string splice;
-    TimePoint time;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    std::string splice;
-=======
-    Version version;
     std::shared_ptr<const SharedPayload> splice;  // Null for a tour reset.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    TimePoint time;
   };
 
   static uint64_t GetByteCount(const SpliceEntry& entry);
   static uint64_t GetByteCount(const UpdateRecord& record);
-<<<<<<< HEAD
-  std::deque<UpdateRecord>::const_iterator FindRecordAfter(Version version) const;
+  Records::const_iterator FindRecordAfter(Version version) const;
   uint64_t GetMaxBytes(uint64_t site_count) const;
   const SpliceEntry& GetSpliceOfOldestEpoch() const;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  std::deque<UpdateRecord>::const_iterator FindRecordAfter(Version version) const;
-=======
-  Records::const_iterator FindRecordAfter(Version version) const;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   void DropOldestEpoch();
 
   uint64_t max_bytes_;
@@ -129,11 +100,11 @@ class EpochHistory {
   Records updates_;
   Version first_version_;
   Version last_version_;
-  Version gap_end_version_;
+  std::vector<VersionGap> gaps_;  // One per offline recovery.
   // One per epoch, and the last of each is that of `epoch_`. There can be more splices.
   std::deque<std::shared_ptr<const CommittedEpoch>> epochs_;
   std::deque<SpliceEntry> splices_;
-  std::shared_ptr<CommittedEpochs> committed_epochs_;  // Has the same as `epochs_`.
+  std::shared_ptr<CommittedEpochs> committed_epochs_;  // Those of `epochs_` after the last gap.
   Epoch epoch_;
   Version epoch_version_;
   uint64_t tour_hash_ = 0;

@@ -25,8 +25,6 @@ void EpochProtocol::DispatchMessage(const Caller& caller, wire::ClusterMessage& 
       return cell_.HandleSlotResult(sender, std::move(*message.mutable_slot_result()));
     case wire::ClusterMessage::kCellResult:
       return coordinator_.HandleCellResult(sender, std::move(*message.mutable_cell_result()));
-    case wire::ClusterMessage::kDeltaReceipt:
-      return relay_.HandleReceipt(message.delta_receipt());
     default:
       return;
   }

@@ -36,7 +36,7 @@ class EpochProtocol {
 
   EpochContext& context_;
   Cell cell_{context_};
-  DeltaRelay relay_{context_, cell_};
+  DeltaRelay relay_{context_};
   Coordinator coordinator_{context_, cell_, relay_};
 };
 

@@ -1,14 +1,7 @@
 #include "cluster/epoch/forest_rebuild.h"
 
-#include "cluster/epoch/forest_replica.h"
+#include "cluster/epoch/delta_pipeline.h"
 #include "forest/streaming_kruskal.h"
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "graph/array_codec.h"
-=======
-#include "graph/array_codec.h"
-#include "graph/net_updates.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 #include "io/disk_task.h"
 #include "io/slot_checkpoint.h"
 
@@ -16,42 +9,9 @@ namespace spantree {
 
 class ForestRebuild::TreeBuilder {
  public:
-<<<<<<< HEAD
   void AddLinks(std::span<const Link> links) {
     kruskal_.AddLinks(links);
     if (kruskal_.batch_size() >= kruskal_.site_count()) MergeBatch();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  // Adds the links of a slot checkpoint, as they are after `updates`.
-  void AddSlot(CheckpointReader& reader, std::span<const Update> updates) {
-    boost::unordered_flat_map<LinkId, std::optional<Link>> updated_links;
-    for (const Update& update : updates) updated_links.try_emplace(update.link.id);
-    while (const std::optional<std::string> block = reader.ReadBlock()) {
-      std::vector<Link> links = DecodeArray<Link>(*block);
-      std::erase_if(links, [&](const Link& link) {
-        const auto entry = updated_links.find(link.id);
-        if (entry != updated_links.end()) entry->second = link;
-        return entry != updated_links.end();
-      });
-      AddLinks(links);
-    }
-    for (const Update& update : updates) ApplyUpdate(update, updated_links[update.link.id]);
-    std::vector<Link> links;
-    for (const auto& [id, link] : updated_links) {
-      if (link) links.push_back(*link);
-    }
-    AddLinks(links);
-=======
-  // Adds the links of a slot checkpoint, as they are after `updates`.
-  void AddSlot(CheckpointReader& reader, std::span<const Update> updates) {
-    NetUpdates net_updates;
-    net_updates.AddUpdates(updates);
-    while (const std::optional<std::string> block = reader.ReadBlock()) {
-      std::vector<Link> links = DecodeArray<Link>(*block);
-      net_updates.FilterLinks(links);
-      AddLinks(links);
-    }
-    AddLinks(net_updates.ListPutLinks());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
 
   std::unique_ptr<Forest> BuildForest(Epoch epoch, Version version) {
@@ -76,7 +36,6 @@ ForestRebuild::ForestRebuild(Member& member, Callback<std::unique_ptr<Forest>> c
 }
 
 void ForestRebuild::DownloadSlot() {
-<<<<<<< HEAD
   if (HasWholeLog()) {
     return ReadSlotUpdates(member_, lifetime_, slot_, bounds_.base_version,
                            bounds_.last_epoch_version,
@@ -84,20 +43,10 @@ void ForestRebuild::DownloadSlot() {
   }
   download_ = std::make_unique<CheckpointDownload>(
       member_.rpc(), member_.source_speeds(),
-      GetAddresses(member_.placement().slots(slot_), ServiceKind::kShard),
+      GetAddresses(member_.placement().slots(static_cast<int>(slot_.index())), ServiceKind::kShard),
       GetSlotCheckpointName(slot_), CheckpointHeader{Epoch(0), bounds_.truncated_version},
-      GetCheckpointMarginBytes(member_.options()),
-      std::bind_front(CheckSlotBlock, slot_, member_.slot_count()),
+      GetCheckpointMarginBytes(member_.options()), std::bind_front(CheckSlotBlock, slot_),
       [this](const Result<CheckpointHeader>& header) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  download_ = std::make_unique<CheckpointDownload>(
-      member_.rpc(), GetAddresses(member_.placement().slots(slot_), ServiceKind::kShard),
-      GetSlotCheckpointName(slot_), CheckpointHeader{Epoch(0), bounds_.truncated_version},
-      [this](const Result<CheckpointHeader>& header) {
-=======
-  download_ = std::make_unique<SlotDownload>(
-      member_, slot_, bounds_.truncated_version, [this](const Result<CheckpointHeader>& header) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         if (!header) return FinishRebuild(header.error());
         if (header->version > bounds_.last_epoch_version) {
           return FinishRebuild(
@@ -108,78 +57,18 @@ void ForestRebuild::DownloadSlot() {
       });
 }
 
-<<<<<<< HEAD
 void ForestRebuild::MergeSlot(const Result<EncodedUpdates>& updates) {
   if (!updates) return FinishRebuild(updates.error());
-  const bool is_last_slot = slot_ + 1 == member_.slot_count();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void ForestRebuild::ReadSlotUpdates(Version after_version,
-                                    const std::shared_ptr<std::string>& updates) {
-  if (after_version == bounds_.last_epoch_version) return MergeSlot(updates);
-  const ReadRequest request{.after_version = after_version,
-                            .through_version = bounds_.last_epoch_version,
-                            .filter = SlotFilter{slot_, member_.slot_count()}};
-  member_.log().Read(
-      request, lifetime_.Guard([this, after_version, updates](const Result<ReadResult>& records) {
-        if (!records && records.error().code == wire::HISTORY_TRUNCATED) {
-          return FinishRebuild(records.error());
-        }
-        if (!records || records->updates.empty()) return ReadSlotUpdates(after_version, updates);
-        for (const UpdateRecord& record : records->updates) *updates += record.encoded_updates;
-        ReadSlotUpdates(records->updates.back().version, updates);
-      }));
-}
-
-void ForestRebuild::MergeSlot(const std::shared_ptr<std::string>& updates) {
-  const bool is_last_slot = slot_ + 1 == member_.slot_count();
-=======
-void ForestRebuild::ReadSlotUpdates(Version after_version,
-                                    const std::shared_ptr<std::string>& updates) {
-  if (after_version == bounds_.last_epoch_version) return MergeSlot(updates);
-  const ReadRequest request{.after_version = after_version,
-                            .through_version = bounds_.last_epoch_version,
-                            .filter = slot_};
-  member_.log().Read(
-      request, lifetime_.Guard([this, after_version, updates](const Result<ReadResult>& records) {
-        if (!records && records.error().code == wire::HISTORY_TRUNCATED) {
-          return FinishRebuild(records.error());
-        }
-        if (!records || records->updates.empty()) return ReadSlotUpdates(after_version, updates);
-        for (const UpdateRecord& record : records->updates) *updates += record.encoded_updates;
-        ReadSlotUpdates(records->updates.back().version, updates);
-      }));
-}
-
-void ForestRebuild::MergeSlot(const std::shared_ptr<std::string>& updates) {
   const bool is_last_slot = slot_.index() + 1 == slot_.count();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   RunDiskTask<std::unique_ptr<Forest>>(
       member_.runtime(), wire::INTERNAL,
-<<<<<<< HEAD
       [&files = member_.runtime().GetFileSystem(), name = GetSlotCheckpointName(slot_),
-       slot = slot_, slot_count = member_.slot_count(), builder = builder_, updates = *updates,
-       is_last_slot, has_checkpoint = !HasWholeLog(), bounds = bounds_] {
+       slot = slot_, builder = builder_, updates = *updates, is_last_slot,
+       has_checkpoint = !HasWholeLog(), bounds = bounds_] {
         const auto reader = has_checkpoint ? CheckpointReader::Open(files, name) : nullptr;
         if (has_checkpoint && !reader) throw IoError(fmt::format("{} became obsolete", name));
-        ReplaySlot(reader.get(), slot, slot_count, *updates,
-                   std::bind_front(&TreeBuilder::AddLinks, builder));
+        ReplaySlot(reader.get(), slot, *updates, std::bind_front(&TreeBuilder::AddLinks, builder));
         if (has_checkpoint) files.RemoveFile(name);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-      [&files = member_.runtime().GetFileSystem(), name = GetSlotCheckpointName(slot_),
-       builder = builder_, updates, is_last_slot, bounds = bounds_] {
-        const auto reader = CheckpointReader::Open(files, name);
-        if (!reader) throw IoError(fmt::format("{} became obsolete", name));
-        builder->AddSlot(*reader, DecodeUpdates(*updates));
-        files.RemoveFile(name);
-=======
-      [&files = member_.runtime().GetFileSystem(),
-       name = GetSlotCheckpointName(member_.placement(), slot_), builder = builder_, updates,
-       is_last_slot, bounds = bounds_] {
-        const auto reader = CheckpointReader::Open(files, name);
-        if (!reader) throw IoError(fmt::format("{} became obsolete", name));
-        builder->AddSlot(*reader, DecodeUpdates(*updates));
-        files.RemoveFile(name);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         return is_last_slot ? builder->BuildForest(bounds.last_epoch + 1, bounds.last_epoch_version)
                             : nullptr;
       },

@@ -34,9 +34,8 @@ class ForestRebuild {
   Member& member_;
   Callback<std::unique_ptr<Forest>> callback_;
   LogBounds bounds_;
-  // The count stays, even if that of the cluster changes meanwhile.
-  Slot slot_{0, member_.slots().front().count()};
-  std::unique_ptr<SlotDownload> download_;
+  Slot slot_{0, member_.slot_count()};
+  std::unique_ptr<CheckpointDownload> download_;
   std::shared_ptr<TreeBuilder> builder_;  // Used by one background task at a time.
   std::unique_ptr<Forest> forest_;        // Null before the last slot is merged.
   Lifetime lifetime_;

@@ -49,14 +49,7 @@ class ForestReplica {
   };
 
   bool PrefersLeader() const;
-<<<<<<< HEAD
-  void ReadLog(Epoch after_epoch);
-  void HandleReadResult(Result<ReadResult> records);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  void ReadLog(Epoch after_epoch);
-=======
   void ReadLog();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   static bool ContinuesReplica(const Result<ReadResult>& records);
   void HandleRecords(ReadResult& records);
   void ApplyBulkDelta(const DeltaRecord& delta);
@@ -76,6 +69,7 @@ class ForestReplica {
   TimePoint last_update_time_;
   std::optional<TimePoint> log_contact_time_;
   std::optional<Milestone> next_milestone_;
+  Epoch progress_epoch_;  // Of the view at the last HandleProgress.
   bool has_caught_up_ = false;
   bool is_behind_ = true;
   uint64_t bulk_epoch_count_ = 0;

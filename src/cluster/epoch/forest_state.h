@@ -11,26 +11,19 @@ namespace spantree {
 struct PendingEpoch {
   std::shared_ptr<const DeltaRecord> delta;
   bool is_committed = false;
-  bool is_speculative = false;             // The next epoch need not wait for the commit.
   std::shared_ptr<const ForestView> view;  // Null until the delta is applied.
   std::optional<EncodedEpoch> encoded;     // Follows `view`.
 };
 
 struct ForestState {
-  ForestState(std::shared_ptr<const ForestView> start_view, uint64_t max_history_bytes)
-      : view(std::move(start_view)), history(*view, max_history_bytes) {}
+  ForestState(std::shared_ptr<const ForestView> start_view, const ClusterOptions& options)
+      : view(std::move(start_view)), history(*view, options) {}
 
-  // The view on which attempts run. Null between the arrival of a delta and its use.
+  // The committed view on which attempts run. It is null from the arrival of a delta until that is
+  // both committed and applied, and is ahead of `view` only while its epoch is being encoded.
   std::shared_ptr<const ForestView> GetAttemptBase() const {
     if (!pending) return view;
-    const bool is_usable = (pending->is_committed || pending->is_speculative) &&
-                           pending->delta->version <= history.last_version();
-    return is_usable ? pending->view : nullptr;
-  }
-
-  // The view to which shards are advanced.
-  const std::shared_ptr<const ForestView>& GetShardView() const {
-    return pending && pending->encoded && GetAttemptBase() ? pending->view : view;
+    return pending->is_committed ? pending->view : nullptr;
   }
 
   std::shared_ptr<const ForestView> view;  // Committed, like the epochs of `history`.

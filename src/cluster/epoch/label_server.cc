@@ -1,12 +1,24 @@
 #include "cluster/epoch/label_server.h"
 
 #include "graph/array_codec.h"
+#include "graph/slot.h"
 
 namespace spantree {
 namespace {
 
 // A request has up to about 1 MiB.
 constexpr size_t kMaxPendingCount = 64;
+// Ids are hashed to slots, so a sample of this size misses a slot with probability e^-16.
+constexpr size_t kSampledLinksPerSlot = 16;
+
+std::optional<LinkId> FindTreeLink(const ForestView& view, Slot slot) {
+  std::vector<Link> links;
+  view.ReadLinks(/*cursor=*/0, kSampledLinksPerSlot * slot.count(), links);
+  for (const Link& link : links) {
+    if (slot.ContainsLink(link.id)) return link.id;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -37,11 +49,14 @@ void LabelServer::HandleRequest(const Caller& caller, wire::LabelRequest request
   rpc_.runtime().RunInBackground(
       Lane::kLabel,
       [message, view = forest_.view, splices = forest_.history.ListSplices(label_epoch),
-       sites = std::move(*request.mutable_sites())] {
+       request = std::move(request)] {
         wire::LabelReply& reply = *message->mutable_cluster()->mutable_label_reply();
-        *reply.mutable_committed() = DescribeSpliceRun(*view, view->GetVersion());
+        *reply.mutable_committed() = DescribeSpliceRun(*view);
         for (const auto& splice : splices) reply.mutable_committed()->add_splices(splice->bytes);
-        reply.set_labels(EncodeArray(view->GetPositions(DecodeArray<SiteId>(sites))));
+        reply.set_labels(EncodeArray(view->GetPositions(DecodeArray<SiteId>(request.sites()))));
+        if (!request.has_tree_link_slot()) return;
+        const std::optional<LinkId> link_id = FindTreeLink(*view, Slot(request.tree_link_slot()));
+        if (link_id) reply.set_tree_link_id(link_id->value);
       },
       lifetime_.Guard([this, caller, message] {
         --pending_count_;

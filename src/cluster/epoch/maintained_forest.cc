@@ -4,16 +4,24 @@
 
 namespace spantree {
 
-void MaintainedForest::ModifyForest(std::function<void(Forest&)> apply_deltas, Task done) {
+void MaintainedForest::ModifyForest(std::function<void(Forest&)> apply_deltas, bool awaits_rebuild,
+                                    Task done) {
   view_lifetime_.Renew();
-  if (std::exchange(phase_, Phase::kApplying) == Phase::kIndexing) {
+  const auto retry = [=, this] { ModifyForest(apply_deltas, awaits_rebuild, done); };
+  if (phase_ == Phase::kIndexing) {
     // The delta needs the index anyway, and in a series of deltas there is no other opportunity.
     return runtime_.RunInBackground(
-        Lane::kEpoch, [view = GetView()] { view->GetIndexedTree(); }, lifetime_.Guard([=, this] {
-          AdvanceCompaction(/*is_idle=*/false);
-          ModifyForest(apply_deltas, done);
+        Lane::kEpoch, [view = GetView()] { view->GetIndexedTree(); },
+        lifetime_.Guard([this, retry] {
+          FinishIndexing();
+          retry();
         }));
   }
+  if (awaits_rebuild && forest_->IsRebuildOverdue()) {
+    deferred_modification_ = retry;
+    return;
+  }
+  phase_ = Phase::kApplying;
   runtime_.RunInBackground(
       Lane::kEpoch, [forest = forest_, work = std::move(apply_deltas)] { work(*forest); },
       lifetime_.Guard([this, done = std::move(done)] {
@@ -29,19 +37,17 @@ void MaintainedForest::ModifyForest(std::function<void(Forest&)> apply_deltas, T
 
 void MaintainedForest::StartIndexing() {
   runtime_.RunInBackground(
-      Lane::kIndex, [view = GetView()] { view->GetIndexedTree(); }, view_lifetime_.Guard([this] {
-        phase_ = Phase::kIndexed;
-        AdvanceCompaction(/*is_idle=*/false);
-      }));
+      Lane::kIndex, [view = GetView()] { view->GetIndexedTree(); },
+      view_lifetime_.Guard([this] { FinishIndexing(); }));
+}
+
+void MaintainedForest::FinishIndexing() {
+  phase_ = Phase::kIndexed;
+  AdvanceCompaction(/*is_idle=*/false);
 }
 
 void MaintainedForest::StartCompactionIfDue(bool is_idle) {
   if (phase_ == Phase::kIndexed) AdvanceCompaction(is_idle);
-}
-
-bool MaintainedForest::IsRebuildOverdue() {
-  AdvanceCompaction(/*is_idle=*/false);
-  return forest_->IsRebuildOverdue();
 }
 
 void MaintainedForest::AdvanceCompaction(bool is_idle) {
@@ -55,6 +61,7 @@ void MaintainedForest::AdvanceCompaction(bool is_idle) {
   auto handle_result = [this, finish = std::move(job->finish)] {
     finished_jobs_.push_back(finish);
     StartCompactionIfDue(/*is_idle=*/false);
+    if (deferred_modification_) std::exchange(deferred_modification_, nullptr)();
   };
   runtime_.RunInBackground(lane, std::move(job->run), lifetime_.Guard(std::move(handle_result)));
 }

@@ -18,18 +18,19 @@ class MaintainedForest {
   MaintainedForest(Runtime& runtime, std::unique_ptr<Forest> forest, Task on_compacted)
       : runtime_(runtime), forest_(std::move(forest)), on_compacted_(std::move(on_compacted)) {}
 
-  // Neither may be called between ModifyForest and its `done`.
+  // Neither may be called between ModifyForest and its `done`. With `awaits_rebuild`, the deltas
+  // wait while the layers are too large for the running rebuild of the base.
   std::shared_ptr<const ForestView> GetView() const { return forest_->GetView(); }
-  void ModifyForest(std::function<void(Forest&)> apply_deltas, Task done);
+  void ModifyForest(std::function<void(Forest&)> apply_deltas, bool awaits_rebuild, Task done);
+  bool IsAwaitingRebuild() const { return static_cast<bool>(deferred_modification_); }
 
   void StartCompactionIfDue(bool is_idle);
-  // Starts a due job first. Waits for the index, as the next ApplyDelta would.
-  bool IsRebuildOverdue();
 
  private:
   enum class Phase : uint8_t { kIndexed, kApplying, kIndexing };
 
   void StartIndexing();
+  void FinishIndexing();
   // Installs the results of finished jobs, and starts a job if one is due.
   void AdvanceCompaction(bool is_idle);
 
@@ -38,6 +39,7 @@ class MaintainedForest {
   const Task on_compacted_;
   Phase phase_ = Phase::kIndexed;
   std::vector<Task> finished_jobs_;  // BackgroundJob::finish of each.
+  Task deferred_modification_;       // Retried after each compaction job.
   Lifetime lifetime_;
   Lifetime view_lifetime_;
 };

@@ -4,14 +4,8 @@
 
 namespace spantree {
 
-MergePlan::MergePlan(std::map<Slot, NodeId> primaries, size_t max_member_count) {
+MergePlan::MergePlan(const std::map<Slot, NodeId>& primaries, size_t max_member_count) {
   if (max_member_count < kMinMemberCount) return;
-  SlotCoverage coverage;
-  std::erase_if(primaries, [&](const auto& entry) {
-    if (coverage.OverlapsSlot(entry.first)) return true;
-    coverage.AddSlot(entry.first);
-    return false;
-  });
   merges_.resize((primaries.size() + max_member_count - 1) / max_member_count);
   size_t index = 0;
   for (const auto& [slot, node] : primaries) {

@@ -18,8 +18,7 @@ class MergePlan {
 
   MergePlan() = default;
   // Divides `primaries` into the fewest equal merges that have at most `max_member_count` members.
-  // A slot that overlaps an earlier one takes no part.
-  MergePlan(std::map<Slot, NodeId> primaries, size_t max_member_count);
+  MergePlan(const std::map<Slot, NodeId>& primaries, size_t max_member_count);
 
   // Returns null if the replica of `slot` on `node` takes part in no merge.
   const wire::MergeMembers* FindMembers(Slot slot, NodeId node) const;

@@ -32,35 +32,6 @@ void ResultForwarder::RepeatResults(NodeId coordinator, Slot slot) {
   sent_count = std::min<size_t>(sent_count, first - covered_slots_.begin());
 }
 
-<<<<<<< HEAD
-void ResultForwarder::ForwardResults(const Attempt& attempt, CriticalPath path) {
-  for (auto& [node, subscriber] : subscribers_) {
-    if (subscriber.base_epoch != attempt.base_epoch()) continue;
-    if (subscriber.sent_slot_count == attempt.GetCoveredCount()) continue;
-    const StageTimer timer(member_.runtime(), forward_duration_);
-    wire::Message message;
-    *message.mutable_cluster()->mutable_cell_result() =
-        attempt.MergeResults(std::exchange(subscriber.sent_slot_count, attempt.GetCoveredCount()));
-    path.EndStage(PathStage::kCellMerge, member_.runtime().GetTime());
-    path.Encode(*message.mutable_cluster()->mutable_cell_result()->mutable_path());
-    ++message_count_;
-    byte_count_ += message.ByteSizeLong();
-    member_.rpc().Send({node, ServiceKind::kForest}, std::move(message));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void ResultForwarder::ForwardResults(const Attempt& attempt, CriticalPath path) {
-  for (auto& [node, subscriber] : subscribers_) {
-    if (subscriber.base_epoch != attempt.base_epoch()) continue;
-    if (subscriber.sent_slot_count == attempt.GetCoveredCount()) continue;
-    const StageTimer timer(member_.runtime(), forward_duration_);
-    wire::Message message;
-    *message.mutable_cluster()->mutable_cell_result() =
-        attempt.MergeResults(std::exchange(subscriber.sent_slot_count, attempt.GetCoveredCount()));
-    path.EndStage(PathStage::kCellMerge, member_.runtime().GetTime());
-    path.Encode(*message.mutable_cluster()->mutable_cell_result()->mutable_path());
-    ++message_count_;
-    byte_count_ += message.ByteSizeLong();
-    member_.runtime().Send({node, ServiceKind::kForest}, std::move(message));
-=======
 void ResultForwarder::HedgeSlot(Slot slot) {
   if (!hedged_slots_.insert(slot).second) return;
   if (const auto spare = spare_results_.extract(slot)) {
@@ -100,7 +71,7 @@ void ResultForwarder::AddSlotResult(wire::SlotResult result, const CriticalPath&
 
 void ResultForwarder::ClassifyResult(wire::SlotResult result,
                                      std::shared_ptr<Candidates> candidates) {
-  const uint64_t update_count = CountUpdates(attempt_->id) / Slot(result.slot()).count();
+  const uint64_t update_count = attempt_->update_count / Slot(result.slot()).count();
   auto classify_links = [attempt = attempt_, result = std::move(result),
                          candidates = std::move(candidates)] {
     if (result.part() != wire::SlotResult::CERTIFICATE) {
@@ -120,7 +91,6 @@ void ResultForwarder::AdvanceState() {
   for (auto& [coordinator, sent_count] : sent_counts_) {
     if (is_merging_ || sent_count >= due_count_) continue;
     ForwardResults(coordinator, std::exchange(sent_count, covered_slots_.size()));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
 }
 

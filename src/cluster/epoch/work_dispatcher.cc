@@ -15,8 +15,7 @@ void WorkDispatcher::HandleWorkRequest(const Caller& caller, wire::WorkRequest r
 const Attempt* WorkDispatcher::FindAttempt() const {
   if (!state_.forwarder) return nullptr;
   const Attempt* attempt = state_.forwarder->attempt().get();
-  return attempt->base->GetEpoch() == context_.forest.GetShardView()->GetEpoch() ? attempt
-                                                                                 : nullptr;
+  return attempt->base->GetEpoch() == context_.forest.view->GetEpoch() ? attempt : nullptr;
 }
 
 // Before the attempt, a secondary would delay the search of its node's primary. During it, one that
@@ -33,12 +32,8 @@ bool WorkDispatcher::IsDeferred(const wire::WorkRequest::Slot& replica) const {
 
 ShardFeed::Task WorkDispatcher::ChooseTask(const wire::WorkRequest::Slot& replica) const {
   using enum ShardFeed::Task;
-  const bool needs_search = FindAttempt() != nullptr && state_.forwarder->NeedsSearch(replica);
-  if (feed_.IsAhead(replica)) {
-    return needs_search && stalled_slots_.contains(Slot(replica.slot())) ? kReload : kNone;
-  }
-  if (IsDeferred(replica)) return kNone;
-  return needs_search ? kSearch : kAdvance;
+  if (feed_.IsAhead(replica) || IsDeferred(replica)) return kNone;
+  return FindAttempt() != nullptr && state_.forwarder->NeedsSearch(replica) ? kSearch : kAdvance;
 }
 
 bool WorkDispatcher::HasWork(const Poll& poll, bool is_eager) const {
@@ -121,7 +116,7 @@ void WorkDispatcher::SendOrders() {
 void WorkDispatcher::PartitionUpdates(Version from_version, Version version) {
   SendOrders();
   context_.actions.emplace_back(ComputeAction{
-      Computation::kRouting, version - from_version,
+      Computation::kRouting, context_.forest.history.CountUpdates(from_version, version),
       [partition = feed_.GetPartition(from_version, version),
        slot = context_.topology.slots.front()] { partition->GetEncodedUpdates(slot); },
       nullptr});
@@ -133,9 +128,7 @@ void WorkDispatcher::StartAttempt() {
   for (const Slot slot : state_.hedged_slots) primaries.erase(slot);
   const uint64_t cut_count = state_.forwarder->attempt()->cuts.links.size();
   merge_plan_ = {primaries, cut_count / context_.options.cuts_per_merge_member};
-  attempt_start_time_ = context_.now;
   dispatch_times_.clear();
-  stalled_slots_.clear();
   have_primaries_finished_ = false;
 }
 
@@ -143,11 +136,6 @@ void WorkDispatcher::HandleResult() {
   if (!state_.forwarder->AwaitsPrimaries() && !std::exchange(have_primaries_finished_, true)) {
     AnswerPollsWithWork();
   }
-}
-
-void WorkDispatcher::RecordMissingSlot(Slot slot) {
-  if (context_.now - attempt_start_time_ >= context_.options.timeouts.GetLostDeltaTimeout())
-    stalled_slots_.insert(slot);
 }
 
 std::optional<TimePoint> WorkDispatcher::FindDispatchTime(NodeId node) const {

@@ -37,8 +37,6 @@ class WorkDispatcher {
   void StartAttempt();
   // The forwarder has a new result.
   void HandleResult();
-  // A coordinator has retried `slot`.
-  void RecordMissingSlot(Slot slot);
   // When `node` last got a search of this attempt.
   std::optional<TimePoint> FindDispatchTime(NodeId node) const;
 
@@ -64,17 +62,15 @@ class WorkDispatcher {
 
   EpochContext& context_;
   AttemptState& state_;
-  ShardFeed feed_{context_.forest};
+  ShardFeed feed_{context_.forest, context_.options.max_epoch_updates};
   RecentPollers pollers_;
   PayloadBroadcaster broadcaster_{context_, pollers_};
   std::map<NodeId, Poll> polls_;
   TimePoint expiry_time_ = TimePoint::max();  // No poll expires earlier.
   std::vector<WorkOrder> orders_;             // Of the current event.
   // The rest belongs to the current attempt.
-  TimePoint attempt_start_time_;
   MergePlan merge_plan_;
   std::map<NodeId, TimePoint> dispatch_times_;
-  std::set<Slot> stalled_slots_;
   bool have_primaries_finished_ = false;
 };
 

@@ -1,8 +1,6 @@
 // The reply to one poll of a shard node, before the routing executor has added its large fields.
 #pragma once
 
-#include <map>
-
 #include "cluster/epoch/epoch_history.h"
 #include "graph/slot.h"
 
@@ -13,12 +11,12 @@ class UpdatePartition {
  public:
   explicit UpdatePartition(UpdateRange updates) : updates_(std::move(updates)) {}
 
-  // The first call for each slot count divides all updates.
+  // The first call divides all updates.
   const std::string& GetEncodedUpdates(Slot slot);
 
  private:
   const UpdateRange updates_;
-  std::map<uint32_t, std::vector<std::string>> updates_by_slot_count_;
+  std::vector<std::string> slot_updates_;
 };
 
 struct WorkOrder {
