@@ -23,12 +23,11 @@ enum class PathStage : uint8_t {
   kShardMerge,
   kCellMerge,
   kPlan,
-  kCommitWait,
-  kApply,
+  kApplyAndCommit,
 };
 inline constexpr auto kPathStageNames = std::to_array<std::string_view>(
     {"cell_transit", "cell_wait", "cut", "poll_wait", "shard_transit", "broadcast_wait", "advance",
-     "search", "shard_merge", "cell_merge", "plan", "commit_wait", "apply"});
+     "search", "shard_merge", "cell_merge", "plan", "apply_and_commit"});
 
 inline std::string GetPathMetricName(size_t stage) {
   return "path_" + std::string(kPathStageNames.at(stage)) + "_microseconds_total";

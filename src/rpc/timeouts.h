@@ -62,9 +62,6 @@ struct Timeouts {
   }
   // A shard's idle poll is answered after this long.
   Duration GetWorkPollDuration() const { return 2 * probe_interval; }
-  // If an attempt lacks a slot for this long, the replicas that are ahead of its base have followed
-  // a delta that no forest replica has any more.
-  Duration GetLostDeltaTimeout() const { return 12 * failure_timeout; }
   // A replica that is no cell gets epoch requests for this long after its last message.
   Duration GetCellContactTimeout() const { return 20 * failure_timeout; }
   Duration GetTakeoverCheckInterval() const { return probe_interval / 5; }
