@@ -80,7 +80,7 @@ class Controller {
   std::optional<Health> health_;
   TimePoint available_time_;  // When `health_` last had no unserved set, or the term began.
   uint64_t repair_interval_count_ = 0;
-  ReplicaOutageMonitor outage_monitor_;
+  ReplicaOutageMonitor outage_monitor_{context_.options.timeouts};
   std::set<Address> requested_targets_;  // Further ones, for the next round of probes.
   // The report intervals since FindNodesLosingReplicas last returned each node.
   std::map<NodeId, int> leaving_nodes_;

@@ -42,7 +42,7 @@ std::string FindWaitReason(const ReportTable& reports, const wire::ReplicaSet& r
 void Controller::ConfirmLeadership(const Caller& caller, Task task) {
   wire::Message request;
   request.mutable_log()->mutable_bounds_request();
-  rpc_.Call(rpc_.runtime().GetAddress(), std::move(request), kLeaderCallTimeout,
+  rpc_.Call(rpc_.runtime().GetAddress(), std::move(request), context_.options.timeouts.call_timeout,
             [this, caller, task = std::move(task)](const Result<wire::Message>& reply) {
               if (!reply) return rpc_.ReplyWithError(caller, reply.error());
               if (!reply->log().has_bounds() || !RefreshLeadership()) {

@@ -55,10 +55,12 @@ void MembershipStore::ConfirmRemoval() {
   is_confirming_removal_ = true;
   wire::Message request;
   AddMembership(request).mutable_removal_confirmation()->set_node(member_.node());
-  member_.log().CallLeader(std::move(request), [this](const Result<wire::Message>& reply) {
-    is_confirming_removal_ = !reply;
-    if (!reply) member_.runtime().Schedule(kConfirmationRetryDelay, [this] { ConfirmRemoval(); });
-  });
+  member_.log().CallLeader(
+      std::move(request), CallKind::kRepeatable, [this](const Result<wire::Message>& reply) {
+        is_confirming_removal_ = !reply;
+        if (!reply)
+          member_.runtime().Schedule(kConfirmationRetryDelay, [this] { ConfirmRemoval(); });
+      });
 }
 
 void MembershipStore::StoreOutages() {

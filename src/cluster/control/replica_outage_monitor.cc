@@ -50,7 +50,7 @@ std::optional<Error> ReplicaOutageMonitor::CheckOutage(const ReportTable& report
         nodes, [&](NodeId node) { return reports.IsNodeReachable({node, set.service}); });
     // A write may outlast a short recovery. And after a pause of the leader, all nodes seem to be
     // unreachable until their next reports.
-    const Duration delay = has_running_node ? kLeaderCallTimeout : GetReportInterval(placement);
+    const Duration delay = has_running_node ? call_timeout_ : GetReportInterval(placement);
     if (now - *outage_start_time_ < delay) continue;
     return Error{wire::UNAVAILABLE,
                  fmt::format("no write can be applied: the replicas of {}, on nodes {}, are {}",

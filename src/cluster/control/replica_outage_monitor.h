@@ -11,6 +11,8 @@ namespace spantree {
 
 class ReplicaOutageMonitor {
  public:
+  explicit ReplicaOutageMonitor(const Timeouts& timeouts) : call_timeout_(timeouts.call_timeout) {}
+
   // Returns the refusal for new writes, if any. Call it at least once per report interval.
   // `unserved_sets` have no serving replica according to `reports`.
   std::optional<Error> CheckOutage(const ReportTable& reports,
@@ -18,6 +20,7 @@ class ReplicaOutageMonitor {
                                    TimePoint now);
 
  private:
+  const Duration call_timeout_;
   // The term and the last epoch since `outage_start_time_`.
   std::pair<uint64_t, Epoch> progress_;
   std::optional<TimePoint> outage_start_time_;
