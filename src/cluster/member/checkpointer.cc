@@ -6,7 +6,7 @@
 #include "io/diverged_file.h"
 #include "io/logging.h"
 #include "io/slot_checkpoint.h"
-#include "log/members.h"
+#include "raft/members.h"
 
 namespace spantree {
 

@@ -12,9 +12,14 @@ std::pair<uint64_t, uint64_t> GetProgress(const wire::ReplicaReport& replica) {
   return {replica.version(), replica.progress_count()};
 }
 
+// A forest replica reports a version too, but stops serving when it falls behind.
+bool IsLoadedSlot(const wire::ReplicaReport& replica) {
+  return Slot(replica.slot()).IsValid() && replica.has_version();
+}
+
 bool HasWork(const wire::ReplicaReport& replica, const wire::ReportReply& reply) {
   return !replica.is_serving() ||
-         (replica.has_version() && replica.version() < reply.last_epoch_version());
+         (IsLoadedSlot(replica) && replica.version() < reply.last_epoch_version());
 }
 
 }  // namespace
@@ -44,7 +49,7 @@ void ProgressMonitor::RecordReply(const ReplicaReports& replicas, const wire::Re
     State& state = states_[Slot(replica.slot())] = previous->second;
     if (state.step.progress != GetProgress(replica)) {
       state.step = {GetProgress(replica)};
-    } else if (is_transferring && !replica.has_version() &&
+    } else if (is_transferring && !IsLoadedSlot(replica) &&
                state.step.transfer_duration < kMaxTransferTimeout) {
       // Not for a loaded slot, which would count as serving however far it is behind.
       state.step.transfer_duration += elapsed;
