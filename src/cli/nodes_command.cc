@@ -146,11 +146,8 @@ json::value WaitForNodes(ClientCommand& command, json::value list, const NodesAr
                          const std::vector<uint64_t>& ids, std::string& last_warning) {
   for (std::string last_text;; list = FetchNodeList(command)) {
     PrintNewWarning(list, last_warning);
-    std::string text = DescribeRemainingWork(list, arguments, ids);
+    const std::string text = DescribeRemainingWork(list, arguments, ids);
     if (text.empty()) return list;
-    for (const json::value& problem : list.at("problems").as_array()) {
-      text += fmt::format("; {}", problem.as_string().c_str());
-    }
     if (std::exchange(last_text, text) != text) fmt::print(stderr, "{}\n", text);
     std::this_thread::sleep_for(kPollInterval);
   }

@@ -78,9 +78,7 @@ class _Batch:
         if self.outcomes is not None:
             return False
         if self._process_key != get_process_key():
-            raise RuntimeError(
-                "the result was pending at a fork; only the parent process gets it"
-            )
+            raise RuntimeError("the result was pending at a fork; only the parent process gets it")
         with self._lock:
             if is_pending := self.outcomes is None:
                 entries.append(entry)
@@ -105,25 +103,19 @@ class PendingResult(Generic[Result]):
     def result(self, timeout: float | None = None) -> Result:
         outcome = self._wait_for_outcome(timeout)
         if isinstance(outcome, Exception):
-            raise copy.copy(
-                outcome
-            )  # Each raise would extend the shared instance's traceback.
+            raise copy.copy(outcome)  # Each raise would extend the shared instance's traceback.
         return outcome
 
     def exception(self, timeout: float | None = None) -> Exception | None:
         outcome = self._wait_for_outcome(timeout)
         return outcome if isinstance(outcome, Exception) else None
 
-    def add_done_callback(
-        self, callback: Callable[["PendingResult[Result]"], object]
-    ) -> None:
+    def add_done_callback(self, callback: Callable[["PendingResult[Result]"], object]) -> None:
         """`callback` runs at once, or in the sending thread, where it must not wait for results."""
         self._batch.add_callback(lambda: callback(self))
 
     def _wait_for_outcome(self, timeout: float | None) -> Result | Exception:
-        outcome: Result | Exception = self._batch.wait_for_outcomes(timeout)[
-            self._index
-        ]
+        outcome: Result | Exception = self._batch.wait_for_outcomes(timeout)[self._index]
         return outcome
 
 
@@ -135,17 +127,11 @@ class _BatchQueue:
 
     def __init__(self, send_batch: SendBatch) -> None:
         self._send_batch = send_batch
-        self._send_lock = (
-            threading.Lock()
-        )  # Held during a request, and acquired before _lock.
+        self._send_lock = threading.Lock()  # Held during a request, and acquired before _lock.
         self._lock = threading.Lock()
-        self._unsent_batches: collections.deque[
-            tuple[_Batch, list[Any]]
-        ] = collections.deque()
+        self._unsent_batches: collections.deque[tuple[_Batch, list[Any]]] = collections.deque()
         self._current_batch: _Batch | None = None
-        self._sent_batches: collections.deque[
-            _Batch
-        ] = collections.deque()  # Awaiting callbacks.
+        self._sent_batches: collections.deque[_Batch] = collections.deque()  # Awaiting callbacks.
         self._thread: threading.Thread | None = None
 
     def submit_item(self, item: object) -> PendingResult[Any]:
@@ -183,9 +169,7 @@ class _BatchQueue:
 
     def _send_without_callbacks(self, batch: _Batch) -> None:
         if batch.outcomes is None:
-            start_thread(
-                threading.Thread(target=self._send_through_batch, args=[batch])
-            )
+            start_thread(threading.Thread(target=self._send_through_batch, args=[batch]))
             batch.wait_for_any_sender()
 
     def _send_through_batch(self, batch: _Batch) -> None:
@@ -194,11 +178,7 @@ class _BatchQueue:
 
     def _get_last_batch(self) -> _Batch | None:
         with self._lock:
-            return (
-                self._unsent_batches[-1][0]
-                if self._unsent_batches
-                else self._current_batch
-            )
+            return self._unsent_batches[-1][0] if self._unsent_batches else self._current_batch
 
     def _send_batches(self) -> None:
         while True:
@@ -241,9 +221,7 @@ class _UpdateQueue(_BatchQueue):
     def _write_batch(self, rows: list[str]) -> range:
         if self.error is None:
             try:
-                versions = self._writer.write_rows(
-                    rows, self._literal_names
-                ).version_ranges[0]
+                versions = self._writer.write_rows(rows, self._literal_names).version_ranges[0]
                 self._stored_count += len(rows)
                 self._last_version = versions[-1]
                 return versions
@@ -289,9 +267,7 @@ class _Batcher(abc.ABC):
 class BatchWriter(_Batcher):
     """Applies updates exactly once, in the order of their submission."""
 
-    def __init__(
-        self, writer: Writer, write_order: WriteOrder, literal_names: bool
-    ) -> None:
+    def __init__(self, writer: Writer, write_order: WriteOrder, literal_names: bool) -> None:
         self._queue = ProcessLocal(lambda: _UpdateQueue(writer, literal_names))
         self._write_order = write_order
 
@@ -315,9 +291,7 @@ class BatchWriter(_Batcher):
 class BatchReader(_Batcher):
     """Answers queries with the consistency of the client's other reads."""
 
-    def __init__(
-        self, run_queries: Callable[[list[EncodedQuery]], Sequence[Any]]
-    ) -> None:
+    def __init__(self, run_queries: Callable[[list[EncodedQuery]], Sequence[Any]]) -> None:
         self._run_queries = run_queries
         self._queue = ProcessLocal(lambda: _BatchQueue(self._answer_batch))
 
@@ -338,7 +312,4 @@ class BatchReader(_Batcher):
             if len(queries) == 1:
                 return [error]
         middle = len(queries) // 2
-        return [
-            *self._answer_batch(queries[:middle]),
-            *self._answer_batch(queries[middle:]),
-        ]
+        return [*self._answer_batch(queries[:middle]), *self._answer_batch(queries[middle:])]

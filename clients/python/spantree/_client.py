@@ -25,17 +25,13 @@ def _encode_graph(
     max_count: int | None = None,
 ) -> tuple[EncodedUpdates, range]:
     """Returns the puts, and those of their link ids that must not be in use."""
-    first_id = (
-        1 if first_link_id is None else convert_id("first_link_id", first_link_id)
-    )
+    first_id = 1 if first_link_id is None else convert_id("first_link_id", first_link_id)
     updates = EncodedUpdates(links, columns or {}, first_id, max_count)
     if first_link_id is not None and updates.numbered_count < len(updates.objects):
         raise ValueError(
             "the links have ids; omit first_link_id, or pass columns={'link_id': None}"
         )
-    return updates, range(
-        first_id, first_id + (0 if replace else updates.numbered_count)
-    )
+    return updates, range(first_id, first_id + (0 if replace else updates.numbered_count))
 
 
 class Client:
@@ -80,9 +76,7 @@ class Client:
         ca_file = os.fspath(ca_file) if ca_file else os.environ.get("SPANTREE_CA_FILE")
         urls = [
             parse_url(endpoint.strip(), "https" if ca_file else "http")
-            for endpoint in (
-                endpoints.split(",") if isinstance(endpoints, str) else endpoints
-            )
+            for endpoint in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)
         ]
         uses_tls = any(url.scheme == "https" for url in urls)
         token_file = os.fspath(token_file) if token_file else None
@@ -130,11 +124,7 @@ class Client:
         return self._writer.write_graph(updates, unused_ids, literal_names)
 
     def apply_updates(
-        self,
-        updates: Iterable[Any],
-        *,
-        columns: Columns | None = None,
-        literal_names: bool = False,
+        self, updates: Iterable[Any], *, columns: Columns | None = None, literal_names: bool = False
     ) -> model.WriteResult:
         """Applies Put, Delete and Reprice objects, or rows or a DataFrame with an op field.
 
@@ -142,9 +132,7 @@ class Client:
         """
         encoded = EncodedUpdates(updates, columns or {}, None)
         self._write_order.select_queue(None)
-        return self._writer.write_rows(
-            encoded.objects, literal_names, encoded.site_texts
-        )
+        return self._writer.write_rows(encoded.objects, literal_names, encoded.site_texts)
 
     def run_what_if(
         self,
@@ -173,9 +161,7 @@ class Client:
         if not scenario.objects:
             raise ValueError("updates is empty; expected at least one row")
         if len(scenario.objects) > max_count:
-            raise ValueError(
-                f"updates has more than {max_count} rows, the limit of a what-if"
-            )
+            raise ValueError(f"updates has more than {max_count} rows, the limit of a what-if")
 
         def fetch_links(request: dict[str, Any], is_first: bool) -> Any:
             body = encode_json(request).encode()
@@ -190,9 +176,7 @@ class Client:
 
     def list_sources(self) -> list[model.Source]:
         """Linearizable, and fences no writer."""
-        return list(
-            map(decode_source, self._reader.fetch_json("/v1/sources")["sources"])
-        )
+        return list(map(decode_source, self._reader.fetch_json("/v1/sources")["sources"]))
 
     def delete_source(self, name: str) -> None:
         """Fences the source's writer and removes its offset. Its links stay."""
@@ -203,12 +187,10 @@ class Client:
         indices, first_index = [], 0
         for versions in result.version_ranges:
             response = self._reader.fetch_json(
-                f"/v1/no-ops?first_version={versions[0]}&version={versions[-1]}",
-                may_be_stale=True,
+                f"/v1/no-ops?first_version={versions[0]}&version={versions[-1]}", may_be_stale=True
             )
             indices += [
-                first_index + versions.index(version)
-                for version in response["no_op_versions"]
+                first_index + versions.index(version) for version in response["no_op_versions"]
             ]
             first_index += len(versions)
         return indices
@@ -251,10 +233,7 @@ class Client:
         """Returns the most expensive link on the tree path."""
         sites = convert_sites(site_a, site_b)
         return self._read_links(
-            model.PathMax,
-            "/v1/tree/path-max",
-            ReadOptions(min_version, consistency),
-            **sites,
+            model.PathMax, "/v1/tree/path-max", ReadOptions(min_version, consistency), **sites
         )
 
     def get_path(
@@ -278,9 +257,7 @@ class Client:
         consistency: Consistency | None = None,
     ) -> model.LinkDetails:
         path = f"/v1/links/{convert_id('link_id', link_id)}"
-        return self._read_links(
-            model.LinkDetails, path, ReadOptions(min_version, consistency)
-        )
+        return self._read_links(model.LinkDetails, path, ReadOptions(min_version, consistency))
 
     def get_tolerance(
         self,
@@ -290,9 +267,7 @@ class Client:
         consistency: Consistency | None = None,
     ) -> model.Tolerance:
         path = f"/v1/links/{convert_id('link_id', link_id)}/tolerance"
-        return self._read_links(
-            model.Tolerance, path, ReadOptions(min_version, consistency)
-        )
+        return self._read_links(model.Tolerance, path, ReadOptions(min_version, consistency))
 
     def get_tolerances(
         self,
@@ -362,14 +337,8 @@ class Client:
         return dict(self._reader.fetch_json("/v1/status"))
 
     def _read_links(
-        self,
-        answer_type: type[Answer],
-        path: str,
-        options: ReadOptions,
-        **parameters: Any,
+        self, answer_type: type[Answer], path: str, options: ReadOptions, **parameters: Any
     ) -> Answer:
         """Reads an answer that contains links, whose sites may have names."""
         parameters["names"] = self._reader.names_flag
-        return make_decoder(answer_type)(
-            self._reader.read_json(path, options, **parameters)
-        )
+        return make_decoder(answer_type)(self._reader.read_json(path, options, **parameters))

@@ -10,13 +10,7 @@ from typing import Any
 
 # The attributes by which categorical, sparse, masked and Arrow dtypes name the type of their
 # values. The last two are those of Arrow's dictionary, run-end-encoded and extension types.
-_INNER_TYPE_ATTRIBUTES = (
-    "subtype",
-    "pyarrow_dtype",
-    "numpy_dtype",
-    "value_type",
-    "storage_type",
-)
+_INNER_TYPE_ATTRIBUTES = ("subtype", "pyarrow_dtype", "numpy_dtype", "value_type", "storage_type")
 # From the names in NumPy and Arrow to those in NumPy.
 _NARROW_FLOAT_TYPES = {
     "float16": "float16",
@@ -62,18 +56,12 @@ def select_widened_costs(values: list[float]) -> list[float]:
         if bits % (1 << 21) == 0 and bits % (1 << 41) != 0
     }
     long_values = [each for each in coarse_values if float(f"{each:.15g}") != each]
-    widened_values = sorted(
-        each for each in long_values if _round_to_float32(each) == each
-    )
+    widened_values = sorted(each for each in long_values if _round_to_float32(each) == each)
     if not widened_values:
         return []
     distinct_count = len(set(filter(math.isfinite, values)))
     is_frequent = len(widened_values) * _MAX_VALUES_PER_WIDENED_VALUE >= distinct_count
-    return (
-        widened_values
-        if is_frequent and len(widened_values) > 0.8 * len(long_values)
-        else []
-    )
+    return widened_values if is_frequent and len(widened_values) > 0.8 * len(long_values) else []
 
 
 def find_widened_value(values: list[float], is_cost: bool) -> float | None:
@@ -103,17 +91,9 @@ def read_column(column: Any, is_cost: bool) -> list[Any]:
     type_name = _get_value_type_name(column.dtype)
     if type_name in _NARROW_FLOAT_TYPES:
         float_type = getattr(sys.modules["numpy"], _NARROW_FLOAT_TYPES[type_name])
-        return [
-            float_type(value) if isinstance(value, float) else value for value in values
-        ]
+        return [float_type(value) if isinstance(value, float) else value for value in values]
     pandas = sys.modules["pandas"]
-    is_stored_as_index = isinstance(column, pandas.Index) or hasattr(
-        column.dtype, "categories"
-    )
-    if (
-        type_name == "float64"
-        and is_stored_as_index
-        and pandas.__version__.startswith("1.")
-    ):
+    is_stored_as_index = isinstance(column, pandas.Index) or hasattr(column.dtype, "categories")
+    if type_name == "float64" and is_stored_as_index and pandas.__version__.startswith("1."):
         _check_not_widened(column.name, values, is_cost)
     return values

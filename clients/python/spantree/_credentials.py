@@ -17,15 +17,9 @@ def _format_authorization(token: str | None) -> dict[str, str]:
 
 class Credentials:
     def __init__(
-        self,
-        token: str | None,
-        token_file: str | None,
-        ca_file: str | None,
-        uses_tls: bool,
+        self, token: str | None, token_file: str | None, ca_file: str | None, uses_tls: bool
     ) -> None:
-        self._token_file = (
-            os.path.abspath(token_file) if token_file and token is None else None
-        )
+        self._token_file = os.path.abspath(token_file) if token_file and token is None else None
         self._ca_file = os.path.abspath(ca_file) if ca_file else None
         self._arguments = token, self._token_file, self._ca_file, uses_tls
         if self._token_file:
@@ -62,7 +56,5 @@ class Credentials:
         content = pathlib.Path(self._ca_file).read_bytes() if self._ca_file else b""
         if content != self._authority[0]:
             context = ssl.create_default_context(cafile=self._ca_file)
-            context.verify_flags |= (
-                ssl.VERIFY_X509_PARTIAL_CHAIN
-            )  # It may be an intermediate CA.
+            context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # It may be an intermediate CA.
             self._authority = content, context

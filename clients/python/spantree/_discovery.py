@@ -41,17 +41,12 @@ class Discovery:
         """Raises the errors of the connection, which the caller's request would meet too."""
         now = time.monotonic()
         # The time of an unpickled copy may be from another machine's clock.
-        is_due = (
-            self._refresh_time is None
-            or abs(now - self._refresh_time) > _REFRESH_INTERVAL_S
-        )
+        is_due = self._refresh_time is None or abs(now - self._refresh_time) > _REFRESH_INTERVAL_S
         if not self._is_enabled or not is_due:
             return
         self._refresh_time = now
         try:
-            with endpoint.open_response(
-                "GET", "/v1/endpoints", None, handle_wait
-            ) as response:
+            with endpoint.open_response("GET", "/v1/endpoints", None, handle_wait) as response:
                 answer = json.loads(response.read())
             own_url = parse_url(answer["own_endpoint"])
             # Otherwise the endpoint is a proxy or a tunnel. The advertised addresses may then

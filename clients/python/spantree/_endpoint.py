@@ -17,12 +17,7 @@ from ._resolver import WaitHandler
 # A node closes an idle connection after 60 s.
 _MAX_CONNECTION_IDLE_S = 20.0
 # For responses of a proxy, which have no error object or one with codes of their own.
-_CODES_BY_STATUS = {
-    401: "unauthenticated",
-    403: "forbidden",
-    413: "too_large",
-    429: "overloaded",
-}
+_CODES_BY_STATUS = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
 # With status 503, a node's codes for a request that it has not applied.
 _REFUSAL_CODES = ("unavailable", "disk_full", "memory_full")
 
@@ -38,16 +33,9 @@ class Url(NamedTuple):
 
 def parse_url(text: str, default_scheme: str = "http") -> Url:
     url = urlsplit(text if "://" in text else f"{default_scheme}://{text}")
-    if (
-        url.scheme not in ("http", "https")
-        or not url.hostname
-        or url.path[1:]
-        or url.port == 0
-    ):
+    if url.scheme not in ("http", "https") or not url.hostname or url.path[1:] or url.port == 0:
         raise ValueError(f"endpoint {text!r} is not http[s]://HOST:PORT")
-    return Url(
-        url.scheme, url.hostname, url.port or (443 if url.scheme == "https" else 80)
-    )
+    return Url(url.scheme, url.hostname, url.port or (443 if url.scheme == "https" else 80))
 
 
 def _is_loopback(host: str) -> bool:
@@ -64,9 +52,7 @@ def is_confidential(url: Url) -> bool:
 def _read_error(response: http.client.HTTPResponse) -> SpantreeError:
     body = response.read()
     status = response.status
-    error_type = (
-        RetryableError if status in (408, 429) or status >= 500 else SpantreeError
-    )
+    error_type = RetryableError if status in (408, 429) or status >= 500 else SpantreeError
     try:
         error = json.loads(body)["error"]
         code, message = error["code"], error["message"]
@@ -87,23 +73,17 @@ class ConnectError(ConnectionError):
 
 class _Connection(http.client.HTTPConnection):
     sock: PollingSocket
-    auto_open = (
-        0  # A reconnection would bypass TLS and the verification of the cluster id.
-    )
+    auto_open = 0  # A reconnection would bypass TLS and the verification of the cluster id.
 
 
 class Endpoint:
-    def __init__(
-        self, url: Url, credentials: Credentials, cluster_id: str | None = None
-    ) -> None:
+    def __init__(self, url: Url, credentials: Credentials, cluster_id: str | None = None) -> None:
         """A discovered endpoint has a `cluster_id`, which each new connection verifies first."""
         self.url = url
         self.cluster_id = cluster_id
         self._credentials = credentials
         # Only a certificate authenticates a host that the user has not named.
-        self._receives_token = (
-            is_confidential(url) if cluster_id is None else url.scheme == "https"
-        )
+        self._receives_token = is_confidential(url) if cluster_id is None else url.scheme == "https"
         self._idle_connections = IdlePool[_Connection]()
 
     def close_connections(self) -> None:
@@ -131,9 +111,7 @@ class Endpoint:
             with connection.getresponse() as response:
                 # http.client accepts the end of file as the end of the header.
                 if socket.is_at_end_of_file:
-                    raise http.client.RemoteDisconnected(
-                        "the response ends inside its header"
-                    )
+                    raise http.client.RemoteDisconnected("the response ends inside its header")
                 if response.status not in (200, 202):
                     error = _read_error(response)
                     if response.status == 401 and self._receives_token:
@@ -156,9 +134,7 @@ class Endpoint:
                 return connection
             connection.sock.close_descriptor()
         scheme, host, port = self.url
-        tls_context = (
-            self._credentials.load_tls_context() if scheme == "https" else None
-        )
+        tls_context = self._credentials.load_tls_context() if scheme == "https" else None
         connection = _Connection(host, port)
         try:
             connection.sock = PollingSocket(host, port, tls_context, handle_wait)
@@ -173,9 +149,7 @@ class Endpoint:
         try:
             connection.request("GET", "/v1/cluster-id")
             with connection.getresponse() as response:
-                is_verified = (
-                    json.loads(response.read(1024))["cluster_id"] == self.cluster_id
-                )
+                is_verified = json.loads(response.read(1024))["cluster_id"] == self.cluster_id
             is_verified &= connection.sock is not None
         except (ValueError, LookupError, TypeError):
             pass  # Another kind of server has the address.
@@ -183,6 +157,4 @@ class Endpoint:
             if not is_verified:
                 socket.close_descriptor()
         if not is_verified:
-            raise ConnectionError(
-                f"the server is not a node of cluster {self.cluster_id}"
-            )
+            raise ConnectionError(f"the server is not a node of cluster {self.cluster_id}")

@@ -43,17 +43,12 @@ class LinkStream:
     def __iter__(self) -> Iterator[model.Link]:
         # A name has no line break, but may have characters at which str.splitlines splits.
         rows = csv.reader(
-            line
-            for block in self._read_blocks()
-            for line in block[:-1].decode().split("\n")
+            line for block in self._read_blocks() for line in block[:-1].decode().split("\n")
         )
         next(rows)
         for link_id, site_a, site_b, cost in rows:
             yield model.Link(
-                int(link_id),
-                decode_csv_site(site_a),
-                decode_csv_site(site_b),
-                Decimal(cost),
+                int(link_id), decode_csv_site(site_a), decode_csv_site(site_b), Decimal(cost)
             )
 
     def write_csv(self, output: BinaryIO) -> int:
@@ -77,9 +72,7 @@ class LinkStream:
 
     def _read_blocks(self) -> Iterator[bytes]:
         if self._is_used:
-            raise ValueError(
-                "a LinkStream can be read only once; keep list(stream) instead"
-            )
+            raise ValueError("a LinkStream can be read only once; keep list(stream) instead")
         self._is_used = True
         yield from self._blocks
         if self._is_closed:
@@ -88,27 +81,18 @@ class LinkStream:
 
 def encode_sites(reader: Reader, sites: Iterable[model.Site]) -> bytes:
     if isinstance(sites, (str, bytes)) or not isinstance(sites, Iterable):
-        raise ValueError(
-            f"sites {sites!r} is not a collection of sites; pass [{sites!r}]"
-        )
-    rows = [
-        {"site_a": convert_site("site", site)}
-        for site in islice(sites, _MAX_SITE_COUNT + 1)
-    ]
+        raise ValueError(f"sites {sites!r} is not a collection of sites; pass [{sites!r}]")
+    rows = [{"site_a": convert_site("site", site)} for site in islice(sites, _MAX_SITE_COUNT + 1)]
     if len(rows) > _MAX_SITE_COUNT:
         message = f"sites has more than {_MAX_SITE_COUNT} elements; divide it, or use export_graph"
         raise SpantreeError("too_large", message)
 
     def encode_rows(site_rows: list[dict[str, Any]]) -> bytes:
-        return encode_json(
-            {"sites": [{"site": row["site_a"]} for row in site_rows]}
-        ).encode()
+        return encode_json({"sites": [{"site": row["site_a"]} for row in site_rows]}).encode()
 
     if len(body := encode_rows(rows)) <= MAX_BODY_BYTES:
         return body
-    return encode_rows(
-        replace_site_names(rows, reader.fetch_json("/v1/sites")["sites"])
-    )
+    return encode_rows(replace_site_names(rows, reader.fetch_json("/v1/sites")["sites"]))
 
 
 def _read_whole_lines(response: Any) -> Blocks:
@@ -125,9 +109,7 @@ def _read_whole_lines(response: Any) -> Blocks:
             link_count += lines.count(b"\n") + 1
             yield lines + newline
     if rest or link_count != expected_count:
-        message = (
-            f"it has {max(link_count, 0)} links, and its Spantree-Link-Count header is"
-        )
+        message = f"it has {max(link_count, 0)} links, and its Spantree-Link-Count header is"
         raise RetryableError("unavailable", f"{message} {expected_count}")
 
 
@@ -169,7 +151,5 @@ def open_link_stream(
 
     path = "/v1/links" if body is None else "/v1/sites/links"
     return LinkStream(
-        *reader.read_above_floor(
-            path, {"names": reader.names_flag}, body, options, open_stream
-        )
+        *reader.read_above_floor(path, {"names": reader.names_flag}, body, options, open_stream)
     )

@@ -167,11 +167,7 @@ class TreeChange:
     @property
     def repriced(self) -> list[RepricedLink]:
         costs = {link[:3]: link.cost for link in self.removed}
-        return [
-            RepricedLink(*link, costs[link[:3]])
-            for link in self.added
-            if link[:3] in costs
-        ]
+        return [RepricedLink(*link, costs[link[:3]]) for link in self.added if link[:3] in costs]
 
 
 def _subtract_ignoring_costs(links: list[Link], other_links: list[Link]) -> list[Link]:
@@ -217,11 +213,7 @@ class Tree:
         import pandas
 
         frame = pandas.DataFrame(self.links, columns=Link._fields, dtype=object)
-        return (
-            frame
-            if cost_type is Decimal
-            else frame.assign(cost=frame["cost"].map(cost_type))
-        )
+        return frame if cost_type is Decimal else frame.assign(cost=frame["cost"].map(cost_type))
 
     def to_networkx(self, cost_type: Callable[[Decimal], object] = Decimal) -> Any:
         """Returns a networkx.Graph whose edges have the attributes link_id and weight.

@@ -19,11 +19,7 @@ class PollingSocket:
     """Calls `handle_wait` once per poll interval while it is blocked."""
 
     def __init__(
-        self,
-        host: str,
-        port: int,
-        tls_context: ssl.SSLContext | None,
-        handle_wait: WaitHandler,
+        self, host: str, port: int, tls_context: ssl.SSLContext | None, handle_wait: WaitHandler
     ) -> None:
         self.handle_wait = handle_wait
         self.is_at_end_of_file = False
@@ -101,9 +97,7 @@ class PollingSocket:
             try:
                 return call(*arguments)
             except TimeoutError as error:
-                if (
-                    error.errno == errno.ETIMEDOUT
-                ):  # The kernel has aborted the connection.
+                if error.errno == errno.ETIMEDOUT:  # The kernel has aborted the connection.
                     raise
             self.handle_wait(time.monotonic() - start_time)
 

@@ -15,13 +15,7 @@ from urllib.parse import quote, urlencode
 from . import _model as model
 from ._errors import LostVersionError, Retention, RetryableError, SpantreeError
 from ._process import ProcessLocal, get_process_key
-from ._transport import (
-    MAX_BODY_BYTES,
-    MIN_ATTEMPT_TIMEOUT_S,
-    Request,
-    RetryState,
-    Transport,
-)
+from ._transport import MAX_BODY_BYTES, MIN_ATTEMPT_TIMEOUT_S, Request, RetryState, Transport
 from ._updates import EncodedUpdates, encode_updates_body
 from ._values import (
     convert_id,
@@ -55,9 +49,7 @@ class ReadOptions:
 
     def __post_init__(self) -> None:
         if self.consistency not in (None, "linearizable", "local"):
-            raise ValueError(
-                f"consistency {self.consistency!r} is not 'linearizable' or 'local'"
-            )
+            raise ValueError(f"consistency {self.consistency!r} is not 'linearizable' or 'local'")
 
 
 def make_local_total_request(min_version: int) -> Request:
@@ -67,10 +59,7 @@ def make_local_total_request(min_version: int) -> Request:
 
 
 def convert_sites(site_a: model.Site, site_b: model.Site) -> dict[str, Any]:
-    return {
-        "site_a": convert_site("site_a", site_a),
-        "site_b": convert_site("site_b", site_b),
-    }
+    return {"site_a": convert_site("site_a", site_a), "site_b": convert_site("site_b", site_b)}
 
 
 def encode_query(query: model.Query) -> EncodedQuery:
@@ -109,20 +98,14 @@ def _parse_watch_line(line: bytes) -> Any:
     """Returns an empty dictionary for a heartbeat."""
     message = json.loads(line) if line.strip() else {}
     if error := message.get("error"):
-        error_type = (
-            SpantreeError if error["code"] == "history_truncated" else RetryableError
-        )
+        error_type = SpantreeError if error["code"] == "history_truncated" else RetryableError
         raise error_type(error["code"], error["message"])
     return message
 
 
 class Reader:
     def __init__(
-        self,
-        transport: Transport,
-        timeout_s: float,
-        is_linearizable: bool,
-        has_site_names: bool,
+        self, transport: Transport, timeout_s: float, is_linearizable: bool, has_site_names: bool
     ) -> None:
         self.version_floor: int | None = None
         self.names_flag = "true" if has_site_names else "false"
@@ -173,9 +156,7 @@ class Reader:
             )
             cluster_id = headers["Spantree-Cluster-Id"]
             if cluster_id and self._floor_cluster_id not in (None, cluster_id):
-                raise SpantreeError(
-                    "history_truncated", f"the cluster id is now {cluster_id}"
-                )
+                raise SpantreeError("history_truncated", f"the cluster id is now {cluster_id}")
             return current_version
 
         try:
@@ -206,9 +187,7 @@ class Reader:
             self._await_version(floor)
         self._floor_cluster_id = cluster_id
 
-    def fetch_json(
-        self, target: str, content: object = None, may_be_stale: bool = False
-    ) -> Any:
+    def fetch_json(self, target: str, content: object = None, may_be_stale: bool = False) -> Any:
         """Sends a request that neither uses nor raises the version floor."""
         body = None if content is None else encode_json(content).encode()
         request = Request("POST" if body else "GET", target, body, may_be_stale)
@@ -244,9 +223,7 @@ class Reader:
             sites = self.fetch_json("/v1/sites")["sites"]
             updates = replace_site_names(json.loads(body)["updates"], sites)
             body = encode_json({"updates": updates}).encode()
-        has_names = any(
-            isinstance(decode_site(text), str) for text in scenario.site_texts
-        )
+        has_names = any(isinstance(decode_site(text), str) for text in scenario.site_texts)
         response = self.read_json(
             "/v1/what-if",
             options,
@@ -258,20 +235,13 @@ class Reader:
 
     def export_tree(self, options: ReadOptions) -> model.Tree:
         version, body = self._send_read(
-            "/v1/tree/links",
-            {"names": self.names_flag},
-            None,
-            options,
-            _parse_export_response,
+            "/v1/tree/links", {"names": self.names_flag}, None, options, _parse_export_response
         )
         rows = csv.reader(io.TextIOWrapper(io.BytesIO(body), "utf-8", newline=""))
         next(rows)
         links = [
             model.Link(
-                int(link_id),
-                decode_csv_site(site_a),
-                decode_csv_site(site_b),
-                Decimal(cost),
+                int(link_id), decode_csv_site(site_a), decode_csv_site(site_b), Decimal(cost)
             )
             for link_id, site_a, site_b, cost in rows
         ]
@@ -287,13 +257,9 @@ class Reader:
         # A version up to the floor, such as an export's, belongs to the cluster that was last used.
         version = convert_id("from_version", from_version)
         is_known = 0 < version <= (self.version_floor or 0)
-        return self._iterate_changes(
-            version, self._floor_cluster_id if is_known else None
-        )
+        return self._iterate_changes(version, self._floor_cluster_id if is_known else None)
 
-    def _iterate_changes(
-        self, version: int, cluster_id: str | None
-    ) -> Iterator[model.TreeChange]:
+    def _iterate_changes(self, version: int, cluster_id: str | None) -> Iterator[model.TreeChange]:
         decode_change = make_decoder(model.TreeChange)
         # An idle feed sends its header and its heartbeats only every 0.5 s.
         state = RetryState(max(self._timeout_s, MIN_ATTEMPT_TIMEOUT_S))
@@ -315,9 +281,7 @@ class Reader:
                     # A forked child resumes on a connection of its own.
                     while process_key == get_process_key():
                         if not (line := response.readline()).endswith(b"\n"):
-                            raise RetryableError(
-                                "unavailable", "the node has ended the watch"
-                            )
+                            raise RetryableError("unavailable", "the node has ended the watch")
                         if message := _parse_watch_line(line):
                             self.check_cluster(response.headers)
                             self.raise_floor(version := message["version"])
@@ -328,9 +292,7 @@ class Reader:
                 self._transport.wait_before_retry(state, failure)
 
     def _await_version(self, version: int) -> None:
-        self._transport.send_request(
-            make_local_total_request(version), RetryState(self._timeout_s)
-        )
+        self._transport.send_request(make_local_total_request(version), RetryState(self._timeout_s))
 
     def _send_read(
         self,
@@ -357,16 +319,12 @@ class Reader:
         floor = self.version_floor
         if options.min_version is not None:
             # The node must see the caller's value, which may be lost although the floor is not.
-            parameters["min_version"] = min_version = convert_id(
-                "min_version", options.min_version
-            )
+            parameters["min_version"] = min_version = convert_id("min_version", options.min_version)
             floor = max(min_version, floor or 0)
         if options.consistency is not None:
             is_local = options.consistency == "local"
         else:
-            is_local = (
-                options.min_version if self._is_linearizable else floor
-            ) is not None
+            is_local = (options.min_version if self._is_linearizable else floor) is not None
         state = RetryState(self._timeout_s)
         while True:
             if is_local:

@@ -26,9 +26,7 @@ class _Lookup(threading.Thread):
         # A host whose lookup hangs occupies one thread, however many attempts it has.
         _pending_lookups.get_value()[self._host_and_port] = self
         try:
-            self.outcome = socket.getaddrinfo(
-                *self._host_and_port, type=socket.SOCK_STREAM
-            )
+            self.outcome = socket.getaddrinfo(*self._host_and_port, type=socket.SOCK_STREAM)
         except (OSError, UnicodeError) as error:
             self.outcome = error
         _pending_lookups.get_value().pop(self._host_and_port, None)

@@ -24,51 +24,33 @@ class TableError(ValueError):
 
 class FieldCountCheck:
     """csv.DictReader lists the fields beyond the header under the key None. If the header ends with
-    a delimiter, the last key is "", whose value is None in a row without that delimiter.
-    """
+    a delimiter, the last key is "", whose value is None in a row without that delimiter."""
 
     def __init__(self, is_dict_reader: bool) -> None:
-        self._is_dict_reader = (
-            is_dict_reader  # Elsewhere None is a value, and no absent field.
-        )
+        self._is_dict_reader = is_dict_reader  # Elsewhere None is a value, and no absent field.
         self._untitled_count: int | None = None  # Of every put and reprice.
         self._max_untitled_count = 0  # Including the deletes.
-        self._delete_counts = set[
-            int
-        ]()  # Of the deletes that have a field for each title.
+        self._delete_counts = set[int]()  # Of the deletes that have a field for each title.
         self._has_shifted_cost = False
         self._has_fractional_id = False
         self._has_shifted_fractional_id = False
 
-    def add_row(
-        self, row: Mapping[Any, Any], operation: Any, field_titles: list[Any]
-    ) -> None:
-        if (
-            self._is_dict_reader
-            and None in row.values()
-            and str(operation).lower() != "delete"
-        ):
-            if absent_titles := [
-                title for title in row if title and row[title] is None
-            ]:
+    def add_row(self, row: Mapping[Any, Any], operation: Any, field_titles: list[Any]) -> None:
+        if self._is_dict_reader and None in row.values() and str(operation).lower() != "delete":
+            if absent_titles := [title for title in row if title and row[title] is None]:
                 raise ValueError(
                     f"the row has no fields for {absent_titles}, so its values may be in the wrong "
                     "columns; complete it, or pass restval='' to csv.DictReader"
                 )
         surplus_fields = row.get(None) or ()
         count = len(surplus_fields)
-        if (
-            row.get("") is not None
-            and [title for title in row if title is not None][-1] == ""
-        ):
+        if row.get("") is not None and [title for title in row if title is not None][-1] == "":
             count += 1
         if count == 0 == self._untitled_count:
             return
         is_delete = str(operation).lower() == "delete"
         is_complete = not is_delete
-        if is_delete and all(
-            value is not None for title, value in row.items() if title
-        ):
+        if is_delete and all(value is not None for title, value in row.items() if title):
             self._delete_counts.add(count)
             # If the last column holds a field, a shifted row has a surplus value in any case.
             is_complete = list(row)[-1] not in (None, "", *field_titles)
@@ -91,9 +73,7 @@ class FieldCountCheck:
         titles = [title for title in row if title is not None]
         if titles[-1] in field_titles:
             return
-        shifted_row = {
-            title: str(row[next_title]) for title, next_title in zip(titles, titles[1:])
-        }
+        shifted_row = {title: str(row[next_title]) for title, next_title in zip(titles, titles[1:])}
         *ids, cost = (shifted_row.get(title, "") for title in field_titles[1:])
         self._has_shifted_cost |= bool(_NUMBER.fullmatch(cost))
         self._has_shifted_fractional_id |= any(map(_FRACTION.fullmatch, ids))
@@ -123,9 +103,7 @@ class EdgeKeyCheck:
     def add_tuple(self, row: Sequence[Any]) -> None:
         if self._may_have_keys:
             sites = repr(row[0]), repr(row[1])  # An invalid site need not be hashable.
-            self._may_have_keys = (
-                type(row[2]) is int and row[2] == self._edge_counts[sites]
-            )
+            self._may_have_keys = type(row[2]) is int and row[2] == self._edge_counts[sites]
             self._edge_counts[sites] += 1
 
     def check_rows(self, row_count: int) -> None:
@@ -149,11 +127,7 @@ class WidenedFloatCheck:
         _, link_id, site_a, site_b, cost = fields
         if isinstance(cost, float):
             self._floats["cost"].append(cost)
-        if (
-            isinstance(link_id, float)
-            or isinstance(site_a, float)
-            or isinstance(site_b, float)
-        ):
+        if isinstance(link_id, float) or isinstance(site_a, float) or isinstance(site_b, float):
             for values, value in zip(self._floats.values(), (link_id, site_a, site_b)):
                 if isinstance(value, float):
                     values.append(value)
@@ -161,9 +135,7 @@ class WidenedFloatCheck:
     def check_rows(self, is_from_pandas: bool) -> None:
         for name, values in self._floats.items():
             # 1234567.25 and 20000000.0 are float32 values too, but also ordinary costs and ids.
-            value = (
-                find_widened_value(values, name == "cost") if is_from_pandas else None
-            )
+            value = find_widened_value(values, name == "cost") if is_from_pandas else None
             if values and not value and name == "cost":
                 value = next(iter(select_widened_costs(values)), None)
             if value:

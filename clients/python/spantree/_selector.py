@@ -79,9 +79,7 @@ def _start_probe_thread(send_probe: Callable[[], None]) -> threading.Thread | No
 
 
 class NodeSelector:
-    def __init__(
-        self, urls: Sequence[Url], credentials: Credentials, discovery: Discovery
-    ) -> None:
+    def __init__(self, urls: Sequence[Url], credentials: Credentials, discovery: Discovery) -> None:
         self._credentials = credentials
         self._discovery = discovery
         # Reentrant, because the garbage collector may close a client's sessions in any thread.
@@ -100,8 +98,7 @@ class NodeSelector:
     def close_connections(self) -> None:
         with self._lock:
             self._condition.wait_for(
-                lambda: not any(node.is_probing for node in self._nodes),
-                _MIN_PROBE_INTERVAL_S,
+                lambda: not any(node.is_probing for node in self._nodes), _MIN_PROBE_INTERVAL_S
             )
         for node in self._nodes:
             node.close_connections()
@@ -121,14 +118,10 @@ class NodeSelector:
         while node.confirmation_time < min_confirmation_time:
             with self._lock:
                 self._probe_with_alternatives(node)
-                latest = max(
-                    self._list_candidates(), key=lambda other: other.confirmation_time
-                )
+                latest = max(self._list_candidates(), key=lambda other: other.confirmation_time)
                 if latest.confirmation_time >= min_confirmation_time:
                     return latest
-                deadline = (
-                    min(node.suspicion_time, start_time) + 3 * self._probe_interval_s
-                )
+                deadline = min(node.suspicion_time, start_time) + 3 * self._probe_interval_s
                 if time.monotonic() < deadline:
                     self._condition.wait(_MIN_PROBE_INTERVAL_S / 5)
                     continue
@@ -146,15 +139,11 @@ class NodeSelector:
             for other in self._list_candidates()
         )
 
-    def record_response(
-        self, node: Node, start_time: float, is_confirmation: bool
-    ) -> None:
+    def record_response(self, node: Node, start_time: float, is_confirmation: bool) -> None:
         if (duration_s := time.monotonic() - start_time) < self._round_trip_s:
             self._round_trip_s = duration_s
             # A first response may have been slow for another reason than distance.
-            self._probe_interval_s = _MIN_PROBE_INTERVAL_S + min(
-                duration_s, _PROBE_TIMEOUT_S / 4
-            )
+            self._probe_interval_s = _MIN_PROBE_INTERVAL_S + min(duration_s, _PROBE_TIMEOUT_S / 4)
         node.answer_time = time.monotonic()
         if is_confirmation and start_time > node.confirmation_time:
             node.confirmation_time, node.suspicion_time = start_time, math.inf
@@ -179,10 +168,7 @@ class NodeSelector:
                 return
             nodes = {node.url: node for node in self._configured_nodes}
             for node in self._nodes:
-                if (
-                    node.cluster_id == node_list.cluster_id
-                    and node.url in node_list.urls
-                ):
+                if node.cluster_id == node_list.cluster_id and node.url in node_list.urls:
                     nodes[node.url] = node
                 elif node.cluster_id is not None:
                     node.close_connections()
@@ -195,10 +181,7 @@ class NodeSelector:
         return [self._configured_nodes[0], *self._nodes[:_MAX_BALANCED_NODE_COUNT]]
 
     def _is_responsive(self, node: Node) -> bool:
-        return (
-            node.is_healthy
-            and time.monotonic() - node.suspicion_time < self._probe_interval_s
-        )
+        return node.is_healthy and time.monotonic() - node.suspicion_time < self._probe_interval_s
 
     def _find_responsive_node(self) -> Node | None:
         now = time.monotonic()
@@ -215,28 +198,20 @@ class NodeSelector:
 
     def _find_fallback_node(self) -> Node:
         nodes = self._configured_nodes + self._nodes[:_MAX_BALANCED_NODE_COUNT]
-        return min(
-            nodes, key=lambda node: (not self._is_responsive(node), node.failure_time)
-        )
+        return min(nodes, key=lambda node: (not self._is_responsive(node), node.failure_time))
 
     def _find_answering_node(self) -> Node | None:
         """A refusal and silence are both failures, but only a silent node cannot serve any read."""
-        nodes = dict.fromkeys(
-            self._configured_nodes + self._nodes[:_MAX_BALANCED_NODE_COUNT]
-        )
+        nodes = dict.fromkeys(self._configured_nodes + self._nodes[:_MAX_BALANCED_NODE_COUNT])
         start_time, interval_s = time.monotonic(), self._probe_interval_s
         for node in nodes:
-            is_probing = (
-                node.replica_probe is not None and node.replica_probe.is_alive()
-            )
+            is_probing = node.replica_probe is not None and node.replica_probe.is_alive()
             if not is_probing and start_time - node.answer_time >= interval_s:
                 send_probe = functools.partial(self._send_replica_probe, node)
                 node.replica_probe = _start_probe_thread(send_probe)
         while True:
             answering_nodes = [
-                node
-                for node in nodes
-                if node.answer_time >= start_time - 3 * interval_s
+                node for node in nodes if node.answer_time >= start_time - 3 * interval_s
             ]
             if answering_nodes:
                 return min(answering_nodes, key=lambda node: node.failure_time)
@@ -263,20 +238,14 @@ class NodeSelector:
     def _send_replica_probe(self, node: Node) -> None:
         target = "/v1/tree?consistency=local"
         with suppress(OSError, http.client.HTTPException, SpantreeError):
-            with node.open_response(
-                "GET", target, None, _check_probe_timeout
-            ) as response:
+            with node.open_response("GET", target, None, _check_probe_timeout) as response:
                 response.read()
             node.answer_time = time.monotonic()
 
     def _send_probe(self, node: Node, start_time: float) -> None:
-        node.is_probing = (
-            True  # Set in this thread, which no KeyboardInterrupt can end.
-        )
+        node.is_probing = True  # Set in this thread, which no KeyboardInterrupt can end.
         try:
-            with node.open_response(
-                "GET", "/v1/tree", None, _check_probe_timeout
-            ) as response:
+            with node.open_response("GET", "/v1/tree", None, _check_probe_timeout) as response:
                 response.read()
             self.record_response(node, start_time, True)
         except (OSError, http.client.HTTPException, SpantreeError):

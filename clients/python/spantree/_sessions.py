@@ -63,18 +63,14 @@ class UnacknowledgedSessions:
         self._locks.pop(session_id, None)
 
 
-def _close_session(
-    transport: Transport, session_id: str, state: RetryState | None = None
-) -> None:
+def _close_session(transport: Transport, session_id: str, state: RetryState | None = None) -> None:
     """Without `state` it gives up within a second."""
     state = state or RetryState(_CLOSE_TIMEOUT_S, _CLOSE_ATTEMPT_COUNT)
     transport.send_request(Request("DELETE", f"/v1/sessions/{session_id}"), state)
 
 
 def _release_resources(
-    transport: Transport,
-    idle_sessions: IdlePool[Session],
-    unacknowledged: UnacknowledgedSessions,
+    transport: Transport, idle_sessions: IdlePool[Session], unacknowledged: UnacknowledgedSessions
 ) -> None:
     """Stops at the first session that the cluster does not close."""
     with suppress(SpantreeError):
@@ -130,9 +126,7 @@ class SessionPool:
         self._resources = transport, self._idle_sessions, unacknowledged
         # Unlike weakref.finalize, it also runs when a multiprocessing worker exits, and never
         # in a forked child.
-        multiprocessing.util.Finalize(
-            self, _release_resources, self._resources, exitpriority=0
-        )
+        multiprocessing.util.Finalize(self, _release_resources, self._resources, exitpriority=0)
 
     def release_resources(self) -> None:
         """Closes the sessions and connections that are not in use."""
@@ -171,13 +165,8 @@ class SessionPool:
         except SpantreeError as error:
             # Every node gives an invalid request the same answer.
             if state.may_be_applied and error.code != "invalid_argument":
-                if (
-                    error.code in ("session_expired", "sequence_conflict")
-                    and session.last_version
-                ):
-                    self._check_lost_version(
-                        session.last_version, max(state.get_remaining_s(), 0)
-                    )
+                if error.code in ("session_expired", "sequence_conflict") and session.last_version:
+                    self._check_lost_version(session.last_version, max(state.get_remaining_s(), 0))
                 raise SpantreeError("outcome_unknown", error.message) from None
             raise
         session.next_sequence += 1
@@ -194,13 +183,9 @@ class SessionPool:
             session = self._open_session(state)
         process_key = get_process_key()
         try:
-            target = (
-                f"{path}?{urlencode({'session': session.session_id, **parameters})}"
-            )
+            target = f"{path}?{urlencode({'session': session.session_id, **parameters})}"
             with _report_as_not_applied():
-                response = self._transport.send_request(
-                    Request("POST", target, b""), state
-                )
+                response = self._transport.send_request(Request("POST", target, b""), state)
             yield session, response
         finally:
             # The exit of a forked child must not end its parent's session.
@@ -236,9 +221,7 @@ class SessionPool:
 
     def _open_session(self, state: RetryState) -> Session:
         request = Request("POST", "/v1/sessions", b"")
-        headers, session = self._transport.fetch_response(
-            request, state, _parse_new_session
-        )
+        headers, session = self._transport.fetch_response(request, state, _parse_new_session)
         try:
             self._check_cluster(headers)
         except SpantreeError:

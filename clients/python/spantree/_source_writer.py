@@ -36,9 +36,7 @@ def _check_offset(offset: object) -> None:
     if not isinstance(offset, str):
         raise ValueError(f"offset {offset!r} is not a str")
     if not 0 < (byte_count := len(offset.encode())) <= _MAX_OFFSET_BYTES:
-        raise ValueError(
-            f"offset has {byte_count} bytes; expected 1 to {_MAX_OFFSET_BYTES}"
-        )
+        raise ValueError(f"offset has {byte_count} bytes; expected 1 to {_MAX_OFFSET_BYTES}")
 
 
 class SourceWriter:
@@ -81,11 +79,7 @@ class SourceWriter:
             self._resources.close()
 
     def apply_updates(
-        self,
-        updates: Iterable[Any],
-        *,
-        offset: str | None,
-        columns: Columns | None = None,
+        self, updates: Iterable[Any], *, offset: str | None, columns: Columns | None = None
     ) -> model.WriteResult:
         """Like Client.apply_updates. The last request also stores `offset`, unless that is None."""
         rows = EncodedUpdates(updates, columns or {}, None)
@@ -101,20 +95,14 @@ class SourceWriter:
         )
 
     def put_links(
-        self,
-        links: Iterable[Any],
-        *,
-        offset: str | None,
-        columns: Columns | None = None,
+        self, links: Iterable[Any], *, offset: str | None, columns: Columns | None = None
     ) -> model.WriteResult:
         """Like Client.put_links, with its bulk path, for links with ids. See apply_updates."""
         rows = EncodedUpdates(links, columns or {}, 1)
         if rows.numbered_count:
             raise ValueError("the links of a source need a link_id")
         return self._run_write(
-            lambda: self._writer.write_puts(
-                rows, self._literal_names, self._session, offset
-            ),
+            lambda: self._writer.write_puts(rows, self._literal_names, self._session, offset),
             offset,
         )
 
@@ -129,18 +117,12 @@ class SourceWriter:
         if offset is not None:
             _check_offset(offset)
         if self._process_key != get_process_key():
-            raise RuntimeError(
-                f"the source {self.name!r} was opened before a fork; open it again"
-            )
+            raise RuntimeError(f"the source {self.name!r} was opened before a fork; open it again")
         self._write_order.select_queue(None)
         with self._lock:
             if not self._can_write:
-                message = (
-                    f"the writer of the source {self.name!r} is closed or has failed"
-                )
-                raise WriteError(
-                    "session_expired", f"{message}; call open_source again"
-                )
+                message = f"the writer of the source {self.name!r} is closed or has failed"
+                raise WriteError("session_expired", f"{message}; call open_source again")
             # After any exception, a later offset would skip the updates of this call.
             self._can_write = False
             result = write()

@@ -66,16 +66,12 @@ def _parse_json(headers: Any, body: bytes) -> Any:
 
 
 class Transport:
-    def __init__(
-        self, urls: Sequence[Url], credentials: Credentials, discover_nodes: bool
-    ) -> None:
+    def __init__(self, urls: Sequence[Url], credentials: Credentials, discover_nodes: bool) -> None:
         if not urls:
             raise ValueError("endpoints is empty")
         for url in urls:
             if credentials.headers and not is_confidential(url):
-                raise ValueError(
-                    f"endpoint {url} would receive the token in clear text; use https"
-                )
+                raise ValueError(f"endpoint {url} would receive the token in clear text; use https")
         self._configured_urls = set(urls)
         self._discovery = Discovery(discover_nodes)
         self._selector = ProcessLocal(
@@ -101,9 +97,7 @@ class Transport:
     ) -> Content:
         """Repeats the request until `parse_response` accepts the headers and the body."""
         if (byte_count := len(request.body or b"")) > MAX_BODY_BYTES:
-            raise SpantreeError(
-                "too_large", f"the request has {byte_count} bytes, above 32 MiB"
-            )
+            raise SpantreeError("too_large", f"the request has {byte_count} bytes, above 32 MiB")
         while True:
             try:
                 with self.open_response(request, state) as response:
@@ -125,10 +119,7 @@ class Transport:
         method, target, body, may_be_stale = request
         selector = self._selector.get_value()
         node = selector.select_node(may_be_stale)
-        timeout_s = (
-            state.attempt_timeout_s
-            + len(body or b"") * _ATTEMPT_TIMEOUT_S_PER_BODY_BYTE
-        )
+        timeout_s = state.attempt_timeout_s + len(body or b"") * _ATTEMPT_TIMEOUT_S_PER_BODY_BYTE
         is_sent = False
         response_time: float | None = None
         expired_wait_s = 0.0
@@ -136,17 +127,10 @@ class Transport:
         def handle_wait(wait_s: float) -> None:
             nonlocal expired_wait_s
             # A response body that makes progress may take longer than the timeout.
-            remaining_s = (
-                state.timeout_s - wait_s if response_time else state.get_remaining_s()
-            )
+            remaining_s = state.timeout_s - wait_s if response_time else state.get_remaining_s()
             if wait_s >= timeout_s or (state.timeout_s > 0 and remaining_s <= 0):
-                state.attempt_timeout_s = min(
-                    2 * state.attempt_timeout_s, _MAX_ATTEMPT_TIMEOUT_S
-                )
-            elif (
-                selector.should_fail_over(node, wait_s)
-                and wait_s >= state.failover_timeout_s
-            ):
+                state.attempt_timeout_s = min(2 * state.attempt_timeout_s, _MAX_ATTEMPT_TIMEOUT_S)
+            elif selector.should_fail_over(node, wait_s) and wait_s >= state.failover_timeout_s:
                 state.failover_timeout_s *= 2
             else:
                 return
@@ -157,14 +141,10 @@ class Transport:
             self._discovery.refresh_if_due(node, handle_wait)
             is_sent, start_time = True, time.monotonic()
             generation = self._generation
-            with node.open_response(
-                method, target, body, handle_wait, generation
-            ) as response:
+            with node.open_response(method, target, body, handle_wait, generation) as response:
                 self._record_generation(response.headers, generation)
                 self._has_connected, response_time = True, time.monotonic()
-                selector.record_response(
-                    node, start_time, is_confirmation=not may_be_stale
-                )
+                selector.record_response(node, start_time, is_confirmation=not may_be_stale)
                 yield response
             return
         except RetryableError as error:
@@ -173,9 +153,7 @@ class Transport:
             state.refusal = failure = error
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error.__cause__, ssl.SSLCertVerificationError):
-                refusal = SpantreeError(
-                    "unauthenticated", f"{node.url}: {error}; check ca_file"
-                )
+                refusal = SpantreeError("unauthenticated", f"{node.url}: {error}; check ca_file")
                 # Another node may have a valid certificate.
                 if state.untrusted_urls >= {node.url, *self._configured_urls}:
                     raise refusal from None
@@ -190,9 +168,7 @@ class Transport:
         selector.record_failure(node)
         if response_time and state.failure_count == 0:
             # Otherwise a download that is longer than the timeout would have no retry.
-            download_s = (
-                time.monotonic() - max(response_time, state.start_time) - expired_wait_s
-            )
+            download_s = time.monotonic() - max(response_time, state.start_time) - expired_wait_s
             state.start_time += download_s
         raise failure
 
@@ -207,7 +183,9 @@ class Transport:
         with self._generation_lock.get_value():
             # The node has only checked that its generation continues `sent_generation`.
             if self._generation not in (sent_generation, generation):
-                message = f"generation {generation_id} has answered, but the client now uses another"
+                message = (
+                    f"generation {generation_id} has answered, but the client now uses another"
+                )
                 raise RetryableError("outcome_unknown", message)
             self._generation = generation
 

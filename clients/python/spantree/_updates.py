@@ -9,9 +9,7 @@ from ._sources import NO_LINK_ID, Columns, read_source
 from ._values import convert_id, encode_site, format_cost
 
 
-def _encode_put(
-    link_id: int, site_a: Any, site_b: Any, cost: Any, texts: dict[str, str]
-) -> str:
+def _encode_put(link_id: int, site_a: Any, site_b: Any, cost: Any, texts: dict[str, str]) -> str:
     return (
         f'{{"op":"put","link_id":{link_id},"cost":"{format_cost(cost)}",'
         f'"site_a":{encode_site("site_a", site_a, texts)},'
@@ -49,11 +47,7 @@ def _check_unused(operation: str, **values: Any) -> None:
 
 class EncodedUpdates:
     def __init__(
-        self,
-        source: Any,
-        columns: Columns,
-        first_link_id: int | None,
-        max_count: int | None = None,
+        self, source: Any, columns: Columns, first_link_id: int | None, max_count: int | None = None
     ) -> None:
         """With `first_link_id` the source is a graph: only puts, with distinct ids or none.
 
@@ -73,9 +67,7 @@ class EncodedUpdates:
         except ValueError as error:
             raise ValueError(f"row at index {len(self.objects)}: {error}") from None
 
-    def _encode_row(
-        self, operation: Any, link_id: Any, site_a: Any, site_b: Any, cost: Any
-    ) -> str:
+    def _encode_row(self, operation: Any, link_id: Any, site_a: Any, site_b: Any, cost: Any) -> str:
         link_id = self._convert_link_id(link_id)
         if (operation := str(operation).lower()) == "put":
             return _encode_put(link_id, site_a, site_b, cost, self.site_texts)
@@ -97,9 +89,7 @@ class EncodedUpdates:
     def _convert_link_id(self, value: Any) -> int:
         if self._first_link_id is None:
             if value is NO_LINK_ID:
-                raise ValueError(
-                    "link_id is missing; only a graph is numbered, by first_link_id"
-                )
+                raise ValueError("link_id is missing; only a graph is numbered, by first_link_id")
             return convert_id("link_id", value)
         if self._link_ids if value is NO_LINK_ID else self.numbered_count:
             raise ValueError("only some rows have a link_id")

@@ -34,12 +34,7 @@ def convert_id(field: str, value: Any) -> int:
         is_integer = value.isascii() and value.isdigit()
     else:
         is_integer = isinstance(value, (Real, Decimal)) and not isinstance(value, bool)
-        is_integer = (
-            is_integer
-            and value == value
-            and 0 <= value < math.inf
-            and int(value) == value
-        )
+        is_integer = is_integer and value == value and 0 <= value < math.inf and int(value) == value
     if not is_integer or int(value) >= _ID_LIMIT:
         raise ValueError(f"{field} {value!r} is not an unsigned 64-bit integer")
     is_float = not isinstance(value, (str, Integral, Decimal))
@@ -54,9 +49,7 @@ def convert_site(field: str, value: Any) -> Site:
     if not isinstance(value, str) or not value:
         return convert_id(field, value)
     if not value.isascii() and _SURROGATE.search(value):
-        raise ValueError(
-            f"{field} {value!r} has a surrogate, which UTF-8 cannot encode"
-        )
+        raise ValueError(f"{field} {value!r} has a surrogate, which UTF-8 cannot encode")
     return value
 
 
@@ -70,12 +63,7 @@ def encode_site(field: str, value: Any, encoded_texts: dict[str, str]) -> str:
 
 
 def collect_site_texts(rows: list[dict[str, Any]]) -> set[str]:
-    return {
-        row[key]
-        for row in rows
-        for key in _SITE_FIELDS
-        if isinstance(row.get(key), str)
-    }
+    return {row[key] for row in rows for key in _SITE_FIELDS if isinstance(row.get(key), str)}
 
 
 def replace_site_names(
@@ -84,13 +72,11 @@ def replace_site_names(
     """Returns the rows with the ids of the names in `sites`, which are matched as by a node."""
     ids_by_name = {site["name"]: site["site_id"] for site in sites}
     site_ids = {
-        text: ids_by_name.get(text)
-        or ids_by_name.get(unicodedata.normalize("NFC", text), text)
+        text: ids_by_name.get(text) or ids_by_name.get(unicodedata.normalize("NFC", text), text)
         for text in collect_site_texts(rows)
     }
     return [
-        row
-        | {key: site_ids[row[key]] for key in _SITE_FIELDS if row.get(key) in site_ids}
+        row | {key: site_ids[row[key]] for key in _SITE_FIELDS if row.get(key) in site_ids}
         for row in rows
     ]
 
@@ -134,19 +120,13 @@ def _decode_link(link: dict[str, str]) -> Link:
 def _decode_sites(texts: list[str]) -> Iterable[Site]:
     digits = "".join(texts)
     # Text order puts a name with a leading zero first.
-    if (
-        digits.isascii()
-        and digits.encode().isdigit()
-        and not min(texts).startswith("0")
-    ):
+    if digits.isascii() and digits.encode().isdigit() and not min(texts).startswith("0"):
         if max(site_ids := list(map(int, texts))) < _ID_LIMIT:
             return site_ids
     return map(decode_site, texts)
 
 
-def _decode_links(
-    link_type: type[Link | RepricedLink], links: list[dict[str, str]]
-) -> list[Any]:
+def _decode_links(link_type: type[Link | RepricedLink], links: list[dict[str, str]]) -> list[Any]:
     """Column by column, so that no Python function is called per link."""
     ids, sites_a, sites_b, *costs = (
         list(map(itemgetter(name), links)) for name in link_type._fields
@@ -158,14 +138,9 @@ def _decode_links(
 
 _FIELD_DECODERS: dict[str, Callable[[Any], object]] = {
     **dict.fromkeys(["link", "swap_link"], _decode_link),
-    **dict.fromkeys(
-        ["links", "removed", "added", "entered", "left"],
-        partial(_decode_links, Link),
-    ),
+    **dict.fromkeys(["links", "removed", "added", "entered", "left"], partial(_decode_links, Link)),
     "repriced": partial(_decode_links, RepricedLink),
-    **dict.fromkeys(
-        ["before", "after"], lambda summary: make_decoder(TreeSummary)(summary)
-    ),
+    **dict.fromkeys(["before", "after"], lambda summary: make_decoder(TreeSummary)(summary)),
     **dict.fromkeys(["total_cost", "swap_cost"], Decimal),
 }
 
@@ -173,8 +148,7 @@ _FIELD_DECODERS: dict[str, Callable[[Any], object]] = {
 def make_decoder(answer_type: type[Answer]) -> Callable[[Any], Answer]:
     """The fields of the dataclass `answer_type` have the names of the response's."""
     decoders = [
-        (field.name, _FIELD_DECODERS.get(field.name))
-        for field in dataclasses.fields(answer_type)
+        (field.name, _FIELD_DECODERS.get(field.name)) for field in dataclasses.fields(answer_type)
     ]
 
     def decode_answer(response: Any) -> Answer:

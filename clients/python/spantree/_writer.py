@@ -23,18 +23,12 @@ _MIN_BULK_ROW_COUNT = 1_000_000
 _BULK_TIMEOUT_S = 600.0
 
 
-def check_unused_ids(
-    link_ids: range, fetch_links: Callable[[dict[str, Any], bool], Any]
-) -> None:
+def check_unused_ids(link_ids: range, fetch_links: Callable[[dict[str, Any], bool], Any]) -> None:
     """fetch_links(request, is_first) returns the response of POST /v1/link-queries."""
     for start in range(0, len(link_ids), _MAX_LINKS_PER_QUERY):
-        queries = [
-            {"link_id": link_id} for link_id in link_ids[start:][:_MAX_LINKS_PER_QUERY]
-        ]
+        queries = [{"link_id": link_id} for link_id in link_ids[start:][:_MAX_LINKS_PER_QUERY]]
         response = fetch_links({"links": queries}, start == 0)
-        if links := [
-            result["link"] for result in response["results"] if result["link"]
-        ]:
+        if links := [result["link"] for result in response["results"] if result["link"]]:
             raise ValueError(
                 f"numbering from first_link_id={link_ids.start} would replace the stored link "
                 f"{links[0]['link_id']}; pass another first_link_id, or replace=True"
@@ -60,37 +54,27 @@ class Writer:
         self._sessions.get_value().release_resources()
 
     def open_source(self, path: str) -> AbstractContextManager[tuple[Session, Any]]:
-        return self._sessions.get_value().open_dedicated_session(
-            path, RetryState(self._timeout_s)
-        )
+        return self._sessions.get_value().open_dedicated_session(path, RetryState(self._timeout_s))
 
     def delete_source(self, path: str) -> None:
         self._sessions.get_value().delete_source(path, RetryState(self._timeout_s))
 
     def make_error(
-        self,
-        cause: SpantreeError,
-        stored_count: int,
-        version: int,
-        unknown_count: int = 0,
+        self, cause: SpantreeError, stored_count: int, version: int, unknown_count: int = 0
     ) -> WriteError:
         """`version` is that of the last of the `stored_count` acknowledged updates."""
         if stored_count == 0 or cause.code == "history_truncated":
             return WriteError(cause.code, cause.message, stored_count, unknown_count)
         retention = self._reader.check_retention(version)
         if retention == "lost":
-            message = f"version {version} may have been lost by a restore, a recovery or a new cluster"
-            cause = SpantreeError(
-                "history_truncated", f"{message}; the write failed with {cause}"
+            message = (
+                f"version {version} may have been lost by a restore, a recovery or a new cluster"
             )
-        return WriteError(
-            cause.code, cause.message, stored_count, unknown_count, retention
-        )
+            cause = SpantreeError("history_truncated", f"{message}; the write failed with {cause}")
+        return WriteError(cause.code, cause.message, stored_count, unknown_count, retention)
 
     @contextmanager
-    def _raise_as_write_error(
-        self, stored_count: int = 0, version: int = 0
-    ) -> Iterator[None]:
+    def _raise_as_write_error(self, stored_count: int = 0, version: int = 0) -> Iterator[None]:
         """For the reads before and after the requests of a write."""
         try:
             yield
@@ -151,14 +135,10 @@ class Writer:
             with self._raise_as_write_error(row_count, result.version):
                 self._reader.check_version_gap()
 
-    def _check_unused_ids(
-        self, link_ids: range, session: Session, version: int
-    ) -> None:
+    def _check_unused_ids(self, link_ids: range, session: Session, version: int) -> None:
         def fetch_links(request: dict[str, Any], is_first: bool) -> Any:
             if not is_first:
-                self._sessions.get_value().renew_session(
-                    session, RetryState(self._timeout_s)
-                )
+                self._sessions.get_value().renew_session(session, RetryState(self._timeout_s))
             target = f"/v1/link-queries?consistency=local&min_version={version}"
             return self._reader.fetch_json(target, request, may_be_stale=True)
 
@@ -188,18 +168,12 @@ class Writer:
             # Otherwise an invalid name would be refused only with its request.
             if len(all_rows) > MAX_ROWS_PER_REQUEST:
                 self._validate_site_names(site_texts, literal_names)
-            offset_parameter = (
-                "" if offset is None else f"&offset={quote(offset, safe='')}"
-            )
+            offset_parameter = "" if offset is None else f"&offset={quote(offset, safe='')}"
             if offset_parameter and not all_rows:
-                send_write(
-                    f"bulk=false{offset_parameter}", encode_updates_body([]), state
-                )
+                send_write(f"bulk=false{offset_parameter}", encode_updates_body([]), state)
             while rows := all_rows[stored_count : stored_count + MAX_ROWS_PER_REQUEST]:
                 is_last = stored_count + len(rows) == len(all_rows)
-                bulk_flag = (
-                    ("stage_last" if is_last else "stage") if is_bulk else "false"
-                )
+                bulk_flag = ("stage_last" if is_last else "stage") if is_bulk else "false"
                 body, parameters = self._encode_body(rows, literal_names)
                 parameters += offset_parameter if is_last else ""
                 state.restart_timeout()
@@ -227,28 +201,20 @@ class Writer:
         """Returns the body and the URL parameters that describe it."""
         body = encode_updates_body(rows)
         if len(body) <= MAX_BODY_BYTES:
-            return (
-                body,
-                "names=true&literal_names=true" if literal_names else "names=true",
-            )
+            return (body, "names=true&literal_names=true" if literal_names else "names=true")
         # Only long names exceed the limit. Splitting the request would break its atomicity.
         updates = json.loads(body)["updates"]
         sites = self._validate_site_names(collect_site_texts(updates), literal_names)
         names = "".join(f"{site['name']}\n" for site in sites).encode()
         body = encode_json({"updates": replace_site_names(updates, sites)}).encode()
         check_flag = encode_json(not literal_names)
-        return (
-            body + names,
-            f"name_bytes={len(names)}&check_appended_names={check_flag}",
-        )
+        return (body + names, f"name_bytes={len(names)}&check_appended_names={check_flag}")
 
     def _validate_site_names(
         self, site_texts: Iterable[str], literal_names: bool
     ) -> list[dict[str, str]]:
         """Returns the names with their ids, and stores nothing."""
-        sites = [
-            {"name": text} for text in site_texts if isinstance(decode_site(text), str)
-        ]
+        sites = [{"name": text} for text in site_texts if isinstance(decode_site(text), str)]
         if sites:
             target = f"/v1/sites/add?dry_run=true&literal_names={encode_json(bool(literal_names))}"
             sites = self._reader.fetch_json(target, {"sites": sites})["sites"]

@@ -152,7 +152,7 @@ def run_local(arguments: argparse.Namespace) -> int:
                 injector.inject_faults(*schedule)
             injector.wait_after_faults()
             write_faults(directory / FAULTS_FILE, injector.faults + injector.events)
-            proxy_delay_ms = round(cluster.network.get_max_delay_s() * 1000)
+            proxy_delay_ms = round(cluster.network.max_delay_s * 1000)
     runner.restore_backups(arguments.base_port, security_flags)
     bench_paths = ([bench.acknowledgements_path], [bench.time_series_path]) if bench else ([], [])
     history = read_history(directory, None, *bench_paths)

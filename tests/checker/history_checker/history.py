@@ -30,6 +30,7 @@ NO_RESPONSE = 0
 IDLE_SINCE_KEY = "reset_connection_idle_since"
 # Key of Operation.request: when the header of a link export's 200 response arrived.
 STREAM_START_KEY = "stream_start"
+SLOT_QUERY_TYPES = ("link", "tolerance", "what_if", "link_export", "graph_export")
 
 
 @dataclass(frozen=True)
@@ -94,7 +95,7 @@ class Operation:
     def is_slot_query(self) -> bool:
         """Returns whether the answer may need the shards, besides a forest replica."""
         if self.kind == "read":
-            return self.request["queries"][0][0] in ("link", "tolerance", "what_if", "link_export")
+            return self.request["queries"][0][0] in SLOT_QUERY_TYPES
         return self.kind == "no_ops"
 
     def is_outcome_unknown(self) -> bool:

@@ -45,6 +45,7 @@ MINIMUM_COUNTS = {
     "totals_agree": 50,
     "export_exact": 1,
     "link_export_exact": 10,
+    "graph_export_exact": 0,
     "bench_exact": 0,
     "backup_exact": 0,
     "restore_skips_versions": 0,

@@ -97,6 +97,7 @@ RESULT_FUNCTIONS: dict[str, Callable[..., dict[str, Any]]] = {
     "link": compute_link,
     "tolerance": compute_tolerance,
     "link_export": compute_link_export,
+    "graph_export": compute_link_export,
 }
 
 

@@ -144,7 +144,7 @@ class Cluster:
         self, directory: Path, descriptions: list[dict[str, Any]], founder_count: int
     ) -> None:
         self.directory = directory
-        self.network = ProxyNetwork(len(descriptions))
+        self.network = ProxyNetwork()
         shim_library = compile_shim(directory)
         commands = [description["command"] for description in descriptions]
         self.all_nodes = [
@@ -226,11 +226,11 @@ class Cluster:
 
     def _route_through_proxies(self, source: int, commands: list[list[str]]) -> list[str]:
         flags = []
-        addresses = [command[command.index("--advertise") + 1] for command in commands]
-        peer_ports = [int(address.split(":")[1]) for address in addresses]
-        for destination, port in enumerate(self.network.start_proxy(source, peer_ports)):
+        for destination, command in enumerate(commands):
+            address = command[command.index("--advertise") + 1]
             if destination != source:
-                flags += ["--connect-to", f"{addresses[destination]}=127.0.0.1:{port}"]
+                port = self.network.add_route(source, destination, int(address.split(":")[1]))
+                flags += ["--connect-to", f"{address}=127.0.0.1:{port}"]
         return [*commands[source], *flags]
 
 

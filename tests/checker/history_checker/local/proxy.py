@@ -5,30 +5,13 @@ iterations that it takes. These callbacks take one, also for the first message o
 """
 
 import asyncio
-<<<<<<< HEAD
 import resource
 import socket
 import threading
 from collections.abc import Callable, Iterable
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-import threading
-from collections.abc import Iterable
-=======
-import multiprocessing
-import os
-import socket
-import time
-from collections.abc import Iterable
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from contextlib import suppress
-<<<<<<< HEAD
 from dataclasses import dataclass
 from functools import partial
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-from functools import partial
-from itertools import product
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 BLOCKED_POLL_INTERVAL_S = 0.02
 DELAY_SAMPLE_INTERVAL_S = 0.05
@@ -100,7 +83,6 @@ class Forwarder:
 class ProxyNetwork:
     """A blocked direction holds its bytes, as TCP does, and delivers them when it is unblocked."""
 
-<<<<<<< HEAD
     def __init__(self) -> None:
         # 16 nodes need more descriptors than the usual soft limit of 1,024.
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -111,93 +93,20 @@ class ProxyNetwork:
         # On an overloaded machine this one thread delays all messages, like an unrecorded fault.
         self.max_delay_s = 0.0
         self._loop.call_soon_threadsafe(self._measure_delay, self._loop.time())
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    def __init__(self) -> None:
-        self._blocked_pairs: frozenset[tuple[int, int]] = frozenset()
-        self._loop = asyncio.new_event_loop()
-        self._connections: set[asyncio.Task[None] | None] = set()
-        threading.Thread(target=self._loop.run_forever, daemon=True).start()
-        # On an overloaded machine this one thread delays all messages, like an unrecorded fault.
-        self.max_delay_s = 0.0
-        self._loop.call_soon_threadsafe(self._measure_delay, self._loop.time())
-=======
-    def __init__(self, node_count: int) -> None:
-        self._node_count = node_count
-        self._is_blocked = multiprocessing.RawArray("b", node_count * node_count)
-        self._max_delays_s = multiprocessing.RawArray("d", node_count)
-        self._connections: set[asyncio.Task[None] | None] = set()
-        self._parent_process_id = os.getpid()
-
-    def get_max_delay_s(self) -> float:
-        """On an overloaded machine a proxy delays its messages, like an unrecorded fault."""
-        return float(max(self._max_delays_s[:]))
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
     def set_blocked_pairs(self, pairs: Iterable[tuple[int, int]]) -> None:
         """Blocks the bytes from the first node of each pair to the second, and no others."""
-        blocked_pairs, indexes = set(pairs), range(self._node_count)
-        self._is_blocked[:] = [pair in blocked_pairs for pair in product(indexes, indexes)]
+        self._blocked_pairs = frozenset(pairs)
 
-<<<<<<< HEAD
     def add_route(self, source: int, destination: int, destination_port: int) -> int:
         """Returns the loopback port through which `source` reaches `destination`."""
         listener = socket.create_server(("127.0.0.1", 0))
         listener.setblocking(False)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    def add_route(self, source: int, destination: int, destination_port: int) -> int:
-        """Returns the loopback port through which `source` reaches `destination`."""
-=======
-    def start_proxy(self, source: int, peer_ports: list[int]) -> list[int]:
-        """Starts a process. Returns its loopback ports, which lead to `peer_ports`."""
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in peer_ports]
-        ports = [listener.getsockname()[1] for listener in listeners]
-        multiprocessing.get_context("fork").Process(
-            target=lambda: asyncio.run(self._run_proxy(source, listeners, peer_ports)), daemon=True
-        ).start()
-        for listener in listeners:
-            listener.close()
-        return ports
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
-<<<<<<< HEAD
         def accept_connection() -> None:
             with suppress(BlockingIOError, ConnectionAbortedError):
                 self._connect_client(listener.accept()[0], source, destination, destination_port)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        async def serve_connection(
-            reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-        ) -> None:
-            # The event loop holds only weak references to tasks.
-            self._connections.add(asyncio.current_task())
-            with suppress(OSError):
-                await self._wait_until_unblocked((source, destination))
-                peer_reader, peer_writer = await asyncio.open_connection(
-                    "127.0.0.1", destination_port
-                )
-                await asyncio.gather(
-                    self._forward_bytes(reader, peer_writer, (source, destination)),
-                    self._forward_bytes(peer_reader, writer, (destination, source)),
-                )
-            writer.close()
-            self._connections.discard(asyncio.current_task())
-=======
-    async def _run_proxy(
-        self, source: int, listeners: list[socket.socket], peer_ports: list[int]
-    ) -> None:
-        for destination, listener in enumerate(listeners):
-            # asyncio sets this only on sockets that were created with IPPROTO_TCP.
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            serve = partial(self._serve_connection, source, destination, peer_ports[destination])
-            await asyncio.start_server(serve, sock=listener)
-        while os.getppid() == self._parent_process_id:
-            due_time = time.monotonic() + DELAY_SAMPLE_INTERVAL_S
-            await asyncio.sleep(DELAY_SAMPLE_INTERVAL_S)
-            delay_s = time.monotonic() - due_time
-            self._max_delays_s[source] = max(self._max_delays_s[source], delay_s)
-        os._exit(1)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
-<<<<<<< HEAD
         self._loop.call_soon_threadsafe(self._loop.add_reader, listener, accept_connection)
         return int(listener.getsockname()[1])
 
@@ -206,50 +115,9 @@ class ProxyNetwork:
         self.max_delay_s = max(self.max_delay_s, now - due_time)
         next_time = now + DELAY_SAMPLE_INTERVAL_S
         self._loop.call_at(next_time, self._measure_delay, next_time)
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        start = asyncio.start_server(serve_connection, "127.0.0.1", 0)
-        server = asyncio.run_coroutine_threadsafe(start, self._loop).result()
-        return int(server.sockets[0].getsockname()[1])
 
-    def _measure_delay(self, due_time: float) -> None:
-        now = self._loop.time()
-        self.max_delay_s = max(self.max_delay_s, now - due_time)
-        next_time = now + DELAY_SAMPLE_INTERVAL_S
-        self._loop.call_at(next_time, self._measure_delay, next_time)
-=======
-    async def _serve_connection(
-        self,
-        source: int,
-        destination: int,
-        port: int,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-    ) -> None:
-        # The event loop holds only weak references to tasks.
-        self._connections.add(asyncio.current_task())
-        with suppress(OSError):
-            await self._wait_until_unblocked((source, destination))
-            peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", port)
-            await asyncio.gather(
-                self._forward_bytes(reader, peer_writer, (source, destination)),
-                self._forward_bytes(peer_reader, writer, (destination, source)),
-            )
-        writer.close()
-        self._connections.discard(asyncio.current_task())
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-
-<<<<<<< HEAD
     def _is_blocked(self, source: int, destination: int) -> bool:
         return (source, destination) in self._blocked_pairs
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    async def _wait_until_unblocked(self, pair: tuple[int, int]) -> None:
-        while pair in self._blocked_pairs:
-            await asyncio.sleep(BLOCKED_POLL_INTERVAL_S)
-=======
-    async def _wait_until_unblocked(self, pair: tuple[int, int]) -> None:
-        while self._is_blocked[pair[0] * self._node_count + pair[1]]:
-            await asyncio.sleep(BLOCKED_POLL_INTERVAL_S)
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
     def _connect_client(
         self, client: socket.socket, source: int, destination: int, destination_port: int

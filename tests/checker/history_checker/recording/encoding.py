@@ -21,7 +21,7 @@ QUERY_TARGETS = {
     "path": "/v1/tree/path?site_a={1}&site_b={2}",
     "link": "/v1/links/{1}",
     "tolerance": "/v1/links/{1}/tolerance",
-    "link_export": "/v1/links",
+    "graph_export": "/v1/links",
 }
 LINK_BATCH_TARGETS = {"link": "/v1/link-queries", "tolerance": "/v1/link-queries?tolerance=true"}
 
@@ -56,8 +56,9 @@ def encode_read(queries: list[Query], min_version: int | None, is_local: bool) -
         target, body = "/v1/what-if", "\n".join(
             map(str, [",".join(UPDATE_FIELDS), *queries[0][1:]])
         )
-    elif query_type == "link_export" and (sites := queries[0][1:]):
-        target, body = "/v1/sites/links", json.dumps({"sites": [{"site": site} for site in sites]})
+    elif query_type == "link_export":
+        target = "/v1/sites/links"
+        body = json.dumps({"sites": [{"site": site} for site in queries[0][1:]]})
     elif len(queries) == 1:
         target = QUERY_TARGETS[query_type].format(*(quote(str(value)) for value in queries[0]))
     elif query_type in LINK_BATCH_TARGETS:

@@ -7,14 +7,8 @@ the record's own links in full, and the count and the exact cost sum of all link
 import json
 import re
 import time
-<<<<<<< HEAD
-from collections.abc import Iterable, Iterator
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-from collections.abc import Iterable
-=======
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from http.client import HTTPResponse, IncompleteRead
 from typing import Any
 
@@ -149,7 +143,6 @@ def run_watch_probes(context: Context) -> None:
         probe_watch(client)
 
 
-<<<<<<< HEAD
 def remove_point_marker(links: Iterator[dict[str, str]]) -> Iterator[dict[str, str]]:
     """Only the first cost with a fraction may have the marker."""
     for link in links:
@@ -159,45 +152,24 @@ def remove_point_marker(links: Iterator[dict[str, str]]) -> Iterator[dict[str, s
     yield from links
 
 
-def export_tree(client: Client) -> Operation:
-    def read_export(response: HTTPResponse) -> dict[str, Any]:
-        try:
-            rows = (line.decode().split(",") for line in iterate_lines(response))
-            header: list[str] = next(rows, [])
-            if tuple(header) != LINK_FIELDS:
-                raise ValueError(f"header is {header}, expected {LINK_FIELDS}")
-            links = (dict(zip(LINK_FIELDS, row, strict=True)) for row in rows)
-            summary = summarize_links(client.context.manifest, remove_point_marker(links))
-            return {"version": int(response.headers["Spantree-Version"]), **summary}
-        except PARSE_ERRORS as error:
-            return {"malformed": repr(error)}
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-def export_tree(client: Client) -> Operation:
-    def read_export(response: HTTPResponse) -> dict[str, Any]:
-        try:
-            rows = (line.decode().rstrip("\r").split(",") for line in iterate_lines(response))
-            header: list[str] = next(rows, [])
-            if tuple(header) != LINK_FIELDS:
-                raise ValueError(f"header is {header}, expected {LINK_FIELDS}")
-            links = (dict(zip(LINK_FIELDS, row, strict=True)) for row in rows)
-            summary = summarize_links(client.context.manifest, links)
-            return {"version": int(response.headers["Spantree-Version"]), **summary}
-        except PARSE_ERRORS as error:
-            return {"malformed": repr(error)}
-=======
 def read_export(
     describe_links: Callable[[Iterable[dict[str, str]]], dict[str, Any]], response: HTTPResponse
 ) -> dict[str, Any]:
+    """`describe_links` returns the recorded form of the links, with their "count"."""
     try:
-        rows = (line.decode().rstrip("\r").split(",") for line in iterate_lines(response))
+        rows = (line.decode().split(",") for line in iterate_lines(response))
         header: list[str] = next(rows, [])
         if tuple(header) != LINK_FIELDS:
             raise ValueError(f"header is {header}, expected {LINK_FIELDS}")
-        description = describe_links(dict(zip(LINK_FIELDS, row, strict=True)) for row in rows)
+        links = (dict(zip(LINK_FIELDS, row, strict=True)) for row in rows)
+        description = describe_links(remove_point_marker(links))
+        if (link_count := int(response.headers["Spantree-Link-Count"])) != description["count"]:
+            raise ValueError(
+                f"Spantree-Link-Count is {link_count}, for {description['count']} links"
+            )
         return {"version": int(response.headers["Spantree-Version"]), **description}
     except PARSE_ERRORS as error:
         return {"malformed": repr(error)}
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 
 def export_tree(client: Client) -> Operation:
@@ -212,7 +184,8 @@ def run_link_exports(context: Context) -> None:
     """Reads the candidate links of some sites or, without other writers, of the whole graph."""
 
     def sort_links(links: Iterable[dict[str, str]]) -> dict[str, Any]:
-        return {"links": sorted(links, key=lambda link: int(link["link_id"]))}
+        sorted_links = sorted(links, key=lambda link: int(link["link_id"]))
+        return {"links": sorted_links, "count": len(sorted_links)}
 
     def read_links(response: HTTPResponse) -> dict[str, Any]:
         description[STREAM_START_KEY] = client.transport.get_time()
@@ -223,10 +196,14 @@ def run_link_exports(context: Context) -> None:
     site_counts = (0, 1, 12) if context.manifest.exclusive else (1, 12)
     while client.wait_for_next_iteration(2 * context.options.feature_interval_s):
         sites = generator.choices(client.workload.get_site_ids(), k=generator.choice(site_counts))
-        queries: list[Query] = [["link_export", *sites]]
-        min_version = generator.choice((None, context.highest_version))
-        request = encode_read(queries, min_version)
-        description: dict[str, Any] = {"queries": queries, "min_version": min_version}
+        queries: list[Query] = [["link_export", *sites] if sites else ["graph_export"]]
+        min_version, is_local = client.choose_read_options(context.highest_version)
+        request = encode_read(queries, min_version, is_local)
+        description: dict[str, Any] = {
+            "queries": queries,
+            "min_version": min_version,
+            "is_local": is_local,
+        }
         client.transport.send_request(
             "read", client.choose_node(), request, description, read_success=read_links
         )
