@@ -47,7 +47,6 @@ std::string FormatNodeList(const wire::NodeList& list, const HttpServerOptions& 
   }
   json::object document = {{"revision", list.revision()},
                            {"settled", list.is_settled()},
-{"problems", json::array(list.problems().begin(), list.problems().end())},
                            {"nodes", std::move(nodes)},
                            {"removed_nodes", std::move(removed_nodes)}};
   if (!list.warning().empty()) document["warning"] = list.warning();

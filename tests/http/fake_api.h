@@ -20,12 +20,8 @@ class FakeApi : public Api {
     std::vector<TreeChange> changes;
     std::map<SessionId, std::vector<VersionRange>> sessions;
     uint64_t session_count = 0;
-<<<<<<< HEAD
     std::vector<std::string> source_offsets;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
     std::vector<uint64_t> attempted_sequences;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     std::optional<Version> last_min_version;
     uint64_t skipped_version_count = 0;
     std::optional<Version> lost_version;
@@ -124,9 +120,8 @@ class FakeApi : public Api {
     callback(ExportPage{.version = GetVersion(), .next = ExportCursor()});
   }
 
-  void CancelExport(ExportCursor /*cursor*/) override { ++state_.cancelled_export_count; }
-
   void ContinueExport(ExportCursor cursor, Callback<ExportPage> callback) override {
+    if (cursor.cancels) ++state_.cancelled_export_count;
     if (InjectError(cursor.cancels ? "CancelExport" : "Export", callback)) return;
     ExportPage page{.version = GetVersion(), .link_count = state_.links.size()};
     auto entry = state_.links.lower_bound(LinkId(cursor.offset));

@@ -25,9 +25,15 @@ class LaggingApi : public FakeApi {
   }
   void AnswerAnalysis(const AnalysisQuery&, std::optional<Version> min_version,
                       Callback<AnalysisResult> callback) override {
-    AnswerRead(AnalysisResult{.links = {LinkDetails()}}, min_version, callback);
+    AnalysisResult result{.links = {LinkDetails()}};
+    result.what_if.change.from_version = min_version.value_or(kCommittedVersion);
+    AnswerRead(std::move(result), min_version, callback);
   }
   void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override {
+    AnswerRead(ExportPage(), min_version, callback);
+  }
+  void StartLinkExport(const LinkSelection&, std::optional<Version> min_version,
+                       Callback<ExportPage> callback) override {
     AnswerRead(ExportPage(), min_version, callback);
   }
   void ReadChanges(Version from_version, Callback<std::vector<TreeChange>> callback) override {
@@ -72,7 +78,10 @@ constexpr auto kReads =
                          {"GET /v1/tree/path-max?site_a=1&site_b=2&"},
                          {"POST /v1/queries?", R"({"queries": [{"type": "total"}]})"},
                          {"GET /v1/tree/links?"},
-                         {"GET /v1/watch?"},
+                         {"GET /v1/links?"},
+{"POST /v1/sites/links?", R"({"sites": [{"site": 1}]})"},
+{"POST /v1/what-if?", kWriteBody},
+{"GET /v1/watch?"},
                          {"GET /v1/tree/path?site_a=1&site_b=2&"},
                          {"GET /v1/links/1?"},
                          {"GET /v1/links/1/tolerance?"},

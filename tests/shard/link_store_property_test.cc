@@ -94,10 +94,9 @@ class RandomHistory {
       if (link && (!selects_sites || model_.DrawBelow(20) == 0)) sites.insert(link->site_a);
     }
     if (selects_sites) link_set.SelectSites({sites.begin(), sites.end()});
-    const uint64_t first_hash = model_.DrawBelow(2) * kSlotHashCount / 3;
     std::vector<Link> expected;
     for (const auto& [id, link] : graph) {
-      if (!link || GetSlotHash(id) < first_hash) continue;
+      if (!link) continue;
       if (sites.contains(link->site_a) || sites.contains(link->site_b)) expected.push_back(*link);
     }
     std::ranges::sort(expected, IsLighter);
@@ -105,11 +104,12 @@ class RandomHistory {
     const size_t page_size = 1 + model_.DrawSize(1000);
     std::vector<Link> links;
     for (LinkKey last_key{Cost::FromKey(INT64_MIN), {}};; last_key = GetKey(links.back())) {
-      const std::vector<Link> page = link_set.ReadLinks(last_key, first_hash, page_size);
+      const std::vector<Link> page = link_set.ReadLinks(last_key, page_size);
       links.insert(links.end(), page.begin(), page.end());
       if (page.size() < page_size) break;
     }
     EXPECT_EQ(links, expected);
+    EXPECT_EQ(link_set.CountLinks(), expected.size());
   }
 
   // An idle store must stop asking for compaction.

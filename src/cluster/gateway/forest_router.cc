@@ -49,7 +49,9 @@ void ForestRouter::Read(wire::ForestRequest request, TimePoint arrival_time,
                     .review_reply = std::bind_front(&ForestRouter::ReviewReply, this, read),
                     .hedge_delay = hedge_delay,
                     .timeout = std::min(retry_timeout + hedge_delay, remaining_time),
-                    .retry_timeout = retry_timeout};
+                    .retry_timeout = retry_timeout,
+// A watch has no reply deadline, and the change of one epoch has no size limit.
+.transfer_timeout = request.has_changes_from_version() ? kMaxTransferTimeout : remaining_time};
   balancer_.Call(MakeRequestMessage(std::move(request)), std::move(policy),
                  [this, read, callback = std::move(callback)](Result<NodeReply> reply) {
                    if (!reply) return callback(ExplainFailure(*read, reply.error()));

@@ -8,8 +8,8 @@
 #include "io/logging.h"
 #include "io/map_result.h"
 #include "io/struct_codec.h"
-#include "log/members.h"
 #include "log/version_gap.h"
+#include "raft/members.h"
 
 namespace spantree {
 namespace {

@@ -103,7 +103,7 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
   const Address source{transfer.node(), ServiceKind::kShard};
   wire::Message message;
   wire::CheckpointMessage& request = *message.mutable_checkpoint() = transfer.message();
-  if (request.has_open()) request.mutable_open()->set_name(GetSlotCheckpointName(transfer.slot()));
+  if (request.has_open()) request.mutable_open()->set_name(GetSlotCheckpointName(transfer.slot_index()));
   if (!request.has_close()) {
     return member.rpc().Call(source, std::move(message), kTransferTimeout, handle_reply);
   }

@@ -42,7 +42,7 @@ void SiteNameCache::FindNames(const wire::SiteIds& sites, Callback<wire::Catalog
   }
   lookups_.push_back(std::make_shared<Lookup>(Lookup{sites, std::move(callback), call_count_ + 1}));
   // The pages that have arrived by then serve the next attempt.
-  runtime_.Schedule(kLeaderCallTimeout, [weak_lookup = std::weak_ptr(lookups_.back())] {
+  runtime_.Schedule(Timeouts::kMaxCallTimeout, [weak_lookup = std::weak_ptr(lookups_.back())] {
     if (const auto lookup = weak_lookup.lock()) {
       std::exchange(lookup->callback, nullptr)(Error{
           wire::UNAVAILABLE, "the node is still fetching the site names from the log leader"});
