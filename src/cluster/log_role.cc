@@ -78,23 +78,11 @@ class LogRole : public Service {
       }
       const bool is_unused = sender.node == self.node && !IsServiceActive(*placement_, self);
       ReplyToBootProbe(rpc_, caller, is_unused || log_.GetStatus().state != "rejoining");
-<<<<<<< HEAD
     } else if (message.cluster().membership().has_join_request()) {
       reconciler_.HandleJoinRequest(caller, message.cluster().membership().join_request());
     } else if (message.cluster().membership().has_removal_confirmation()) {
       reconciler_.HandleRemovalConfirmation(
           caller, message.cluster().membership().removal_confirmation().node());
-    } else if (message.cluster().has_connectivity_survey()) {
-      connectivity_monitor_.HandleSurvey(caller, message.cluster().connectivity_survey());
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    } else if (message.cluster().has_membership()) {
-      reconciler_.HandleMessage(caller, message.cluster().membership());
-    } else if (message.cluster().has_connectivity_survey()) {
-      connectivity_monitor_.HandleSurvey(caller, message.cluster().connectivity_survey());
-=======
-    } else if (message.cluster().has_membership()) {
-      reconciler_.HandleMessage(caller, message.cluster().membership());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     } else if (message.has_cluster()) {
       controller_.HandleMessage(caller, *message.mutable_cluster());
     }

@@ -16,19 +16,13 @@ BulkAdmission::BulkAdmission(const RaftLog& log, const LogState& committed,
   // Log time stands still while the log is down, so a write before a restart delays no run.
   const LogIndex restart_index = log.GetTimeline(log.GetLastIndex()).base_position().index();
   for (LogIndex index = log.GetSnapshotIndex() + 1; index <= log.GetLastIndex(); ++index) {
-<<<<<<< HEAD
-    const EntryHeader& header = log.GetHeader(index);
+    const LogHeader header = GetLogHeader(log, index);
     RecordEntry(header, header.bulk_role);
     if (header.update_count > 0 && header.bulk_role == BulkRole::kNone && index > restart_index) {
       quiet_end_time_ = header.log_time + options.bulk_quiet_time;
     }
     // Its payload may be on disk only.
-    if (header.kind == EntryKind::kDelta) RecordDelta(header, /*is_bulk_delta=*/true);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    RecordEntry(log.GetHeader(index), log.GetHeader(index).bulk_role);
-=======
-    RecordEntry(GetLogHeader(log, index), GetLogHeader(log, index).bulk_role);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    if (header.kind == kDeltaEntry) RecordDelta(header, /*is_bulk_delta=*/true);
   }
 }
 
@@ -69,23 +63,12 @@ bool BulkAdmission::HasDiskSpace(uint64_t put_count, uint64_t margin_factor) con
 }
 
 bool BulkAdmission::IsBetweenRuns() const {
-<<<<<<< HEAD
-  const EntryHeader& last = log_.GetLastHeader();
+  const LogHeader last = GetLastLogHeader(log_);
   return !is_log_retained_ && run_ && run_->is_full && run_->end_version == last.version &&
          !run_->has_ended_early && committed_.truncated_version() < run_->end_version;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const EntryHeader& last = log_.GetLastHeader();
-  return run_ && run_->is_full && run_->end_version == last.version && !HasRunEndedEarly() &&
-         committed_.truncated_version() < run_->end_version;
-=======
-  const LogHeader last = GetLastLogHeader(log_);
-  return run_ && run_->is_full && run_->end_version == last.version && !HasRunEndedEarly() &&
-         committed_.truncated_version() < run_->end_version;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
-<<<<<<< HEAD
-void BulkAdmission::RecordDelta(const EntryHeader& delta, bool is_bulk_delta) {
+void BulkAdmission::RecordDelta(const LogHeader& delta, bool is_bulk_delta) {
   if (!run_ || delta.epoch_version <= run_->base_version || std::exchange(run_->has_epoch, true))
     return;
   run_->has_ended_early = !is_bulk_delta || delta.epoch_version < run_->end_version;
@@ -94,15 +77,6 @@ void BulkAdmission::RecordDelta(const EntryHeader& delta, bool is_bulk_delta) {
 
 bool BulkAdmission::IsExemptFromBacklogLimit(BulkRole requested_role) const {
   return IsRunOpen() && (requested_role == BulkRole::kNone || run_->end_version < version_limit_);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-bool BulkAdmission::HasRunEndedEarly() const {
-  const Version epoch_version = log_.GetLastHeader().epoch_version;
-  return epoch_version > run_->base_version && epoch_version < run_->end_version;
-=======
-bool BulkAdmission::HasRunEndedEarly() const {
-  const Version epoch_version = GetLastLogHeader(log_).epoch_version;
-  return epoch_version > run_->base_version && epoch_version < run_->end_version;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void BulkAdmission::RecordEntry(const LogHeader& entry, BulkRole role) {

@@ -84,14 +84,12 @@ bool ChunkCache::ContainsBytes(const wire::StreamRange& range, std::string_view 
   return bytes.empty();
 }
 
-std::string ChunkCache::ReadRange(const wire::StreamRange& range) const {
-  std::string bytes;
-  bytes.reserve(range.byte_count());
+void ChunkCache::AppendRange(const wire::StreamRange& range, std::string& output) const {
+  output.reserve(output.size() + range.byte_count());
   for (const auto& [key, content] : FindChunks(range)) {
-    bytes.append(content, range.offset() + bytes.size() - key.second,
-                 range.byte_count() - bytes.size());
+    const uint64_t offset = std::max(range.offset(), key.second);
+    output.append(content, offset - key.second, GetEndOffset(range) - offset);
   }
-  return bytes;
 }
 
 }  // namespace spantree

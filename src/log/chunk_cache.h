@@ -32,8 +32,8 @@ class ChunkCache {
   uint64_t FindGaps(const wire::StreamRange& range, wire::ChunkRequest& request) const;
   // True if `range` has no gap and equals `bytes`.
   bool ContainsBytes(const wire::StreamRange& range, std::string_view bytes) const;
-  // `range` must have no gap.
-  std::string ReadRange(const wire::StreamRange& range) const;
+  // Appends the bytes of `range`, which must have no gap, to `output`.
+  void AppendRange(const wire::StreamRange& range, std::string& output) const;
 
  private:
   void RemoveChunk(Chunks::const_iterator chunk);

@@ -1,9 +1,9 @@
 #include "log/diverged_log.h"
 
 #include "io/diverged_file.h"
-#include "log/history.h"
 #include "log/segment_format.h"
 #include "log/segment_replay.h"
+#include "raft/history.h"
 
 namespace spantree {
 namespace {

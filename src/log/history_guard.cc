@@ -2,13 +2,8 @@
 
 #include <fmt/format.h>
 
-<<<<<<< HEAD
 #include "log/log_comparison.h"
-#include "log/members.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 #include "log/log_header.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
@@ -38,9 +33,9 @@ LogIndex FindCommittedIndex(const RaftLog& log, const wire::History& witnessed) 
 bool MayHaveCommittedAfter(const RaftLog& log, LogIndex index, const wire::History& witnessed) {
   if (index >= log.GetLastIndex()) return false;
   const wire::Timeline& timeline = log.GetTimeline(log.GetLastIndex());
-  const Version version = log.GetHeader(std::max(index, log.GetSnapshotIndex())).version;
+  const Version version = GetLogHeader(log, std::max(index, log.GetSnapshotIndex())).version;
   return timeline.forced_count() < GetLastTimeline(witnessed).forced_count() ||
-         (timeline.base_position().index() >= index && log.GetLastHeader().version > version);
+         (timeline.base_position().index() >= index && GetLastLogHeader(log).version > version);
 }
 
 // A generation starts with its first entry. After a forced recovery of an earlier release, nothing
@@ -58,13 +53,13 @@ LogIndex GetDecidedIndex(const Raft& raft) {
 }  // namespace
 
 LogIndex FindLastIndexInEpoch(const RaftLog& log) {
-  const LogIndex delta_index = log.FindFirstIndex(
-      [&](const EntryHeader& header) { return header.epoch == log.GetLastHeader().epoch; });
-  const EntryHeader& base = log.snapshot().last_header;
-  if (log.GetLastHeader().epoch == base.epoch) return base.index;
-  const Version version = log.GetHeader(delta_index).epoch_version;
+  const LogHeader base = ToLogHeader(log.snapshot().last_header);
+  const Epoch last_epoch = GetLastLogHeader(log).epoch;
+  if (last_epoch == base.epoch) return base.index;
+  const LogIndex delta_index = FindFirstIndexAfter(log, Epoch(last_epoch.value - 1));
+  const Version version = GetLogHeader(log, delta_index).epoch_version;
   if (version <= base.version) return base.index;
-  return log.FindFirstIndex([&](const EntryHeader& header) { return header.version >= version; });
+  return FindFirstIndexAfter(log, Version(version.value - 1));
 }
 
 LogIndex FindProvenCommitIndex(const RaftLog& log) {
@@ -143,14 +138,8 @@ std::optional<std::string> HistoryGuard::FindNewerMembers(const wire::LogMembers
                      authority_.DescribeNodes(ListLogMembers(known)), kLostEntriesRemedy);
 }
 
-<<<<<<< HEAD
-bool HistoryGuard::PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, const RecoveryAttempt& attempt) {
-=======
-RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, uint64_t boots_hash, Term term) {
+bool HistoryGuard::PermitsRecovery(const RaftLog& log, uint64_t boots_hash, Term term) {
   const RecoveryAttempt attempt{boots_hash, GetLastLogHeader(log).version.value, term};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   obstacle_ = FindNewerMembers(log.GetMembers(log.GetLastIndex()));
   if (!obstacle_) obstacle_ = authority_.FindObstacle(attempt);
   const wire::History evidence = witness_.GetHistory();
@@ -159,6 +148,7 @@ RecoveryReview HistoryGuard::ReviewRecovery(const RaftLog& log, uint64_t boots_h
 }
 
 void HistoryGuard::CompleteTimeline(const RaftLog& log, wire::Timeline& timeline) const {
+  AnnotateTimeline(log.GetLastHeader(), timeline);
   const wire::History witnessed = witness_.GetHistory();
   *timeline.mutable_committed_position() =
       EncodePosition(log.GetHeader(FindCommittedIndex(log, witnessed)).GetPosition());

@@ -32,7 +32,7 @@ class HistoryGuard {
   // the log of another cluster.
   LogValidity CheckLog(Raft& raft, const wire::Placement& placement);
   // As in RaftConfig.
-  bool PermitsRecovery(const RaftLog& log, const RecoveryAttempt& attempt);
+  bool PermitsRecovery(const RaftLog& log, uint64_t boots_hash, Term term);
   void CompleteTimeline(const RaftLog& log, wire::Timeline& timeline) const;
   // Returns what the election waits for and the remedy. Empty if that is unknown.
   std::string DescribeWait(const Raft& raft) const;

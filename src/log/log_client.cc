@@ -32,29 +32,31 @@ std::optional<Error> ValidateWrite(const WriteRequest& request) {
   return std::nullopt;
 }
 
-<<<<<<< HEAD
 CallKind GetCallKind(const wire::CatalogRequest& request) {
   const bool is_read = request.has_find_site_names() || request.has_find_sources() ||
                        (request.has_add_site_names() && request.is_dry_run());
   return is_read ? CallKind::kRepeatable : CallKind::kIdempotentWrite;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-// All work per update is done here, and none on the leader.
+}
+
 wire::Message EncodeWriteRequest(WriteRequest request) {
   wire::Message message;
   wire::WriteProposal& write = *message.mutable_log()->mutable_proposal()->mutable_write();
   if (request.session) write.set_session(request.session->value);
   write.set_sequence(request.sequence);
   write.set_update_count(request.update_count);
-  if (request.bulk_role != BulkRole::kNone && EncodesOnlyPuts(request.encoded_updates)) {
+  if (request.bulk_role != BulkRole::kNone && request.update_count > 0 &&
+      EncodesOnlyPuts(request.encoded_updates)) {
     write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
   }
-  if (!request.site_names.empty()) write.set_site_names(std::move(request.site_names));
-  write.set_contains_put(EncodesAnyPut(request.encoded_updates));
+  if (!request.site_names.empty()) {
+    write.set_site_names(std::move(request.site_names));
+    *write.mutable_look_alike_keys() = std::move(request.look_alike_keys);
+  }
+  if (request.job_checksum) write.set_job_checksum(*request.job_checksum);
+  if (request.source_offset) write.set_source_offset(std::move(*request.source_offset));
   write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
   write.set_payload_hash(ComputeChecksum(write.encoded_updates()));
   return message;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 wire::Message EncodeReadRequest(const ReadRequest& request) {
@@ -123,84 +125,45 @@ void LogClient::CreateSession(Callback<SessionId> callback) {
 
 void LogClient::Write(WriteRequest request, Callback<VersionRange> callback) {
   if (const std::optional<Error> error = ValidateWrite(request)) return callback(*error);
-<<<<<<< HEAD
-  wire::Message message;
-  wire::WriteProposal& write = *message.mutable_log()->mutable_proposal()->mutable_write();
-  if (request.session) write.set_session(request.session->value);
-  write.set_sequence(request.sequence);
-  write.set_update_count(request.update_count);
-  if (request.bulk_role != BulkRole::kNone && request.update_count > 0 &&
-      EncodesOnlyPuts(request.encoded_updates)) {
-    write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  wire::Message message;
-  wire::WriteProposal& write = *message.mutable_log()->mutable_proposal()->mutable_write();
-  if (request.session) write.set_session(request.session->value);
-  write.set_sequence(request.sequence);
-  write.set_update_count(request.update_count);
-  if (request.bulk_role != BulkRole::kNone && EncodesOnlyPuts(request.encoded_updates)) {
-    write.set_bulk_role(static_cast<uint32_t>(request.bulk_role));
-=======
   const bool is_large = request.encoded_updates.size() >= exchange_.options().min_proposal_bytes;
   const CallKind kind = request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite;
   const auto message = std::make_shared<wire::Message>();
+  AbandonmentCheck is_abandoned = std::exchange(request.is_abandoned, nullptr);
   Task encode = [message, request = std::move(request)]() mutable {
     *message = EncodeWriteRequest(std::move(request));
   };
-  Task propose = [this, message, kind, callback = std::move(callback)]() mutable {
+  Task propose = [this, message, kind, is_abandoned = std::move(is_abandoned),
+                  callback = std::move(callback)]() mutable {
     ProposePayload(std::move(*message), kind,
-                   DecodeReply(std::move(callback), [](const wire::LogMessage& reply) {
-                     return VersionRange{Version(reply.proposal_reply().first_version()),
-                                         Version(reply.proposal_reply().last_version())};
-                   }));
+                   DecodeReply(std::move(callback),
+                               [](const wire::LogMessage& reply) {
+                                 return VersionRange{
+                                     Version(reply.proposal_reply().first_version()),
+                                     Version(reply.proposal_reply().last_version())};
+                               }),
+                   std::move(is_abandoned));
   };
   // Packing takes 50 ns per update, during which this thread must send the previous request's
   // chunks.
   if (is_large) {
     return rpc_.runtime().RunInBackground(Lane::kRouting, std::move(encode),
                                           lifetime_.Guard(std::move(propose)));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   }
-<<<<<<< HEAD
-  if (!request.site_names.empty()) {
-    write.set_site_names(std::move(request.site_names));
-    *write.mutable_look_alike_keys() = std::move(request.look_alike_keys);
-  }
-  if (request.job_checksum) write.set_job_checksum(*request.job_checksum);
-  if (request.source_offset) write.set_source_offset(std::move(*request.source_offset));
-  write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
-  leader_caller_.Call(
-      std::move(message), request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite,
-      DecodeReply(std::move(callback),
-                  [](const wire::LogMessage& reply) {
-                    return VersionRange{Version(reply.proposal_reply().first_version()),
-                                        Version(reply.proposal_reply().last_version())};
-                  }),
-      std::move(request.is_abandoned));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  if (!request.site_names.empty()) write.set_site_names(std::move(request.site_names));
-  write.set_encoded_updates(PackUpdates(std::move(request.encoded_updates)));
-  leader_caller_.Call(std::move(message),
-                      request.session ? CallKind::kIdempotentWrite : CallKind::kAtMostOnceWrite,
-                      DecodeReply(std::move(callback), [](const wire::LogMessage& reply) {
-                        return VersionRange{Version(reply.proposal_reply().first_version()),
-                                            Version(reply.proposal_reply().last_version())};
-                      }));
-=======
   encode();
   propose();
 }
 
 // The followers relay a large payload to all members, and the leader gets a reference.
 void LogClient::ProposePayload(wire::Message message, CallKind kind,
-                               Callback<wire::Message> callback) {
+                               Callback<wire::Message> callback, AbandonmentCheck is_abandoned) {
   wire::Proposal& proposal = *message.mutable_log()->mutable_proposal();
   std::string& payload = *GetProposedPayload(proposal);
   const Address self = rpc_.runtime().GetAddress();
   const std::optional<NodeId> leader = leader_caller_.leader();
   if (payload.size() < exchange_.options().min_proposal_bytes || payload.size() > kMaxStreamBytes ||
       !leader || IsLogMember(members(), self.node) || members().voters_size() < 3) {
-    return leader_caller_.Call(std::move(message), kind, std::move(callback));
+    return leader_caller_.Call(std::move(message), kind, std::move(callback),
+                               std::move(is_abandoned));
   }
   // The leader is no relay, because it sends one copy to the subscribers.
   std::vector<NodeId> nodes = ListLogMembers(members());
@@ -212,31 +175,21 @@ void LogClient::ProposePayload(wire::Message message, CallKind kind,
   *proposal.mutable_reference() = range;
   proposal.set_source_node(self.node);
   proposal.set_source_service(static_cast<uint32_t>(self.service));
-  leader_caller_.Call(std::move(message), kind,
-                      [this, range, callback = std::move(callback)](Result<wire::Message> reply) {
-                        exchange_.cache().RemoveChunksThrough(range);
-                        callback(std::move(reply));
-                      });
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  leader_caller_.Call(
+      std::move(message), kind,
+      [this, range, callback = std::move(callback)](Result<wire::Message> reply) {
+        exchange_.cache().RemoveChunksThrough(range);
+        callback(std::move(reply));
+      },
+      std::move(is_abandoned));
 }
 
 void LogClient::CallCatalog(wire::CatalogRequest request, Callback<wire::CatalogReply> callback) {
-<<<<<<< HEAD
   const CallKind kind = GetCallKind(request);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  const bool is_read = request.has_find_site_names() || request.is_dry_run();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   wire::Message message;
   *message.mutable_log()->mutable_proposal()->mutable_catalog() = std::move(request);
   leader_caller_.Call(
-<<<<<<< HEAD
       std::move(message), kind,
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-      std::move(message), CallKind::kRepeatable,
-=======
-      std::move(message), is_read ? CallKind::kRepeatable : CallKind::kIdempotentWrite,
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
       DecodeReply(std::move(callback), std::mem_fn(&wire::LogMessage::catalog_reply)));
 }
 
@@ -280,20 +233,8 @@ void LogClient::SendBoundsRequest() {
                       }));
 }
 
-<<<<<<< HEAD
-void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callback) {
-  const bool changes_nodes =
-      request.cluster().membership().admin_request().action() != wire::AdminRequest::LIST;
-  leader_caller_.Call(std::move(request),
-                      changes_nodes ? CallKind::kIdempotentWrite : CallKind::kRepeatable,
-                      std::move(callback));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void LogClient::CallLeader(wire::Message request, Callback<wire::Message> callback) {
-  leader_caller_.Call(std::move(request), CallKind::kRepeatable, std::move(callback));
-=======
 void LogClient::CallLeader(wire::Message request, CallKind kind, Callback<wire::Message> callback) {
   leader_caller_.Call(std::move(request), kind, std::move(callback));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) {
@@ -303,7 +244,8 @@ void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) 
                     .review_reply = std::bind_front(&LogClient::ReviewReadReply, this),
                     .hedge_delay = timeouts_.GetResendDelay(),
                     .timeout = timeouts_.call_timeout,
-                    .retry_timeout = timeouts_.probe_interval};
+                    .retry_timeout = timeouts_.probe_interval,
+                    .transfer_timeout = kMaxTransferTimeout};
   auto decode = [known_payload = request.known_payload,
                  callback = std::move(callback)](Result<wire::Message> reply) {
     if (!reply) return callback(reply.error());

@@ -4,7 +4,7 @@
 
 #include "log/history_guard.h"
 #include "log/log_client.h"
-#include "log/members.h"
+#include "raft/members.h"
 
 namespace spantree {
 namespace {

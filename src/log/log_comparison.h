@@ -11,9 +11,9 @@
 
 #include "io/lifetime.h"
 #include "io/rpc.h"
-#include "log/raft.h"
 #include "log/recovery_authority.h"
 #include "log/witness.h"
+#include "raft/raft.h"
 
 namespace spantree {
 

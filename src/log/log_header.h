@@ -10,7 +10,8 @@
 
 namespace spantree {
 
-inline constexpr EntryKind kUpdatesEntry{1};
+// One write. The prefix is an optional wire::WriteEffects, and the body its updates, if any.
+inline constexpr EntryKind kUpdatesEntry = EntryKind::kPrefixedData;
 inline constexpr EntryKind kDeltaEntry{2};
 inline constexpr EntryKind kSyncMarkerEntry{3};  // In segment files only.
 
@@ -29,12 +30,13 @@ struct LogHeader {
   uint64_t payload_hash = 0;
 
   SessionId session;          // kUpdatesEntry; 0 for none.
-  uint64_t sequence = 0;      // kUpdatesEntry.
+  uint64_t sequence = 0;      // kUpdatesEntry. For a command, see log/version_gap.h.
   uint32_t update_count = 0;  // kUpdatesEntry.
-  NodeId coordinator = 0;     // kDeltaEntry.
+  NodeId coordinator = 0;     // kDeltaEntry. For kUpdatesEntry, EntryHeader::prefix_bytes.
 };
 static_assert(offsetof(LogHeader, kind) == offsetof(EntryHeader, kind) &&
-              offsetof(LogHeader, payload_hash) == offsetof(EntryHeader, payload_hash));
+              offsetof(LogHeader, payload_hash) == offsetof(EntryHeader, payload_hash) &&
+              offsetof(LogHeader, coordinator) == offsetof(EntryHeader, prefix_bytes));
 
 inline LogHeader ToLogHeader(const EntryHeader& header) { return std::bit_cast<LogHeader>(header); }
 inline EntryHeader ToEntryHeader(const LogHeader& header) {

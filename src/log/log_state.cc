@@ -2,12 +2,8 @@
 
 #include "graph/array_codec.h"
 #include "log/lost_versions.h"
-<<<<<<< HEAD
 #include "log/version_gap.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 #include "raft/history.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
@@ -100,17 +96,16 @@ void LogState::Apply(const Entry& entry) {
   if (header.kind == kDeltaEntry) {
     if (header.epoch_version >= first_bulk_version_) min_slot_version_ = first_bulk_version_;
     last_delta_hash_ = header.payload_hash;
-  } else if (header.kind == EntryKind::kUpdates) {
+  } else if (header.kind == kUpdatesEntry) {
     RecordWrite(entry);
   }
   last_header_ = header;
 }
 
-<<<<<<< HEAD
 // The lost history may have other updates at the versions after the last epoch. No read sees this
 // log's updates at those versions, so a retry reports them with the last versions of the gap.
 // Sessions outlive only the gaps of earlier releases.
-void LogState::RecordVersionGap(const EntryHeader& header) {
+void LogState::RecordVersionGap(const LogHeader& header) {
   const uint64_t skipped_count = CountSkippedVersions(header);
   wire::LostVersions lost_versions = GetLostVersions(restore_);
   const Version last_visible_version = std::max(header.epoch_version, GetGapEnd(lost_versions));
@@ -125,17 +120,14 @@ void LogState::RecordVersionGap(const EntryHeader& header) {
 }
 
 void LogState::RecordWrite(const Entry& entry) {
-  const EntryHeader& header = entry.header;
-  const wire::WriteEffects effects = entry.DecodeWriteEffects();
+  const LogHeader header = ToLogHeader(entry.header);
+  const std::string_view prefix = entry.GetPrefix();
+  wire::WriteEffects effects;
+  SPANTREE_CHECK(effects.ParseFromArray(prefix.data(), static_cast<int>(prefix.size())), "index={}",
+                 header.index);
   catalog_.RecordWrite(header.session, last_header_.version, header.update_count, effects);
   if (header.session == SessionId()) return;
-  const uint64_t request_hash =
-      GetWriteEffectsBytes(header) > 0 ? effects.request_hash() : header.payload_hash;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void LogState::RecordWrite(const EntryHeader& header) {
-=======
-void LogState::RecordWrite(const LogHeader& header) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  const uint64_t request_hash = prefix.empty() ? header.payload_hash : effects.request_hash();
   session_table_.RecordWrite(header.session, header.sequence, header.log_time,
                              {{last_header_.version + 1, header.version}, request_hash});
 }
@@ -153,7 +145,7 @@ void LogState::ExpireSessions(Duration min_last_use) {
   }
 }
 
-void LogState::ApplyRestore(const EntryHeader& header, const wire::Restore& restore) {
+void LogState::ApplyRestore(const LogHeader& header, const wire::Restore& restore) {
   if (header.version > last_header_.version) {
     restore_ = restore;
     restore_.clear_sources();
@@ -171,8 +163,9 @@ void LogState::ApplyRestore(const EntryHeader& header, const wire::Restore& rest
 }
 
 void LogState::ApplyCommand(const Entry& entry) {
+  const LogHeader header = ToLogHeader(entry.header);
   wire::LogCommand command;
-  SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", entry.header.index);
+  SPANTREE_CHECK(command.ParseFromString(*entry.payload), "index={}", header.index);
   if (command.has_members()) members_ = command.members();
   if (command.has_timeline()) {
     forced_recovery_count_ +=
@@ -182,24 +175,14 @@ void LogState::ApplyCommand(const Entry& entry) {
     if (command.timeline().is_offline_recovery()) ExpireSessions(Duration::max());
   }
   if (command.has_create_session()) {
-<<<<<<< HEAD
-    session_table_.AddSession(
-        SessionId(command.create_session()),
-        {.last_use = entry.header.log_time, .creation_index = entry.header.index});
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     session_table_.AddSession(SessionId(command.create_session()),
-                              {.last_use = entry.header.log_time});
-=======
-    session_table_.AddSession(SessionId(command.create_session()),
-                              {.last_use = ToLogHeader(entry.header).log_time});
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+                              {.last_use = header.log_time, .creation_index = header.index});
   } else if (command.has_expire_sessions_before_us()) {
     ExpireSessions(Duration(command.expire_sessions_before_us()));
   } else if (command.has_evict_sessions()) {
     for (const uint64_t id : command.evict_sessions().ids()) EndSession(SessionId(id));
   } else if (command.catalog().has_renew_session()) {
-    session_table_.RenewSession(SessionId(command.catalog().renew_session()),
-                                entry.header.log_time);
+    session_table_.RenewSession(SessionId(command.catalog().renew_session()), header.log_time);
   } else if (command.has_catalog()) {
     EndSession(catalog_.Apply(command.catalog()));
     EndSession(SessionId(command.catalog().delete_source().session()));
@@ -214,10 +197,10 @@ void LogState::ApplyCommand(const Entry& entry) {
     }
   } else if (command.has_forced_recovery()) {
     ++forced_recovery_count_;
-    first_release_recovery_.emplace().set_epoch(entry.header.epoch.value);
-    first_release_recovery_->set_version(entry.header.epoch_version.value);
+    first_release_recovery_.emplace().set_epoch(header.epoch.value);
+    first_release_recovery_->set_version(header.epoch_version.value);
   } else if (command.has_restore()) {
-    ApplyRestore(entry.header, command.restore());
+    ApplyRestore(header, command.restore());
   } else if (command.has_placement()) {
     placement_ = command.placement();
   } else if (command.has_truncation()) {

@@ -11,7 +11,16 @@ uint64_t GetRecordedBytes(const wire::StreamRange& range) {
 
 }  // namespace
 
-void PayloadDistributor::RecordReference(uint64_t payload_hash, const wire::StreamRange& range,
+EntryBody GetEntryBody(const EntryHeader& header, std::string_view payload) {
+  const std::string_view bytes = payload.substr(header.GetPrefixBytes());
+  return {bytes, header.GetPrefixBytes() == 0 ? header.payload_hash : ComputeChecksum(bytes)};
+}
+
+EntryBody GetEntryBody(const wire::LogEntry& entry) {
+  return GetEntryBody(DecodeStruct<EntryHeader>(entry.header()), entry.payload());
+}
+
+void PayloadDistributor::RecordReference(uint64_t body_hash, const wire::StreamRange& range,
                                          bool is_proposed) {
   // The other half of the cache keeps a referenced range available until its receiver fetches it.
   for (; recorded_bytes_ > kMaxStreamBytes; recorded_.pop_front()) {
@@ -22,17 +31,16 @@ void PayloadDistributor::RecordReference(uint64_t payload_hash, const wire::Stre
       references_.erase(entry);
     }
   }
-  references_[payload_hash] = {range, is_proposed};
-  recorded_.emplace_back(payload_hash, range);
+  references_[body_hash] = {range, is_proposed};
+  recorded_.emplace_back(body_hash, range);
   recorded_bytes_ += GetRecordedBytes(range);
 }
 
-const wire::StreamRange* PayloadDistributor::FindReference(uint64_t payload_hash,
-                                                           std::string_view payload) {
-  const auto entry = references_.find(payload_hash);
+const wire::StreamRange* PayloadDistributor::FindReference(const EntryBody& body) {
+  const auto entry = references_.find(body.hash);
   // Clients choose the payloads, and can make two hashes collide.
-  const bool is_valid =
-      entry != references_.end() && exchange_.cache().ContainsBytes(entry->second.range, payload);
+  const bool is_valid = entry != references_.end() &&
+                        exchange_.cache().ContainsBytes(entry->second.range, body.bytes);
   return is_valid ? &entry->second.range : nullptr;
 }
 
@@ -41,53 +49,53 @@ void PayloadDistributor::ReplacePayloads(NodeId follower, wire::AppendRequest& r
   StreamNewEntries(request);
   if (!raft_.IsKeepingUp(follower)) return;
   for (wire::LogEntry& entry : *request.mutable_entries()) {
-    const auto header = DecodeStruct<EntryHeader>(entry.header());
-    if (const wire::StreamRange* range = FindReference(header.payload_hash, entry.payload())) {
+    if (const wire::StreamRange* range = FindReference(GetEntryBody(entry))) {
       *entry.mutable_reference() = *range;
-      entry.clear_payload();
+      entry.mutable_payload()->resize(entry.payload().size() - range->byte_count());
     }
   }
 }
 
 // An entry is new in the request to the fastest follower, so Raft's window also limits the streams.
 void PayloadDistributor::StreamNewEntries(const wire::AppendRequest& request) {
-  std::vector<const wire::LogEntry*> updates;
-  std::vector<const wire::LogEntry*> deltas;
+  std::vector<EntryBody> updates;
+  std::vector<EntryBody> deltas;
   for (const wire::LogEntry& entry : request.entries()) {
     const auto header = DecodeStruct<EntryHeader>(entry.header());
     if (header.term != raft_.term() || header.GetPosition() <= last_sent_position_) continue;
     last_sent_position_ = header.GetPosition();
-    if (header.kind == EntryKind::kCommand || entry.payload().empty()) continue;
-    const auto reference = references_.find(header.payload_hash);
+    const EntryBody body = GetEntryBody(entry);
+    if (header.kind == EntryKind::kCommand || body.bytes.empty()) continue;
+    const auto reference = references_.find(body.hash);
     if (reference == references_.end() || !std::exchange(reference->second.is_proposed, false)) {
-      (header.kind == kUpdatesEntry ? updates : deltas).push_back(&entry);
+      (header.kind == kUpdatesEntry ? updates : deltas).push_back(body);
     } else if (header.kind == kUpdatesEntry) {
       exchange_.SendStream(reference->second.range, {subscribers_.MakeGroup(runtime_.GetTime())});
     }
   }
   // The forest replicas get a delta from its coordinator.
-  StreamPayloads(deltas, /*includes_subscribers=*/false);
-  StreamPayloads(updates, /*includes_subscribers=*/true);
+  StreamBodies(deltas, /*includes_subscribers=*/false);
+  StreamBodies(updates, /*includes_subscribers=*/true);
 }
 
-void PayloadDistributor::StreamPayloads(std::span<const wire::LogEntry* const> entries,
-                                        bool includes_subscribers) {
+void PayloadDistributor::StreamBodies(std::span<const EntryBody> bodies,
+                                      bool includes_subscribers) {
   size_t byte_count = 0;
-  for (const wire::LogEntry* entry : entries) byte_count += entry->payload().size();
+  for (const EntryBody& body : bodies) byte_count += body.bytes.size();
   if (byte_count < exchange_.options().min_round_bytes || byte_count > kMaxStreamBytes) return;
   std::vector<NodeId> followers = ListLogMembers(raft_.GetMembers());
   std::erase_if(followers, [this](NodeId node) { return !raft_.IsKeepingUp(node); });
 
   std::string bytes;
   bytes.reserve(byte_count);
-  for (const wire::LogEntry* entry : entries) bytes += entry->payload();
+  for (const EntryBody& body : bodies) bytes += body.bytes;
   wire::StreamRange range = exchange_.CreateStream(bytes);
   exchange_.SendStream(range, {MakeRelayGroup(ServiceKind::kLog, followers, followers.size()),
                                includes_subscribers ? subscribers_.MakeGroup(runtime_.GetTime())
                                                     : wire::RelayGroup()});
-  for (const wire::LogEntry* entry : entries) {
-    range.set_byte_count(entry->payload().size());
-    RecordReference(DecodeStruct<EntryHeader>(entry->header()).payload_hash, range,
+  for (const EntryBody& body : bodies) {
+    range.set_byte_count(body.bytes.size());
+    RecordReference(body.hash, range,
                     /*is_proposed=*/false);
     range.set_offset(range.offset() + range.byte_count());
   }

@@ -59,7 +59,7 @@ bool PayloadExchange::HandleMessage(const Caller& caller, wire::LogMessage& mess
     runtime.Send({runtime.GetAddress().node, ServiceKind::kForest},
                  MakeChunkMessage(std::move(chunk)));
   } else {
-    resolver_.AddChunk(std::move(chunk));
+    resolver_.AddChunk(caller.address, std::move(chunk));
   }
   return true;
 }

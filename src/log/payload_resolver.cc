@@ -6,9 +6,9 @@ namespace spantree {
 namespace {
 
 constexpr uint64_t kUsualBytesPerMicrosecond = 100;
-constexpr uint64_t kMinFetchBytesPerMicrosecond = 10;
+constexpr size_t kHeldMessageOverheadBytes = 512;
 
-// Calls `visit(range, payload)` for each payload of `message` that a reference replaces.
+// Calls `visit(range, payload)` for each payload of `message` whose end a reference replaces.
 template <class Visitor>
 void VisitReferences(wire::Message& message, Visitor visit) {
   const auto visit_record = [&](auto& record, std::string* payload) {
@@ -36,7 +36,8 @@ std::string* GetProposedPayload(wire::Proposal& proposal) {
                               : proposal.mutable_delta()->mutable_payload();
 }
 
-void PayloadResolver::AddChunk(wire::PayloadChunk chunk) {
+void PayloadResolver::AddChunk(Address sender, wire::PayloadChunk chunk) {
+  if (HoldsMessageOf(sender)) queues_.at(sender).chunk_time = rpc_.runtime().GetTime();
   cache_.AddChunk(std::move(chunk));
   for (auto next = queues_.begin(); next != queues_.end();) {
     const Address source = next->first;
@@ -53,7 +54,14 @@ void PayloadResolver::ResolveMessage(Address source, wire::Message message,
   });
   const bool is_first = !HoldsMessageOf(source);
   if (is_first && referenced_bytes == 0) return callback(std::move(message));
-  queues_[source].messages.push_back({std::move(message), std::move(callback), referenced_bytes});
+  if (held_bytes_ >= kMaxHeldBytes) {
+    return callback(Error{wire::OVERLOADED,
+                          fmt::format("{} bytes of messages await their payloads", held_bytes_)});
+  }
+  const size_t byte_count = kHeldMessageOverheadBytes + message.ByteSizeLong();
+  held_bytes_ += byte_count;
+  queues_[source].messages.push_back(
+      {std::move(message), std::move(callback), referenced_bytes, byte_count});
   if (!is_first) return;
   Queue& queue = queues_[source];
   rpc_.runtime().Schedule(timeouts_.GetFetchDelay(),
@@ -80,11 +88,12 @@ void PayloadResolver::DeliverMessages(Address source) {
     }
     HeldMessage held = std::move(queue.messages.front());
     queue.messages.pop_front();
+    held_bytes_ -= held.byte_count;
     queue.missing_bytes = UINT64_MAX;
     if (queue.fetched_count > 0) --queue.fetched_count;
     if (queue.messages.empty()) queues_.erase(source);
     VisitReferences(held.message, [this](const wire::StreamRange& range, std::string& payload) {
-      payload = cache_.ReadRange(range);
+      cache_.AppendRange(range, payload);
     });
     // A reader needs a payload once, while a member retains it for the fetches of others.
     for (const wire::UpdateRecord& record : held.message.log().read_reply().updates()) {
@@ -127,17 +136,31 @@ void PayloadResolver::FetchChunks(Address source) {
     byte_count += FindGaps(held, *request.mutable_log()->mutable_chunk_request());
   }
   fetched_bytes_ += byte_count;
-  rpc_.Call(source, std::move(request),
-            timeouts_.failure_timeout + Duration(byte_count / kMinFetchBytesPerMicrosecond),
-            queue.lifetime.Guard([=, this](const Result<wire::Message>&) { FinishFetch(source); }));
+  rpc_.Call(source, std::move(request), kMaxTransferTimeout,
+            queue.fetch_lifetime.emplace().Guard(
+                [=, this](const Result<wire::Message>&) { FinishFetch(source); }));
+  ScheduleFetchCheck(source);
+}
+
+// A fetch continues at any bandwidth, for as long as bytes arrive.
+void PayloadResolver::ScheduleFetchCheck(Address source) {
+  Queue& queue = queues_.at(source);
+  const auto check_fetch = [=, this, &queue, start_time = rpc_.runtime().GetTime()] {
+    const bool has_progress =
+        std::max(queue.progress_time, queue.chunk_time) > start_time || rpc_.IsTransferring(source);
+    has_progress ? ScheduleFetchCheck(source) : FinishFetch(source);
+  };
+  rpc_.runtime().Schedule(timeouts_.GetResendDelay(), queue.fetch_lifetime->Guard(check_fetch));
 }
 
 // The reply to a fetch follows its chunks.
 void PayloadResolver::FinishFetch(Address source) {
+  queues_.at(source).fetch_lifetime.reset();
   if (queues_.at(source).fetched_count == 0) return CheckProgress(source);
   const std::deque<HeldMessage> messages = std::move(queues_.at(source).messages);
   queues_.erase(source);
   for (const HeldMessage& held : messages) {
+    held_bytes_ -= held.byte_count;
     held.callback(Error{wire::UNAVAILABLE,
                         fmt::format("a payload from node {} was lost in transit", source.node)});
   }

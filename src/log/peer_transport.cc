@@ -9,20 +9,12 @@ namespace {
 constexpr size_t kMaxUnfragmentedBytes = 3 << 19;
 constexpr size_t kFragmentBytes = 1 << 19;
 
-// It has no sequence, so the leader takes no request for lost that it has overtaken.
+}  // namespace
+
 wire::RaftMessage MakeHeartbeat(Term term, bool needs_response) {
   wire::RaftMessage message;
   message.set_term(term);
   message.mutable_append_request()->set_needs_response(needs_response);
-  return message;
-}
-
-}  // namespace
-
-wire::RaftMessage MakeHeartbeat(uint64_t term) {
-  wire::RaftMessage message;
-  message.set_term(term);
-  message.mutable_append_request()->set_needs_response(true);
   return message;
 }
 
@@ -54,7 +46,6 @@ void PeerTransport::Send(NodeId destination, wire::RaftMessage message) {
   }
 }
 
-<<<<<<< HEAD
 // The receiver then combines the fragments of all attempts. Raft tolerates duplicates, and the next
 // heartbeat carries the current sequence and commit index.
 void PeerTransport::RepeatSnapshotRequest(NodeId destination, wire::RaftMessage& message) {
@@ -69,10 +60,6 @@ void PeerTransport::RepeatSnapshotRequest(NodeId destination, wire::RaftMessage&
   message.mutable_append_request()->set_snapshot(std::move(snapshot));
 }
 
-wire::RaftMessage PeerTransport::ReceiveFragment(wire::RaftFragment fragment) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-wire::RaftMessage PeerTransport::ReceiveFragment(wire::RaftFragment fragment) {
-=======
 bool PeerTransport::HandleMessage(const Caller& caller, wire::LogMessage& message) {
   const NodeId sender = caller.address.node;
   for (const wire::Subscription& subscription : message.subscriptions()) {
@@ -103,8 +90,8 @@ void PeerTransport::ReceiveMessage(NodeId sender, wire::RaftMessage message) {
     wire::RaftMessage& body = *resolved->mutable_log()->mutable_raft();
     for (const wire::LogEntry& entry : body.append_request().entries()) {
       if (!entry.has_reference()) continue;
-      distributor_.RecordReference(DecodeStruct<EntryHeader>(entry.header()).payload_hash,
-                                   entry.reference(), /*is_proposed=*/false);
+      distributor_.RecordReference(GetEntryBody(entry).hash, entry.reference(),
+                                   /*is_proposed=*/false);
     }
     receive_(sender, std::move(body));
   };
@@ -117,7 +104,6 @@ void PeerTransport::ReceiveMessage(NodeId sender, wire::RaftMessage message) {
 }
 
 void PeerTransport::ReceiveFragment(NodeId sender, wire::RaftFragment fragment) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   const std::pair term_and_sequence(fragment.term(), fragment.sequence());
   // A repeated snapshot keeps its sequence, which may be below that of a later request.
   if (term_and_sequence > term_and_sequence_ ||
@@ -138,15 +124,7 @@ void PeerTransport::ReceiveFragment(NodeId sender, wire::RaftFragment fragment) 
       return ReceiveMessage(sender, std::move(message));
     }
   }
-<<<<<<< HEAD
-  return MakeHeartbeat(fragment.term());
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  message.set_term(fragment.term());
-  message.mutable_append_request()->set_needs_response(true);
-  return message;
-=======
   receive_(sender, MakeHeartbeat(fragment.term(), /*needs_response=*/true));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 }  // namespace spantree

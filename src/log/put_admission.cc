@@ -24,7 +24,7 @@ Error MakeMovingReplicaError(NodeId node) {
                       node)};
 }
 
-std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const EntryHeader& last,
+std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const LogHeader& last,
                                              Version gap_end) const {
   if (put_count == 0) return std::nullopt;
   bool is_complete = limit_.is_complete;
@@ -50,7 +50,7 @@ std::optional<Error> PutAdmission::CheckPuts(uint64_t put_count, const EntryHead
   return std::nullopt;
 }
 
-bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last, Version gap_end,
+bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const LogHeader& last, Version gap_end,
                                      bool is_waiting) const {
   const std::optional<Error> refusal = CheckPuts(put_count, last, gap_end);
   if (!refusal || (refusal->code != wire::OVERLOADED && !is_waiting)) return false;
@@ -68,7 +68,7 @@ bool PutAdmission::AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last
          (limit_.is_complete || is_sufficient(limit_.fallback_put_count));
 }
 
-void PutAdmission::RecordRequest(const EntryHeader& entry, uint64_t put_count) {
+void PutAdmission::RecordRequest(const LogHeader& entry, uint64_t put_count) {
   if (put_count >= entry.update_count) return;
   if (requests_.size() == kMaxRequestCount) requests_.pop_front();
   requests_.push_back({entry.version, non_put_count_});
@@ -82,7 +82,7 @@ uint64_t PutAdmission::CountPutsAfter(Version version, Version last_version) con
   return update_count - std::min(update_count, non_put_count_ - first->earlier_non_put_count);
 }
 
-uint64_t PutAdmission::CountPutsWithoutEpoch(const EntryHeader& last, Version gap_end) const {
+uint64_t PutAdmission::CountPutsWithoutEpoch(const LogHeader& last, Version gap_end) const {
   return CountPutsAfter(std::max(last.epoch_version, gap_end), last.version);
 }
 

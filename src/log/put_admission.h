@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "io/rpc.h"
-#include "log/entry.h"
+#include "log/log_header.h"
 #include "log/log_options.h"
 
 namespace spantree {
@@ -20,16 +20,15 @@ class PutAdmission {
 
   // Returns the refusal of a request with `put_count` puts that would follow the entry `last`.
   // `gap_end` is the result of GetGapEnd.
-  std::optional<Error> CheckPuts(uint64_t put_count, const EntryHeader& last,
-                                 Version gap_end) const;
+  std::optional<Error> CheckPuts(uint64_t put_count, const LogHeader& last, Version gap_end) const;
   // True if CheckPuts refuses that request, and the cause is the age of the replicas' reports,
   // not a backlog or a replica that moves or does not serve. If `is_waiting`, an earlier call has
   // returned true for the request, and MEMORY_FULL also counts: the first report after an epoch can
   // precede the release of its memory.
-  bool AwaitsOnlyReports(uint64_t put_count, const EntryHeader& last, Version gap_end,
+  bool AwaitsOnlyReports(uint64_t put_count, const LogHeader& last, Version gap_end,
                          bool is_waiting) const;
   // Call it for each request that is appended.
-  void RecordRequest(const EntryHeader& entry, uint64_t put_count);
+  void RecordRequest(const LogHeader& entry, uint64_t put_count);
 
  private:
   // A request with a delete or a reprice.
@@ -40,7 +39,7 @@ class PutAdmission {
 
   // An upper bound: each update of an earlier term, or of an evicted Request, counts as a put.
   uint64_t CountPutsAfter(Version version, Version last_version) const;
-  uint64_t CountPutsWithoutEpoch(const EntryHeader& last, Version gap_end) const;
+  uint64_t CountPutsWithoutEpoch(const LogHeader& last, Version gap_end) const;
 
   const PutLimit& limit_;
   std::deque<Request> requests_;

@@ -1,14 +1,7 @@
 #include "log/read_server.h"
 
-<<<<<<< HEAD
-#include "io/checksum.h"
 #include "log/version_gap.h"
 
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-#include "io/checksum.h"
-
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 namespace spantree {
 namespace {
 
@@ -18,18 +11,6 @@ constexpr uint64_t kMaxAwaitedReaderLag = 30'000'000;  // In updates.
 constexpr size_t kMaxWaitingReads = 16'384;
 constexpr size_t kMaxConcurrentLoads = 32;
 
-<<<<<<< HEAD
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-Version GetFromVersion(const EntryHeader& header) {
-  return Version(header.version.value - header.update_count);
-}
-
-=======
-Version GetFromVersion(const LogHeader& header) {
-  return Version(header.version.value - header.update_count);
-}
-
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 void AddDelta(const Entry& entry, const wire::LogReadRequest& request, wire::LogReadReply& reply) {
   const LogHeader header = ToLogHeader(entry.header);
   wire::DeltaRecord& delta = *reply.add_deltas();
@@ -41,30 +22,23 @@ void AddDelta(const Entry& entry, const wire::LogReadRequest& request, wire::Log
   if (!delta.omits_payload()) delta.set_payload(*entry.payload);
 }
 
-void AddUpdates(const Entry& entry, const wire::StreamRange* reference, wire::LogReadReply& reply) {
+void AddUpdates(const Entry& entry, const wire::LogReadRequest& request,
+                PayloadDistributor& distributor, wire::LogReadReply& reply) {
   const LogHeader header = ToLogHeader(entry.header);
   wire::UpdateRecord& record = *reply.add_updates();
-<<<<<<< HEAD
-  record.set_from_version(GetPreviousVersion(entry.header).value);
-  record.set_version(entry.header.version.value);
-  record.set_bulk_role(static_cast<uint32_t>(entry.header.bulk_role));
-  if (entry.header.kind == EntryKind::kUpdates)
-    *record.mutable_encoded_updates() = entry.GetUpdates();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  record.set_from_version(GetFromVersion(entry.header).value);
-  record.set_version(entry.header.version.value);
-  record.set_bulk_role(static_cast<uint32_t>(entry.header.bulk_role));
-  record.set_encoded_updates(*entry.payload);
-=======
-  record.set_from_version(GetFromVersion(header).value);
+  record.set_from_version(GetPreviousVersion(header).value);
   record.set_version(header.version.value);
   record.set_bulk_role(static_cast<uint32_t>(header.bulk_role));
+  if (header.kind != kUpdatesEntry) return;
+  const wire::StreamRange* reference =
+      request.has_subscription()
+          ? distributor.FindReference(GetEntryBody(entry.header, *entry.payload))
+          : nullptr;
   if (reference) {
     *record.mutable_reference() = *reference;
   } else {
-    record.set_encoded_updates(*entry.payload);
+    *record.mutable_encoded_updates() = entry.GetBody();
   }
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 // A filtered reply has one record.
@@ -72,23 +46,11 @@ void AddSlotUpdates(const Entry& entry, const wire::LogReadRequest& request,
                     SlotPartitionCache& partitions, wire::LogReadReply& reply) {
   const LogHeader header = ToLogHeader(entry.header);
   if (reply.updates().empty()) {
-<<<<<<< HEAD
-    reply.add_updates()->set_from_version(GetPreviousVersion(entry.header).value);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    reply.add_updates()->set_from_version(GetFromVersion(entry.header).value);
-=======
-    reply.add_updates()->set_from_version(GetFromVersion(header).value);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    reply.add_updates()->set_from_version(GetPreviousVersion(header).value);
   }
   wire::UpdateRecord& record = *reply.mutable_updates(0);
-<<<<<<< HEAD
-  record.set_version(entry.header.version.value);
-  if (entry.header.kind != EntryKind::kUpdates) return;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  record.set_version(entry.header.version.value);
-=======
   record.set_version(header.version.value);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  if (header.kind != kUpdatesEntry) return;
   partitions.AppendUpdates(entry, request.slot(), request.slot_count(),
                            *record.mutable_encoded_updates());
 }
@@ -171,13 +133,7 @@ std::optional<Error> ReadServer::CheckRange(const wire::LogReadRequest& request)
   }
   if (reads_updates && version < committed_.last_header().version) {
     const RaftLog& log = raft_.log();
-<<<<<<< HEAD
-    if (GetPreviousVersion(log.GetHeader(log.FindFirstIndexAfter(version))) != version) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    if (GetFromVersion(log.GetHeader(log.FindFirstIndexAfter(version))) != version) {
-=======
-    if (GetFromVersion(GetLogHeader(log, FindFirstIndexAfter(log, version))) != version) {
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    if (GetPreviousVersion(GetLogHeader(log, FindFirstIndexAfter(log, version))) != version) {
       return Error{wire::INVALID_ARGUMENT,
                    fmt::format("after_version={} is inside a request", version)};
     }
@@ -251,11 +207,7 @@ void ReadServer::SendEntries(const Read& read, const std::vector<Entry>& entries
     if (entry.header.kind == kDeltaEntry) {
       AddDelta(entry, read.request, reply);
     } else if (read.request.slot_count() == 0) {
-      AddUpdates(entry,
-                 read.request.has_subscription()
-                     ? distributor_.FindReference(entry.header.payload_hash, *entry.payload)
-                     : nullptr,
-                 reply);
+      AddUpdates(entry, read.request, distributor_, reply);
     } else {
       AddSlotUpdates(entry, read.request, partitions_, reply);
     }

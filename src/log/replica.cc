@@ -40,21 +40,11 @@ RaftConfig Replica::MakeRaftConfig() {
   return {runtime_.GetAddress().node,
           context_.known_members,
           runtime_.GetRandom() | 1,
-<<<<<<< HEAD
           std::bind_front(&HistoryGuard::PermitsRecovery, &history_guard_),
           std::bind_front(&HistoryGuard::CompleteTimeline, &history_guard_),
-          std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority)};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  return {runtime_.GetAddress().node, context_.known_members, runtime_.GetRandom() | 1,
-          context_.options.force_recovery,
-          std::bind_front(&HistoryGuard::ReviewRecovery, &history_guard_)};
-=======
-          context_.options.force_recovery,
-          std::bind_front(&HistoryGuard::ReviewRecovery, &history_guard_),
-          AnnotateTimeline,
+          std::bind_front(&RecoveryAuthority::IsRestoredCopy, &context_.authority),
           std::bind_front(&MemberWatcher::IsProcessAlive, &member_watcher_),
           std::bind_front(&MemberWatcher::CountSilentTicks, &member_watcher_)};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 bool Replica::CheckHistory() {
@@ -88,7 +78,6 @@ void Replica::HandleMessage(const Caller& caller, wire::LogMessage message) {
   }
 }
 
-<<<<<<< HEAD
 std::string Replica::DescribeWait() const {
   std::string reason = log_comparison_.GetConflict();
   if (reason.empty()) reason = history_guard_.DescribeWait(raft_);
@@ -96,15 +85,14 @@ std::string Replica::DescribeWait() const {
   return fmt::format("the disk of {} is full, so its log cannot store a vote: free space on it{}{}",
                      context_.authority.DescribeNodes(std::array{runtime_.GetAddress().node}),
                      reason.empty() ? "" : "; ", reason);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
+}
+
 void Replica::RepairScrubbedFiles() {
   if (!scrubber_.has_found_corruption()) return;
   runtime_.Schedule(Duration(0), lifetime_.Guard([this] {
     if (sequencer_) sequencer_->RedirectAll({});
     context_.restart_replica(LogValidity::kMustRejoin);
   }));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 bool Replica::IsServingLeader() const {
@@ -115,30 +103,22 @@ LogStatus Replica::GetStatus() const {
   LogStatus status{"candidate", raft_.term(), raft_.commit_index(), disk_.byte_count(),
                    committed_.sessions().size()};
   status.epoch_lag = epoch_lag_;
-<<<<<<< HEAD
   status.entry_header_bytes =
       (raft_.log().GetLastIndex() - raft_.log().GetSnapshotIndex()) * sizeof(Entry) +
-      raft_.log().write_effects_bytes();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
+      raft_.log().prefix_bytes();
   status.fetched_bytes = distributor_.exchange().GetFetchedBytes();
   status.has_corrupt_file = scrubber_.has_found_corruption();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   status.min_slot_version = committed_.min_slot_version();
   status.site_name_bytes = committed_.catalog().CountSiteNameBytes();
   if (raft_.IsLeader()) {
     status.state = "leader";
     status.active_members = raft_.GetActiveMembers();
-<<<<<<< HEAD
     status.stalled_members = raft_.ListStalledMembers();
     status.is_quorum_stalled = raft_.IsQuorumStalled();
     status.is_full = raft_.is_disk_nearly_full() || !raft_.HasStorageQuorum();
     status.is_between_bulk_runs = sequencer_ && sequencer_->IsBetweenBulkRuns();
     status.majority_time = majority_time_;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
     status.match_indexes = raft_.GetMatchIndexes();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   } else if (raft_.is_rejoining()) {
     status.state = "rejoining";
   } else if (raft_.role() == RaftRole::kFollower) {
@@ -159,26 +139,16 @@ void Replica::UseRaft(const std::function<void(Raft&)>& operation) {
 
 void Replica::HandleTick() {
   if (!CheckHistory()) return;
-<<<<<<< HEAD
-  runtime_.Schedule(kRaftTickInterval, lifetime_.Guard([this] { HandleTick(); }));
+  const Duration tick_interval = context_.failure_monitor.timeouts().GetRaftTickInterval();
+  runtime_.Schedule(tick_interval, lifetime_.Guard([this] { HandleTick(); }));
   UpdateStorageState();
   // On a slow link, even one fragment can take longer than an election timeout.
   if (const std::optional<NodeId> leader = raft_.leader();
       leader && !raft_.IsLeader() &&
-      rpc_.IsTransferring({*leader, ServiceKind::kLog}, kRaftTickInterval)) {
-    raft_.HandleMessage(*leader, MakeHeartbeat(raft_.term()));
+      rpc_.IsTransferring({*leader, ServiceKind::kLog}, tick_interval)) {
+    raft_.HandleMessage(*leader, MakeHeartbeat(raft_.term(), /*needs_response=*/true));
   }
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  runtime_.Schedule(kRaftTickInterval, lifetime_.Guard([this] { HandleTick(); }));
-  raft_.SetDiskNearlyFull(is_disk_full_ || runtime_.GetFileSystem().GetFreeBytes() <
-                                               context_.options.min_free_disk_bytes);
-=======
-  runtime_.Schedule(context_.failure_monitor.timeouts().GetRaftTickInterval(),
-                    lifetime_.Guard([this] { HandleTick(); }));
-  raft_.SetDiskNearlyFull(is_disk_full_ || runtime_.GetFileSystem().GetFreeBytes() <
-                                               context_.options.min_free_disk_bytes);
   member_watcher_.HandleTick(raft_);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   raft_.HandleTick();
   TrackLeadership();
   if (sequencer_) sequencer_->HandleTick();
@@ -228,13 +198,8 @@ void Replica::ReportCorruption() const {
 }
 
 void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
-<<<<<<< HEAD
-  if (!log_comparison_.AdmitMessage(sender, message)) return;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  if (!CheckHistory()) return;
+  if (!CheckHistory() || !log_comparison_.AdmitMessage(sender, message)) return;
   member_watcher_.RecordMessage(sender, message);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   raft_.HandleMessage(sender, std::move(message));
   if (!CheckHistory()) return;
   TrackLeadership();
@@ -244,13 +209,6 @@ void Replica::HandleRaftMessage(NodeId sender, wire::RaftMessage message) {
 
 void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   if (!replay_filter_.Admit(proposal.client_id(), proposal.send_number())) return;
-<<<<<<< HEAD
-  // The successor will have the space that this leader lacks. A delta needs none.
-  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership() &&
-      (proposal.has_delta() || !raft_.MustYieldToFollowers())) {
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  if (sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership()) {
-=======
   if (!AcceptsProposal(proposal)) return SequenceProposal(caller, std::move(proposal));
   const Address source =
       proposal.has_reference()
@@ -259,6 +217,7 @@ void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
   const auto sequence = [this, caller](Result<wire::Message> resolved) {
     if (!resolved) return rpc_.ReplyWithError(caller, resolved.error());
     wire::Proposal& body = *resolved->mutable_log()->mutable_proposal();
+    if (!body.has_write()) return SequenceProposal(caller, std::move(body));
     const size_t write_bytes = body.write().encoded_updates().size();
     throttle_.AdmitWrite(write_bytes, [this, caller, body = std::move(body)]() mutable {
       SequenceProposal(caller, std::move(body));
@@ -270,7 +229,9 @@ void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
 }
 
 bool Replica::AcceptsProposal(const wire::Proposal& proposal) const {
-  return sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership();
+  // The successor will have the space that this leader lacks. A delta needs none.
+  return sequencer_ && proposal.term() == raft_.term() && !raft_.IsTransferringLeadership() &&
+         (proposal.has_delta() || !raft_.MustYieldToFollowers());
 }
 
 void Replica::SequenceProposal(const Caller& caller, wire::Proposal proposal) {
@@ -280,7 +241,6 @@ void Replica::SequenceProposal(const Caller& caller, wire::Proposal proposal) {
           proposal.has_write() ? proposal.write().payload_hash() : proposal.delta().payload_hash(),
           proposal.reference(), /*is_proposed=*/true);
     }
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     sequencer_->HandleProposal(caller, std::move(proposal));
     ScheduleFlush();
     return;
@@ -388,16 +348,8 @@ void Replica::ScheduleFlush() {
 
 void Replica::Flush() {
   if (!CheckHistory()) return;
-<<<<<<< HEAD
   if (sequencer_) sequencer_->RecordCommits();
-  RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
-  if (output.next_round_time) ScheduleRound(*output.next_round_time);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  RaftOutput output = raft_.TakeOutput(runtime_.GetTime());
-  if (output.next_round_time) ScheduleRound(*output.next_round_time);
-=======
   RaftOutput output = raft_.TakeOutput();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   for (RaftOutput::Message& message : output.messages) {
     transport_.Send(message.destination, std::move(message.body));
   }

@@ -1,12 +1,8 @@
 #include "log/reply_queue.h"
 
 #include "log/messages.h"
-<<<<<<< HEAD
 #include "log/version_gap.h"
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
 #include "rpc/timeouts.h"
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 namespace spantree {
 namespace {
@@ -67,8 +63,8 @@ void ReplyQueue::ReplyAfterConfirmation(const Caller& caller, uint64_t round, si
          fmt::format("{} bytes of reads await the log leader's confirmation", read_bytes_)});
   }
   read_bytes_ += request_bytes;
-  reads_.push_back({caller, round, request_bytes, rpc_.runtime().GetTime() + kLeaderCallTimeout,
-                    std::move(build_reply)});
+  reads_.push_back({caller, round, request_bytes,
+                    rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout, std::move(build_reply)});
 }
 
 void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
@@ -86,12 +82,12 @@ void ReplyQueue::ReplyWithBounds(const Caller& caller, uint64_t round) {
 void ReplyQueue::ConfirmMajority(const Caller& caller, uint64_t round) {
   majority_checks_.push_back({.caller = caller,
                               .round = round,
-                              .deadline = rpc_.runtime().GetTime() + kLeaderCallTimeout});
+                              .deadline = rpc_.runtime().GetTime() + Timeouts::kMaxCallTimeout});
 }
 
 // An acknowledgement promises visibility within 2 s, and one update can make an epoch take longer.
 Version ReplyQueue::GetAcknowledgedVersion(const LogState& committed) const {
-  const EntryHeader& header = committed.last_header();
+  const LogHeader& header = committed.last_header();
   return options_.acknowledges_before_epoch ? header.version : header.epoch_version;
 }
 
@@ -101,19 +97,13 @@ void ReplyQueue::RemoveFirstRead() {
 }
 
 void ReplyQueue::SendFinalReplies(const LogState& committed) {
-<<<<<<< HEAD
   const uint64_t round = reads_.empty() && majority_checks_.empty() ? 0 : raft_.GetConfirmedRound();
   for (; !majority_checks_.empty() && majority_checks_.front().round <= round;
        majority_checks_.pop_front()) {
     rpc_.Reply(majority_checks_.front().caller, {});
   }
 
-  const EntryHeader& header = committed.last_header();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  const EntryHeader& header = committed.last_header();
-=======
   const LogHeader& header = committed.last_header();
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   if (header.term != raft_.term()) return;
   for (; !replies_.empty() && replies_.front().index <= header.index; replies_.pop_front()) {
     rpc_.Reply(replies_.front().caller, std::move(replies_.front().reply));

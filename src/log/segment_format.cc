@@ -85,26 +85,19 @@ std::optional<Entry> DecodeRecord(std::string_view bytes, EntryLocation location
 
 std::string EncodeSyncMarker(LogPosition last_position, EntryLocation location,
                              const SegmentOrigin& origin) {
-  return EncodeRecordHeader({.term = last_position.term,
-                             .index = last_position.index,
-<<<<<<< HEAD
-                             .kind = EntryKind::kSyncMarker,
-                             .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic),
-                             .session = SessionId(origin.owner.cluster_id),
-                             .sequence = origin.previous_segment_bytes,
-                             .update_count = 1,
-                             .coordinator = origin.owner.node},
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-                             .kind = EntryKind::kSyncMarker,
-                             .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic)},
-=======
-                             .kind = kSyncMarkerEntry,
-                             .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic)},
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  return EncodeRecordHeader(ToEntryHeader({.term = last_position.term,
+                                           .index = last_position.index,
+                                           .kind = kSyncMarkerEntry,
+                                           .payload_hash = DecodeStruct<uint64_t>(kSyncMarkerMagic),
+                                           .session = SessionId(origin.owner.cluster_id),
+                                           .sequence = origin.previous_segment_bytes,
+                                           .update_count = 1,
+                                           .coordinator = origin.owner.node}),
                             location);
 }
 
-std::optional<SegmentOrigin> DecodeSegmentOrigin(const EntryHeader& marker) {
+std::optional<SegmentOrigin> DecodeSegmentOrigin(const EntryHeader& header) {
+  const LogHeader marker = ToLogHeader(header);
   if (marker.update_count == 0) return std::nullopt;
   return SegmentOrigin{{marker.session.value, marker.coordinator}, marker.sequence};
 }

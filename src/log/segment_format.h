@@ -49,7 +49,7 @@ struct SegmentOrigin {
 std::string EncodeSyncMarker(LogPosition last_position, EntryLocation location,
                              const SegmentOrigin& origin);
 // Returns nullopt for the marker of an earlier release.
-std::optional<SegmentOrigin> DecodeSegmentOrigin(const EntryHeader& marker);
+std::optional<SegmentOrigin> DecodeSegmentOrigin(const EntryHeader& header);
 // Returns the last sync marker in the contents of a segment, even if it follows corrupt bytes.
 std::optional<Entry> FindLastSyncMarker(std::string_view bytes, uint64_t segment);
 

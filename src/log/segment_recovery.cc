@@ -91,9 +91,6 @@ StoredLog SegmentStore::ReadLog() {
   log.hard_state.lost_position = std::max(log.hard_state.lost_position, repair_->lost_end.position);
   const bool is_complete = was_repairing && last_position_ >= repair_->lost_end.position;
   log.corruption = is_complete ? "" : corruption;
-  log.lacks_entry_files = !synced_end && !was_repairing &&
-                          ListSegmentNumbers(file_system_).empty() &&
-                          !file_system_.OpenFile(kSnapshotFileName);
   return log;
 }
 

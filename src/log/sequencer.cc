@@ -110,7 +110,7 @@ void Sequencer::HandleTick() {
 // a term, so that short terms also advance the idle time of the sessions.
 void Sequencer::RecordLogTime() {
   if (tail_.sessions().empty() || raft_.IsTransferringLeadership()) return;
-  const Duration term_duration = static_cast<int64_t>(tick_count_) * kRaftTickInterval;
+  const Duration term_duration = rpc_.runtime().GetTime() - start_time_;
   const Duration interval = std::min<Duration>(
       term_duration / 4, options_.session_timeout / kMaxLogTimeRecordsPerSessionTimeout);
   if (GetLogTime() - tail_.last_header().log_time >= interval) AppendCommand({});
@@ -157,10 +157,7 @@ void Sequencer::AppendEntry(LogHeader header, std::string payload) {
 
 void Sequencer::AppendCommand(const wire::LogCommand& command) {
   std::string payload = command.SerializeAsString();
-  LogHeader header = MakeNextHeader(EntryKind::kCommand, ComputeChecksum(payload));
-  if (command.has_restore() && header.version == Version(0)) {
-    header.version = header.epoch_version = Version(command.restore().base_version());
-  }
+  const LogHeader header = MakeNextHeader(EntryKind::kCommand, ComputeChecksum(payload));
   AppendEntry(header, std::move(payload));
 }
 
@@ -249,15 +246,9 @@ void Sequencer::CommitDelta(const Caller& caller, wire::DeltaRecord delta) {
                    fmt::format("version={} of epoch={} is outside [{}, {}]", header.epoch_version,
                                header.epoch, last.epoch_version, last.version)});
     }
-<<<<<<< HEAD
-    const bool is_bulk_delta = entry.payload->starts_with(kBulkDeltaMarker);
-    AppendEntry(std::move(entry));
-    bulk_admission_.RecordDelta(tail_.last_header(), is_bulk_delta);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    AppendEntry(std::move(entry));
-=======
+    const bool is_bulk_delta = delta.payload().starts_with(kBulkDeltaMarker);
     AppendEntry(header, std::move(*delta.mutable_payload()));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+    bulk_admission_.RecordDelta(header, is_bulk_delta);
   }
   replies_.ReplyAfterCommit(caller, MakeProposalReply());
 }

@@ -143,6 +143,7 @@ class Sequencer {
   std::optional<Error> write_refusal_;
   std::optional<Error> outage_refusal_;
   const Term term_;
+  const TimePoint start_time_ = rpc_.runtime().GetTime();
   // Log time continues from the last entry at the rate of this leader's monotonic clock.
   const TimePoint log_time_origin_;
   LogState tail_;

@@ -81,24 +81,13 @@ void Sequencer::StartRestore(const Caller& caller, const wire::Restore& restore)
   if (error) return RefuseFinally(caller, *error);
   wire::LogCommand command;
   *command.mutable_restore() = restore;
-<<<<<<< HEAD
   command.mutable_restore()->clear_skipped_version_count();
   const bool is_first = IsUnused(tail_);
   if (is_first) RaiseBaseVersion(*command.mutable_restore(), tail_.last_header().version + 1);
-  Entry entry = MakeEntry(tail_.last_header(), EntryKind::kCommand, command.SerializeAsString());
-  if (is_first) {
-    entry.header.version = entry.header.epoch_version = Version(command.restore().base_version());
-  }
-  AppendEntry(std::move(entry));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  Entry entry = MakeEntry(tail_.last_header(), EntryKind::kCommand, command.SerializeAsString());
-  if (entry.header.version == Version(0)) {
-    entry.header.version = entry.header.epoch_version = Version(restore.base_version());
-  }
-  AppendEntry(std::move(entry));
-=======
-  AppendCommand(command);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  std::string payload = command.SerializeAsString();
+  LogHeader header = MakeNextHeader(EntryKind::kCommand, ComputeChecksum(payload));
+  if (is_first) header.version = header.epoch_version = Version(command.restore().base_version());
+  AppendEntry(header, std::move(payload));
 
   wire::Message message;
   wire::Restore& reply = *message.mutable_log()->mutable_restore() = tail_.restore();

@@ -51,7 +51,7 @@ void Sequencer::StartSourceReplay(const Caller& caller, const wire::SourceQuery&
     return rpc_.ReplyWithError(
         caller, {wire::OVERLOADED, "the log leader is reading the sources for another backup"});
   }
-  const LogIndex last_index = raft_.log().FindFirstIndexAfter(Version(query.at_version())) - 1;
+  const LogIndex last_index = FindFirstIndexAfter(raft_.log(), Version(query.at_version())) - 1;
   source_replay_ = std::make_shared<SourceReplay>(SourceReplay{query, caller, last_index});
   AdvanceSourceReplay();
 }
@@ -70,7 +70,7 @@ void Sequencer::AdvanceSourceReplay() {
   const RaftLog& log = raft_.log();
   const Version version(replay.query.at_version());
   replay.last_index = std::max(replay.last_index, log.GetSnapshotIndex());
-  if (log.GetHeader(replay.last_index).version != version) {
+  if (GetLogHeader(log, replay.last_index).version != version) {
     RefuseFinally(*replay.caller,
                   {wire::HISTORY_TRUNCATED,
                    fmt::format("no retained log entry ends at version {}", version)});

@@ -2,35 +2,34 @@
 #include <set>
 
 #include "log/messages.h"
+#include "log/packed_updates.h"
 #include "log/sequencer.h"
 #include "log/version_gap.h"
 
 namespace spantree {
 namespace {
 
-// Two of the longest report intervals. The rest of kLeaderCallTimeout is for the write's epoch.
+// Two of the longest report intervals. The rest of the call timeout is for the write's epoch.
 constexpr Duration kReportWaitTimeout = std::chrono::seconds(2);
 constexpr size_t kMaxQueuedWriteBytes = 8 << 20;
 constexpr Duration kEarlyWriteTimeout = std::chrono::milliseconds(500);
 constexpr size_t kMaxEarlyWrites = 16'384;
 constexpr size_t kMaxEarlyWriteBytes = 128 << 20;
 
-<<<<<<< HEAD
 // Without an offset, it is the payload_hash of an entry without effects.
 uint64_t ComputeRequestHash(const wire::WriteProposal& write) {
-  const uint64_t hash = ComputeChecksum(write.encoded_updates());
+  const uint64_t hash = write.payload_hash();
   return write.has_source_offset() ? ComputeChecksum(write.source_offset(), hash) : hash;
 }
 
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-bool ContainsPut(std::string_view encoded_updates) {
-  return std::ranges::any_of(DecodePayload(encoded_updates), [](const Update& update) {
-    return update.operation == Operation::kPut;
-  });
+// An insertion would double the capacity, which the log's cache does not account for.
+std::string JoinPayload(std::string_view prefix, std::string_view body) {
+  std::string payload;
+  payload.reserve(prefix.size() + body.size());
+  payload.append(prefix).append(body);
+  return payload;
 }
 
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }  // namespace
 
 void Sequencer::EnqueueWrite(const Caller& caller, wire::WriteProposal write) {
@@ -118,23 +117,11 @@ bool Sequencer::CheckSequence(const Caller& caller, const wire::WriteProposal& w
                            fmt::format("sequence {} is outside the window of {} requests around "
                                        "the last accepted sequence {} of session {}",
                                        sequence, kSessionWindow, session.last_sequence, id)});
-<<<<<<< HEAD
   } else if (original->payload_hash != ComputeRequestHash(write)) {
     RefuseFinally(
         caller, {wire::SEQUENCE_CONFLICT,
                  fmt::format("sequence {} of session {} was used for other updates{}", sequence, id,
                              write.has_source_offset() ? " or another offset" : "")});
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  } else if (original->payload_hash != ComputeChecksum(write.encoded_updates())) {
-    RefuseFinally(caller, {wire::SEQUENCE_CONFLICT,
-                           fmt::format("sequence {} of session {} was used for other updates",
-                                       sequence, id)});
-=======
-  } else if (original->payload_hash != write.payload_hash()) {
-    RefuseFinally(caller, {wire::SEQUENCE_CONFLICT,
-                           fmt::format("sequence {} of session {} was used for other updates",
-                                       sequence, id)});
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   } else {
     ReplyToWrite(caller, write, original->versions);
   }
@@ -164,70 +151,39 @@ std::optional<Error> Sequencer::CheckAdmission(const wire::WriteProposal& write,
                  fmt::format("{} updates await their epoch, more than the current limit of {}",
                              backlog_updates, max_update_count)};
   }
-<<<<<<< HEAD
   // The requests of a run are answered at their commit, and a pause of 3 s would end it.
   if (outage_refusal_ && !(write.bulk_role() != 0 && bulk_admission_.IsRunOpen()))
     return outage_refusal_;
   if (put_refusal_ && put_count > 0) return put_refusal_;
   return put_admission_.CheckPuts(put_count, last, gap_end);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  if (put_refusal_ && ContainsPut(write.encoded_updates())) return put_refusal_;
-  return std::nullopt;
-=======
-  if (put_refusal_ && write.contains_put()) return put_refusal_;
-  return std::nullopt;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
-<<<<<<< HEAD
 void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write, uint64_t put_count,
                             std::string new_site_names) {
-  const EntryHeader& last = raft_.log().GetLastHeader();
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write) {
-  const EntryHeader& last = raft_.log().GetLastHeader();
-=======
-void Sequencer::AppendWrite(const Caller& caller, wire::WriteProposal write) {
   const LogHeader last = GetLastLogHeader(raft_.log());
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   const VersionRange versions = {last.version + 1, last.version + write.update_count()};
-<<<<<<< HEAD
-  wire::WriteEffects effects = MakeWriteEffects(write, std::move(new_site_names));
-  if (effects.ByteSizeLong() > 0) effects.set_request_hash(ComputeRequestHash(write));
-  Entry entry = MakeWriteEntry(last, effects, std::move(*write.mutable_encoded_updates()));
-  entry.header.version = versions.last;
-  entry.header.update_count = write.update_count();
-  entry.header.session = SessionId(write.session());
-  entry.header.sequence = write.sequence();
-  if (write.update_count() > 0) {
-    entry.header.bulk_role = bulk_admission_.AdmitEntry(
-        entry.header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
-    put_admission_.RecordRequest(entry.header, put_count);
-  }
-  if (put_count > 0 && queued_writes_.empty()) has_report_wait_expired_ = false;
-  AppendEntry(std::move(entry));
-  ReplyToWrite(caller, write, versions);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  Entry entry = MakeEntry(last, EntryKind::kUpdates, std::move(*write.mutable_encoded_updates()));
-  entry.header.version = versions.last;
-  entry.header.update_count = write.update_count();
-  entry.header.session = SessionId(write.session());
-  entry.header.sequence = write.sequence();
-  entry.header.bulk_role = bulk_admission_.AdmitEntry(
-      entry.header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
-  AppendEntry(std::move(entry));
-  ReplyToWrite(caller, write.bulk_role() != 0, versions);
-=======
   LogHeader header = MakeNextHeader(kUpdatesEntry, write.payload_hash());
   header.version = versions.last;
   header.update_count = write.update_count();
   header.session = SessionId(write.session());
   header.sequence = write.sequence();
-  header.bulk_role =
-      bulk_admission_.AdmitEntry(header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
-  AppendEntry(header, std::move(*write.mutable_encoded_updates()));
-  ReplyToWrite(caller, write.bulk_role() != 0, versions);
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  wire::WriteEffects effects = MakeWriteEffects(write, std::move(new_site_names));
+  std::string payload = std::move(*write.mutable_encoded_updates());
+  if (effects.ByteSizeLong() > 0) {
+    effects.set_request_hash(ComputeRequestHash(write));
+    const std::string prefix = effects.SerializeAsString();
+    payload = JoinPayload(prefix, payload);
+    header.coordinator = static_cast<uint32_t>(prefix.size());
+    header.payload_hash = ComputeChecksum(payload);
+  }
+  if (write.update_count() > 0) {
+    header.bulk_role =
+        bulk_admission_.AdmitEntry(header, static_cast<BulkRole>(write.bulk_role()), GetLogTime());
+    put_admission_.RecordRequest(header, put_count);
+  }
+  if (put_count > 0 && queued_writes_.empty()) has_report_wait_expired_ = false;
+  AppendEntry(header, std::move(payload));
+  ReplyToWrite(caller, write, versions);
 }
 
 // Outside a run, the withheld acknowledgements are a bulk client's flow control.

@@ -16,7 +16,7 @@ void SlotPartitionCache::AppendUpdates(const Entry& entry, uint32_t slot, uint32
   const auto [position, is_new] = partitions_.try_emplace({entry.header.index, slot_count});
   auto& [encoded_updates, end_offsets] = position->second;
   if (is_new) {
-    encoded_updates = UnpackUpdates(std::string(entry.GetUpdates()));
+    encoded_updates = UnpackUpdates(std::string(entry.GetBody()));
     slot_buffers_.resize(slot_count);
     AppendUpdatesBySlot(encoded_updates, slot_buffers_);
     encoded_updates.clear();

@@ -7,7 +7,7 @@
 
 namespace spantree {
 
-// As RaftConfig::annotate_timeline.
+// Records the epoch and version of `base`, the last entry before `timeline`.
 void AnnotateTimeline(const EntryHeader& base, wire::Timeline& timeline);
 // True if `history` contains the state at `epoch` and `version` of the history `origin`.
 bool ContainsState(const wire::History& history, const wire::History& origin, Epoch epoch,

@@ -14,7 +14,10 @@ constexpr uint64_t kMaxUnreadPutCount = kMaxStreamBytes / 40;
 }  // namespace
 
 void WriteThrottle::AdmitWrite(size_t payload_bytes, Task sequence_write) {
-  if (payload_bytes < exchange_.options().min_proposal_bytes) return sequence_write();
+  if (payload_bytes < exchange_.options().min_proposal_bytes) {
+    while (!writes_.empty()) ReleaseWrite();
+    return sequence_write();
+  }
   writes_.push_back({payload_bytes, std::move(sequence_write)});
   byte_count_ += payload_bytes;
   // The members would evict the chunks of a longer queue.

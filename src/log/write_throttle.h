@@ -24,7 +24,8 @@ class WriteThrottle {
         exchange_(exchange),
         subscribers_(subscribers) {}
 
-  // Runs `sequence_write` now or later. Large writes keep their order.
+  // Runs `sequence_write` now or later. Writes keep their order, as log/sequencer.h requires,
+  // so a small one, which is never delayed, releases all earlier ones.
   void AdmitWrite(size_t payload_bytes, Task sequence_write);
 
  private:

@@ -35,18 +35,6 @@ Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload
   return {header, std::make_shared<const std::string>(std::move(payload))};
 }
 
-Entry MakePrefixedEntry(const EntryHeader& previous, std::string_view prefix, std::string body) {
-  if (!prefix.empty()) {
-    // An insertion would double the capacity, which the log's cache does not account for.
-    std::string payload;
-    payload.reserve(prefix.size() + body.size());
-    payload.append(prefix).append(body).swap(body);
-  }
-  Entry entry = MakeEntry(previous, EntryKind::kPrefixedData, std::move(body));
-  entry.header.prefix_bytes = static_cast<uint32_t>(prefix.size());
-  return entry;
-}
-
 bool HasAllPayloads(std::span<const Entry> entries) {
   return std::ranges::all_of(entries, [](const Entry& entry) { return entry.payload != nullptr; });
 }

@@ -81,9 +81,6 @@ struct Snapshot {
 // Returns the entry that follows `previous` and has its application_state.
 Entry MakeEntry(const EntryHeader& previous, EntryKind kind, std::string payload);
 
-// Like MakeEntry, for kPrefixedData.
-Entry MakePrefixedEntry(const EntryHeader& previous, std::string_view prefix, std::string body);
-
 bool HasAllPayloads(std::span<const Entry> entries);
 
 std::shared_ptr<const Snapshot> DecodeSnapshot(std::string encoded);

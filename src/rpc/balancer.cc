@@ -6,6 +6,11 @@
 
 namespace spantree {
 
+Error MakeUnknownOutcomeError(const Error& cause) {
+  return {wire::OUTCOME_UNKNOWN,
+          fmt::format("the request may have been applied: {}", cause.message)};
+}
+
 void Balancer::Call(wire::Message request, CallPolicy policy, Callback<NodeReply> callback) {
   if (calls_.size() >= kMaxOpenCalls) {
     return rpc_.runtime().Schedule({}, lifetime_.Guard([callback = std::move(callback)] {
@@ -24,7 +29,9 @@ void Balancer::SendDueCopies() {
 
 void Balancer::ResendCalls() {
   for (auto& [call_id, call] : calls_) {
-    call.is_copy_lost = true;
+    if (!call.PermitsCopy() && !call.failure_time) {
+      call.failure_time = GetTime() + monitor_.timeouts().GetResendDelay();
+    }
     call.watch.reset();
     call.tried_nodes.clear();
     call.send_time = GetTime();
@@ -79,6 +86,13 @@ void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
     call.send_time = now + std::max(monitor_.timeouts().retry_delay, (now - call.start_time) / 8);
     return;
   }
+  if (call.policy.is_abandoned && call.policy.is_abandoned()) {
+    call.error = Error{wire::UNAVAILABLE,
+                       "the client closed its connection while the request awaited a replica"};
+    call.is_refused = true;
+    call.failure_time = now;
+    return;
+  }
   std::erase_if(penalty_end_times_, [&](const auto& entry) { return entry.second <= now; });
   SendCopy(call_id, call, std::ranges::min(nodes, {}, [this](NodeId node) {
              return std::pair(2 * monitor_.GetSilence(node) >= monitor_.timeouts().failure_timeout,
@@ -93,7 +107,6 @@ void Balancer::SendCopy(uint64_t call_id, OpenCall& call, NodeId node) {
   const Duration hedge_delay =
       std::max(call.policy.hedge_delay, std::min(3 * recent_latency_, call.policy.timeout / 2));
   call.send_time = GetTime() + hedge_delay * (1 + call.unrefused_count++);
-  call.is_copy_lost = false;
   call.node = call.tried_nodes.emplace_back(node);
   call.first_hop = rpc_.ChooseFirstHop(destination, copy);
   call.watch = std::make_unique<NodeWatch>(monitor_, call.first_hop.node);
@@ -116,7 +129,18 @@ void Balancer::HandleReply(uint64_t call_id, uint64_t copy_number, NodeId node,
     return CompleteCall(call_id, NodeReply{node, std::move(*reply)});
   }
   if (reply.error().code != wire::OUTCOME_UNKNOWN) --call.unrefused_count;
-  if (action == ReplyAction::kComplete) return CompleteCall(call_id, reply.error());
+  if (action == ReplyAction::kComplete || call.is_refused) {
+    if (call.policy.kind == CallKind::kRepeatable || call.unrefused_count == 0 ||
+        reply.error().code == wire::OUTCOME_UNKNOWN) {
+      return CompleteCall(call_id, reply.error());
+    }
+    // A node refuses all queued copies of a write together, which makes its outcome known.
+    call.error = reply.error();
+    call.is_refused = true;
+    call.failure_time = GetTime() + monitor_.timeouts().probe_interval;
+    return;
+  }
+  if (call.PermitsCopy()) call.failure_time.reset();
   if (!call.is_last_round) call.error = reply.error();
   call.is_last_round |= action == ReplyAction::kFinishRound;
   if (copy_number == call.copy_count) {
@@ -138,7 +162,8 @@ std::optional<Error> Balancer::CheckDeadlines(const OpenCall& call) const {
   const Duration timeout = AwaitsTransfer(call) ? call.policy.transfer_timeout
                            : call.watch         ? call.policy.timeout
                                                 : call.policy.retry_timeout;
-  if (!has_no_node && (!call.is_copy_lost || call.PermitsCopy()) && age < timeout) {
+  if (call.failure_time ? now < *call.failure_time && age < call.policy.timeout
+                        : !has_no_node && age < timeout) {
     return std::nullopt;
   }
   return call.error.value_or(
@@ -149,8 +174,7 @@ void Balancer::CompleteCall(uint64_t call_id, Result<NodeReply> result) {
   OpenCall call = std::move(calls_.extract(call_id).mapped());
   call.watch.reset();
   if (!result && call.policy.kind != CallKind::kRepeatable && call.unrefused_count > 0) {
-    result = Error{wire::OUTCOME_UNKNOWN,
-                   fmt::format("the request may have been applied: {}", result.error().message)};
+    result = MakeUnknownOutcomeError(result.error());
   }
   call.callback(std::move(result));
 }

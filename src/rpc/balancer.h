@@ -40,6 +40,8 @@ struct CallPolicy {
   // Sees every reply, and may replace it. Any error but OUTCOME_UNKNOWN is a refusal.
   std::function<ReplyAction(NodeId, Result<wire::Message>&)> review_reply;
   std::function<void(wire::Message&)> prepare_copy;  // Optional.
+  // Optional. If it returns true when a copy is due, the call fails instead.
+  std::function<bool()> is_abandoned;
   // A copy is late after this long, or three times the recent latency. It grows with each hedge.
   Duration hedge_delay{};
   Duration timeout{};
@@ -48,6 +50,8 @@ struct CallPolicy {
   // Replaces `timeout` while the latest copy awaits a transfer (Rpc::IsTransferring).
   Duration transfer_timeout = timeout;
 };
+
+Error MakeUnknownOutcomeError(const Error& cause);
 
 class Balancer {
  public:
@@ -60,8 +64,8 @@ class Balancer {
   void Call(wire::Message request, CallPolicy policy, Callback<NodeReply> callback);
   // Applies a change of the lists before the next tick, in call order.
   void SendDueCopies();
-  // Treats the latest copy of every call as lost. A call that may get no other fails at the next
-  // tick, unless that copy is refused first.
+  // Treats the latest copy of every call as lost. A call that may get no other fails after the
+  // resend delay, unless that copy is answered first.
   void ResendCalls();
   // Other nodes are preferred for `duration`.
   void PenalizeNode(NodeId node, Duration duration);
@@ -82,10 +86,12 @@ class Balancer {
     std::vector<NodeId> tried_nodes;   // In this round.
     std::optional<Error> error;
     bool is_last_round = false;
-    bool is_copy_lost = false;  // By ResendCalls.
+    // If set, the call fails at this time, and only awaits the replies that make its outcome known.
+    std::optional<TimePoint> failure_time;
+    bool is_refused = false;  // `error` is final.
 
     bool PermitsCopy() const {
-      return policy.kind != CallKind::kAtMostOnceWrite || unrefused_count == 0;
+      return !is_refused && (policy.kind != CallKind::kAtMostOnceWrite || unrefused_count == 0);
     }
   };
 

@@ -1,7 +1,7 @@
 #include "log/diverged_log.h"
 
-#include "log/history.h"
 #include "log/segment_store_fixture.h"
+#include "raft/history.h"
 
 namespace spantree {
 namespace {

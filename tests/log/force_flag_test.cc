@@ -7,7 +7,7 @@
 #include "graph/check.h"
 #include "log/log_cluster.h"
 #include "log/log_state.h"
-#include "log/raft.h"
+#include "raft/raft.h"
 
 namespace spantree {
 namespace {

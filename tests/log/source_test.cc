@@ -5,8 +5,8 @@
 #include <random>
 
 #include "log/catalog_fixture.h"
-#include "log/entry.h"
 #include "log/job_table.h"
+#include "raft/entry.h"
 
 namespace spantree {
 namespace {

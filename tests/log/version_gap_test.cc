@@ -58,7 +58,7 @@ TEST(VersionGapTest, WritesAfterTheLastEpochGetDistinctVersionsThatAreNotLost) {
   command.set_create_session(session.value);
   state.Apply(MakeEntry(state.last_header(), EntryKind::kCommand, command.SerializeAsString()));
   const auto apply_write = [&](uint64_t sequence) {
-    Entry entry = MakeEntry(state.last_header(), EntryKind::kUpdates, "");
+    Entry entry = MakeEntry(state.last_header(), kUpdatesEntry, "");
     entry.header.session = session;
     entry.header.sequence = sequence;
     entry.header.update_count = 3;
@@ -66,7 +66,7 @@ TEST(VersionGapTest, WritesAfterTheLastEpochGetDistinctVersionsThatAreNotLost) {
     state.Apply(entry);
   };
   apply_write(1);
-  Entry delta = MakeEntry(state.last_header(), EntryKind::kDelta, "");
+  Entry delta = MakeEntry(state.last_header(), kDeltaEntry, "");
   delta.header.epoch_version = delta.header.version;
   state.Apply(delta);
   apply_write(2);
