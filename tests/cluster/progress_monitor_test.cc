@@ -14,7 +14,7 @@ constexpr Duration kReplacementTimeout = 60s;
 // One replica that reads the log, and reports once per second.
 class ProgressMonitorTest : public testing::Test {
  protected:
-  ProgressMonitorTest() { reply.add_serving_forests(); }
+  ProgressMonitorTest() { reply.add_serving_forests(0); }
 
   // The rates are in updates per second. Returns the longest stall that is reported.
   Duration RunFor(Duration duration, uint64_t log_rate, uint64_t replica_rate) {
@@ -69,6 +69,24 @@ TEST_F(ProgressMonitorTest, SlowTransferPostponesAStallOnlyByItsMaximumTimeout) 
   is_transferring = true;
   EXPECT_EQ(RunFor(kMaxTransferTimeout, 0, 0), 0s);
   EXPECT_GT(RunFor(kReplacementTimeout + 5s, 0, 0), kReplacementTimeout);
+}
+
+TEST_F(ProgressMonitorTest, VersionBehindTheLogIsWorkOnlyForAServingSlot) {
+  reply.set_last_epoch_version(2);
+  ReplicaReports replicas;
+  for (const TimePoint end = now + 2 * ProgressMonitor::kStallTimeout; now < end; now += 1s) {
+    replicas.Clear();
+    for (const Slot slot : {Slot(), Slot(0, 1)}) {
+      wire::ReplicaReport& replica = *replicas.Add();
+      replica.set_slot(slot.value);
+      replica.set_is_serving(true);
+      replica.set_version(1);
+    }
+    monitor.RecordReply(replicas, reply, now, {}, std::nullopt);
+    monitor.MarkStalledReplicas(replicas, now, {});
+  }
+  EXPECT_EQ(GetStallDuration(replicas[0]), 0s);
+  EXPECT_GT(GetStallDuration(replicas[1]), ProgressMonitor::kStallTimeout);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ class PublishedViewTest : public testing::Test {
 
   // Publishes version 1, with its path index.
   PublishedViewTest() {
-    published.StartGeneration(witness.generation());
+    published.SetResetCount(witness.reset_count());
     published.AddLease({Version(0), kNow + Duration(1)}, kNow);
     PublishView();
   }

@@ -64,33 +64,6 @@ def test_backup_under_load_is_exact_and_no_version_is_reused(start_cluster, tmp_
         highest_version = model.version
 
 
-def test_backup_during_a_split_is_exact(start_cluster, nodes, tmp_path):
-    flags = ("--checkpoint-interval", "0.5")
-    source = start_cluster(3, *flags)
-    updates = source.write_random_updates(2000)
-    backups = {}
-
-    def create_backup():
-        updates.extend(source.write_random_updates(20))
-        directory = tmp_path / f"backup-{len(updates)}"
-        source.run_json_command("backup", directory)
-        slot_count = json.loads((directory / "manifest.json").read_text())["slot_count"]
-        backups[slot_count] = (directory, len(updates))
-
-    create_backup()
-    with ThreadPoolExecutor() as executor:
-        primary_counts = executor.submit(nodes.join_cluster, source, 2, *flags)
-        while not primary_counts.done():
-            create_backup()
-    assert primary_counts.result() == [1] * 5
-
-    # The last backup with three slots has joined two of them from the new slots.
-    directory, version = backups[3]
-    model = GraphModel()
-    model.apply_updates(updates[:version])
-    restore_backup(start_cluster(1), directory, model)
-
-
 def assert_min_version_status(cluster, min_version, expected_status):
     requests = [
         ("/v1/tree?", None),
@@ -134,35 +107,17 @@ def test_versions_that_successive_restores_have_lost_are_refused(start_cluster, 
         cluster.start()
 
 
-<<<<<<< HEAD
 @pytest.mark.parametrize("is_linearizable", [False, True])
 def test_clients_report_a_lost_version_floor(start_cluster, tmp_path, is_linearizable):
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-def test_clients_report_a_lost_version_floor(start_cluster, tmp_path):
-=======
-@pytest.mark.parametrize("linearizable", [False, True])
-def test_clients_report_a_lost_version_floor(start_cluster, tmp_path, linearizable):
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     cluster = start_cluster(1)
-<<<<<<< HEAD
     with spantree.Client(cluster.endpoints, linearizable=is_linearizable) as client:
         client.put_links([(1, 1, 2, 3)])
         covered_client = pickle.loads(pickle.dumps(client))
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-    with spantree.Client(cluster.endpoints, linearizable=False) as client:
-        client.put_links([(1, 1, 2, 3)])
-=======
-    covered_client = spantree.Client(cluster.endpoints, linearizable=linearizable)
-    with spantree.Client(cluster.endpoints, linearizable=linearizable) as client, covered_client:
-        covered_client.put_links([(1, 1, 2, 3)])
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         cluster.run_json_command("backup", tmp_path / "backup")
         client.put_links([(2, 2, 3, 4)])
-        covered_client.close()  # A write on a broken connection would have an unknown outcome.
         cluster.stop()
         shutil.rmtree(cluster.directory)
         cluster.start()
-<<<<<<< HEAD
         version = cluster.run_json_command("restore", tmp_path / "backup")["version"]
         for call in (
             client.get_total,
@@ -170,33 +125,12 @@ def test_clients_report_a_lost_version_floor(start_cluster, tmp_path, linearizab
             lambda: next(client.watch_tree()),
             lambda: client.put_links([(3, 3, 4, 5)]),
             client.get_total,
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        cluster.run_json_command("restore", tmp_path / "backup")
-        for read in (client.get_total, client.export_tree, lambda: next(client.watch_tree())):
-=======
-        cluster.run_json_command("restore", tmp_path / "backup")
-        version = covered_client.put_links([(3, 3, 4, 5)]).version
-        for call_client in (
-            client.get_total,
-            client.export_tree,
-            lambda: next(client.watch_tree()),
-            lambda: next(client.watch_tree(version - 1)),
-            lambda: client.put_links([(4, 4, 5, 6)]),
-            spantree.Client(cluster.endpoints, min_version=2).get_total,
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
         ):
             with pytest.raises(spantree.SpantreeError, match="restored from a backup"):
-<<<<<<< HEAD
                 call()
     with covered_client:
         assert covered_client.put_links([(3, 3, 4, 5)]).version == version + 1
         assert covered_client.get_total().total_cost == 8
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-                read()
-=======
-                call_client()
-        assert covered_client.get_total().version == version
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
     for arguments in (["total"], ["link", 2], ["export"]):
         result = cluster.run_client_command(*arguments, "--min-version", 2)
         assert result.returncode == 1 and "history_truncated: version 2 may" in result.stderr

@@ -5,15 +5,8 @@ import tarfile
 from pathlib import Path
 
 import pytest
-<<<<<<< HEAD
 from file_origins import mark_as_originals
 from format_archive import JOB_KEY, LOGGED_JOB_KEY, ArchivedCluster
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-from format_archive import JOB_KEY, ArchivedCluster
-=======
-from cluster_processes import wait_until
-from format_archive import ADVERTISED_ADDRESS, JOB_KEY, ArchivedCluster
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 from graph_model import UpdateGenerator
 from verified_cluster import assert_contains
 
@@ -81,23 +74,4 @@ def test_data_directory_is_recovered_before_its_first_start(expected, tmp_path):
 def test_backup_restores(start_cluster, expected, tmp_path):
     cluster = start_cluster(1)
     version = cluster.run_json_command("restore", tmp_path / "backup")["version"]
-    verify_graph(cluster, expected, version)
-
-
-def test_data_directory_grows_to_a_slot_per_node(archived_cluster, nodes, expected):
-    route = f"{ADVERTISED_ADDRESS}=127.0.0.1:{archived_cluster.base_port + 1}"
-    assert nodes.join_cluster(archived_cluster, 3, "--connect-to", route) == [1] * 4
-    verify_graph(archived_cluster, expected, expected["version"])
-    archived_cluster.write_random_updates()
-    archived_cluster.verify_state()
-
-
-def test_restored_backup_grows_to_a_slot_per_node(start_cluster, nodes, expected, tmp_path):
-    cluster = start_cluster(1, "--checkpoint-interval", "0.1")
-    version = cluster.run_json_command("restore", tmp_path / "backup")["version"]
-    wait_until(
-        lambda: cluster.client.fetch_json("/v1/status")["truncated_version"] == version,
-        "the log is truncated",
-    )
-    assert nodes.join_cluster(cluster, 2) == [1] * 3
     verify_graph(cluster, expected, version)

@@ -263,9 +263,9 @@ void Checkpointer::Download(const LogBounds& bounds, Callback<RecoveryPoint> cal
     AddUnassignedSources(placement, not_found_count_ - 1, peers);
   }
   std::erase(peers, self);
-  // In a large cluster a few serving forests suffice. Before a rebuild, all must have been asked.
+  // A few serving forests suffice. Before a rebuild, all must have been asked.
   const std::vector<NodeId> nearby_forests = member_.ListNearbyForests(8);
-  if (!slot_ && member_.layout().is_large() && member_.IsForestServing(nearby_forests.back())) {
+  if (!slot_ && member_.IsForestServing(nearby_forests.back())) {
     std::erase_if(peers,
                   [&](Address peer) { return std::ranges::count(nearby_forests, peer.node) == 0; });
   }
