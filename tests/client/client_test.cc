@@ -467,7 +467,7 @@ TEST_F(ClientTest, RepeatsOnlyTheFirstBulkRequestWhileItIsRefused) {
   constexpr int kRequestCount = 10;
   api.FailCalls("Write", wire::OVERLOADED, 0, 2 * kRequestCount);
   for (int index = 0; index < kRequestCount; ++index) {
-    client->WriteInBulk(GenerateUpdates(1, index), "", BulkRole::kContinuation,
+    client->WriteInBulk(GenerateUpdates(1, index), {.bulk_role = BulkRole::kContinuation},
                         [](const Result<VersionRange>& range) { EXPECT_TRUE(range); });
   }
   io_context.run();

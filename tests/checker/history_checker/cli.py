@@ -159,6 +159,8 @@ def run_local(arguments: argparse.Namespace) -> int:
     report = check_history(history)
     if bench:
         bench.report_results(report)
+    else:
+        report.require_checks("graph_export_exact")
     report.note_counts["longest delay of the proxies, in ms"] = proxy_delay_ms
     if arguments.commands:
         report.require_checks("backup_exact", "restore_skips_versions")

@@ -131,8 +131,6 @@ def check_answers(history: History, requests: list[Request], report: Report) -> 
                 events.append((min(answer.response["from_version"], version), False, answer))
     events.sort(key=lambda event: event[:2])
     replay, exclusive = Replay(requests), history.manifest.exclusive
-    if exclusive:
-        report.require_checks("graph_export_exact")
     forests_before: dict[int, Forest] = {}
     for version, is_answer_version, answer in events:
         forest = replay.advance_to(version)

@@ -80,6 +80,7 @@ MODE_MINIMUM_COUNTS = {
     "backup_exact": 2,
     "restore_skips_versions": 2,
     "bench_fresh": 20,
+    "graph_export_exact": 3,
     "bulk_visible": 50,
     "minority_refuses": 5,
     "lost_log_refuses": 5,
