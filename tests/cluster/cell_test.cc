@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "cluster/epoch_transcript.h"
 
@@ -59,56 +59,62 @@ TEST_F(CellTest, CompetingCoordinatorsGetTheResultsOfTheHighestVersion) {
   EXPECT_EQ(node.TakeActions(), Lines{"to 10: epoch 0 advance search 0..2"});
   EXPECT_EQ(node.ReceiveSlotResult(0, node.MakeId(2)),
             (Lines{"to 1: result 0..2 [0]", "to 2: result 0..2 [0]"}));
-
-  // Either delta may win, so the shards get neither before its commit.
-  EXPECT_EQ(node.ReceiveDelta(1, 2), Lines());
-  node.ApplyDelta();
-  node.ReceivePoll(0, id);
-  EXPECT_EQ(node.ReceiveRequest(1, node.MakeId(3)), Lines());
-  EXPECT_EQ(node.PublishDelta().back(), "to 10: epoch 1 splices=1 advance");
 }
 
-TEST_F(CellTest, ShardsSearchOnAnUncommittedDeltaAndNoLongerOnItsBase) {
+TEST_F(CellTest, ShardsGetADeltaOnlyAfterItsCommitAndNoLongerSearchOnItsBase) {
   node.ReceiveRequest(1, id);
-  EXPECT_EQ(node.ReceiveDelta(1, 1), Lines{"speculate"});
+  EXPECT_EQ(node.ReceiveDelta(1, 1), Lines());
   node.ApplyDelta();
-  EXPECT_EQ(node.ReceivePoll(0, id), Lines{"to 10: epoch 1 uncommitted splices=1 advance"});
-  node.ReceivePoll(0, node.MakeId(3));
+  EXPECT_EQ(node.ReceivePoll(0, id), Lines());
   EXPECT_EQ(node.ReceiveRequest(2, id), Lines{"commit epoch 1"});
-  EXPECT_EQ(node.ReceiveRequest(1, node.MakeId(3)),
-            Lines{"to 10: epoch 1 uncommitted advance search 1..3"});
+  EXPECT_EQ(node.ReceiveRequest(1, node.MakeId(3)), Lines());
+  EXPECT_EQ(node.PublishDelta(), Lines{"to 10: epoch 1 splices=1 advance"});
+  EXPECT_EQ(node.ReceivePoll(0, node.MakeId(3)), Lines{"to 10: epoch 1 advance search 1..3"});
 }
 
 TEST_F(CellTest, CommitsTheDeltaOfASilentCoordinatorInTurn) {
-  EXPECT_EQ(node.ReceiveDelta(2, 1), (Lines{"to 2: receipt 0..1", "speculate"}));
+  EXPECT_EQ(node.ReceiveDelta(2, 1), Lines());
   EXPECT_EQ(node.AdvanceTime(250ms), Lines());
   EXPECT_EQ(node.AdvanceTime(1ms), Lines{"commit epoch 1"});
 }
 
-TEST_F(CellTest, ReplicaReloadsOnlyOnceItsDeltaHasLost) {
-  node.ReceiveDelta(1, 2, /*link_count=*/2);
-  node.ApplyDelta();
-  const wire::AttemptId on_loser = node.MakeId(3);
-  node.DiscardDelta();
-  node.ReceiveDelta(1, 1, /*link_count=*/1);
-  node.ApplyDelta();
-  node.ReceivePoll(0, on_loser);
-  EXPECT_EQ(node.AdvanceTime(100ms), Lines{"to 10: epoch 1 uncommitted"});
-  node.PublishDelta();
-  node.ReceiveRequest(1, node.MakeId(3));
-  EXPECT_EQ(node.ReceivePoll(0, on_loser), Lines{"to 10: epoch 1 reload"});
-}
-
-TEST_F(CellTest, ReplicaWithAnUnknownDeltaReloadsIfItsSlotStaysMissing) {
-  node.unavailable_nodes = {3};  // It does not take over.
+TEST_F(CellTest, ReplicaThatIsAheadOfTheCellGetsNoWork) {
   wire::AttemptId ahead = id;
   ahead.set_base_epoch(1);
   node.ReceivePoll(0, ahead);
-  EXPECT_EQ(node.ReceiveRequest(1, id, {0}, /*is_retry=*/true), Lines());
-  EXPECT_EQ(node.AdvanceTime(3000ms), Lines{"to 10: epoch 0"});
-  node.ReceiveRequest(1, id, {0}, /*is_retry=*/true);
-  EXPECT_EQ(node.ReceivePoll(1, ahead), Lines());
-  EXPECT_EQ(node.ReceivePoll(0, ahead), Lines{"to 10: epoch 0 reload"});
+  EXPECT_EQ(node.ReceiveRequest(1, id), Lines());
+  EXPECT_EQ(node.AdvanceTime(100ms), Lines{"to 10: epoch 0"});
+}
+
+TEST(LaggingReplicaTest, ReadsTheLogIfItLacksManyUpdatesOfMoreThanTwoEpochs) {
+  for (const auto& [epoch_count, update_count, expected] :
+       {std::tuple(2, 300'000, "to 10: epoch 2 splices=2 advance"),
+        std::tuple(3, 100'000, "to 10: epoch 3 splices=3 advance"),
+        std::tuple(3, 200'000, "to 10: epoch 3 read_log")}) {
+    ClusterOptions options;
+    options.max_epoch_updates = 50'000;
+    EpochTranscript node(3, options);
+    const wire::AttemptId id = node.MakeId(1);
+    for (int epoch = 0; epoch < epoch_count; ++epoch) {
+      node.AddWrite(update_count);
+      node.ReceiveDelta(1, node.state.history.last_version().value);
+      node.ApplyDelta();
+      node.PublishDelta();
+    }
+    node.ReceivePoll(0, id);
+    EXPECT_EQ(node.AdvanceTime(100ms), Lines{expected});
+  }
+}
+
+TEST_F(CellTest, ReportsTheShardsThatHavePolledWithinOneSecond) {
+  node.unavailable_nodes = {3};  // It does not take over.
+  node.ReceivePoll(0, id);
+  node.AdvanceTime(600ms);
+  node.ReceivePoll(2, id);
+  node.AdvanceTime(600ms);
+  wire::ServiceReport report;
+  node.protocol.FillReport(report);
+  EXPECT_THAT(report.polling_shards(), testing::ElementsAre(12));
 }
 
 TEST_F(CellTest, MergeWaitsNeitherForABusyNodeNorForASecondary) {
@@ -148,7 +154,7 @@ TEST_F(CellTest, PayloadIsNoLongerOmittedForANodeThatHasMissedItsBroadcast) {
 TEST_F(CellTest, AnnouncesItsShardsAfterAnEpochWithoutARequest) {
   node.state.last_coordinator = 1;
   node.ReceivePoll(0, id);
-  EXPECT_EQ(node.ReceiveDelta(1, 1), (Lines{"to 1: result 0..0 []", "speculate"}));
+  EXPECT_EQ(node.ReceiveDelta(1, 1), Lines{"to 1: result 0..0 []"});
 }
 
 }  // namespace

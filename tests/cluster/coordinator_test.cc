@@ -37,7 +37,7 @@ TEST(CoordinatorTest, HedgesAndRetriesUntilResultsOfItsAttemptCoverEverySlot) {
     EXPECT_EQ(node.ReceiveCellResult(3, other_id, {3}), Lines());
   EXPECT_EQ(node.AdvanceTime(115ms), SendToEach({2, 3, 4}, "retry 0..1 [3]"));
   EXPECT_EQ(node.ReceiveCellResult(2, id, {3}, /*is_from_secondary=*/true),
-            (Lines{"to [2, 3]: delta 0..1", "to [4]: delta 0..1", "speculate", "commit epoch 1"}));
+            (Lines{"to [2, 3]: delta 0..1", "to [4]: delta 0..1", "commit epoch 1"}));
   node.ApplyDelta();
   node.PublishDelta();
   EXPECT_EQ(node.AddWrite(), SendToEach({2, 3}, "request 1..2 [3]"));
@@ -72,36 +72,52 @@ TEST(CoordinatorTest, HedgesLaterWhileHedgesOvertakeNoPrimary) {
   EXPECT_EQ(run_epochs(30), 3);
 }
 
-TEST(CoordinatorTest, StartsTheNextAttemptDuringTheCommitAndProposesItAfterwards) {
+TEST(CoordinatorTest, RetriesItsCommitAndStartsTheNextAttemptOnlyAfterIt) {
   EpochTranscript node(1);
   node.AddWrite();
   node.ReceiveCellResult(2, node.MakeId(1), {0, 1, 2, 3});
   EXPECT_EQ(node.AddWrite(), Lines());
-  EXPECT_EQ(node.ApplyDelta(), SendToEach({2, 3, 4}, "request 1..2 []"));
-  EXPECT_EQ(node.ReceiveCellResult(2, node.MakeId(2), {0, 1, 2, 3}), Lines());
+  EXPECT_EQ(node.ApplyDelta(), Lines());
   node.protocol.HandleCommitError(node.state.pending->delta, {wire::UNAVAILABLE});
   EXPECT_EQ(node.AdvanceTime(1000ms), Lines{"commit epoch 1"});
-  EXPECT_EQ(node.PublishDelta(),
-            (Lines{"to [2, 3]: delta 1..2", "to [4]: delta 1..2", "speculate", "commit epoch 2"}));
+  EXPECT_EQ(node.PublishDelta(), SendToEach({2, 3}, "request 1..2 []"));
 }
 
-TEST(CoordinatorTest, DropsADeltaWhoseBaseHasLost) {
-  for (const bool is_planning : {false, true}) {
-    EpochTranscript node(1);
-    node.AddWrite();
-    node.ReceiveCellResult(2, node.MakeId(1), {0, 1, 2, 3});
-    node.AddWrite();
-    node.ApplyDelta();
-    node.holds_computations = is_planning;
-    node.ReceiveCellResult(2, node.MakeId(2), {0, 1, 2, 3});
-    node.DiscardDelta();
-    node.ReceiveDelta(2, 1, /*link_count=*/1);
-    EXPECT_EQ(node.ApplyDelta(), Lines());
-    EXPECT_EQ(node.PublishDelta(), SendToEach({2, 3, 4}, "request 1..2 []"));
-    node.holds_computations = false;
-    EXPECT_EQ(node.TakeActions(), Lines());
-    EXPECT_EQ(node.ReceiveCellResult(2, node.MakeId(2), {0, 1, 2, 3}).at(3), "commit epoch 2");
-  }
+TEST(CoordinatorTest, DropsItsPlanAtTheDeltaOfACompetingCoordinator) {
+  EpochTranscript node(1);
+  node.AddWrite();
+  node.AddWrite();
+  node.holds_computations = true;
+  node.ReceiveCellResult(2, node.MakeId(1), {0, 1, 2, 3});
+  node.ReceiveDelta(2, 1, /*link_count=*/1);
+  node.holds_computations = false;
+  EXPECT_EQ(node.ApplyDelta(), Lines());
+  EXPECT_EQ(node.PublishDelta(), SendToEach({2, 3, 4}, "request 1..2 []"));
+}
+
+TEST(CoordinatorTest, EpochHasNoMoreUpdatesThanTheNodesReserveMemoryFor) {
+  EpochTranscript node(1);
+  node.context.topology.max_epoch_update_count = 2;
+  for (int index = 0; index < 5; ++index) node.AddWrite();
+  node.ReceiveCellResult(2, node.MakeId(1), {0, 1, 2, 3});
+  node.ApplyDelta();
+  EXPECT_EQ(node.PublishDelta(), SendToEach({2, 3}, "request 1..3 []"));
+}
+
+TEST(CoordinatorTest, EpochCrossesAVersionGapAndCountsNoUpdatesForIt) {
+  constexpr uint64_t kGapEnd = 100'000'000'000'000;
+  EpochTranscript node(1);
+  node.unavailable_nodes = {1};
+  node.AddWrite();
+  node.AddVersionGap(kGapEnd);
+  node.unavailable_nodes.clear();
+  EXPECT_EQ(node.AddWrite(), SendToEach({2, 3, 4}, fmt::format("request 0..{} []", kGapEnd)));
+  EXPECT_EQ(node.AdvanceTime(126ms),
+            SendToEach({2, 3, 4}, fmt::format("retry 0..{} [0, 1, 2, 3]", kGapEnd)));
+  EXPECT_EQ(node.ReceiveCellResult(2, node.MakeId(kGapEnd), {0, 1, 2, 3}),
+            (Lines{fmt::format("to [2, 3]: delta 0..{}", kGapEnd),
+                   fmt::format("to [4]: delta 0..{}", kGapEnd), "commit epoch 1"}));
+  EXPECT_EQ(node.max_unit_count, 1);
 }
 
 TEST(CoordinatorTest, StripesALargeDeltaOverTheAvailableReplicas) {
@@ -110,22 +126,7 @@ TEST(CoordinatorTest, StripesALargeDeltaOverTheAvailableReplicas) {
   node.unavailable_nodes = {3};
   node.AddWrite();
   EXPECT_EQ(node.ReceiveCellResult(2, node.MakeId(1), {0, 1, 2, 3}),
-            (Lines{"to [2, 4] striped: delta 0..1", "speculate", "commit epoch 1"}));
-}
-
-TEST(CoordinatorTest, CoordinatorWithShardsSpeculatesOnlyAfterAReceipt) {
-  EpochTranscript node(2);
-  node.unavailable_nodes = {1};
-  wire::ClusterMessage receipt;
-  *receipt.mutable_delta_receipt() = node.MakeId(1);
-  node.AddWrite();
-  EXPECT_EQ(node.ReceiveCellResult(3, node.MakeId(1), {0, 1, 2, 3}),
-            (Lines{"to [3]: delta 0..1", "to [4]: delta 0..1", "commit epoch 1"}));
-  node.AddWrite();
-  EXPECT_EQ(node.ApplyDelta(), Lines());
-  EXPECT_EQ(node.ReceiveMessage({3, ServiceKind::kForest}, receipt),
-            (Lines{"speculate", "to 1: request 1..2 []", "to 3: request 1..2 []",
-                   "to 4: request 1..2 []"}));
+            (Lines{"to [2, 4] striped: delta 0..1", "commit epoch 1"}));
 }
 
 TEST(CoordinatorTest, MovesToTheHigherVersionOfACompetingAttempt) {

@@ -33,84 +33,52 @@ TEST(EpochHistoryTest, BacklogDisplacesAtMostOneThirdOfTheEpochs) {
         history.AddUpdates(
             {history.last_version(), history.last_version() + 1, std::string(kRecordBytes, '\0')});
       }
-<<<<<<< HEAD
-      history.AddEpoch(*Forest::Build({}, Epoch(epoch), Version(epoch))->GetView(), nullptr, {},
-                       TimePoint());
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-      history.AddEpoch(*Forest::Build({}, Epoch(epoch), Version(epoch))->GetView(), nullptr, {});
-=======
       history.AddEpoch(*Forest::Build({}, Epoch(epoch), Version(epoch))->GetView(),
-                       EncodeEpoch(nullptr, {}));
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+                       EncodeEpoch(nullptr, {}), TimePoint());
     }
     EXPECT_EQ(Version(100) - history.first_version(), expected_epoch_count)
         << "backlog_count=" << backlog_count;
   }
 }
 
-<<<<<<< HEAD
-TEST(AttemptTest, SlotIsLateIfOnlySecondariesAnsweredInAnyOrder) {
-  constexpr uint32_t kSlotCount = 6;
-  for (uint64_t seed = 0; seed < 200; ++seed) {
-    std::mt19937_64 random(seed);
-    Attempt attempt(Forest().GetView(), Version(0), {}, kSlotCount);
-    std::map<Slot, bool> has_primary_result;
-    for (int index = 0; index < 10; ++index) {
-      wire::SlotResult result;
-      *result.mutable_attempt() = attempt.id();
-      result.set_slot(random() % kSlotCount);
-      result.set_is_from_secondary(random() % 3 != 0);
-      result.set_certificate(EncodeList(std::vector<LabelledLink>()));
-      result.set_changed_links(EncodeList(std::vector<Link>()));
-      has_primary_result[result.slot()] |= !result.is_from_secondary();
+TEST(EpochHistoryTest, VersionGapHasNoUpdatesAndHidesTheEarlierEpochs) {
+  EpochHistory history(*Forest().GetView(), ClusterOptions());
+  const auto add_update = [&] {
+    const Version version = history.last_version();
+    history.AddUpdates(
+        {version, version + 1, EncodeUpdates(std::array{Update::MakeDelete(LinkId(1))})});
+  };
+  Epoch epoch;
+  const auto add_epoch = [&] {
+    epoch = epoch + 1;
+    history.AddEpoch(*Forest::Build({}, epoch, history.last_version())->GetView(),
+                     EncodeEpoch(nullptr, {}), TimePoint());
+  };
+  const auto get_visible_epochs = [&] {
+    return history.committed_epochs()->GetRange(Version(0), history.last_version());
+  };
+  add_update();
+  add_epoch();
+  EXPECT_THAT(get_visible_epochs().epochs, testing::SizeIs(1));
 
-      Attempt remote_attempt(Forest().GetView(), Version(0), {}, kSlotCount);
-      Attempt& receiver = random() % 2 == 0 ? attempt : remote_attempt;
-      receiver.HedgeSlot(result.slot());
-      receiver.AddSlotResult(result);
-      attempt.AddCellResult(remote_attempt.MergeResults(0));
-    }
-    std::vector<Slot> expected;
-    for (const auto& [slot, has_result] : has_primary_result) {
-      if (!has_result) expected.push_back(slot);
-    }
-    EXPECT_THAT(attempt.ListLateSlots(), testing::UnorderedElementsAreArray(expected)) << seed;
-    EXPECT_EQ(attempt.GetCoveredCount(), has_primary_result.size()) << seed;
-  }
+  const Version gap_end(100'000'000'000'000);
+  add_update();
+  history.AddUpdates({history.last_version(), gap_end, ""});
+  EXPECT_THAT(get_visible_epochs().epochs, testing::IsEmpty());
+  add_epoch();
+  add_update();
+  add_epoch();
+  const EpochRange range = get_visible_epochs();
+  EXPECT_EQ(range.first_version, gap_end);
+  std::vector<Version> versions;
+  range.VisitUpdates([&](Version version, const Update&) { versions.push_back(version); });
+  EXPECT_THAT(versions, testing::ElementsAre(gap_end + 1));
+
+  // Shards still advance across the gap.
+  EXPECT_EQ(history.first_version(), Version(0));
+  EXPECT_EQ(history.CountUpdates(Version(0), gap_end + 1), 3);
+  EXPECT_THAT(history.GetUpdates(Version(0), gap_end + 1).DecodeRecords(), testing::SizeIs(3));
 }
 
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-TEST(AttemptTest, SlotIsLateIfOnlySecondariesAnsweredInAnyOrder) {
-  constexpr uint32_t kSlotCount = 6;
-  for (uint64_t seed = 0; seed < 200; ++seed) {
-    std::mt19937_64 random(seed);
-    Attempt attempt(Forest().GetView(), {}, kSlotCount);
-    std::map<Slot, bool> has_primary_result;
-    for (int index = 0; index < 10; ++index) {
-      wire::SlotResult result;
-      *result.mutable_attempt() = attempt.id();
-      result.set_slot(random() % kSlotCount);
-      result.set_is_from_secondary(random() % 3 != 0);
-      result.set_certificate(EncodeList(std::vector<LabelledLink>()));
-      result.set_changed_links(EncodeList(std::vector<Link>()));
-      has_primary_result[result.slot()] |= !result.is_from_secondary();
-
-      Attempt remote_attempt(Forest().GetView(), {}, kSlotCount);
-      Attempt& receiver = random() % 2 == 0 ? attempt : remote_attempt;
-      receiver.HedgeSlot(result.slot());
-      receiver.AddSlotResult(result);
-      attempt.AddCellResult(remote_attempt.MergeResults(0));
-    }
-    std::vector<Slot> expected;
-    for (const auto& [slot, has_result] : has_primary_result) {
-      if (!has_result) expected.push_back(slot);
-    }
-    EXPECT_THAT(attempt.ListLateSlots(), testing::UnorderedElementsAreArray(expected)) << seed;
-    EXPECT_EQ(attempt.GetCoveredCount(), has_primary_result.size()) << seed;
-  }
-}
-
-=======
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }  // namespace
 }  // namespace spantree

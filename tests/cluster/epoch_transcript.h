@@ -16,8 +16,9 @@ class EpochTranscript {
   using Lines = std::vector<std::string>;
   static constexpr uint32_t kSlotCount = 4;
 
-  explicit EpochTranscript(NodeId node)
-      : context{node, options, state,
+  explicit EpochTranscript(NodeId node, ClusterOptions cluster_options = {})
+      : options(std::move(cluster_options)),
+        context{node, options, state,
                 [this](NodeId other) { return !unavailable_nodes.contains(other); },
                 EpochTopology{1,
                               {1, 2, 3, 4},
@@ -25,11 +26,16 @@ class EpochTranscript {
                               {1, 2, 3, 4},
                               ListOverlappingSlots(kWholeHashSpace, kSlotCount)}} {}
 
-  // Write i deletes link i.
-  Lines AddWrite() {
+  // The write after version i deletes link i.
+  Lines AddWrite(size_t update_count = 1) {
     const Version version = state.history.last_version();
-    const Update update = Update::MakeDelete(LinkId(version.value));
-    state.history.AddUpdates({version, version + 1, EncodeUpdates(std::array{update})});
+    const std::vector updates(update_count, Update::MakeDelete(LinkId(version.value)));
+    state.history.AddUpdates({version, version + update_count, EncodeUpdates(updates)});
+    return ReportProgress();
+  }
+
+  Lines AddVersionGap(uint64_t version) {
+    state.history.AddUpdates({state.history.last_version(), Version(version), ""});
     return ReportProgress();
   }
 
@@ -135,13 +141,8 @@ class EpochTranscript {
     PendingEpoch pending = *std::exchange(state.pending, std::nullopt);
     state.view = pending.view;
     state.last_coordinator = pending.delta->coordinator;
-    state.history.AddEpoch(*state.view, *pending.encoded);
+    state.history.AddEpoch(*state.view, *pending.encoded, context.now);
     return ReportProgress();
-  }
-
-  void DiscardDelta() {
-    state.pending.reset();
-    forest_ = std::make_unique<Forest>(state.view);
   }
 
   Lines ReportProgress() {
@@ -169,9 +170,10 @@ class EpochTranscript {
 
  public:
   ClusterOptions options;
-  ForestState state{forest_->GetView(), options.history_bytes};
+  ForestState state{forest_->GetView(), options};
   std::set<NodeId> unavailable_nodes;
   bool holds_computations = false;
+  uint64_t max_unit_count = 0;  // Of all computations.
   EpochContext context;
   EpochProtocol protocol{context};
 
@@ -182,13 +184,12 @@ class EpochTranscript {
 
   static std::string FormatWork(const wire::WorkReply& reply) {
     std::string text = fmt::format("epoch {}", reply.base().epoch());
-    if (reply.base().committed_version() < reply.base().version()) text += " uncommitted";
     if (!reply.base().splices().empty())
       text += fmt::format(" splices={}", reply.base().splices_size());
     if (!reply.omitted_payloads().empty())
       text += fmt::format(" omitted={}", reply.omitted_payloads_size());
     for (const wire::WorkReply::Slot& work : reply.slots()) {
-      text += work.must_reload() ? " reload" : " advance";
+      text += work.must_reload() ? " reload" : work.must_read_log() ? " read_log" : " advance";
       if (work.has_attempt_updates()) text += " search " + FormatId(reply.attempt());
       if (work.has_merge_members())
         text += fmt::format(" merge {}", fmt::join(work.merge_members().nodes(), ","));
@@ -198,7 +199,6 @@ class EpochTranscript {
 
   static std::string FormatMessage(const wire::ClusterMessage& message) {
     if (message.has_work_reply()) return FormatWork(message.work_reply());
-    if (message.has_delta_receipt()) return "receipt " + FormatId(message.delta_receipt());
     if (message.has_delta_proposal())
       return "delta " + FormatId(message.delta_proposal().attempt());
     std::vector<uint32_t> indexes;
@@ -232,14 +232,12 @@ class EpochTranscript {
                                  action.stripe_count > 0 ? " striped" : "",
                                  FormatMessage(action.message.cluster())));
   }
-  void RecordAction(const ComputeAction& action) { computations_.push_back(action); }
+  void RecordAction(const ComputeAction& action) {
+    max_unit_count = std::max(max_unit_count, action.unit_count);
+    computations_.push_back(action);
+  }
   void RecordAction(const PrepareAction& action) {
     SetPendingDelta(context.node, action.proposal.attempt().version(), action.proposal.payload());
-  }
-  void RecordAction(const SpeculateAction& /*action*/) {
-    lines_.emplace_back("speculate");
-    state.pending->is_speculative = true;
-    protocol.HandleProgress();
   }
   void RecordAction(const CommitAction& action) {
     lines_.push_back(fmt::format("commit epoch {}", action.delta->epoch));

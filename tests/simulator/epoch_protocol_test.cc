@@ -34,17 +34,19 @@ TEST(EpochProtocolTest, PreparedDeltaThatLosesIsDiscarded) {
   bool has_planned = false;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
     has_planned |= IsDeltaOf(envelope, kFirstForest);
-    // The successor lacks the first attempt, so it chooses a later version.
-    const bool is_lost =
-        IsDeltaOf(envelope, kFirstForest) || (envelope.destination.node == kFirstForest + 1 &&
-                                              envelope.message.cluster().has_epoch_request());
+    // The successor lacks the first attempt and its delta, so it chooses a later version.
+    const wire::ClusterMessage& message = envelope.message.cluster();
+    const wire::Proposal& proposal = envelope.message.log().proposal();
+    const bool is_lost = (proposal.has_delta() && proposal.delta().coordinator() == kFirstForest) ||
+                         (envelope.destination.node == kFirstForest + 1 &&
+                          (message.has_epoch_request() || message.has_delta_proposal()));
     return is_lost ? Verdict::kDrop : Verdict::kDeliver;
   });
   scenario.StartWrites(0, 1);
   scenario.WaitUntil("a delta is planned", [&] { return has_planned; });
   scenario.CommitRandomRequests(3);
   scenario.ReadTree();
-  EXPECT_EQ(GetCounter(scenario, "forest.discarded_deltas_total"), 3);
+  EXPECT_EQ(GetCounter(scenario, "forest.discarded_deltas_total"), 2);
   scenario.cluster().SetMessageFilter(nullptr);
   scenario.CheckAllLinks();
 }
