@@ -133,13 +133,13 @@ class LogClient {
   // HISTORY_TRUNCATED if the first requested record is gone; after any other, call again at once:
   // the client paces retries and moves away from a replica that is silent, behind or partitioned.
   void Read(const ReadRequest& request, Callback<ReadResult> callback);
-  // Sends an idempotent request that is not the log's own to the leader's log service. Unless `kind`
-  // is kRepeatable, errors are as for Write.
+  // Sends an idempotent request that is not the log's own to the leader's log service. Unless
+  // `kind` is kRepeatable, errors are as for Write.
   void CallLeader(wire::Message request, CallKind kind, Callback<wire::Message> callback);
 
  private:
   void ProposePayload(wire::Message message, CallKind kind, Callback<wire::Message> callback,
- AbandonmentCheck is_abandoned = nullptr);
+                      AbandonmentCheck is_abandoned = nullptr);
   void AddSubscription(const ReadRequest& request, wire::Message& message) const;
   void SendBoundsRequest();
   // The parameters are those of ReadRequest.

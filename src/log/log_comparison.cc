@@ -127,7 +127,7 @@ void LogComparison::SendRequest(NodeId node, wire::LogSummary request) {
     peer.state = step.has_conflict ? PeerState::kDifferent : PeerState::kEqual;
     conflict_ = DescribeConflict();
   };
-  rpc_.Call({node, ServiceKind::kLog}, std::move(message), kLeaderCallTimeout,
+  rpc_.Call({node, ServiceKind::kLog}, std::move(message), Timeouts::kMaxCallTimeout,
             peer.lifetime.Guard(handle_reply));
 }
 

@@ -191,7 +191,6 @@ TEST(CorruptionTest, TruncatedLogsOfAMajorityElectOnlyAMemberThatHasTheLostWrite
   }
 }
 
-<<<<<<< HEAD
 TEST(CorruptionTest, FirstElectionToleratesADamagedMinority) {
   for (const NodeId damaged_count : {1, 2}) {
     LogCluster cluster(3, MakeOptionsWithoutEpochs());
@@ -226,8 +225,8 @@ TEST(CorruptionTest, LogWithADamagedFirstEntryPreventsAnotherFirstElection) {
   cluster.GetMachine(0).disk().FlipBit(ServiceKind::kLog, GetSegmentName(1), 30);
   cluster.RecoverFrom({0});
   EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
+}
+
 // Only member 0 has voted in the first election. With a segment, it may have committed entries.
 TEST(CorruptionTest, CorruptSyncedEndPreventsTheFirstElectionOnlyWithASegment) {
   for (const bool has_segment : {false, true}) {
@@ -249,7 +248,6 @@ TEST(CorruptionTest, CorruptSyncedEndPreventsTheFirstElectionOnlyWithASegment) {
     cluster.WaitUntilSettled();
     EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
   }
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 TEST(CorruptionTest, RestoringTheFlippedBitOfEveryMemberRecoversAllWrites) {

@@ -32,14 +32,8 @@ struct MemberService : Service, RecoveryAuthority {
   MemberService(Runtime& runtime, const wire::LogMembers& members, const wire::History& history,
                 NodeId client, const LogOptions& options)
       : rpc(runtime),
-<<<<<<< HEAD
         witness(history, /*is_confirmed=*/true),
-        log(rpc, witness, *this, members, {{client, ServiceKind::kGateway}}, options) {}
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-        log(rpc, witness, *this, members, {{client, ServiceKind::kGateway}}, options) {}
-=======
         log(rpc, monitor, witness, *this, members, {{client, ServiceKind::kGateway}}, options) {}
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
   void HandleMessage(Address sender, wire::Message message) override {
     if (rpc.HandleReply(message)) return;
@@ -55,14 +49,8 @@ struct MemberService : Service, RecoveryAuthority {
   }
 
   Rpc rpc;
-<<<<<<< HEAD
-  Witness witness;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  Witness witness{{}, /*is_confirmed=*/true};
-=======
   FailureMonitor monitor{rpc.runtime().GetAddress().node, {}};  // Idle, so it knows no node.
-  Witness witness{{}, /*is_confirmed=*/true};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
+  Witness witness;
   LogService log;
 };
 

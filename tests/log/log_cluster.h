@@ -131,12 +131,8 @@ class LogCluster {
   LogOptions options_;
   std::vector<NodeId> members_;
   wire::LogMembers known_members_;
-<<<<<<< HEAD
   uint64_t plan_count_ = 0;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
   NodeId subscriber_count_ = 0;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 };
 
 // The defaults, except that acknowledgements do not wait for epochs.

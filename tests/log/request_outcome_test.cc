@@ -74,7 +74,9 @@ TEST_F(RequestOutcomeTest, OnlyAnUnansweredNodeChangeHasAnUnknownOutcome) {
     cluster.network().SetFilter([](const sim::Envelope& envelope) {
       return envelope.message.has_cluster() ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
     });
-    const auto call = cluster.StartCall<wire::Message>(&LogClient::CallLeader, request);
+    const CallKind kind =
+        action == wire::AdminRequest::LIST ? CallKind::kRepeatable : CallKind::kIdempotentWrite;
+    const auto call = cluster.StartCall<wire::Message>(&LogClient::CallLeader, request, kind);
     EXPECT_EQ(GetErrorCode(cluster.WaitForResult(call)),
               action == wire::AdminRequest::LIST ? wire::UNAVAILABLE : wire::OUTCOME_UNKNOWN);
     cluster.network().SetFilter(nullptr);
