@@ -12,8 +12,8 @@ using testing::IsEmpty;
 class PlanTest : public RecoveryFixture {
  protected:
   // Each epoch has one update. Returns the file's name.
-  std::string WriteSlotCheckpoint(NodeId node, Slot slot, uint64_t version) {
-    const std::string name = GetSlotCheckpointName(slot);
+  std::string WriteSlotCheckpoint(NodeId node, uint32_t slot_index, uint64_t version) {
+    const std::string name = GetSlotCheckpointName(Slot(slot_index, /*count=*/3));
     WriteCheckpoint(
         *GetDisk(node).OpenDirectory(ServiceKind::kShard), name, {Epoch(version), Version(version)},
         [](const BlockSink&) {}, cluster.ReadSummary(node).history());
@@ -50,7 +50,7 @@ TEST_F(PlanTest, ContinuesTheHighestLogAndListsOnlyTheSurvivors) {
 
 TEST_F(PlanTest, ReportsTheLossThatACorruptLogOrACheckpointShows) {
   StopWithOutdatedNode();
-  WriteSlotCheckpoint(1, /*slot=*/1, /*version=*/2);
+  WriteSlotCheckpoint(1, /*slot_index=*/1, /*version=*/2);
   CorruptWrite(1, 2);
   const wire::RecoveryPlan plan = cluster.MakePlan({0, 1});
   EXPECT_EQ(plan.kept_version(), 1);
@@ -68,13 +68,13 @@ TEST_F(PlanTest, TruncatedLogNeedsAnIntactCheckpointThatItContinuesForEachSlot) 
   cluster.StopForRecovery();
   const auto make_plan = [&] { cluster.MakePlan({0, 1}); };
   EXPECT_THAT(make_plan, IsRefusedWith("for slots 0, 1, 2;"));
-  WriteSlotCheckpoint(0, /*slot=*/0, /*version=*/1);
-  WriteSlotCheckpoint(1, /*slot=*/1, /*version=*/1);
+  WriteSlotCheckpoint(0, /*slot_index=*/0, /*version=*/1);
+  WriteSlotCheckpoint(1, /*slot_index=*/1, /*version=*/1);
   for (const uint64_t version : {0, 2}) {
-    WriteSlotCheckpoint(0, /*slot=*/2, version);
+    WriteSlotCheckpoint(0, /*slot_index=*/2, version);
     EXPECT_THAT(make_plan, IsRefusedWith("for slots 2;")) << version;
   }
-  const std::string name = WriteSlotCheckpoint(1, /*slot=*/2, /*version=*/1);
+  const std::string name = WriteSlotCheckpoint(1, /*slot_index=*/2, /*version=*/1);
   const std::unique_ptr<FileSystem> files = GetDisk(1).OpenDirectory(ServiceKind::kShard);
   const uint64_t last_offset = files->OpenFile(name)->GetSize() - 1;
   GetDisk(1).FlipBit(ServiceKind::kShard, name, last_offset);

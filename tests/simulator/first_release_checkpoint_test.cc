@@ -33,7 +33,8 @@ bool IsCheckpointTrusted(uint64_t stored_revision, uint64_t timeline_forced_coun
   membership = ReadMembership(*files).value_or(Membership());
   const NodeContext context{.first_release_revision = membership.first_release_revision,
                             .map = ClusterMap(membership.placement),
-                            .witness = Witness(membership.history, /*is_confirmed=*/true)};
+                            .witness = Witness(membership.history, /*is_confirmed=*/true),
+                            .failure_monitor = FailureMonitor(membership.node, Timeouts())};
   const auto checkpoint = CheckpointReader::Open(*files, "slot-0.checkpoint");
   EXPECT_EQ(CanOfferCheckpoint(context, *checkpoint, /*is_for_comparison=*/false),
             timeline_forced_count == 1);

@@ -1,7 +1,7 @@
 // An intact file turns up under the name of another, or on another node.
 #include <gtest/gtest.h>
 
-#include "cluster/member/checkpointer.h"
+#include "io/checkpoint_file.h"
 #include "io/checksum.h"
 #include "io/struct_codec.h"
 #include "simulator/scenario.h"
@@ -36,7 +36,7 @@ TEST(ForeignFileTest, CheckpointOfAnotherSlotIsReplaced) {
     const NodeId node = scenario.cluster().GetPlacement().slots(0).nodes(0);
     scenario.GetMachine(node).Crash();
     copy_checkpoint(*scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kShard),
-                    GetSlotCheckpointName(1), GetSlotCheckpointName(0));
+                    "slot-1.checkpoint", "slot-0.checkpoint");
     scenario.GetMachine(node).Start();
     CheckFinalState(scenario);
   }
@@ -64,8 +64,8 @@ TEST(ForeignFileTest, EmptyCheckpointWithoutANameIsReplaced) {
   const NodeId node = scenario.cluster().GetPlacement().slots(0).nodes(0);
   scenario.GetMachine(node).Crash();
   const auto files = scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kShard);
-  WriteUnnamedEmptyCheckpoint(*files, GetSlotCheckpointName(0));
-  ASSERT_FALSE(CheckpointReader::Open(*files, GetSlotCheckpointName(0))->ReadBlock());
+  WriteUnnamedEmptyCheckpoint(*files, "slot-0.checkpoint");
+  ASSERT_FALSE(CheckpointReader::Open(*files, "slot-0.checkpoint")->ReadBlock());
   scenario.GetMachine(node).Start();
   CheckFinalState(scenario);
 }
@@ -77,7 +77,7 @@ TEST(ForeignFileTest, EmptyCheckpointWithoutANameWaitsForReplicasThatStartLater)
   scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
   for (const NodeId node : {2, 3, 4}) scenario.GetMachine(node).Crash();
   WriteUnnamedEmptyCheckpoint(*scenario.GetMachine(2).disk().OpenDirectory(ServiceKind::kShard),
-                              GetSlotCheckpointName(0));
+                              "slot-0.checkpoint");
   scenario.GetMachine(2).Start();
   scenario.world().RunFor(std::chrono::seconds(20));
   for (const NodeId node : {3, 4}) scenario.GetMachine(node).Start();
@@ -94,7 +94,7 @@ TEST(ForeignFileTest, EmptyCheckpointsWithoutANameLoadOnAllReplicas) {
       scenario.GetMachine(node).Crash();
       WriteUnnamedEmptyCheckpoint(
           *scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kShard),
-          GetSlotCheckpointName(0));
+          "slot-0.checkpoint");
     }
     scenario.cluster().StartAllNodes();
     scenario.CommitRandomRequests(2);
@@ -109,7 +109,7 @@ TEST(ForeignFileTest, ForestIsNotRebuiltFromTheCheckpointOfAnotherSlot) {
       scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
       scenario.world().RunFor(std::chrono::seconds(2));
       copy_checkpoint(*scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kShard),
-                      GetSlotCheckpointName(1), GetSlotCheckpointName(0));
+                      "slot-1.checkpoint", "slot-0.checkpoint");
       scenario.RestartWithEmptyDisk(1);
       CheckFinalState(scenario);
     }

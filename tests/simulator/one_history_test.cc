@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "io/checkpoint_file.h"
+#include "log/log_header.h"
 #include "log/segment_store.h"
 #include "simulator/returning_disk_scenario.h"
 
@@ -142,9 +143,9 @@ TEST(OneHistoryTest, MemberChangeWaitsForAMajorityOfAllNodes) {
   scenario.AddNode();
   scenario.world().RunFor(20s);
   EXPECT_EQ(scenario.GetVoters(), voters);
-  const auto names_nodes = ElementsAre(HasSubstr("start or remove the nodes 0, 4, 5, 6"));
-  EXPECT_THAT(scenario.monitor().status().problems, names_nodes);
-  EXPECT_THAT(scenario.Administer({}, 1)->problems(), names_nodes);
+  const auto names_nodes = HasSubstr("start the nodes 0, 4, 5, 6");
+  EXPECT_THAT(scenario.monitor().status().problems, ElementsAre(names_nodes));
+  EXPECT_THAT(scenario.Administer({}, 1)->warning(), names_nodes);
   scenario.StartNodes({gateways[0]});
   scenario.WaitUntilVotersAre({1, 2, 3, 7, 8});
   scenario.WaitUntil("no problem remains",
@@ -364,9 +365,9 @@ void RemoveLastDelta(Machine& machine) {
       ReadMembership(*machine.disk().OpenDirectory(ServiceKind::kGateway))->placement.cluster_id();
   SegmentStore store(*files, LogOptions().segment_bytes, LogOwner{cluster_id, /*node=*/0});
   StoredLog log = store.Recover();
-  ASSERT_EQ(log.GetLastHeader().kind, EntryKind::kDelta);
+  ASSERT_EQ(log.GetLastHeader().kind, kDeltaEntry);
   log.entries.pop_back();
-  ASSERT_EQ(log.GetLastHeader().kind, EntryKind::kUpdates);
+  ASSERT_EQ(log.GetLastHeader().kind, kUpdatesEntry);
   WriteBatch batch{.entries = {MakeEntry(log.GetLastHeader(), EntryKind::kCommand, "")}};
   ASSERT_TRUE(store.Write(batch, /*reserved_bytes=*/0));
 }
