@@ -26,7 +26,7 @@ class LaggingApi : public FakeApi {
   void AnswerAnalysis(const AnalysisQuery&, std::optional<Version> min_version,
                       Callback<AnalysisResult> callback) override {
     AnalysisResult result{.links = {LinkDetails()}};
-    result.what_if.change.from_version = min_version.value_or(kCommittedVersion);
+    result.what_if.change.version = min_version.value_or(kCommittedVersion);
     AnswerRead(std::move(result), min_version, callback);
   }
   void StartExport(std::optional<Version> min_version, Callback<ExportPage> callback) override {

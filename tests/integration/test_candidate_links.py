@@ -126,6 +126,28 @@ def test_names_select_sites_and_survive_an_import(start_cluster, tmp_path):
     assert_csv_has_links(copy.client.send_with_retries("/v1/links?names=true").text, links)
 
 
+@pytest.mark.parametrize("body", [None, '{"sites": [{"site": 0}]}'])
+def test_http10_response_has_a_length_and_a_link_count(start_cluster, body):
+    cluster = start_cluster(3)
+    # Several pages of each slot. Only a marker shows that the point of these costs is decimal.
+    with spantree.Client(cluster.endpoints) as client:
+        client.put_links((index, 0, index, Decimal("1.251")) for index in range(120_000))
+    method, path = ("POST", "/v1/sites/links") if body else ("GET", "/v1/links")
+    connection = open_connection(cluster.endpoints[0])
+    connection.request(method, path, body, {"Via": "1.0 proxy"})
+    response = connection.getresponse()
+    text = response.read()
+    assert response.status == 200, text
+    assert int(response.headers["Content-Length"]) == len(text)
+    assert response.headers["Spantree-Link-Count"] == "120000"
+    assert "Spantree-Generation-Id" in response.headers
+    assert sorted(int(row["link_id"]) for row in parse_csv(text.decode())) == list(range(120_000))
+
+    copy = start_cluster(1)
+    import_text(copy, text.decode())
+    assert copy.client.fetch_json("/v1/links/7")["link"]["cost"] == "1.251"
+
+
 def test_invalid_site_lists_are_refused(start_cluster, tmp_path):
     cluster = start_cluster(1)
     import_text(cluster, NAMED_GRAPH)

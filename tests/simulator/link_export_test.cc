@@ -124,6 +124,28 @@ TEST_F(LinkExportTest, FailsWhenAllReplicasOfASlotStop) {
       wire::UNAVAILABLE);
 }
 
+TEST_F(LinkExportTest, SecondPassHasTheSamePagesAfterUpdatesAndAShardFailure) {
+  const Result<ExportPage> first_page = ReadPage(std::nullopt);
+  const auto read_pages = [&](bool keeps_view) {
+    std::vector<std::vector<Link>> pages;
+    for (auto cursor = first_page->next; cursor;) {
+      cursor->keeps_view = keeps_view;
+      const Result<ExportPage> page = ReadPage(cursor);
+      if (!page) return decltype(pages)();
+      if (!page->links.empty()) pages.push_back(page->links);
+      cursor = page->next;
+    }
+    return pages;
+  };
+  const auto pages = read_pages(/*keeps_view=*/true);
+  ASSERT_GT(pages.size(), 10);
+  EXPECT_EQ(8 * pages.size() + pages.back().size(), first_page->link_count);
+  scenario.CommitUpdates(scenario.generator().DrawImport());
+  scenario.GetMachine(kFirstShard + 4).CutPower();
+  EXPECT_EQ(read_pages(/*keeps_view=*/false), pages);
+  EXPECT_EQ(GetErrorCode(ReadPage(first_page->next)), wire::UNAVAILABLE);
+}
+
 TEST_F(LinkExportTest, SlowReaderKeepsItsSnapshotsAndCausesNoReads) {
   const ExportCursor cursor = StartExport();
   scenario.world().RunFor(1s);
@@ -163,7 +185,8 @@ TEST_F(LinkExportTest, ExportOfSupersededLinksEndsOnlyWhenMemoryIsFull) {
 
 TEST(LinkExportBudgetTest, RefusesExportsAboveTheBudgetOfPages) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
-  config.options.links_per_export_page = (100 << 20) / sizeof(Link);  // Of a budget of 256 MiB.
+  // An export of one slot holds three pages, of a budget of 256 MiB.
+  config.options.links_per_export_page = (40 << 20) / sizeof(Link);
   Scenario scenario(config);
   std::vector<std::optional<wire::ErrorCode>> codes;
   for (int index = 0; index < 3; ++index) {
@@ -172,6 +195,23 @@ TEST(LinkExportBudgetTest, RefusesExportsAboveTheBudgetOfPages) {
   }
   scenario.world().RunFor(3s);
   EXPECT_EQ(codes, decltype(codes)({wire::OVERLOADED, std::nullopt, std::nullopt}));
+}
+
+TEST(LinkExportBudgetTest, FullNodeServesOnlyOneExportAboveAFractionOfTheBudget) {
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 1, 1));
+  config.options.links_per_export_page = (20 << 20) / sizeof(Link);
+  Scenario scenario(config);
+  for (const double utilization : {0.5, 0.89}) {
+    scenario.GetMachine(0).SetMemoryUtilization(utilization);
+    std::multiset<std::optional<wire::ErrorCode>> codes;
+    for (int index = 0; index < 2; ++index) {
+      scenario.client().ExportLinks(
+          0, {}, std::nullopt, [&](const auto& links) { codes.insert(GetErrorCode(links)); }, 1s);
+    }
+    scenario.world().RunFor(3s);
+    EXPECT_EQ(codes.count(std::nullopt), utilization < 0.8 ? 2 : 1);
+    EXPECT_EQ(codes.count(wire::OVERLOADED), utilization < 0.8 ? 0 : 1);
+  }
 }
 
 }  // namespace

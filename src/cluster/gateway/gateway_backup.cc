@@ -6,8 +6,6 @@
 namespace spantree {
 namespace {
 
-constexpr Duration kTransferTimeout = std::chrono::seconds(2);
-
 // Returns a callback that passes errors on to `callback`, and values through fill(value, reply).
 template <class Value, class Fill>
 Callback<Value> FillReply(Callback<wire::BackupReply> callback, Fill fill) {
@@ -103,9 +101,9 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
   const Address source{transfer.node(), ServiceKind::kShard};
   wire::Message message;
   wire::CheckpointMessage& request = *message.mutable_checkpoint() = transfer.message();
-  if (request.has_open()) request.mutable_open()->set_name(GetSlotCheckpointName(transfer.slot_index()));
+  if (request.has_open()) request.mutable_open()->set_name(GetSlotCheckpointName(GetSlot(member.placement(), transfer.slot_index())));
   if (!request.has_close()) {
-    return member.rpc().Call(source, std::move(message), kTransferTimeout, handle_reply);
+    return member.rpc().Call(source, std::move(message), member.timeouts().GetBackupBlockTimeout(), handle_reply);
   }
   member.runtime().Send(source, std::move(message));
   handle_reply(wire::Message());
