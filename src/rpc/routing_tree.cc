@@ -10,6 +10,7 @@ constexpr Duration kMinFlushInterval = std::chrono::milliseconds(4);
 // The senders of one batch get their replies together, so their next requests arrive within this.
 constexpr Duration kMinBatchDelay = std::chrono::milliseconds(10);
 constexpr size_t kMaxOpenRequests = 65'536;
+constexpr size_t kMinFailuresForConcurrentProbes = 2;
 
 bool IsShareable(const wire::Message& request) {
   return request.log().has_bounds_request() || request.log().has_leader_query() ||
@@ -27,14 +28,31 @@ RoutingTree::RoutingTree(Rpc& rpc, FailureMonitor& monitor, const TreePosition& 
 
 // A network may take seconds to set up an unused path, so each further parent gets longer for
 // its first reply.
+bool RoutingTree::IsParentFailed(size_t index) const {
+  const NodeId parent = position_.parents[index];
+  return monitor_.IsFailed(parent) &&
+         (replying_parents_.contains(parent) ||
+          monitor_.GetSilence(parent) >= static_cast<int64_t>(index) * timeouts_.failure_timeout);
+}
+
 std::optional<Address> RoutingTree::ChooseParent() const {
-  if (position_.parents.empty() || runtime_.GetTime() < parent_role_end_time_) return std::nullopt;
-  Duration timeout{};
-  for (const NodeId parent : position_.parents) {
-    const bool is_failed = monitor_.IsFailed(parent) && (replying_parents_.contains(parent) ||
-                                                         monitor_.GetSilence(parent) >= timeout);
-    if (!is_failed && parent != avoided_parent_) return Address{parent, ServiceKind::kGateway};
-    timeout += timeouts_.failure_timeout;
+  const std::vector<NodeId>& parents = position_.parents;
+  if (runtime_.GetTime() < parent_role_end_time_ || bypasses_parents_) return std::nullopt;
+  const size_t first_index =
+      avoided_parent_ && parents.size() > 1 ? fallback_count_ % (parents.size() - 1) + 1 : 0;
+  size_t failed_count = 0;
+  for (size_t index = first_index; index < parents.size(); ++index) {
+    if (parents[index] == avoided_parent_) continue;
+    if (IsParentFailed(index)) {
+      ++failed_count;
+      continue;
+    }
+    // The cause may affect all parents, so the timeouts of the remaining ones run concurrently.
+    if (failed_count >= kMinFailuresForConcurrentProbes &&
+        monitor_.GetSilence(parents[index]) > 2 * timeouts_.probe_interval) {
+      for (const NodeId node : parents | std::views::drop(index + 1)) monitor_.ExpectReply(node);
+    }
+    return Address{parents[index], ServiceKind::kGateway};
   }
   return std::nullopt;
 }
@@ -122,22 +140,48 @@ void RoutingTree::SendBatch() {
   batch_lifetime_.Renew();
   last_batch_time_ = runtime_.GetTime();
   // Only a copy of the batch shows that a parent reaches the leader again.
-  if (const std::optional<NodeId> node = avoided_parent_;
-      node && std::ranges::count(position_.parents, *node) > 0) {
+  if (avoided_parent_ && std::ranges::count(position_.parents, *avoided_parent_) == 0)
+    ResetFallback();
+  if (const std::optional<NodeId> node = avoided_parent_) {
     rpc_.Call({*node, ServiceKind::kGateway}, batch_, timeouts_.GetBusyTimeout(),
               [this, node](const Result<wire::Message>& reply) {
-                if (reply && avoided_parent_ == node) avoided_parent_.reset();
+                if (reply && avoided_parent_ == node) ResetFallback();
               });
   }
   const std::optional<Address> parent = ChooseParent();
-  auto handle_reply =
-      [this, parent, callbacks = std::exchange(batch_callbacks_, {})](Result<wire::Message> reply) {
-        if (!reply && parent && !monitor_.IsFailed(parent->node)) avoided_parent_ = parent->node;
-        for (const BatchCallback& callback : std::views::reverse(callbacks)) callback(reply);
-      };
+  auto handle_reply = [this, parent, send_time = runtime_.GetTime(),
+                       callbacks =
+                           std::exchange(batch_callbacks_, {})](Result<wire::Message> reply) {
+    RecordBatchOutcome(parent, send_time, reply.has_value());
+    for (const BatchCallback& callback : std::views::reverse(callbacks)) callback(reply);
+  };
   if (!parent) return call_root_(std::exchange(batch_, {}), std::move(handle_reply));
   rpc_.Call(*parent, std::exchange(batch_, {}), timeouts_.GetBusyTimeout(),
             std::move(handle_reply));
+}
+
+// A route is left only after GetBusyTimeout without a reply of the leader, which outlasts an
+// election.
+void RoutingTree::RecordBatchOutcome(std::optional<Address> parent, TimePoint send_time,
+                                     bool has_reached_leader) {
+  if (parent != ChooseParent()) return;
+  if (has_reached_leader || (!parent && !avoided_parent_)) return route_failure_.reset();
+  if (!route_failure_ || route_failure_->parent != parent) route_failure_ = {parent, send_time};
+  if (runtime_.GetTime() - route_failure_->start_time < timeouts_.GetBusyTimeout()) return;
+  route_failure_.reset();
+  if (!parent) {
+    ResetFallback();
+    ++fallback_count_;
+  } else if (avoided_parent_) {
+    bypasses_parents_ = true;
+  } else {
+    avoided_parent_ = parent->node;
+  }
+}
+
+void RoutingTree::ResetFallback() {
+  avoided_parent_.reset();
+  bypasses_parents_ = false;
 }
 
 // The request has no reply, so the failure monitor probes the peer over its own connection too.

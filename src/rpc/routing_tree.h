@@ -6,6 +6,10 @@
 //  - Equal read-only requests share one that is sent after all of them have arrived, so a read
 //    index stays linearizable.
 //  - A report is answered only with the leader's reply to it, so no failed node looks alive.
+//
+// A failed parent is left for the next one. A parent that runs but reaches no leader is left for
+// one other, and then for the root, so that an outage of the log does not connect every node to
+// every parent.
 #pragma once
 
 #include <set>
@@ -39,6 +43,16 @@ class RoutingTree {
     std::vector<Caller> callers;
   };
 
+  // Batches through `parent`, or directly to the root, have failed since `start_time`.
+  struct RouteFailure {
+    std::optional<Address> parent;
+    TimePoint start_time;
+  };
+
+  bool IsParentFailed(size_t index) const;
+  void RecordBatchOutcome(std::optional<Address> parent, TimePoint send_time,
+                          bool has_reached_leader);
+  void ResetFallback();
   void QueueRequest(const Caller& caller, wire::Message request);
   void FlushQueue();
   void SendReplies(NodeId member, const std::vector<Caller>& callers, Result<wire::Message> reply);
@@ -52,9 +66,10 @@ class RoutingTree {
   const Timeouts& timeouts_ = monitor_.timeouts();
   const TreePosition& position_;
   const RootCaller call_root_;
-  // The last parent through which a batch failed. There is only one, so that an outage of the log
-  // does not connect every node to every parent.
-  std::optional<NodeId> avoided_parent_;
+  std::optional<RouteFailure> route_failure_;
+  std::optional<NodeId> avoided_parent_;  // The first that ran but reached no leader.
+  bool bypasses_parents_ = false;         // A second parent has reached no leader either.
+  size_t fallback_count_ = 0;  // How often the root has failed too. It selects the second parent.
   std::set<NodeId> replying_parents_;  // Those that have forwarded a reply to this node.
   // Until then this node has children, and so no parent: different maps could form a cycle.
   TimePoint parent_role_end_time_ = TimePoint::min();

@@ -44,34 +44,19 @@ class ClusterModel {
     return "";
   }
 
-  // Of the nodes with the highest ids.
-  void RemoveNodes(size_t count) {
-    std::vector<NodeId> nodes;
-    for (const wire::NodeInfo& node : placement.nodes()) nodes.push_back(node.id());
-    nodes.erase(nodes.begin(), nodes.end() - count);
-    ASSERT_EQ(Administer(wire::AdminRequest::REMOVE, nodes), "");
-  }
-
-  void UnloadSlots(uint32_t slot_count) {
-    std::erase_if(loaded_nodes_,
-                  [=](const auto& entry) { return entry.first.second.count() == slot_count; });
-  }
-
   void RunStep() {
     PlanNextMap(placement, GetHealth(), /*starts_moves=*/true);
     *placement.mutable_log_members() =
         MakeFoundingMembers(ChooseLogMembers(placement, GetHealth().get_health));
-    LoadReplicas(placement.forest(), ServiceKind::kForest);
+    LoadReplicas(placement.forest(), ServiceKind::kForest, Slot());
     for (int slot = 0; slot < placement.slots_size(); ++slot) {
-      LoadReplicas(placement.slots(slot), ServiceKind::kShard);
+      LoadReplicas(placement.slots(slot), ServiceKind::kShard, GetSlot(placement, slot));
     }
-    CheckSlots();
   }
 
   void RunUntilSettled() {
     for (int step = 0; !ListNodes(placement, GetHealth()).is_settled(); ++step) {
       ASSERT_LT(step, 2000);
-      ASSERT_FALSE(testing::Test::HasFailure());
       RunStep();
     }
   }
@@ -87,11 +72,6 @@ class ClusterModel {
       primary_counts.insert(entry.primary_count());
     }
     for (const auto& [zone, counts] : slot_counts) EXPECT_LE(*counts.rbegin() - *counts.begin(), 1);
-    const size_t shard_count = FindNodes(placement, &NodeRoles::shard).size();
-    EXPECT_EQ(placement.slots_size(), placement.target_slot_count());
-    if (placement.target_slot_count() != placement.settings().slot_count()) {
-      EXPECT_NEAR(placement.slots_size(), shard_count, 0.1 * shard_count);
-    }
     if (zone_count_ == 1) {
       EXPECT_LE(*primary_counts.rbegin() - *primary_counts.begin(), 1);
     }
@@ -107,22 +87,11 @@ class ClusterModel {
   std::mt19937_64 random;
   wire::Placement placement;
   std::set<NodeId> failed_nodes;
-<<<<<<< HEAD
   uint64_t slot_bytes = 0;
   uint64_t forest_bytes = 0;  // Unless it is 0, the free memory follows the assigned replicas.
   std::map<NodeId, uint64_t> other_bytes;  // Memory that a node uses besides its replicas.
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-  uint64_t slot_bytes = 0;
-=======
-  uint64_t slot_bytes = 0;  // Of a founding slot.
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
   size_t slot_load_count = 0;
-<<<<<<< HEAD
   ProvenCapacity proven_capacity;
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-  uint64_t peak_node_bytes = 0;
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
  private:
   wire::NodeInfo CreateNode() {
@@ -155,32 +124,17 @@ class ClusterModel {
             },
             [this](Address address, Slot slot) -> ReplicaCondition {
               if (failed_nodes.contains(address.node)) return {.is_failed = true};
-<<<<<<< HEAD
               return {.is_healthy = true,
                       .free_memory_bytes = GetFreeBytes(address.node),
                       .has_replica = loaded_nodes_[{address.service, slot}].contains(address.node),
                       .memory_bytes =
                           address.service == ServiceKind::kShard ? slot_bytes : forest_bytes,
                       .proven_capacity = proven_capacity};
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-              return {.is_healthy = true,
-                      .free_memory_bytes = 4 * kGibibyte - 3 * slot_bytes,
-                      .has_replica = loaded_nodes_[{address.service, slot}].contains(address.node),
-                      .memory_bytes = address.service == ServiceKind::kShard ? slot_bytes : 0};
-=======
-              return {
-                  .is_healthy = true,
-                  .free_memory_bytes = 4 * kGibibyte - GetBytes(held_hash_counts_[address.node]),
-                  .has_replica = loaded_nodes_[{address.service, slot}].contains(address.node),
-                  .memory_bytes = address.service == ServiceKind::kShard && slot.IsValid()
-                                      ? GetBytes(kSlotHashCount / slot.count())
-                                      : 0};
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
             }};
   }
 
-  void LoadReplicas(const wire::ReplicaSet& replicas, ServiceKind service) {
-    std::set<NodeId>& loaded = loaded_nodes_[{service, Slot(replicas.slot())}];
+  void LoadReplicas(const wire::ReplicaSet& replicas, ServiceKind service, Slot slot) {
+    std::set<NodeId>& loaded = loaded_nodes_[{service, slot}];
     const size_t previous_count = loaded.size();
     std::erase_if(loaded, [&](NodeId node) { return !FindReplica(replicas, node); });
     const size_t count_after_failure = service == ServiceKind::kShard ? 2 : 1;
@@ -195,38 +149,6 @@ class ClusterModel {
     }
   }
 
-  uint64_t GetBytes(uint64_t hash_count) const {
-    return hash_count * slot_bytes / (kSlotHashCount / placement.founding_slot_count());
-  }
-
-  // A slot becomes active only with all its replicas, and no node exceeds its memory.
-  void CheckSlots() {
-    std::erase_if(loaded_nodes_, [this](const auto& entry) {
-      const auto [service, slot] = entry.first;
-      return service == ServiceKind::kShard && FindSlotReplicas(placement, slot).nodes().empty();
-    });
-    held_hash_counts_.clear();
-    const std::set<Slot> previous_slots = std::exchange(active_slots_, {});
-    SlotCoverage coverage;
-    for (const wire::ReplicaSet& replicas : placement.slots()) {
-      const Slot slot(replicas.slot());
-      const std::set<NodeId>& nodes = loaded_nodes_[{ServiceKind::kShard, slot}];
-      for (const NodeId node : nodes) {
-        held_hash_counts_[node] += kSlotHashCount / slot.count();
-        peak_node_bytes = std::max(peak_node_bytes, GetBytes(held_hash_counts_[node]));
-      }
-      if (replicas.state() != wire::ReplicaSet::ACTIVE) continue;
-      coverage.AddSlot(slot);
-      active_slots_.insert(slot);
-      if (previous_slots.empty() || previous_slots.contains(slot)) continue;
-      ASSERT_GE(nodes.size(), std::min(slot.count(), 3U)) << slot;
-    }
-    ASSERT_TRUE(coverage.IsComplete());
-    ASSERT_LE(peak_node_bytes, 4 * kGibibyte);
-  }
-
-  std::set<Slot> active_slots_;
-  std::map<NodeId, uint64_t> held_hash_counts_;
   const size_t zone_count_;
   uint32_t next_port_ = 0;
   std::map<std::pair<ServiceKind, Slot>, std::set<NodeId>> loaded_nodes_;
@@ -311,7 +233,6 @@ TEST(MapPlannerTest, GrowthKeepsANodePerSlotAndMovesOneReplicaOfASlotAtATime) {
   EXPECT_EQ(GetRoles(model.placement.nodes(0)), NodeRoles{.log = true});
 }
 
-<<<<<<< HEAD
 TEST(MapPlannerTest, ForestNodesKeepTheirSlotsWhileTheOthersLackTheMemory) {
   ClusterModel model(1, 5);
   model.slot_bytes = kGibibyte;
@@ -321,85 +242,6 @@ TEST(MapPlannerTest, ForestNodesKeepTheirSlotsWhileTheOthersLackTheMemory) {
   model.slot_bytes = kGibibyte / 2;
   model.RunUntilSettled();
   EXPECT_EQ(FindNodes(model.placement, &NodeRoles::shard).size(), 3);
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
-TEST(MapPlannerTest, AResizedClusterEndsLikeANewOneAndLoadsEachNewReplicaAboutOnce) {
-  for (uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    const size_t zone_count = seed % 3 == 0 ? 3 : 1;
-    const size_t small_count = 3 + seed % 13;
-    const size_t large_count = 32 + 2 * seed;
-    ClusterModel model(seed, small_count, zone_count);
-    for (const size_t node_count : {large_count, small_count}) {
-      model.slot_load_count = 0;
-      if (node_count == large_count) model.AddNodes(large_count - small_count);
-      if (node_count == small_count) model.RemoveNodes(large_count - small_count);
-      model.RunUntilSettled();
-      model.ExpectBalance();
-      const int expected_count = ClusterModel(seed, node_count, zone_count).placement.slots_size();
-      EXPECT_EQ(model.placement.slots_size(), expected_count);
-      EXPECT_LE(model.slot_load_count, (zone_count == 1 ? 3 : 3.5) * expected_count);
-    }
-  }
-}
-
-TEST(MapPlannerTest, AReloadOfTheOldSlotsDuringASplitMovesNoReplica) {
-  ClusterModel model(1, 3);
-  model.AddNodes(29);
-  const auto get_replicas = [&] {
-    return FindSlotReplicas(model.placement, Slot(0, model.placement.target_slot_count()));
-  };
-  do {
-    model.RunStep();
-  } while (std::ranges::any_of(model.placement.slots(), &wire::ReplicaSet::state));
-  const std::string expected_replicas = get_replicas().SerializeAsString();
-  model.UnloadSlots(/*slot_count=*/3);
-  model.RunStep();
-  EXPECT_EQ(get_replicas().SerializeAsString(), expected_replicas);
-}
-
-TEST(MapPlannerTest, GrowthByOneNodeAtATimeLoadsABoundedNumberOfReplicasPerNode) {
-  ClusterModel model(1, 3);
-  while (model.placement.nodes_size() < 150) {
-    model.AddNodes(1);
-    model.RunUntilSettled();
-    model.ExpectBalance();
-  }
-  EXPECT_LE(model.slot_load_count, 30 * 150);
-}
-
-TEST(MapPlannerTest, SlotsSplitAndMergeOnNodesWithLittleFreeMemory) {
-  for (uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    ClusterModel model(seed, 32 + seed);
-    // No founding node has room for a fourth slot, whether old or new.
-    model.slot_bytes = kGibibyte * 13 / 10;
-    model.AddNodes(10 + seed / 4);
-    model.RunUntilSettled();
-    model.ExpectBalance();
-    const int slot_count = model.placement.slots_size();
-    // The remaining nodes have room for four slots, as `spantree plan` requires.
-    model.slot_bytes = kGibibyte * 99 / 100;
-    model.RemoveNodes(10 + seed / 4);
-    model.RunUntilSettled();
-    model.ExpectBalance();
-    EXPECT_LT(model.placement.slots_size(), slot_count);
-  }
-}
-
-TEST(MapPlannerTest, AGrownClusterOfRelease010SplitsItsSlotsAndKeepsItsFileNames) {
-  ClusterModel model(1, 12, /*zone_count=*/1, /*slot_count=*/3);
-  EXPECT_EQ(model.placement.slots_size(), 3);
-  model.placement.clear_founding_slot_count();
-  model.placement.clear_target_slot_count();
-  model.placement.clear_planned_shard_count();
-  for (wire::ReplicaSet& replicas : *model.placement.mutable_slots()) replicas.clear_slot();
-  UpgradeSlots(model.placement);
-  model.RunUntilSettled();
-  EXPECT_EQ(model.placement.slots_size(), ClusterModel(1, 12).placement.slots_size());
-  EXPECT_EQ(GetSlotCheckpointName(model.placement, Slot(2, 3)), "slot-2.checkpoint");
-  EXPECT_EQ(GetSlotCheckpointName(model.placement, Slot(2, 9)), "slot-2-of-9.checkpoint");
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 }
 
 TEST(MapPlannerTest, LargeNodesGetTheForestAndNoOtherRole) {

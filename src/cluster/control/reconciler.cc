@@ -95,7 +95,7 @@ void Reconciler::Reconcile(const wire::Placement& placement, uint64_t claim_revi
   const ConditionSource get_cached_condition = CacheSlotConditions(placement, get_condition);
   ClusterHealth health = GetHealth(placement);
   health.get_condition = std::cref(get_cached_condition);
-  PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves, context_.options);
+  PlanNextMap(next, health, unchanged_interval_count_ == kIntervalsBetweenMoves);
   if (unchanged_interval_count_ == kIntervalsBetweenMoves) CheckMemoryBlock(placement, health);
   retained_node_ = FindRetainedNode(next, get_cached_condition);
   // From the committed map, so that every log member can learn the addresses of the new ones.
@@ -221,7 +221,7 @@ ClusterHealth Reconciler::GetHealth(const wire::Placement& placement) const {
     if (condition.is_healthy) return NodeHealth::kHealthy;
     return condition.is_failed ? NodeHealth::kFailed : NodeHealth::kUnknown;
   };
-  return {get_health, get_condition_, context_.options.max_memory_utilization};
+  return {get_health, get_condition_, context_.options};
 }
 
 void Reconciler::HandleJoinRequest(const Caller& caller, const wire::JoinRequest& request) {

@@ -106,7 +106,8 @@ ForestCapacityCheck MakeForestCapacityCheck(const wire::Placement& placement,
   }
   // Otherwise the sizes are lower bounds, as after an election.
   const bool are_sizes_known = is_forest_size_known && AreSlotSizesKnown(placement, get_condition);
-  return [are_sizes_known, forest_bytes, max_memory_utilization = health.max_memory_utilization,
+  return [are_sizes_known, forest_bytes,
+          max_memory_utilization = health.options.max_memory_utilization,
           slot_bytes = SumSlotBytesByNode(placement, get_condition)](const wire::NodeInfo& node) {
     const double max_bytes =
         std::min(kMaxUtilizationToKeepForest * max_memory_utilization * node.memory_bytes(),
@@ -198,7 +199,7 @@ std::optional<std::string> CheckMemory(const wire::Placement& next, const Cluste
     const ReplicaCondition condition = get_condition({node.id(), ServiceKind::kForest}, Slot());
     const auto available_bytes = static_cast<uint64_t>(
         condition.is_healthy ? held_bytes[node.id()] + condition.free_memory_bytes
-                             : health.max_memory_utilization * node.memory_bytes());
+                             : health.options.max_memory_utilization * node.memory_bytes());
     if (required_bytes <= std::max(available_bytes, held_bytes[node.id()])) continue;
     const ProvenCapacity& capacity = condition.proven_capacity;
     if (capacity.CanHoldReplicas(roles.forest, roles.shard * max_slot_count)) continue;
@@ -250,8 +251,7 @@ bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& he
   return plan_map(health) != plan_map(AssumeUnlimitedMemory(health));
 }
 
-void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves,
-                 const ClusterOptions& options) {
+void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves) {
   PlanRoles(placement, health);
   if (starts_moves) {
     RebalanceForest(placement, health.get_condition);
@@ -260,9 +260,9 @@ void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool s
     UnblockRoleExchange(placement, health.get_condition);
     RemoveDrainedNodes(placement);
   }
-  ReassignFaultyJobs(placement, options, health.get_condition);
+  ReassignFaultyJobs(placement, health.options, health.get_condition);
   PlanReplicaSets(placement, health.get_condition,
-                  static_cast<int>(CountRequiredForests(placement, options)));
+                  static_cast<int>(CountRequiredForests(placement, health.options)));
 }
 
 }  // namespace spantree

@@ -11,7 +11,7 @@ namespace spantree {
 struct ClusterHealth {
   HealthSource get_health;
   ConditionSource get_condition;
-  double max_memory_utilization = 1;  // As in ClusterOptions.
+  ClusterOptions options{.max_memory_utilization = 1};
 };
 
 // Completes the first map of a cluster, of which `nodes` and `settings` are set. Throws InputError
@@ -38,7 +38,6 @@ bool IsBlockedByMemory(const wire::Placement& placement, const ClusterHealth& he
 
 // One step toward the roles and the balance. Without `starts_moves` it only completes moves and
 // replaces failed replicas.
-void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves,
-                 const ClusterOptions& options = {});
+void PlanNextMap(wire::Placement& placement, const ClusterHealth& health, bool starts_moves);
 
 }  // namespace spantree
