@@ -42,6 +42,60 @@ TEST(HomePlacementTest, GivesEverySlotDistinctReplicasAndEveryShardEqualLoad) {
   }
 }
 
+// A slot index converts to Slot without a compiler error, and yields an invalid slot.
+TEST(SlotTableTest, PlannerPassesTheSlotOfEachMapEntryForAnySlotCount) {
+  for (const uint32_t slot_count : {1, 3, 7, 12}) {
+    SCOPED_TRACE(slot_count);
+    wire::Placement placement;
+    placement.mutable_settings()->set_slot_count(slot_count);
+    for (const NodeRoles& roles : ChooseRoles(8)) SetRoles(*placement.add_nodes(), roles);
+    InitializePlacement(placement);
+    std::set<Slot> expected_slots = {Slot()};
+    for (uint32_t index = 0; index < slot_count; ++index) {
+      expected_slots.emplace(index, slot_count);
+      EXPECT_EQ(&FindSlotReplicas(placement, Slot(index, slot_count)), &placement.slots(index));
+    }
+    for (const Slot slot :
+         {Slot(), Slot(1), Slot(0, slot_count + 1), Slot(slot_count, slot_count)}) {
+      EXPECT_THAT(FindSlotReplicas(placement, slot).nodes(), ElementsAre()) << slot;
+    }
+
+    std::set<Slot> visited_slots;
+    VisitReplicaSets(placement, [&](const wire::ReplicaSet&, ServiceKind, Slot slot) {
+      visited_slots.insert(slot);
+    });
+    EXPECT_EQ(visited_slots, expected_slots);
+
+    std::set<Slot> requested_slots;
+    const auto get_condition = [&](Address, Slot slot) {
+      requested_slots.insert(slot);
+      return ReplicaCondition{
+          .is_healthy = true, .has_replica = true, .memory_bytes = slot.index()};
+    };
+    const ConditionSource cached = CacheSlotConditions(placement, get_condition);
+    for (const Slot slot : ListSlots(placement)) {
+      const Address primary{FindSlotReplicas(placement, slot).nodes(0), ServiceKind::kShard};
+      EXPECT_EQ(cached(primary, slot).memory_bytes, slot.index());
+    }
+    PlanNextMap(placement, {[](NodeId) { return NodeHealth::kHealthy; }, get_condition},
+                /*starts_moves=*/true);
+    EXPECT_EQ(requested_slots, expected_slots);
+  }
+}
+
+TEST(AssignRolesTest, LargeForestNodesHoldSlotsOnlyIfEachCanBeAPrimary) {
+  for (const auto& [slot_count, expected_shard_count] : {std::pair(8, 8), std::pair(5, 5)}) {
+    wire::Placement placement;
+    for (NodeId node = 0; node < 8; ++node) {
+      placement.add_nodes()->set_id(node);
+      placement.mutable_nodes()->rbegin()->set_core_count(8);
+    }
+    while (placement.slots_size() < slot_count) placement.add_slots();
+    AssignRoles(placement, [](NodeId) { return NodeHealth::kHealthy; });
+    EXPECT_EQ(FindNodes(placement, &NodeRoles::shard).size(), expected_shard_count);
+  }
+}
+
 TEST(PlanReplicaSetsTest, GivesTheForestOnlyToANodeAsLargeAsItsOwn) {
   for (const uint64_t shard_memory_bytes : {400, 1600}) {
     wire::Placement placement;
