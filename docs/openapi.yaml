@@ -310,6 +310,7 @@ paths:
       summary: The effect that up to 100,000 updates would have on the tree; nothing is stored
       parameters:
         - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinVersion"
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
         - {name: columns, in: query, schema: {type: string}}
@@ -321,6 +322,8 @@ paths:
         - {name: round_costs, in: query, schema: {type: boolean}}
         - {name: ignore_extra_columns, in: query, schema: {type: boolean}}
         - {name: literal_names, in: query, schema: {type: boolean}}
+        - {name: row_names, in: query, schema: {type: boolean}}
+        - {name: check_appended_names, in: query, schema: {type: boolean}}
       requestBody:
         required: true
         content:
@@ -384,12 +387,14 @@ paths:
       summary: Stream all links at one version
       parameters:
         - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinVersion"
       responses:
         "200":
           description: graph.csv; a failed export ends without the final chunk
           headers:
             Spantree-Version: {schema: {$ref: "#/components/schemas/Count"}}
+            Spantree-Link-Count: {schema: {$ref: "#/components/schemas/Count"}}
           content:
             text/csv:
               schema: {type: string}
@@ -400,6 +405,7 @@ paths:
       summary: Stream the links of up to 100,000 sites at one version
       parameters:
         - $ref: "#/components/parameters/Names"
+        - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinVersion"
       requestBody:
         required: true
@@ -425,6 +431,7 @@ paths:
           description: graph.csv; a failed export ends without the final chunk
           headers:
             Spantree-Version: {schema: {$ref: "#/components/schemas/Count"}}
+            Spantree-Link-Count: {schema: {$ref: "#/components/schemas/Count"}}
           content:
             text/csv:
               schema: {type: string}
@@ -907,15 +914,8 @@ components:
                     id: {type: integer}
                     address: {type: string}
               revision: {$ref: "#/components/schemas/Count"}
-<<<<<<< HEAD
               settled: {type: boolean, description: "No replica is missing, all serve and no move is planned"}
               warning: {type: string, description: "Present while too few nodes run for a change of the log members; it names the remedy"}
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-              settled: {type: boolean, description: All replicas serve and no move is planned}
-=======
-              settled: {type: boolean, description: All replicas serve and no move is planned}
-              problems: {type: array, items: {type: string}, description: What blocks the moves}
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
               nodes:
                 type: array
                 items:
@@ -929,7 +929,6 @@ components:
                     zone: {type: string}
                     cores: {$ref: "#/components/schemas/Count"}
                     memory_bytes: {$ref: "#/components/schemas/Count"}
-                    processor_speed: {$ref: "#/components/schemas/Count"}
                     software_version: {type: string}
                     roles: {type: array, items: {enum: [log, forest, shard]}}
                     fixed_roles: {type: boolean}
