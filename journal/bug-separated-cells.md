@@ -17,3 +17,5 @@ The relay is that node's forest service: a gateway survives a change of the hist
 
 **Cost.** One probe per second for each pair of replicas that exchange messages. During the partition the leader's link carries the certificates, and a successor duplicates the coordinator's work.
 Checkpoints are not relayed.
+
+**Since then** the relays of the [failure monitor](failure-monitor.md) have replaced `ReachabilityProber`. They carry every service's messages, and the tests are the same.

@@ -63,3 +63,9 @@ as the median now counts as a fault. The other nodes with a job were *faster* th
 
 With that rule (799c069), the same machines had a median lag of 201 ms and a p99.9 of 549. That is not its own gain, because their network then had 71 machines
 instead of 207. The cluster map changed three times in those 12 minutes without an injected fault; which jobs moved, and whether one moved back, was not recorded.
+
+## Only faults move a job
+
+The sort was then removed; it is in commit 2e6505c. It had ranked that slow cell among the fastest, and it had no measured gain of its own.
+Jobs start in the order of the node ids. One moves when its node is lost or three times as slow as the median, to the read replica with the lowest apply
+time per tree change. The cost is that a cell which is up to three times as slow keeps its job.

@@ -18,6 +18,9 @@ The figures are calculated from that run and from the peaks per link and site. N
 A threshold on the node count makes some larger cluster slower than a smaller one. So the rule sets a minimum of shard nodes instead, and a test
 checks that one more node never gives fewer. Log nodes keep slots up to 40 shard nodes, where five more would shorten the search by a ninth.
 
+The slot count is fixed, and a shard node without a primary shares no search. So the minimum is at most the slot count, and a cluster that an
+earlier release founded keeps its roles.
+
 ## Plans for a rate
 
 A model of the epoch's stages would be outdated by each optimization. `spantree plan` instead scales down one measured run from `measured_rates.h`, and refuses a

@@ -85,3 +85,7 @@ The busiest node sent 0.5 to 1.5 MB per round, against 0.4 MB with 70 nodes.
 
 With replacements, a substitute forest replica had 89 peers. Each shard node probed the label source at its rank modulo the number of assigned
 replicas, which changes with every substitute. With the home nodes instead, the most is 50.
+
+**The selector's later fixes.** The first routing tree alternated between two parents that ran but reached no leader, and gave eight dead parents
+their timeouts in sequence. It now leaves a route after 1.5 s without a reply of the leader, which outlasts an election: for one other parent,
+then for the log itself, and then starts again with another second parent. After two failed parents it monitors the remaining ones concurrently.

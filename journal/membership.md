@@ -71,9 +71,9 @@ One 32-core machine with a load average of about 60 from other work; one run eac
 | 150 processes with TLS in 3 zones, then 50 more | Settled after 10 s. The 50 joined in 3 revisions and were settled after 26 s. |
 | The same, removing nodes 0 to 4, with all seeds, and 3 others; then restarting all | 10 s; 6 s, without any seed |
 
-## Why slots did not split at first
+## Why slots do not split
 
-[slot-resizing](slot-resizing.md) has replaced this decision.
+[slot-resizing](slot-resizing.md) describes a later attempt, which is not in the product.
 
 With 5 slots on 16 nodes, all 7 shard nodes hold replicas but only 5 search. Splitting would fix that. The
 slot count is, however, a constant that all nodes agree on in the coverage rule, the cells' partition of

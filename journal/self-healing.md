@@ -5,6 +5,10 @@
 Three faults needed a person. Each new leader restarted the replacement timeout, so a dead replica held the log for as long as leaders
 changed once a minute. A reachable replica that never caught up held it for ever. And a corrupt file was found only by the restart that needed it.
 
+Only the scrub is in the product as described here. The outage table and the catch-up timeout of the next two sections are in commit 2e6505c.
+They lost to `OutageTable`, `ProgressMonitor` and `RestartMonitor`, which had been built meanwhile and also cover a restart of all members and
+crash loops. Those do not replace a replica that progresses, but more slowly than the log.
+
 ## The timeout across leaders
 
 | Option | Verdict |
@@ -27,6 +31,7 @@ The planner returns a replica to its home node as soon as that node is healthy, 
 
 A corrupt checkpoint is rewritten from memory, which needs no peer. For the log, the existing repair restarts the member, which then does not vote.
 Doing that on discovery would turn one flipped bit into an outage whenever another member is down, and would stop a sole member for good,
-although a truncation might have removed the record. So members repair in turns, and only while all are current.
+although a truncation might have removed the record. So members repair in turns, and only while all are current:
+the leader sends a `RepairPermit` to one voter every fourth report interval, if every voter is active and none is stalled.
 
 The scrub does not read the sync marker after a segment's last entry.

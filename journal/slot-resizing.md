@@ -1,5 +1,9 @@
 # Slots that split and merge
 
+**Not in the product.** The code is in commit 2e6505c. Every split reloads every link, and one wave took 187 s. Its range server also filtered out
+foreign links instead of refusing the file, which lost links in four of nine runs with a misplaced checkpoint. Only the `Slot` type was kept.
+The cluster map stores no slot ids: entry *i* of *n* is slot *i*/*n*, so the maps of all releases decode unchanged.
+
 A cluster kept its founding slot count. Grown from 3 nodes to 12, six of its nine shard nodes searched nothing, and no node
 could hold less than a third of the links.
 
@@ -31,7 +35,8 @@ for each new replica. Letting two replicas copy from the third would save two th
 
 ## Measurements
 
-[resizing.md](../docs/resizing.md#measured) compares a grown cluster with a founded one.
+Commit 0707d9b on one-core machines grew from 3 to 32 nodes with 10M links in 66 s, and shrank back in 64 s, at a maximum lag of 1,008 ms.
+The grown cluster drained 202,000, 252,000 and 214,000 `tree-hits`/s, and a founded one 245,000, 246,000 and 257,000.
 
 | Run | Result |
 |---|---|
