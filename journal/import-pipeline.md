@@ -118,3 +118,11 @@ The forest part alone, in three alternating runs of `bulk_benchmark --sites 2000
 | Merging, s | 2.58 to 2.66 | 1.55 to 1.58 |
 | CPU time of the process, s | 9.5 to 9.6 | 9.5 to 9.7 |
 | Peak bytes per site | 157 to 159 | 127 to 128 |
+
+The rest was merged later. Three rules of the main line had to be carried into the new loader:
+
+| Rule | Conflict | Resolution |
+|---|---|---|
+| An empty checkpoint is wrong if the tree has a link of its slot | The loader wrote the checkpoint of a run, and shared its labels, before that check. The new file is not empty, so the next load would have trusted it. | A load from an empty file does neither. It writes its checkpoint once it serves. |
+| A replica without a step for 5 s is stalled | A load was a sequence of small batches. It now has two background jobs, the sort and the index, whose time grows with the slot. | A pending job counts as progress, since it waits for neither a disk nor a peer. |
+| A replica that is too far behind for one reply reads the log | The branch relabelled every serving store that it reloaded | Only `must_reload` relabels; `must_read_log` keeps the labels. |

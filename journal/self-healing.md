@@ -35,3 +35,11 @@ although a truncation might have removed the record. So members repair in turns,
 the leader sends a `RepairPermit` to one voter every fourth report interval, if every voter is active and none is stalled.
 
 The scrub does not read the sync marker after a segment's last entry.
+
+## What was merged
+
+The sections above describe the branch that ends at 2e6505c. Only its scrub was merged. Meanwhile the main line had solved the first two faults
+with `OutageTable`, `ProgressMonitor` and `RestartMonitor`. Those also cover a restart of all members and a crash loop, which the branch's
+catch-up timeout and backoff do not, so the branch's mechanism was deleted.
+
+The scrub now also checks that each block of a slot's checkpoint has only that slot's links, as a load does.

@@ -171,8 +171,8 @@ class BackupAttempt {
         return ScanBlocks(OpenBackupFile(directory_ / name));
       }
       if (Clock::now() > deadline) {
-        throw CallError(
-            {wire::UNAVAILABLE, fmt::format("slot {} has no usable checkpoint{}", slot.index(), causes)});
+        throw CallError({wire::UNAVAILABLE,
+                         fmt::format("slot {} has no usable checkpoint{}", slot.index(), causes)});
       }
       std::this_thread::sleep_for(kRetryDelay);
     }

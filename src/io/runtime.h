@@ -63,14 +63,15 @@ inline constexpr size_t kLaneCount = static_cast<size_t>(Lane::kLabel) + 1;
 
 // The units of work whose duration the simulator models.
 enum class Computation : uint8_t {
-  kCutSearch,   // The search of one slot for the replacement of one cut link.
-  kTreeChange,  // The addition or removal of one link by a forest replica.
-  kCut,         // The lookup of one update among the tree links.
-  kRouting,     // The assignment of one update to its slot.
-  kClassify,    // The classification of one update's link.
-  kMerge,       // One cut link's share in a merge of certificates.
-  kPlan,        // One update's share in the planning of a delta.
+  kCutSearch,    // The search of one slot for the replacement of one cut link.
+  kTreeChange,   // The addition or removal of one link by a forest replica.
+  kCut,          // The lookup of one update among the tree links.
+  kRouting,      // The assignment of one update to its slot.
+  kClassify,     // The classification of one update's link.
+  kMerge,        // One cut link's share in a merge of certificates.
+  kPlan,         // One update's share in the planning of a delta.
   kSessionCopy,  // The decoding and encoding of one session for a snapshot of the log.
+  kSlotSort,     // The sorting of one slot's links by its loader.
 };
 
 // The messages of one service to and from other nodes.

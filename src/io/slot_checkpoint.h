@@ -16,8 +16,9 @@ inline void CheckSlotBlock(Slot slot, std::string_view block) {
   const auto is_in_slot = [&](const Link& link) { return slot.ContainsLink(link.id); };
   if (block.size() % sizeof(Link) != 0 ||
       !std::ranges::all_of(DecodeArray<Link>(block), is_in_slot)) {
-    throw CorruptionError(fmt::format(
-        "the checkpoint of slot {} of {} has a block that is not of this slot", slot.index(), slot.count()));
+    throw CorruptionError(
+        fmt::format("the checkpoint of slot {} of {} has a block that is not of this slot",
+                    slot.index(), slot.count()));
   }
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/topology/sizing.h"
+#include "io/checkpoint_file.h"
 #include "simulator/offline_recovery.h"
 #include "simulator/scenario.h"
 
@@ -182,6 +183,37 @@ TEST(BulkRunTest, ReplicasOfASlotShareTheirLabelsButDoNotNeedTo) {
     return byte_count;
   };
   EXPECT_LT(2 * measure_label_bytes(Verdict::kDeliver), measure_label_bytes(Verdict::kDrop));
+}
+
+// With the run's puts in it, the file would no longer be checked against the tree.
+TEST(BulkRunTest, WrongEmptyCheckpointDoesNotBecomeTheBaseOfTheNextOne) {
+  ClusterConfig config = MakeBulkConfig();
+  config.options.replacement_timeout = 600s;
+  BulkScenario scenario(std::move(config));
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
+  const NodeId node = scenario.cluster().GetPlacement().slots(0).nodes(0);
+  const std::string name = "slot-0.checkpoint";
+  scenario.GetMachine(node).Crash();
+  const auto files = scenario.GetMachine(node).disk().OpenDirectory(ServiceKind::kShard);
+  const auto reader = CheckpointReader::Open(*files, name);
+  WriteCheckpoint(*files, name, reader->header(), [](const BlockSink&) {}, reader->history());
+  size_t shared_label_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    if (envelope.sender.node != node) return Verdict::kDeliver;
+    shared_label_count += envelope.message.cluster().shared_labels().slot() == Slot(0, 4).value;
+    return envelope.message.has_checkpoint() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.GetMachine(node).Start();
+  scenario.StoreNewLinks(20);
+  scenario.world().RunFor(2s);
+  scenario.WaitUntilVisible(scenario.EndRun());
+  scenario.world().RunFor(30s);
+  EXPECT_FALSE(CheckpointReader::Open(*files, name)->ReadBlock());
+  EXPECT_EQ(shared_label_count, 0);
+
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.WaitUntilHealthy();
+  scenario.CheckAllLinks();
 }
 
 TEST(BulkRunTest, EndsWhenItsClientStops) {

@@ -1,6 +1,7 @@
 // An intact file turns up under the name of another, or on another node.
 #include <gtest/gtest.h>
 
+#include "graph/array_codec.h"
 #include "io/checkpoint_file.h"
 #include "io/checksum.h"
 #include "io/struct_codec.h"
@@ -27,6 +28,23 @@ void CheckFinalState(Scenario& scenario) {
   scenario.WaitUntilHealthy();
   scenario.CheckAllLinks();
   scenario.client().history().CheckNothingLost();
+}
+
+// Every release names the file by the slot's index, which differs from Slot::value.
+TEST(CheckpointNameTest, FileIsNamedByTheIndexOfItsLinks) {
+  constexpr uint64_t kSlotCount = 3;
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, kSlotCount)));
+  scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
+  const auto files = scenario.GetMachine(2).disk().OpenDirectory(ServiceKind::kShard);
+  for (uint64_t index = 0; index < kSlotCount; ++index) {
+    const auto reader = CheckpointReader::Open(*files, fmt::format("slot-{}.checkpoint", index));
+    ASSERT_TRUE(reader) << "index=" << index;
+    const std::vector<Link> links = DecodeArray<Link>(reader->ReadBlock().value());
+    ASSERT_FALSE(links.empty());
+    for (const Link& link : links) {
+      EXPECT_EQ(((MixBits(link.id.value) >> 32) * kSlotCount) >> 32, index);
+    }
+  }
 }
 
 TEST(ForeignFileTest, CheckpointOfAnotherSlotIsReplaced) {

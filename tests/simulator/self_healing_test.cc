@@ -1,10 +1,7 @@
 // The cluster replaces and repairs replicas without an operator, and names what it cannot repair.
 #include <gmock/gmock.h>
 
-#include "io/checkpoint_file.h"
 #include "io/logging.h"
-#include "log/segment_format.h"
-#include "log/segment_store.h"
 #include "simulator/catch_up_filter.h"
 #include "simulator/scenario.h"
 
@@ -151,60 +148,6 @@ TEST(SelfHealingTest, StatusAndErrorsNameALostSlot) {
   scenario.cluster().StartAllNodes();
   scenario.WaitUntilHealthy();
   EXPECT_THAT(scenario.monitor().status().problems, ElementsAre());
-}
-
-// Whether a restart could read all of the service's files.
-bool AreFilesIntact(Scenario& scenario, Address service) try {
-  Disk copy(/*seed=*/0);
-  copy.Restore(scenario.GetMachine(service.node).disk().TakeSnapshot());
-  const std::unique_ptr<FileSystem> files = copy.OpenDirectory(service.service);
-  if (service.service == ServiceKind::kLog) {
-    const std::shared_ptr<File> term = files->OpenFile(kTermFileName);
-    return DecodeFile(term->Read(0, term->GetSize())) &&
-           SegmentStore(*files, 4096).Recover().corruption.empty();
-  }
-  for (const std::string& name : files->ListFiles()) {
-    for (const auto reader = CheckpointReader::Open(*files, name); reader->ReadBlock();) continue;
-  }
-  return true;
-} catch (const IoError&) {
-  return false;
-}
-
-TEST(ScrubTest, IdleClusterRepairsFlippedBitsWithoutARestart) {
-  for (const ServiceKind kind : {ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard}) {
-    int corruption_count = 0;
-    for (uint64_t seed = 1; seed <= 12; ++seed) {
-      Scenario scenario(MakeScenarioConfig(ChooseRoles(4)), seed);
-      scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
-      // The claim of the stopped node retains the following entries.
-      scenario.GetMachine(3).Crash();
-      scenario.CommitRandomRequests(20);
-      scenario.world().RunFor(2s);
-      const Address service{static_cast<NodeId>(1 + seed % 2), kind};
-      ASSERT_TRUE(scenario.GetMachine(service.node).disk().FlipRandomBit(kind));
-      corruption_count += !AreFilesIntact(scenario, service);
-      scenario.world().RunFor(6s);
-      EXPECT_TRUE(AreFilesIntact(scenario, service)) << GetServiceName(kind) << " seed=" << seed;
-      scenario.client().history().CheckNothingLost();
-    }
-    EXPECT_GT(corruption_count, 6);
-  }
-}
-
-TEST(ScrubTest, CorruptLogMemberKeepsVotingWhileItIsNeeded) {
-  Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
-  scenario.GetMachine(2).Crash();
-  scenario.CommitRandomRequests(5);
-  scenario.world().RunFor(2s);
-  scenario.GetMachine(1).disk().FlipBit(ServiceKind::kLog, kTermFileName, 20);
-  scenario.world().RunFor(10s);
-  const Address service{1, ServiceKind::kLog};
-  EXPECT_FALSE(AreFilesIntact(scenario, service));
-  EXPECT_TRUE(scenario.WriteOnce(0, scenario.generator().DrawUpdates()));
-  scenario.GetMachine(2).Start();
-  scenario.world().RunFor(8s);
-  EXPECT_TRUE(AreFilesIntact(scenario, service));
 }
 
 }  // namespace

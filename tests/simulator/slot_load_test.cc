@@ -83,6 +83,19 @@ TEST_F(SlotLoadTest, CompletesAlthoughEachBlockReadOutlastsTheHistory) {
   CheckLoadedLinks();
 }
 
+TEST_F(SlotLoadTest, SortThatExceedsTheStallTimeoutIsNoStall) {
+  scenario.GetMachine(kLoadingNode).SetComputationCost(Computation::kSlotSort, 10s);
+  RestartNode([](const Envelope&) { return false; });
+  const Duration start_time = scenario.world().GetTime();
+  scenario.WaitUntil("the slots are loaded", [&] {
+    return scenario.monitor().IsHealthyAfter(start_time + 2s) ||
+           scenario.monitor().GetServiceState(kLoadingNode, "shard") == "stalled";
+  });
+  EXPECT_EQ(scenario.monitor().GetServiceState(kLoadingNode, "shard"), "serving");
+  EXPECT_GT(scenario.world().GetTime() - start_time, 10s);
+  CheckLoadedLinks();
+}
+
 TEST_F(SlotLoadTest, ContinuesAfterItsFirstPollOutlastsTheHistory) {
   ExpectOneLoadPerSlot(
       [](const Envelope& envelope) { return envelope.message.cluster().has_work_request(); }, 5);

@@ -20,8 +20,7 @@ bool IsBulkDelta(const DeltaRecord& delta) { return delta.payload.starts_with(kB
 
 BulkFollower::ActiveRun::ActiveRun(Member& member, Version base_version,
                                    std::optional<Version> committed_version)
-    : run(member, base_version, committed_version),
-      feed(base_version, member.slot_count()) {}
+    : run(member, base_version, committed_version), feed(base_version, member.slot_count()) {}
 
 void BulkFollower::LimitRead(const ForestView& view, ReadRequest& request) const {
   if (active_) {

@@ -93,7 +93,8 @@ std::optional<std::string> CheckpointComparison::FindObstacle() const {
   }
   // Each epoch after the recovery has used a replica of this slot, whose file may be a missing one.
   if (cause_ == ComparisonCause::kForcedRecoveryAfterMap &&
-      std::cmp_less(equal_nodes_.size(), FindSlotReplicas(member_.placement(), slot_).home_nodes_size())) {
+      std::cmp_less(equal_nodes_.size(),
+                    FindSlotReplicas(member_.placement(), slot_).home_nodes_size())) {
     return fmt::format(
         "the only files, on {}, may be of a history that a forced recovery of release 0.1.0 has "
         "discarded. Restore the file of another replica. Or, to keep these links, stop the other "

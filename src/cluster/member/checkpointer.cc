@@ -107,9 +107,10 @@ class CheckpointVerifier {
 
  private:
   void OpenFile() {
-    reader_ = CheckpointReader::Open(files_, name_);
-    if (!reader_) throw CorruptionError("the file is missing");
-    if (reader_->header().version < claimed_version_) {
+    // CheckpointReader::Open would sync the file, which is already durable.
+    std::shared_ptr<File> file = files_.OpenFile(name_);
+    if (!file) throw CorruptionError("the file is missing");
+    if (reader_.emplace(std::move(file), name_).header().version < claimed_version_) {
       throw CorruptionError(fmt::format("its version {} is below claimed_version={}",
                                         reader_->header().version, claimed_version_));
     }
@@ -119,7 +120,7 @@ class CheckpointVerifier {
   const std::string name_;
   const std::optional<Slot> slot_;
   const Version claimed_version_;
-  std::shared_ptr<CheckpointReader> reader_;  // Null between two passes.
+  std::optional<CheckpointReader> reader_;  // Absent between two passes.
 };
 
 }  // namespace
@@ -130,7 +131,9 @@ bool CanOfferCheckpoint(const NodeContext& context, const CheckpointReader& chec
          IsInHistory(context.witness, checkpoint);
 }
 
-std::string GetSlotCheckpointName(Slot slot) { return fmt::format("slot-{}.checkpoint", slot.index()); }
+std::string GetSlotCheckpointName(Slot slot) {
+  return fmt::format("slot-{}.checkpoint", slot.index());
+}
 
 void RemoveCheckpointsBefore(FileSystem& file_system, Version version,
                              const std::set<std::string>& kept_names, const Witness& witness) {
@@ -363,10 +366,10 @@ void Checkpointer::RestartInterval() {
 }
 
 bool Checkpointer::IsDue(Version version, uint64_t estimated_bytes) const {
-  const uint64_t factor = std::clamp<uint64_t>(
-      slot_ ? estimated_bytes * slot_->count() / kAllSlotsBytesPerInterval
-            : estimated_bytes / kForestBytesPerInterval,
-      1, kMaxIntervalFactor);
+  const uint64_t factor =
+      std::clamp<uint64_t>(slot_ ? estimated_bytes * slot_->count() / kAllSlotsBytesPerInterval
+                                 : estimated_bytes / kForestBytesPerInterval,
+                           1, kMaxIntervalFactor);
   const Version required_version = member_.required_checkpoint_version();
   return is_due_ || failure_time_.has_value() || member_.is_log_full() ||
          (claim_.version < required_version && required_version <= version) ||

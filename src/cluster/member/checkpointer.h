@@ -109,7 +109,7 @@ class Checkpointer {
   size_t not_found_count_ = 0;  // Downloads that found no source since ClaimRecoveryPoint.
   std::unique_ptr<CheckpointDownload> download_;
   std::unique_ptr<CheckpointComparison> comparison_;
-  std::string wait_reason_;  // Of the last failed comparison, until a checkpoint is found.
+  std::string wait_reason_;           // Of the last failed comparison, until a checkpoint is found.
   std::optional<Scrubber> scrubber_;  // Of the claimed file.
   Scrubber::Step scrub_step_;
   Lifetime lifetime_;

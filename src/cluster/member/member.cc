@@ -41,8 +41,9 @@ void ReplyToBootProbe(Rpc& rpc, const Caller& caller, bool is_known_to_leader) {
 }
 
 const wire::ReplicaReport* FindReplicaReport(const ReplicaReports& replicas, Slot slot) {
-  const auto found = std::partition_point(replicas.begin(), replicas.end(),
-                                          [slot](const auto& each) { return Slot(each.slot()) < slot; });
+  const auto found =
+      std::partition_point(replicas.begin(), replicas.end(),
+                           [slot](const auto& each) { return Slot(each.slot()) < slot; });
   return found != replicas.end() && Slot(found->slot()) == slot ? &*found : nullptr;
 }
 

@@ -54,7 +54,9 @@ class PublishedView {
 
  private:
   // These require `mutex_`.
-  bool IsWithdrawn() const { return reset_count_ != witness_.reset_count() || witness_.has_successor(); }
+  bool IsWithdrawn() const {
+    return reset_count_ != witness_.reset_count() || witness_.has_successor();
+  }
   bool HasLease(const std::shared_ptr<const ForestView>& view, TimePoint now) const;
 
   const Witness& witness_;

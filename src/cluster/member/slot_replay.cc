@@ -10,9 +10,8 @@ void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version afte
                      Version through_version, const Callback<EncodedUpdates>& callback,
                      const EncodedUpdates& earlier_updates) {
   if (after_version == through_version) return callback(earlier_updates);
-  const ReadRequest request{.after_version = after_version,
-                            .through_version = through_version,
-                            .filter = slot};
+  const ReadRequest request{
+      .after_version = after_version, .through_version = through_version, .filter = slot};
   member.log().Read(request, lifetime.Guard([=, &member,
                                              &lifetime](const Result<ReadResult>& records) {
     // INVALID_ARGUMENT: `after_version` is not a request boundary of the log.
@@ -31,8 +30,7 @@ void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version afte
   }));
 }
 
-void ReplaySlot(CheckpointReader* checkpoint, Slot slot,
-                std::string_view encoded_updates,
+void ReplaySlot(CheckpointReader* checkpoint, Slot slot, std::string_view encoded_updates,
                 const std::function<void(std::span<const Link>)>& sink) {
   const std::vector<Update> updates = DecodeUpdates(encoded_updates);
   boost::unordered_flat_map<LinkId, std::optional<Link>> updated_links;

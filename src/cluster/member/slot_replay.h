@@ -16,8 +16,7 @@ void ReadSlotUpdates(Member& member, Lifetime& lifetime, Slot slot, Version afte
 
 // Blocking. Passes each link of `checkpoint`, as it is after `encoded_updates`, to `sink` once.
 // A null `checkpoint` is the empty slot.
-void ReplaySlot(CheckpointReader* checkpoint, Slot slot,
-                std::string_view encoded_updates,
+void ReplaySlot(CheckpointReader* checkpoint, Slot slot, std::string_view encoded_updates,
                 const std::function<void(std::span<const Link>)>& sink);
 
 }  // namespace spantree

@@ -7,9 +7,7 @@
 namespace spantree {
 
 SpliceRun::SpliceRun(const wire::SpliceRun& run)
-    : epoch(run.epoch()),
-      version(run.version()),
-      tour_hash(run.tour_hash()) {
+    : epoch(run.epoch()), version(run.version()), tour_hash(run.tour_hash()) {
   for (const std::string& encoded : run.splices()) {
     splices.push_back(std::make_shared<const Splice>(DecodeSplice(encoded)));
   }

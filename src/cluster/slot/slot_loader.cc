@@ -115,7 +115,7 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
   const auto segment = std::make_shared<Segment>();
   const auto blocks = std::make_shared<std::vector<LinkBlock>>(std::exchange(blocks_, {}));
   RunComputeJob(
-      [segment, blocks, snapshot = std::move(snapshot)]() mutable {
+      [&runtime = member_.runtime(), segment, blocks, snapshot = std::move(snapshot)]() mutable {
         if (snapshot) {
           auto position = blocks->begin();
           std::exchange(snapshot, nullptr)
@@ -123,6 +123,7 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
                 position = blocks->insert(position, DecodeLinkBlock(bytes)) + 1;
               });
         }
+        runtime.RecordComputation(Computation::kSlotSort, 1);
         *segment = BuildUnlabelledSegment(std::move(*blocks));
       },
       [this, segment, committed_version] {

@@ -133,8 +133,10 @@ void SlotReplica::FillReport(wire::ReplicaReport& report) const {
   report.set_is_serving(is_serving_);
   if (store_) {
     report.set_version(store_->version().value);
-    report.set_accounted_version(
-        (stager_.base_version() ? std::max(stager_.version(), store_->version()) : store_->version()).value);
+    report.set_accounted_version((stager_.base_version()
+                                      ? std::max(stager_.version(), store_->version())
+                                      : store_->version())
+                                     .value);
   }
   if (const auto version = store_ ? store_->version() : loader_->replayed_version()) {
     report.set_replayed_version(version->value);

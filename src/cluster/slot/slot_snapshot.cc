@@ -65,7 +65,8 @@ bool SlotSnapshot::Advance(const wire::SlotRequest& request,
   } else {
     no_op_indexes = link_set_->ApplyUpdates(updates);
   }
-  later_no_ops_.AddBatch(version_, Version(request.version()), updates.size(), std::move(no_op_indexes));
+  later_no_ops_.AddBatch(version_, Version(request.version()), updates.size(),
+                         std::move(no_op_indexes));
   version_ = Version(request.version());
   epoch_ = Epoch(request.epoch());
   return true;

@@ -1,0 +1,103 @@
+// A running node finds and repairs its corrupt files.
+#include <gtest/gtest.h>
+
+#include "cluster/member/checkpointer.h"
+#include "graph/array_codec.h"
+#include "io/logging.h"
+#include "log/segment_format.h"
+#include "log/segment_store.h"
+#include "simulator/scenario.h"
+
+namespace spantree::sim {
+namespace {
+
+using std::chrono_literals::operator""s;
+
+// Whether a restart could read all of the service's files.
+bool AreFilesIntact(Scenario& scenario, Address service) try {
+  Disk copy(/*seed=*/0);
+  copy.Restore(scenario.GetMachine(service.node).disk().TakeSnapshot());
+  const std::unique_ptr<FileSystem> files = copy.OpenDirectory(service.service);
+  if (service.service == ServiceKind::kLog) {
+    const std::shared_ptr<File> term = files->OpenFile(kTermFileName);
+    return DecodeFile(term->Read(0, term->GetSize())) &&
+           SegmentStore(*files, 4096).Recover().corruption.empty();
+  }
+  for (const std::string& name : files->ListFiles()) {
+    for (const auto reader = CheckpointReader::Open(*files, name); reader->ReadBlock();) continue;
+  }
+  return true;
+} catch (const IoError&) {
+  return false;
+}
+
+TEST(ScrubTest, IdleClusterRepairsFlippedBitsWithoutARestart) {
+  for (const ServiceKind kind : {ServiceKind::kLog, ServiceKind::kForest, ServiceKind::kShard}) {
+    int corruption_count = 0;
+    for (uint64_t seed = 1; seed <= 12; ++seed) {
+      Scenario scenario(MakeScenarioConfig(ChooseRoles(4)), seed);
+      scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));
+      // The claim of the stopped node retains the following entries.
+      scenario.GetMachine(3).Crash();
+      scenario.CommitRandomRequests(20);
+      scenario.world().RunFor(2s);
+      const Address service{static_cast<NodeId>(1 + seed % 2), kind};
+      ASSERT_TRUE(scenario.GetMachine(service.node).disk().FlipRandomBit(kind));
+      corruption_count += !AreFilesIntact(scenario, service);
+      scenario.world().RunFor(6s);
+      EXPECT_TRUE(AreFilesIntact(scenario, service)) << GetServiceName(kind) << " seed=" << seed;
+      scenario.client().history().CheckNothingLost();
+    }
+    EXPECT_GT(corruption_count, 6);
+  }
+}
+
+TEST(ScrubTest, CorruptLogMemberKeepsVotingWhileItIsNeeded) {
+  Scenario scenario(MakeScenarioConfig(ChooseRoles(3)));
+  scenario.GetMachine(2).Crash();
+  scenario.CommitRandomRequests(5);
+  scenario.world().RunFor(2s);
+  scenario.GetMachine(1).disk().FlipBit(ServiceKind::kLog, kTermFileName, 20);
+  scenario.world().RunFor(10s);
+  const Address service{1, ServiceKind::kLog};
+  EXPECT_FALSE(AreFilesIntact(scenario, service));
+  EXPECT_TRUE(scenario.WriteOnce(0, scenario.generator().DrawUpdates()));
+  scenario.GetMachine(2).Start();
+  scenario.world().RunFor(8s);
+  EXPECT_TRUE(AreFilesIntact(scenario, service));
+}
+
+TEST(ScrubTest, IdleSlotRewritesAMissingOutdatedOrForeignCheckpoint) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 2)));
+  const Version version = scenario.CommitRandomRequests(5);
+  scenario.WaitUntilTruncated(version);
+  const auto files = scenario.GetMachine(2).disk().OpenDirectory(ServiceKind::kShard);
+  const std::string name = GetSlotCheckpointName(Slot(0, 2));
+  const auto replace_file = [&](Slot source, Version file_version) {
+    const auto reader = CheckpointReader::Open(*files, GetSlotCheckpointName(source));
+    const auto copy_blocks = [&](const BlockSink& sink) {
+      while (const auto block = reader->ReadBlock()) sink(*block);
+    };
+    WriteCheckpoint(*files, name, {.version = file_version}, copy_blocks, reader->history());
+  };
+  const auto compute_checksum = [&] {
+    const auto reader = CheckpointReader::Open(*files, name);
+    uint64_t checksum = reader ? reader->header().version.value : 0;
+    while (const auto block = reader ? reader->ReadBlock() : std::nullopt) {
+      for (const Link& link : DecodeArray<Link>(*block)) checksum += MixBits(link.id.value);
+    }
+    return checksum;
+  };
+  const uint64_t expected_checksum = compute_checksum();
+  for (const Task& damage_file :
+       {Task([&] { files->RemoveFile(name); }), Task([&] { replace_file(Slot(0, 2), Version(1)); }),
+        Task([&] { replace_file(Slot(1, 2), version); })}) {
+    damage_file();
+    ASSERT_NE(compute_checksum(), expected_checksum);
+    scenario.world().RunFor(3s);
+    EXPECT_EQ(compute_checksum(), expected_checksum);
+  }
+}
+
+}  // namespace
+}  // namespace spantree::sim
