@@ -8,7 +8,7 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [algorithm-choice](algorithm-choice.md): Why epochs, certificates and a replicated forest
 - [epoch-protocol](epoch-protocol.md): The messages between coordinator, cells and shards
 - [epoch-pipeline](epoch-pipeline.md): Overlapping and shortening the stages
-- [speculative-epochs](speculative-epochs.md): The protocol as a state machine, epochs on uncommitted deltas, and adaptive hedges
+- [speculative-epochs](speculative-epochs.md): The protocol as a state machine, adaptive hedges, and why epochs do not start on uncommitted deltas
 - [epoch-bytes](epoch-bytes.md): Fewer bytes per tree change
 - [epoch-roofline](epoch-roofline.md): The roofline of an epoch
 - [earlier-figures](earlier-figures.md): Figures from before the second design was complete

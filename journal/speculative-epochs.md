@@ -14,9 +14,12 @@ coordinator, and the protocol could be tested only in the simulator.
 | The log orders each epoch's version in advance, and the delta is final once planned | Rejected: a delta's bytes depend on a replica's compaction state, and read indexes would wait for a whole epoch |
 | Only primaries follow an uncommitted delta | Rejected: it doubles the polls of small epochs |
 | Shards search in the old tour, with translated fragments | Not tried: cells would classify each update twice |
-| **All slot replicas follow it, and reload if it loses** (1e5f81f) | Kept, with the [rules](../docs/architecture.md#speculation) that make a loss rare |
+| **All slot replicas follow it, and reload if it loses** (1e5f81f) | Built, measured and [left out](#why-speculation-was-left-out). Its code is in 2e6505c |
 
-Two hazards needed a fix, and `SlotsRecoverFromADeltaThatEveryForestReplicaHasLost` fails without either. A slot checkpoint ahead of the last
+Three rules made a loss rare: a replica that has a delta serves no other attempt on its base and commits it if its coordinator does not;
+a cell that has served two coordinators on one base waits for the commit; and a coordinator with shards waits until another cell has the delta.
+
+Two hazards needed a fix, and `SlotsRecoverFromADeltaThatEveryForestReplicaHasLost` failed without either. A slot checkpoint ahead of the last
 committed epoch blocks every later epoch after a restart. So do running slots whose delta no forest replica has any more.
 
 Random faults discarded a delta in only 2 of 400 seeds, so `CompetingDeltasTest` forces that.
@@ -69,10 +72,28 @@ A merge now omits a busy minority, and its members get no work for secondaries. 
 
 Two deltas with one payload and different versions lead to the same tour. The first design let a slot that had followed the higher one keep its labels
 in every case. That was wrong: if a committed epoch ends between the two versions, it can remove a site that the slot's links use, and the site returns
-at another position. Reading found it, and no seed had; `LabelTranslationTest` shows the wrong labels. Reloading after every such loser would be simpler, but
+at another position. Reading found it, and no seed had; `LabelTranslationTest` showed the wrong labels. Reloading after every such loser would be simpler, but
 competing deltas without a tree change have equal payloads. So the slot reloads only if the next epoch ends below its version.
 
 `spantree_simulate --competing-deltas` adds competing coordinators to the other faults. It discarded a delta in 209 of 1,600 seeds.
+
+## Why speculation was left out
+
+The state machine, the executors, the stripes and the adaptive hedges are in the product. Epochs on uncommitted deltas are not.
+
+- **The gain was within the noise.** The dedicated cluster drained 582,000 updates/s without it, and 467,000 to 643,000 with it. At 50,000/s an epoch was 3 to 5 ms shorter, and the lag was not measurably lower.
+- **It had three hazards**, two of which blocked all epochs and one of which gave wrong labels. The random seeds had not found the third.
+- **Slots would report uncommitted versions.** Memory admission and the detection of crash loops, which were written meanwhile, take a reported version as committed.
+
+An attempt again starts only on a committed view. Its request therefore proves to a cell that the prepared delta is committed, as it did before the rewrite,
+and the cell need not wait for the log. Of the three rules only the first remains, because it also saves computing an epoch again after its coordinator has failed.
+The receipts, `SpliceRun.committed_version`, the reload of slots that are ahead of every forest, and their tests are deleted.
+
+## Version gaps
+
+The rewrite took an attempt's update count from its versions. An [offline recovery](../docs/recovery.md) skips about 10^14 of them, so the
+attempt over that gap could not name its version, and would have reserved 10^14 updates. `EpochHistory::CountUpdates` now subtracts the gaps, and every
+timeout, size class and metric of an attempt uses it. Carrying the count in `AttemptId` was the alternative; it would have put a field into an identity that is not part of it.
 
 ## Not built
 

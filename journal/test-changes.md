@@ -302,10 +302,11 @@ fastest read replica, never to the last one, and a dropped node is not assigned 
 
 | Change | Verdict |
 |---|---|
-| `PreparedDeltaThatLosesIsDiscarded` also withholds the delta from the successor, and drops its commit from every node | Cells now commit a delta whose coordinator cannot, so the old filter made no delta lose. Two replicas have it and discard it, instead of three. It also asserts that exactly the shards that followed it reload |
+| `PreparedDeltaThatLosesIsDiscarded` also withholds the delta from the successor, and drops its commit from every node | Cells now commit a delta whose coordinator cannot, so the old filter made no delta lose. Two replicas have it and discard it, instead of three. |
 | `PausedCoordinatorOfLargeEpochIsReplacedSoon` waits for the acknowledgement | Stricter: it checked only that the successor sent a delta, within the same 600 ms |
 | `LargeDeltaIsRelayedOnlyToCellsAndOmittedByTheLog` becomes `LargeDeltaIsBroadcastInStripesAndOmittedByTheLog` | The policy changed on purpose |
-| `AttemptTest` is deleted, and the mutation `confirmation_ignores_epoch` becomes `proposal_before_base_commit` | Coverage and late slots moved to `ScatterGather`, whose tests have them. A proposal, not a request, now confirms its base |
+| `AttemptTest` is deleted | Coverage and late slots moved to `ScatterGather`, whose tests have them |
+| The tests of epochs on uncommitted deltas are deleted | [That mechanism was left out](speculative-epochs.md#why-speculation-was-left-out). `CellTest` and `CoordinatorTest` now assert that nothing runs on such a delta |
 
 ## Unused functions
 
