@@ -136,11 +136,11 @@ HttpServerOptions GetHttpOptions(const NodeServerOptions& options,
           .tls = credentials.https_tls,
           .tokens = credentials.tokens,
           .allowed_hosts = std::move(allowed_hosts),
+          .url_replacements = options.url_replacements,
           .max_buffered_read_bytes =
               std::clamp<size_t>(ChooseMemoryLimit(options) / 16, 128 << 20, 1 << 30),
           .max_change_bytes =
-              std::clamp<size_t>(ChooseMemoryLimit(options) / 32, 128 << 20, 512 << 20),
-          .url_replacements = options.url_replacements};
+              std::clamp<size_t>(ChooseMemoryLimit(options) / 32, 128 << 20, 512 << 20)};
 }
 
 HttpServerOptions GetMemberHttpOptions(const NodeServerOptions& options,
