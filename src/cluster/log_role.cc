@@ -25,7 +25,10 @@ std::vector<Address> GetLogClients(const wire::Placement& placement,
   return clients;
 }
 
-LogOptions GetLogOptions(const ClusterOptions& options, const wire::NodeInfo& node) {
+LogOptions GetLogOptions(NodeContext& context, NodeId node_id) {
+  const ClusterOptions& options = context.options;
+  const auto placement = context.map.GetPlacement();
+  const wire::NodeInfo& node = *FindNode(*placement, node_id);
   const NodeRoles roles = GetRoles(node);
   LogOptions log = options.log;
   if (roles.shard || roles.forest) {
@@ -35,6 +38,7 @@ LogOptions GetLogOptions(const ClusterOptions& options, const wire::NodeInfo& no
   }
   log.min_backlog_limit_updates = options.min_backlog_limit_epochs * options.max_epoch_updates;
   log.scrub_interval = options.checkpoint_interval;
+  log.relay = GetRelayOptions(context, node_id);
   return log;
 }
 
@@ -57,8 +61,7 @@ class LogRole : public Service {
         log_(rpc_, context.failure_monitor, context.witness, census_,
              context.map.GetPlacement()->log_members(),
              GetLogClients(*context.map.GetPlacement(), context.options),
-             GetLogOptions(context.options,
-                           *FindNode(*context.map.GetPlacement(), runtime.GetAddress().node))),
+             GetLogOptions(context, runtime.GetAddress().node)),
         reconciler_(rpc_, log_, context),
         controller_(rpc_, log_, context, reconciler_) {
     PollMap(context);

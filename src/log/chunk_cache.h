@@ -10,17 +10,13 @@
 
 namespace spantree {
 
-inline constexpr size_t kChunkCacheBytes = 64 << 20;
-// A larger payload travels inside its messages.
-inline constexpr size_t kMaxStreamBytes = kChunkCacheBytes / 2;
-
 class ChunkCache {
  public:
   using Key = std::pair<uint64_t, uint64_t>;  // The stream and the offset.
   using Chunks = std::map<Key, std::string>;
 
   // Beyond `max_bytes`, chunks are evicted in the order of their arrival.
-  explicit ChunkCache(size_t max_bytes = kChunkCacheBytes) : max_bytes_(max_bytes) {}
+  explicit ChunkCache(size_t max_bytes) : max_bytes_(max_bytes) {}
 
   void AddChunk(wire::PayloadChunk chunk);
   // Removes the chunks of range.stream() that have no byte after `range`.

@@ -109,6 +109,12 @@ LogClient::LogClient(Rpc& rpc, FailureMonitor& monitor, wire::LogMembers members
       read_balancer_(rpc, monitor),
       exchange_(rpc, monitor, relay_options) {}
 
+void LogClient::SetMemberCacheBytes(uint64_t byte_count) {
+  RelayOptions options = exchange_.options();
+  options.max_cache_bytes = std::min(options.max_cache_bytes, byte_count);
+  max_stream_bytes_ = options.GetMaxStreamBytes();
+}
+
 void LogClient::HandleMessage(const Caller& caller, wire::LogMessage& message) {
   if (exchange_.HandleMessage(caller, message) || !message.has_leader_hint()) return;
   leader_caller_.HandleHint(caller.address.node, message.leader_hint());
@@ -160,8 +166,9 @@ void LogClient::ProposePayload(wire::Message message, CallKind kind,
   std::string& payload = *GetProposedPayload(proposal);
   const Address self = rpc_.runtime().GetAddress();
   const std::optional<NodeId> leader = leader_caller_.leader();
-  if (payload.size() < exchange_.options().min_proposal_bytes || payload.size() > kMaxStreamBytes ||
-      !leader || IsLogMember(members(), self.node) || members().voters_size() < 3) {
+  if (payload.size() < exchange_.options().min_proposal_bytes ||
+      payload.size() > max_stream_bytes_ || !leader || IsLogMember(members(), self.node) ||
+      members().voters_size() < 3) {
     return leader_caller_.Call(std::move(message), kind, std::move(callback),
                                std::move(is_abandoned));
   }

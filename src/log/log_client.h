@@ -110,6 +110,9 @@ class LogClient {
 
   // Passes on a committed list from another source. An older one is ignored.
   void UpdateMembers(const wire::LogMembers& members) { leader_caller_.UpdateMembers(members); }
+  // The smallest RelayOptions::max_cache_bytes of a member. It limits the proposals that are
+  // streamed.
+  void SetMemberCacheBytes(uint64_t byte_count);
   const wire::LogMembers& members() const { return leader_caller_.members(); }
   std::optional<NodeId> leader() const { return leader_caller_.leader(); }
 
@@ -151,6 +154,7 @@ class LogClient {
   LeaderCaller leader_caller_;
   Balancer read_balancer_;
   PayloadExchange exchange_;
+  uint64_t max_stream_bytes_ = exchange_.options().GetMaxStreamBytes();
   bool can_subscribe_ = false;
   std::vector<Callback<LogBounds>> bounds_callbacks_;  // For the next request.
   Lifetime lifetime_;

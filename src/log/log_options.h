@@ -14,6 +14,11 @@ struct RelayOptions {
   // A client sends a smaller payload to the leader alone, over one connection.
   uint64_t min_proposal_bytes = 192 << 10;
   uint64_t max_chunk_bytes = 56 << 10;
+  // Of each service's chunk cache, and of each of its relay queues.
+  uint64_t max_cache_bytes = 64 << 20;
+
+  // A larger payload travels inside its messages.
+  uint64_t GetMaxStreamBytes() const { return max_cache_bytes / 2; }
 };
 
 // `node` has the memory for `put_count` puts after `accounted_version`.

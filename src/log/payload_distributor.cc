@@ -23,7 +23,7 @@ EntryBody GetEntryBody(const wire::LogEntry& entry) {
 void PayloadDistributor::RecordReference(uint64_t body_hash, const wire::StreamRange& range,
                                          bool is_proposed) {
   // The other half of the cache keeps a referenced range available until its receiver fetches it.
-  for (; recorded_bytes_ > kMaxStreamBytes; recorded_.pop_front()) {
+  for (; recorded_bytes_ > exchange_.options().GetMaxStreamBytes(); recorded_.pop_front()) {
     const auto& [hash, oldest_range] = recorded_.front();
     recorded_bytes_ -= GetRecordedBytes(oldest_range);
     const auto entry = references_.find(hash);
@@ -82,17 +82,21 @@ void PayloadDistributor::StreamBodies(std::span<const EntryBody> bodies,
                                       bool includes_subscribers) {
   size_t byte_count = 0;
   for (const EntryBody& body : bodies) byte_count += body.bytes.size();
-  if (byte_count < exchange_.options().min_round_bytes || byte_count > kMaxStreamBytes) return;
+  if (byte_count < exchange_.options().min_round_bytes ||
+      byte_count > exchange_.options().GetMaxStreamBytes())
+    return;
   std::vector<NodeId> followers = ListLogMembers(raft_.GetMembers());
   std::erase_if(followers, [this](NodeId node) { return !raft_.IsKeepingUp(node); });
+  const wire::RelayGroup subscribers =
+      includes_subscribers ? subscribers_.MakeGroup(runtime_.GetTime()) : wire::RelayGroup();
+  if (followers.empty() && subscribers.nodes().empty()) return;
 
   std::string bytes;
   bytes.reserve(byte_count);
   for (const EntryBody& body : bodies) bytes += body.bytes;
   wire::StreamRange range = exchange_.CreateStream(bytes);
-  exchange_.SendStream(range, {MakeRelayGroup(ServiceKind::kLog, followers, followers.size()),
-                               includes_subscribers ? subscribers_.MakeGroup(runtime_.GetTime())
-                                                    : wire::RelayGroup()});
+  exchange_.SendStream(
+      range, {MakeRelayGroup(ServiceKind::kLog, followers, followers.size()), subscribers});
   for (const EntryBody& body : bodies) {
     range.set_byte_count(body.bytes.size());
     RecordReference(body.hash, range,

@@ -14,7 +14,8 @@ class PayloadExchange {
   PayloadExchange(Rpc& rpc, FailureMonitor& monitor, const RelayOptions& options)
       : rpc_(rpc),
         options_(options),
-        relay_(rpc, monitor),
+        cache_(options.max_cache_bytes),
+        relay_(rpc, monitor, options.max_cache_bytes),
         resolver_(rpc, monitor.timeouts(), cache_) {}
 
   const RelayOptions& options() const { return options_; }

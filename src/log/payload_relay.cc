@@ -1,7 +1,5 @@
 #include "log/payload_relay.h"
 
-#include "log/chunk_cache.h"
-
 namespace spantree {
 namespace {
 
@@ -34,7 +32,7 @@ bool PayloadRelay::HasSubscriberBacklog() const {
 void PayloadRelay::SendChunk(wire::PayloadChunk chunk) {
   const auto service = static_cast<ServiceKind>(chunk.route(0).service());
   Queue& queue = queues_[service];
-  if (queue.byte_count >= kChunkCacheBytes) return;
+  if (queue.byte_count >= max_queue_bytes_) return;
   queue.byte_count += chunk.content().size();
   queue.chunks.push_back(std::move(chunk));
   SendQueuedChunks(service);

@@ -31,7 +31,8 @@ class PayloadRelay {
   // behind.
   static constexpr size_t kMaxUnacknowledgedChunks = 12;
 
-  PayloadRelay(Rpc& rpc, FailureMonitor& monitor) : rpc_(rpc), monitor_(monitor) {}
+  PayloadRelay(Rpc& rpc, FailureMonitor& monitor, size_t max_queue_bytes)
+      : rpc_(rpc), monitor_(monitor), max_queue_bytes_(max_queue_bytes) {}
 
   // True while many chunks await the subscribers.
   bool HasSubscriberBacklog() const;
@@ -58,6 +59,7 @@ class PayloadRelay {
 
   Rpc& rpc_;
   FailureMonitor& monitor_;
+  const size_t max_queue_bytes_;
   std::map<ServiceKind, Queue> queues_;
   std::vector<Caller> unanswered_callers_;
   Lifetime lifetime_;

@@ -8,8 +8,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 // A bulk request has about 1 MB, and the slowest connections carry 40 MB/s.
 constexpr Duration kCatchUpWriteInterval = std::chrono::milliseconds(30);
-// Their encoding has 33 bytes each, so the members can still refer to all of them.
-constexpr uint64_t kMaxUnreadPutCount = kMaxStreamBytes / 40;
+constexpr uint64_t kMaxStreamBytesPerPut = 40;  // The encoding has 33 bytes.
 
 }  // namespace
 
@@ -21,7 +20,7 @@ void WriteThrottle::AdmitWrite(size_t payload_bytes, Task sequence_write) {
   writes_.push_back({payload_bytes, std::move(sequence_write)});
   byte_count_ += payload_bytes;
   // The members would evict the chunks of a longer queue.
-  while (byte_count_ > kMaxStreamBytes) ReleaseWrite();
+  while (byte_count_ > exchange_.options().GetMaxStreamBytes()) ReleaseWrite();
   if (!is_polling_) PollCongestion();
 }
 
@@ -37,10 +36,12 @@ bool WriteThrottle::IsCongested() {
 // A subscriber's gateway acknowledges chunks even while its reader is busy.
 bool WriteThrottle::IsSubscriberLeavingRun() {
   const LogHeader last = GetLastLogHeader(raft_.log());
-  if (last.bulk_role == BulkRole::kNone || last.version.value < kMaxUnreadPutCount) return false;
-  return std::ranges::any_of(subscribers_.ListSubscribersBefore(
-                                 last.version.value - kMaxUnreadPutCount, runtime_.GetTime()),
-                             [this](NodeId node) { return !monitor_.IsFailed(node); });
+  // The members can still refer to this many puts.
+  const uint64_t max_unread_count = exchange_.options().GetMaxStreamBytes() / kMaxStreamBytesPerPut;
+  if (last.bulk_role == BulkRole::kNone || last.version.value < max_unread_count) return false;
+  return std::ranges::any_of(
+      subscribers_.ListSubscribersBefore(last.version.value - max_unread_count, runtime_.GetTime()),
+      [this](NodeId node) { return !monitor_.IsFailed(node); });
 }
 
 void WriteThrottle::ReleaseWrite() {

@@ -26,7 +26,7 @@ wire::PayloadChunk MakeChunk(uint64_t stream, uint64_t offset, std::string conte
 TEST(ChunkCacheTest, GapsAndBytesOfRandomRangesMatchAByteMap) {
   sim::Random random(1);
   for (int trial = 0; trial < 2000; ++trial) {
-    ChunkCache cache;
+    ChunkCache cache(1 << 20);
     for (const uint64_t other_stream : {1, 3}) {
       cache.AddChunk(MakeChunk(other_stream, 0, std::string(100, '#')));
     }
@@ -53,7 +53,9 @@ TEST(ChunkCacheTest, GapsAndBytesOfRandomRangesMatchAByteMap) {
     ASSERT_EQ(stream.substr(offset, range.byte_count()), cached);
     ASSERT_EQ(cache.ContainsBytes(range, expected), cached == expected);
     if (cached != expected) continue;
-    ASSERT_EQ(cache.ReadRange(range), expected);
+    std::string payload = "prefix";
+    cache.AppendRange(range, payload);
+    ASSERT_EQ(payload, "prefix" + expected);
     expected[random.DrawBelow(expected.size())] = '!';
     ASSERT_FALSE(cache.ContainsBytes(range, expected));
   }

@@ -40,7 +40,7 @@ double MeasureRefusedPreVotes(StoredLog stored) {
   const std::clock_t start = std::clock();
   for (int vote_count = 0; vote_count < 500; ++vote_count) {
     raft.HandleMessage(1, request);
-    const wire::VoteResponse response = raft.TakeOutput({}).messages.at(0).body.vote_response();
+    const wire::VoteResponse response = raft.TakeOutput().messages.at(0).body.vote_response();
     EXPECT_FALSE(response.is_granted());
   }
   return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;

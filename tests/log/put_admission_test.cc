@@ -20,7 +20,7 @@ class PutAdmissionTest : public testing::Test {
 
   PutLimit limit;
   PutAdmission admission{limit};
-  EntryHeader last;
+  LogHeader last;
 };
 
 TEST_F(PutAdmissionTest, RequestMustFitWithThePendingPuts) {

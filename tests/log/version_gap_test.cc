@@ -11,16 +11,25 @@ namespace {
 
 constexpr int64_t kUnixTimeMs = kOriginUnixTimeMs + 1'000'000;
 
-Version ApplyGap(LogState& state, int64_t unix_time_ms) {
-  Entry entry = MakeEntry(state.last_header(), EntryKind::kCommand, "");
-  SkipVersions(entry.header, ChooseGapEnd(entry.header.version, unix_time_ms));
+void ApplyEntry(LogState& state, EntryKind kind, std::string payload,
+                const std::function<void(LogHeader&)>& edit_header) {
+  Entry entry = MakeEntry(ToEntryHeader(state.last_header()), kind, std::move(payload));
+  LogHeader header = ToLogHeader(entry.header);
+  edit_header(header);
+  entry.header = ToEntryHeader(header);
   state.Apply(entry);
-  return entry.header.version;
+}
+
+Version ApplyGap(LogState& state, int64_t unix_time_ms) {
+  ApplyEntry(state, EntryKind::kCommand, "", [&](LogHeader& header) {
+    SkipVersions(header, ChooseGapEnd(header.version, unix_time_ms));
+  });
+  return state.last_header().version;
 }
 
 TEST(VersionGapTest, WrongClockStillSkipsVersionsWithinTheLimit) {
   for (const int64_t unix_time_ms : {int64_t{0}, kUnixTimeMs, 10 * kOriginUnixTimeMs}) {
-    EntryHeader header{.version = Version(uint64_t{1} << 45)};
+    LogHeader header{.version = Version(uint64_t{1} << 45)};
     SkipVersions(header, ChooseGapEnd(header.version, unix_time_ms));
     EXPECT_EQ(header.version, Version((uint64_t{1} << 45) + (uint64_t{1} << 40)));
   }
@@ -44,9 +53,8 @@ TEST(VersionGapTest, GapDoesNotCompleteAnUnfinishedRestore) {
   wire::LogCommand command;
   command.mutable_restore()->set_base_version(100);
   command.mutable_restore()->set_update_count(7);
-  Entry entry = MakeEntry(state.last_header(), EntryKind::kCommand, command.SerializeAsString());
-  entry.header.version = entry.header.epoch_version = Version(100);
-  state.Apply(entry);
+  ApplyEntry(state, EntryKind::kCommand, command.SerializeAsString(),
+             [](LogHeader& header) { header.version = header.epoch_version = Version(100); });
   const Version gap_end = ApplyGap(state, kUnixTimeMs);
   EXPECT_EQ(Version(state.GetBounds().restored_version()), gap_end + 7);
 }
@@ -56,19 +64,18 @@ TEST(VersionGapTest, WritesAfterTheLastEpochGetDistinctVersionsThatAreNotLost) {
   const SessionId session(5);
   wire::LogCommand command;
   command.set_create_session(session.value);
-  state.Apply(MakeEntry(state.last_header(), EntryKind::kCommand, command.SerializeAsString()));
+  ApplyEntry(state, EntryKind::kCommand, command.SerializeAsString(), [](LogHeader&) {});
   const auto apply_write = [&](uint64_t sequence) {
-    Entry entry = MakeEntry(state.last_header(), kUpdatesEntry, "");
-    entry.header.session = session;
-    entry.header.sequence = sequence;
-    entry.header.update_count = 3;
-    entry.header.version = entry.header.version + 3;
-    state.Apply(entry);
+    ApplyEntry(state, kUpdatesEntry, "", [&](LogHeader& header) {
+      header.session = session;
+      header.sequence = sequence;
+      header.update_count = 3;
+      header.version = header.version + 3;
+    });
   };
   apply_write(1);
-  Entry delta = MakeEntry(state.last_header(), kDeltaEntry, "");
-  delta.header.epoch_version = delta.header.version;
-  state.Apply(delta);
+  ApplyEntry(state, kDeltaEntry, "",
+             [&](LogHeader& header) { header.epoch_version = header.version; });
   apply_write(2);
   ApplyGap(state, kUnixTimeMs);
   apply_write(3);

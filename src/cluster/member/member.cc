@@ -47,11 +47,18 @@ const wire::ReplicaReport* FindReplicaReport(const ReplicaReports& replicas, Slo
   return found != replicas.end() && Slot(found->slot()) == slot ? &*found : nullptr;
 }
 
+RelayOptions GetRelayOptions(NodeContext& context, NodeId node) {
+  RelayOptions options = context.options.log.relay;
+  options.max_cache_bytes =
+      std::min(options.max_cache_bytes, GetMaxChunkCacheBytes(*context.map.GetPlacement(), node));
+  return options;
+}
+
 Member::Member(Runtime& runtime, NodeContext& context)
     : context_(context),
       rpc_(runtime),
       log_(rpc_, context.failure_monitor, context.map.GetPlacement()->log_members(),
-           context.options.log.relay),
+           GetRelayOptions(context, runtime.GetAddress().node)),
       checkpoint_server_(rpc_, std::bind_front(CanOfferCheckpoint, std::cref(context))),
       placement_(context.map.GetPlacement()),
       layout_(*placement_, context.options, node()) {
@@ -195,8 +202,18 @@ void Member::ProbeStorage() {
       });
 }
 
+void Member::UpdateLogMembers() {
+  const auto placement = context_.map.GetPlacement();
+  log_.UpdateMembers(placement->log_members());
+  uint64_t cache_bytes = UINT64_MAX;
+  for (const NodeId member : ListLogMembers(log_.members())) {
+    cache_bytes = std::min(cache_bytes, GetMaxChunkCacheBytes(*placement, member));
+  }
+  log_.SetMemberCacheBytes(cache_bytes);
+}
+
 void Member::SendReport() {
-  log_.UpdateMembers(context_.map.GetPlacement()->log_members());
+  UpdateLogMembers();
   if (!has_reported_ && !has_started_with_files_ &&
       !IsServiceActive(*placement_, runtime().GetAddress())) {
     RefreshPlacement();

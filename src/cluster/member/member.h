@@ -36,6 +36,9 @@ struct MemoryReserve {
   uint64_t staged_bytes = 0;      // The growth when the puts of a bulk run are loaded.
 };
 
+// Scales the configured chunk cache to the memory of `node`.
+RelayOptions GetRelayOptions(NodeContext& context, NodeId node);
+
 class Member : public Service {
  public:
   void HandleMessage(Address sender, wire::Message message) override;
@@ -88,6 +91,7 @@ class Member : public Service {
   void FillResourceState(wire::ServiceReport& report) const;
   void FillStorageState(wire::ServiceReport& report);
   void ProbeStorage();
+  void UpdateLogMembers();
   void SendReport();
   void CompleteReport(const ReplicaReports& replicas, const Result<wire::Message>& result);
   // `replicas` are those of a report that the leader has answered.

@@ -59,6 +59,12 @@ size_t CountNodesForRate(const SizingRequest& request) {
 
 }  // namespace
 
+uint64_t GetMaxChunkCacheBytes(const wire::Placement& placement, NodeId node) {
+  constexpr uint64_t kMinByteCount = 4 << 20;
+  const wire::NodeInfo* info = FindNode(placement, node);
+  return info ? std::max(kMinByteCount, GetMaxLogCacheBytes(info->memory_bytes()) / 2) : UINT64_MAX;
+}
+
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement) {
   uint64_t update_count = UINT64_MAX;
   VisitReplicaSets(placement, [&](const wire::ReplicaSet& replicas, ServiceKind service, Slot) {

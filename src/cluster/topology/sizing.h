@@ -29,6 +29,8 @@ constexpr uint64_t GetMaxLogCacheBytes(uint64_t memory_bytes) { return memory_by
 constexpr uint64_t GetEpochReserveBytes(ServiceKind service, uint64_t memory_bytes) {
   return std::min<uint64_t>(memory_bytes / 4, (service == ServiceKind::kForest ? 192 : 128) << 20);
 }
+// The chunk cache of a service of `node`. There is no bound for a node that `placement` lacks.
+uint64_t GetMaxChunkCacheBytes(const wire::Placement& placement, NodeId node);
 // The epoch size for which each node with a replica has the memory.
 uint64_t GetMaxEpochUpdateCount(const wire::Placement& placement);
 
