@@ -43,9 +43,10 @@ bool MessageObserver::AddRecord(const wire::UpdateRecord& update,
                                 std::vector<UpdateRecord>& records) {
   wire::ChunkRequest gaps;
   if (chunks_.FindGaps(update.reference(), gaps) > 0) return false;
+  std::string encoded_updates = update.encoded_updates();
+  if (update.has_reference()) chunks_.AppendRange(update.reference(), encoded_updates);
   records.push_back({Version(update.from_version()), Version(update.version()),
-                     UnpackUpdates(update.has_reference() ? chunks_.ReadRange(update.reference())
-                                                          : update.encoded_updates())});
+                     UnpackUpdates(std::move(encoded_updates))});
   last_version_ = std::max(last_version_, records.back().version);
   return true;
 }

@@ -40,7 +40,7 @@ class MessageObserver {
   bool AddRecord(const wire::UpdateRecord& update, std::vector<UpdateRecord>& records);
   void ReleaseDeferredRecords(std::vector<UpdateRecord>& records);
 
-  ChunkCache chunks_;
+  ChunkCache chunks_{/*max_bytes=*/256 << 20};
   wire::LogMembers log_members_;
   LogPosition log_members_position_;
   wire::LogMembers committed_log_members_;
