@@ -58,6 +58,8 @@ void LeaderCaller::SendCall(LeaderCall call) {
       .list_nodes = std::bind_front(&LeaderCaller::ListLeader, this, call.kind, call.start_time),
       .review_reply = std::bind_front(&LeaderCaller::ReviewReply, this, call.kind),
       .prepare_copy = [this](wire::Message& copy) { PrepareCopy(copy); },
+      .expects_node = std::bind_front(&LeaderCaller::ExpectsLeader, this,
+                                      proposal.has_committed_write(), call.start_time),
       .hedge_delay = proposal.has_write() || proposal.has_delta()
                          ? timeouts_.GetWriteResendDelay(byte_count)
                          : timeouts_.GetResendDelay(),
@@ -98,7 +100,9 @@ void LeaderCaller::AwaitCommittedWrite(const wire::CommittedWrite& write, TimePo
 }
 
 void LeaderCaller::UpdateMembers(const wire::LogMembers& members) {
-  if (members.revision() > members_.revision()) members_ = members;
+  if (members.revision() <= members_.revision()) return;
+  members_ = members;
+  ready_times_.clear();
 }
 
 void LeaderCaller::HandleHint(NodeId sender, const wire::LeaderHint& hint) {
@@ -112,13 +116,12 @@ void LeaderCaller::HandleHint(NodeId sender, const wire::LeaderHint& hint) {
     wait_reason_time_ = GetTime();
   }
   if (!IsLogMember(members_, sender) && leader_ != sender) return;
+  if (hint.wait_reason().empty()) ready_times_[sender] = GetTime();
   const bool is_from_leader = hint.term() != 0 && hint.leader() == sender;
   const bool was_silent = !HasLiveLeader(contact_time_);
-  // Terms restart when all log members are replaced, so a live leader outranks a silent one. After
-  // a forced recovery, another node can also lead the same term.
-  const bool reuses_term = hint.term() == term_ && leader_ != sender;
+  // Terms restart when all log members are replaced, so a live leader outranks a silent one.
   const std::pair former_leadership(leader_, term_);
-  if (hint.term() > term_ || (is_from_leader && (was_silent || reuses_term))) {
+  if (hint.term() > term_ || (is_from_leader && was_silent)) {
     leader_ = hint.leader();
     if (std::exchange(term_, hint.term()) != hint.term()) leader_change_time_ = GetTime();
   } else if (leader_ == sender && hint.term() == 0) {
@@ -138,6 +141,18 @@ bool LeaderCaller::HasLiveLeader(TimePoint start_time) const {
              (monitor_.IsReachable(*leader_)
                   ? timeouts_.GetBusyTimeout()
                   : timeouts_.GetRefusalTimeout() - timeouts_.probe_interval);
+}
+
+// An election on slow disks outlasts the refusal timeout. It is awaited while a majority answers,
+// and for a committed write, whose failure would report an unknown outcome.
+bool LeaderCaller::ExpectsLeader(bool is_committed_write, TimePoint start_time) const {
+  const TimePoint now = GetTime();
+  const auto is_ready = [&](NodeId voter) {
+    return ready_times_.contains(voter) && now - ready_times_.at(voter) < timeouts_.failure_timeout;
+  };
+  return now - std::max(contact_time_, start_time) < timeouts_.GetBusyTimeout() &&
+         (is_committed_write ||
+          2 * std::ranges::count_if(members_.voters(), is_ready) > members_.voters_size());
 }
 
 // After an idle period, deltas and resent writes wait for the answer to a query.

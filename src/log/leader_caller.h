@@ -50,6 +50,7 @@ class LeaderCaller {
                            Callback<wire::Message> callback);
   // `start_time` excuses an earlier silence of the leader.
   bool HasLiveLeader(TimePoint start_time) const;
+  bool ExpectsLeader(bool is_committed_write, TimePoint start_time) const;
   std::vector<NodeId> ListLeader(CallKind kind, TimePoint start_time);
   void PrepareCopy(wire::Message& copy);
   ReplyAction ReviewReply(CallKind kind, NodeId member, Result<wire::Message>& reply);
@@ -69,6 +70,8 @@ class LeaderCaller {
   TimePoint contact_time_ = GetTime() - timeouts_.GetBusyTimeout();
   TimePoint next_query_time_ = GetTime();
   std::string wait_reason_;  // The last one that a member has given.
+  // When each member last answered without a wait reason.
+  std::map<NodeId, TimePoint> ready_times_;
   TimePoint hint_time_ = TimePoint::min();
   TimePoint wait_reason_time_ = TimePoint::min();
   TimePoint log_conflict_expiry_time_ = TimePoint::min();

@@ -219,7 +219,8 @@ void Replica::HandleProposal(const Caller& caller, wire::Proposal proposal) {
     wire::Proposal& body = *resolved->mutable_log()->mutable_proposal();
     if (!body.has_write()) return SequenceProposal(caller, std::move(body));
     const size_t write_bytes = body.write().encoded_updates().size();
-    throttle_.AdmitWrite(write_bytes, [this, caller, body = std::move(body)]() mutable {
+    const SessionId session(body.write().session());
+    throttle_.AdmitWrite(session, write_bytes, [this, caller, body = std::move(body)]() mutable {
       SequenceProposal(caller, std::move(body));
     });
   };

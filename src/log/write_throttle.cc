@@ -12,12 +12,15 @@ constexpr uint64_t kMaxStreamBytesPerPut = 40;  // The encoding has 33 bytes.
 
 }  // namespace
 
-void WriteThrottle::AdmitWrite(size_t payload_bytes, Task sequence_write) {
+void WriteThrottle::AdmitWrite(SessionId session, size_t payload_bytes, Task sequence_write) {
   if (payload_bytes < exchange_.options().min_proposal_bytes) {
-    while (!writes_.empty()) ReleaseWrite();
+    while (session != SessionId() &&
+           std::ranges::count(writes_, session, &DelayedWrite::session) > 0) {
+      ReleaseWrite();
+    }
     return sequence_write();
   }
-  writes_.push_back({payload_bytes, std::move(sequence_write)});
+  writes_.push_back({session, payload_bytes, std::move(sequence_write)});
   byte_count_ += payload_bytes;
   // The members would evict the chunks of a longer queue.
   while (byte_count_ > exchange_.options().GetMaxStreamBytes()) ReleaseWrite();

@@ -24,12 +24,13 @@ class WriteThrottle {
         exchange_(exchange),
         subscribers_(subscribers) {}
 
-  // Runs `sequence_write` now or later. Writes keep their order, as log/sequencer.h requires,
-  // so a small one, which is never delayed, releases all earlier ones.
-  void AdmitWrite(size_t payload_bytes, Task sequence_write);
+  // Runs `sequence_write` now or later. Large writes keep their order. A small one is never
+  // delayed, and releases its predecessors in `session`, which is 0 for none.
+  void AdmitWrite(SessionId session, size_t payload_bytes, Task sequence_write);
 
  private:
   struct DelayedWrite {
+    SessionId session;
     size_t payload_bytes = 0;
     Task sequence_write;
   };

@@ -30,7 +30,9 @@ void Balancer::SendDueCopies() {
 void Balancer::ResendCalls() {
   for (auto& [call_id, call] : calls_) {
     if (!call.PermitsCopy() && !call.failure_time) {
-      call.failure_time = GetTime() + monitor_.timeouts().GetResendDelay();
+      call.failure_time =
+          GetTime() +
+          (monitor_.IsFailed(call.node) ? Duration(0) : monitor_.timeouts().GetResendDelay());
     }
     call.watch.reset();
     call.tried_nodes.clear();
@@ -157,7 +159,8 @@ std::optional<Error> Balancer::CheckDeadlines(const OpenCall& call) const {
   const bool has_no_node =
       now - call.progress_time > timeouts.probe_interval &&
       now - (outage_start_time_ <= now ? outage_start_time_ : call.start_time) >=
-          timeouts.GetRefusalTimeout();
+          timeouts.GetRefusalTimeout() &&
+      !(call.policy.expects_node && call.policy.expects_node());
   const Duration age = now - call.start_time;
   const Duration timeout = AwaitsTransfer(call) ? call.policy.transfer_timeout
                            : call.watch         ? call.policy.timeout

@@ -42,6 +42,8 @@ struct CallPolicy {
   std::function<void(wire::Message&)> prepare_copy;  // Optional.
   // Optional. If it returns true when a copy is due, the call fails instead.
   std::function<bool()> is_abandoned;
+  // Optional. While it returns true, the call does not fail for lack of a node.
+  std::function<bool()> expects_node;
   // A copy is late after this long, or three times the recent latency. It grows with each hedge.
   Duration hedge_delay{};
   Duration timeout{};
@@ -65,7 +67,7 @@ class Balancer {
   // Applies a change of the lists before the next tick, in call order.
   void SendDueCopies();
   // Treats the latest copy of every call as lost. A call that may get no other fails after the
-  // resend delay, unless that copy is answered first.
+  // resend delay, or at the next tick if its node has failed, unless that copy is answered first.
   void ResendCalls();
   // Other nodes are preferred for `duration`.
   void PenalizeNode(NodeId node, Duration duration);

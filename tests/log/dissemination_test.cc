@@ -29,6 +29,20 @@ class DisseminationTest : public testing::TestWithParam<uint32_t> {
     });
   }
 
+  // The later writes have a source offset, which the leader stores before their updates.
+  void OpenSource() {
+    source_session = cluster.CreateSession().value();
+    wire::CatalogRequest request;
+    request.mutable_start_job()->set_session(source_session->value);
+    request.mutable_start_job()->set_source_name("source");
+    CallCatalog(request);
+  }
+  wire::CatalogReply CallCatalog(const wire::CatalogRequest& request) {
+    return cluster
+        .WaitForResult(cluster.StartCall<wire::CatalogReply>(&LogClient::CallCatalog, request))
+        .value();
+  }
+
   // Random link ids do not shrink when they are packed.
   WriteRequest MakeNextWrite() {
     WriteRequest request{.update_count = GetParam()};
@@ -37,6 +51,11 @@ class DisseminationTest : public testing::TestWithParam<uint32_t> {
       AppendEncodedUpdate(Update::MakeDelete(LinkId(link_ids.back())), request.encoded_updates);
     }
     payload_bytes += PackUpdates(request.encoded_updates).size();
+    if (source_session) {
+      request.session = source_session;
+      request.sequence = ++last_sequence;
+      request.source_offset = std::to_string(last_sequence);
+    }
     return request;
   }
 
@@ -58,6 +77,8 @@ class DisseminationTest : public testing::TestWithParam<uint32_t> {
   std::vector<NodeId> subscribers;
   std::function<bool(const sim::Envelope&)> is_lost;
   std::vector<uint64_t> link_ids;
+  std::optional<SessionId> source_session;
+  uint64_t last_sequence = 0;
   uint64_t payload_bytes = 0;
   std::map<NodeId, uint64_t> sent_bytes;
   std::map<NodeId, uint64_t> received_bytes;
@@ -72,6 +93,20 @@ TEST_P(DisseminationTest, EachNodeSendsAndReceivesAboutOneCopyOfTheUpdates) {
     EXPECT_LT(byte_count, 1.3 * payload_bytes) << "node=" << node;
     EXPECT_LT(received_bytes[node], 1.1 * payload_bytes) << "node=" << node;
   }
+}
+
+TEST_P(DisseminationTest, UpdatesOfAWriteWithEffectsAreRelayedToo) {
+  OpenSource();
+  for (int index = 0; index < 20; ++index) WriteAndRead();
+  for (const auto& [node, byte_count] : sent_bytes) {
+    EXPECT_LT(byte_count, 1.3 * payload_bytes) << "node=" << node;
+    EXPECT_LT(received_bytes[node], 1.1 * payload_bytes) << "node=" << node;
+  }
+  cluster.GetMachine(leader).Crash();
+  wire::CatalogRequest request;
+  request.mutable_find_sources();
+  EXPECT_EQ(CallCatalog(request).sources(0).source_offset(), "20");
+  EXPECT_TRUE(cluster.ReadLinkIds() == link_ids);
 }
 
 TEST_P(DisseminationTest, EachMemberSendsAtMostOneCopyOfADeltaAndNoneToTheSubscribers) {
@@ -121,6 +156,9 @@ TEST_P(DisseminationTest, ReadIndexTakesTwoRoundTripsWhileFollowersAwaitAPayload
     ASSERT_EQ(cluster.ReadBounds().value().last_version, Version(0));
     ASSERT_LE(cluster.world().GetTime() - start_time, 4 * cluster.network().options().max_latency);
   }
+  const TimePoint majority_time = cluster.GetService(leader).GetStatus().majority_time;
+  cluster.world().RunFor(200ms);
+  EXPECT_GE(cluster.GetService(leader).GetStatus().majority_time - majority_time, 150ms);
   is_lost = nullptr;
   EXPECT_TRUE(cluster.WaitForResult(write));
 }
@@ -170,6 +208,21 @@ TEST_P(WriteThrottleTest, LargeWritesWaitBrieflyForASlowSubscriber) {
   ExpectDelayOfLargeWritesOnly();
 }
 
+TEST_P(WriteThrottleTest, SmallWriteReleasesItsPredecessorsInTheSession) {
+  OpenSource();
+  cluster.GetMachine(subscribers[0]).Pause();
+  Future<VersionRange> large_write;
+  while (payload_bytes < 16 << 20) {
+    large_write = cluster.StartWrite(MakeNextWrite());
+    cluster.world().RunFor(2ms);
+  }
+  cluster.world().RunFor(50ms);
+  ASSERT_FALSE(large_write->has_value());
+  const Duration start_time = cluster.world().GetTime();
+  EXPECT_TRUE(cluster.Write(MakeSessionWrite(*source_session, last_sequence + 1)));
+  EXPECT_LT(cluster.world().GetTime() - start_time, 100ms);
+}
+
 TEST(LargeDeltaTest, WaitingReadIsRepeatedInsteadOfGettingThePayload) {
   LogCluster cluster(3);
   const std::string payload(1 << 20, 'x');
@@ -195,7 +248,7 @@ WriteRequest DrawBulkWrite(std::mt19937_64& random, uint32_t update_count) {
 
 TEST(BulkThrottleTest, RunSlowsDownWhileAForestOrSlotReplicaIsBehindTheStreams) {
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
-  cluster.WaitForLeader();
+  cluster.GetService(cluster.WaitForLeader()).SetBulkVersionLimit(Version(UINT64_MAX));
   const auto measure_writes = [&](int request_count,
                                   const std::optional<ReadRequest>& lagging_read) {
     const Duration start_time = cluster.world().GetTime();
@@ -220,6 +273,7 @@ TEST(BulkThrottleTest, RunSlowsDownWhileAForestOrSlotReplicaIsBehindTheStreams) 
 
 TEST(BulkThrottleTest, SubscriberWhoseReadsPauseStaysInTheStreams) {
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
+  cluster.GetService(cluster.WaitForLeader()).SetBulkVersionLimit(Version(UINT64_MAX));
   const NodeId subscriber = cluster.AddSubscriber();
   cluster.world().RunFor(300ms);
   const Duration resume_time = cluster.world().GetTime() + 700ms;
@@ -240,6 +294,18 @@ TEST(BulkThrottleTest, SubscriberWhoseReadsPauseStaysInTheStreams) {
   }
   cluster.WaitUntil([&] { return cluster.GetReadLinkIds(subscriber).size() == 1'800'000; });
   EXPECT_EQ(inline_bytes, 0);
+}
+
+TEST(ProposedPayloadTest, PayloadBeyondTheCacheOfTheMembersTravelsInsideItsProposal) {
+  LogOptions options = MakeOptionsWithoutEpochs();
+  options.relay.max_cache_bytes = 1 << 20;
+  LogCluster cluster(3, options);
+  cluster.options().relay = {};
+  cluster.GetMachine(cluster.GetClientNode()).Crash();
+  cluster.GetMachine(cluster.GetClientNode()).Start();
+  ASSERT_TRUE(cluster.ReadBounds());
+  cluster.GetClient().SetMemberCacheBytes(options.relay.max_cache_bytes);
+  EXPECT_TRUE(cluster.CommitDelta(1, 0, std::string(2 << 20, 'x')));
 }
 
 TEST(ProposedPayloadTest, WriteWhoseChunksNeverArriveIsRefusedAndNotApplied) {

@@ -146,15 +146,18 @@ TEST_F(BalancerTest, AtMostOnceWriteIsNeitherHedgedNorRepeatedAfterAFailure) {
   EXPECT_EQ(GetRequestCounts(), (std::vector{1, 0, 0}));
 }
 
-TEST_F(BalancerTest, LostCopyIsResentOrFailsAnAtMostOnceWriteAtOnce) {
+TEST_F(BalancerTest, LostCopyIsResentOrFailsAnAtMostOnceWriteAfterTheResendDelay) {
   SetReplyDelay(1, 100ms);
   world().Schedule(10ms, [&] { balancer.ResendCalls(); });
   EXPECT_TRUE(RunCall());
   EXPECT_EQ(GetRequestCounts(), (std::vector{2, 0, 0}));
   policy.kind = CallKind::kAtMostOnceWrite;
   world().Schedule(10ms, [&] { balancer.ResendCalls(); });
+  EXPECT_TRUE(RunCall());  // The reply arrives within the resend delay.
+  SetReplyDelay(1, 500ms);
+  world().Schedule(10ms, [&] { balancer.ResendCalls(); });
   EXPECT_EQ(RunCall().error().code, wire::OUTCOME_UNKNOWN);
-  EXPECT_LE(latency, 35ms);
+  EXPECT_LE(latency, Timeouts().GetResendDelay() + 35ms);
 }
 
 TEST_F(BalancerTest, RefusalOfAWriteIsIndefiniteWhileAnotherCopyIsUnanswered) {
