@@ -1,9 +1,12 @@
 """The CSV reader, the Python package and docs/files.md have one table of extra columns."""
 
 import csv
+import io
 import re
 from pathlib import Path
 
+import pandas
+import pytest
 import spantree
 from api_client import send_request
 from spantree._extra_columns import TITLES_BY_KIND
@@ -82,3 +85,51 @@ def test_summary_names_the_ignored_columns(start_cluster, tmp_path):
     assert "poles_removed" in cluster.run_client_command("import", path).stdout
     path.write_text("id,from,to,cost\n1,5,6,7\n")
     assert "ignored_columns" not in cluster.run_json_command("import", path)
+
+
+# The columns after "id,source,target,", in lines that are separated by "|".
+SPLIT_COST_TABLES = [
+    "cost,note|2,5|4,75",
+    "cost,Bemerkung|2,|4,75",
+    "cost,duct|2,5|4,steel",
+    "cost,duct|4,steel|2,5",
+    "cost,currency|2,5",
+    "cost,km,note|2,5,9",
+    "cost,note|0.5,|1,250.75",
+    "cost,duct|1,250|0.5,steel",
+]
+UNSPLIT_COST_TABLES = [
+    "cost,km|2,5|4,75",
+    "cost,km|2,5|4,NA",
+    "cost,note|2,5|0.5,",
+    "cost,note|2,5 ducts",
+    "cost,km,note|2,5,steel",
+    "note,cost|5,2",
+]
+
+
+def check_split_cost_table(endpoint, table):
+    titles, *rows = table.split("|")
+    lines = [f"id,source,target,{titles}", *(f"{index},1,2,{row}" for index, row in enumerate(rows))]
+    text = "\n".join(lines)
+    response = send_request(endpoint, "/v1/updates", text.encode())
+    assert response.status == 200 or "unquoted decimal comma" in response.text
+    assert (response.status != 200) == (table in SPLIT_COST_TABLES)
+    frame = pandas.read_csv(io.StringIO(text))
+    sources = csv.DictReader(lines), list(csv.DictReader(lines)), frame, frame.itertuples()
+    with spantree.Client(endpoint) as client:
+        for source in sources:
+            if table in SPLIT_COST_TABLES:
+                with pytest.raises(ValueError, match="unquoted decimal comma"):
+                    client.put_links(source)
+            else:
+                client.put_links(source)
+        client.put_links(frame, columns={"cost": "cost"})
+        client.put_links(csv.DictReader([line.replace(",", ";") for line in lines], delimiter=";"))
+
+
+def test_reader_and_package_refuse_the_same_unquoted_decimal_commas(start_cluster):
+    endpoint = start_cluster(1).endpoints[0]
+    for table in SPLIT_COST_TABLES + UNSPLIT_COST_TABLES:
+        print(table)
+        check_split_cost_table(endpoint, table)

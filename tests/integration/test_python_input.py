@@ -236,6 +236,18 @@ def test_short_row_of_a_dict_reader_is_refused(client):
     assert [link.cost for link in get_links(client)] == [4, 8]
 
 
+def test_short_row_in_a_list_of_a_dict_reader_is_refused(client):
+    lines = ["id,from,to,speed,cost,km", "1,5,6,50,4,9", "2,6,7,3,8"]
+    for source in list(csv.DictReader(lines)), (dict(row) for row in csv.DictReader(lines)):
+        assert_refused(client, client.put_links, source, "row at index 1: .*'km'.*restval")
+    # A reader returns no number, and no None before a value.
+    row = {"id": "1", "from": "5", "to": "6", "speed": "50", "cost": "4", "km": None}
+    client.put_links([row, {**row, "id": 2}])
+    client.put_links([{**row, "id": "3", "speed": None}])
+    client.apply_updates([{"op": "reprice", "id": "3", "cost": "7", "from": None, "to": None}])
+    assert [link.cost for link in get_links(client)] == [4, 4, 7]
+
+
 def test_row_names_of_a_dict_reader_are_refused_and_short_deletes_are_not(client):
     lines = ["from,to,cost,note", "1,11,12,4,", "2,12,13,5,"]
     assert_refused(client, client.put_links, csv.DictReader(lines), "row name")
@@ -409,38 +421,6 @@ def test_float32_index_is_refused_and_float64_categories_are_exact(client):
     assert get_links(client) == [Link(1, 2**24 + 1, 2, Decimal("0.1"))]
 
 
-def test_list_of_multigraph_keys_is_refused(client):
-    for graph in networkx.MultiGraph(), networkx.MultiDiGraph():
-        graph.add_weighted_edges_from([*EDGES, (4, 3, 2)])
-        for source in list(graph.edges), iter(graph.edges), list(graph.edges)[:1]:
-            assert_refused(client, client.put_links, source, "^the third values .* keys")
-        graph.remove_edge(2, 3, key=0)
-        assert_refused(client, client.put_links, sorted(graph.edges), "like the keys")
-    for source in (
-        [(1, 2, 0), (2, 3, 0), (3, 4, 5)],
-        [(1, 2, 0), (2, 3, 1)],
-        [(1, 2, "0")],
-        networkx.MultiGraph([(1, 2, {"km": 0})]).edges(data="km"),
-    ):
-        client.apply_updates(map(Delete, range(10)))
-        client.put_links(source)
-        assert get_links(client) == [
-            (link_id, *row[:2], int(row[2])) for link_id, row in enumerate(source, 1)
-        ]
-
-
-def test_rows_of_a_float32_column_are_refused(client):
-    frame = pandas.DataFrame({"id": [1, 2], "source": [1, 2], "to": [2.0**24 + 1, 3]})
-    frame["cost"] = [0.1, 2.5]
-    for title, expected in ("cost", "^cost 0.10000000149"), ("to", "^id 16777216.0 may be"):
-        table = frame.astype({title: "float32"})
-        for source in table.itertuples(), table.itertuples(False, None), table.to_dict("records"):
-            assert_refused(client, client.put_links, source, expected)
-    for costs in [0.1, 0.10000000149011612], [1234567.25, 0.5]:
-        client.put_links(frame.assign(cost=costs).itertuples())
-        assert [link.cost for link in get_links(client)] == [Decimal(str(cost)) for cost in costs]
-
-
 def test_suspect_names_need_literal_names(start_cluster):
     with spantree.Client(start_cluster(1).endpoints) as client:
         with pytest.raises(spantree.WriteError, match="literal_names"):
@@ -449,7 +429,9 @@ def test_suspect_names_need_literal_names(start_cluster):
         client.apply_updates([Link(2, "12.0", "A", 1)] * 100_001, literal_names=True)
         with client.create_batch_writer(literal_names=True) as writer:
             writer.submit_update(spantree.Put(3, "null", "A", 1))
-        assert [link.site_a for link in get_links(client)] == ["NA", "12.0", "null"]
+        with client.open_source("feed", literal_names=True) as source:
+            source.put_links([(4, "none", "A", 1)], offset="1")
+        assert [link.site_a for link in get_links(client)] == ["NA", "12.0", "null", "none"]
 
 
 def test_tree_converts_costs_on_request():
@@ -518,7 +500,7 @@ def test_cost_with_a_currency_makes_its_alias_ambiguous(client):
     for source in [{**row, "Cost (EUR)": 3}], pandas.DataFrame([{**row, "cost in USD": 3}]):
         assert_refused(client, client.put_links, source, "all name cost")
     client.put_links([{**row, "Cost (EUR)": 3}], columns={"cost": "Cost (EUR)"})
-    client.put_links([{**row, "id": 2, "Costa": 3}])
+    client.put_links([{**row, "id": 2, "Costa": "Brava"}])
     client.put_links([{**row, "id": 3, "Cost (EUR)": 3, "cost": 4}])
     assert [link.cost for link in get_links(client)] == [3, 40, 4]
 

@@ -2,9 +2,11 @@
 
 import re
 import string
+import unicodedata
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from decimal import Decimal, InvalidOperation
+from numbers import Real
 from typing import Any
 
 # COST stands for a title of the cost. tests/integration/test_extra_columns.py keeps this table
@@ -35,6 +37,12 @@ _ACTIVE_WORDS = {"active", "enabled", "aktiv", "actif"}
 _OTHER_OPERATIONS = {"delete", "deleted", "deletion", "remove", "removed", "reprice"}
 _ABBREVIATIONS_BY_KIND = {"change": {"d", "del", "drop", "rm", "-"}, "status": {"del"}}
 _NUMBER_START = re.compile(r"[-+]?[.,]?[0-9]")
+# As in the CSV reader: a number, also with a currency or a unit.
+_AMOUNT = re.compile(r"(\D*)[0-9]+([.,'\s][0-9]{3})*([.,][0-9]+)?([eE][-+]?[0-9]+)?\s?[^0-9\s]*")
+_CURRENCY_CODE_OR_PUNCTUATION = re.compile(r"[A-Z]{3} |[ -@\[-`{-~]*")
+_TEXT_TITLE = re.compile(
+    "^$|note|comment|remark|descr|bemerk|beschreib|kommentar|notiz|remarque|coment|observac|opmerk"
+)
 _COST_REMEDY = "or remove that column to store the costs as they are"
 
 
@@ -43,6 +51,24 @@ def _parse_flag(text: str) -> bool | None:
     if text in _TRUE_WORDS or text in _FALSE_WORDS:
         return text in _TRUE_WORDS
     return bool(re.match("[^e]*[1-9]", text)) if _NUMBER_START.match(text) else None
+
+
+def is_text_title(normalized_title: str) -> bool:
+    return bool(_TEXT_TITLE.search(normalized_title))
+
+
+def is_missing_value(value: Any) -> bool:
+    text = str(value).strip().lower()
+    return text in ("", "\\n") or text.strip(string.punctuation) in _MISSING_WORDS
+
+
+def _is_amount(value: Any) -> bool:
+    if not isinstance(value, str):
+        return isinstance(value, (Real, Decimal)) and not isinstance(value, bool)
+    if not (match := _AMOUNT.fullmatch(value.strip())):
+        return False
+    has_currency_sign = any(unicodedata.category(each) == "Sc" for each in match[1])
+    return has_currency_sign or bool(_CURRENCY_CODE_OR_PUNCTUATION.fullmatch(match[1]))
 
 
 def map_titles_to_kinds(cost_titles: Collection[str]) -> dict[str, str]:
@@ -59,9 +85,16 @@ class ExtraColumn:
     """Checks the values of one ignored column in one call. `kind` is a key of TITLES_BY_KIND."""
 
     def __init__(
-        self, title: Any, kind: str | None, has_op: bool, columns: Mapping[str, Any]
+        self,
+        title: Any,
+        kind: str | None,
+        has_op: bool,
+        cost_alias: Any,
+        columns: Mapping[str, Any],
     ) -> None:
+        """`cost_alias` is None, or the title of the cost if this column could be the cost too."""
         self.title = title
+        self.cost_alias = cost_alias
         # A mapping that the titles do not need is the documented way to store such rows.
         is_confirmed = (kind in ("deleted", "active") and "op" in columns) or (
             kind == "reverse_cost" and str(columns.get("cost")).lower() == "cost"
@@ -83,11 +116,13 @@ class ExtraColumn:
 
     def check_value(self, value: Any, operation: Any, cost: Any) -> Any:
         """Returns `cost`."""
+        if self.cost_alias is not None and str(operation).lower() != "delete":
+            self._check_competing_cost(value)
         if self.kind is None and not (isinstance(value, str) and self.is_operation(value)):
             return cost
         # MySQL's BIT(1) is a byte.
         text = value.hex() if isinstance(value, bytes) else str(value).strip().lower()
-        if text == "\\n" or text.strip(string.punctuation) in _MISSING_WORDS:
+        if is_missing_value(text):
             text = ""
         # A reprice need not repeat the attributes of its link.
         if (operation := str(operation).lower()) == "delete" or (
@@ -97,6 +132,17 @@ class ExtraColumn:
         if defect := self._find_defect(text, cost):
             raise ValueError(f"{self.title!r} is {value!r}, {defect}")
         return cost
+
+    def _check_competing_cost(self, value: Any) -> None:
+        """A weight may be a mass, so it is the cost only if no other column holds amounts."""
+        if is_missing_value(value) or str(value) == "-":
+            return
+        if _is_amount(value):
+            raise ValueError(
+                f"{self.title!r} is {value!r}, so {[self.cost_alias, self.title]} may all name "
+                "cost; select one by columns={'cost': TITLE}"
+            )
+        self.cost_alias = None
 
     def _find_defect(self, text: str, cost: Any) -> str:
         if text in self._operations:

@@ -27,7 +27,10 @@ class FieldCountCheck:
     a delimiter, the last key is "", whose value is None in a row without that delimiter."""
 
     def __init__(self, is_dict_reader: bool) -> None:
-        self._is_dict_reader = is_dict_reader  # Elsewhere None is a value, and no absent field.
+        self._is_dict_reader = is_dict_reader
+        # Elsewhere None is a value, unless all rows look like those of a reader, as a list of it.
+        self._may_be_from_reader = True
+        self._short_row_error = ""  # Of the first short row.
         self._untitled_count: int | None = None  # Of every put and reprice.
         self._max_untitled_count = 0  # Including the deletes.
         self._delete_counts = set[int]()  # Of the deletes that have a field for each title.
@@ -35,13 +38,11 @@ class FieldCountCheck:
         self._has_fractional_id = False
         self._has_shifted_fractional_id = False
 
-    def add_row(self, row: Mapping[Any, Any], operation: Any, field_titles: list[Any]) -> None:
-        if self._is_dict_reader and None in row.values() and str(operation).lower() != "delete":
-            if absent_titles := [title for title in row if title and row[title] is None]:
-                raise ValueError(
-                    f"the row has no fields for {absent_titles}, so its values may be in the wrong "
-                    "columns; complete it, or pass restval='' to csv.DictReader"
-                )
+    def add_row(
+        self, row_index: int, row: Mapping[Any, Any], operation: Any, field_titles: list[Any]
+    ) -> None:
+        if self._may_be_from_reader:
+            self._add_short_row(row_index, row, operation, field_titles)
         surplus_fields = row.get(None) or ()
         count = len(surplus_fields)
         if row.get("") is not None and [title for title in row if title is not None][-1] == "":
@@ -68,6 +69,31 @@ class FieldCountCheck:
         if len(surplus_fields) == 1 and field_titles[0] is None:
             self._add_shifted_row(row, field_titles)
 
+    def _add_short_row(
+        self, row_index: int, row: Mapping[Any, Any], operation: Any, field_titles: list[Any]
+    ) -> None:
+        """A reader's row has a str for each of its fields, and then None for the other titles."""
+        if all(type(value) is str for value in row.values()):
+            return
+        values = [value for title, value in row.items() if title is not None]
+        while values and values[-1] is None:
+            values.pop()
+        self._may_be_from_reader = self._is_dict_reader or all(type(each) is str for each in values)
+        absent_titles = [title for title in row if title and row[title] is None]
+        # A program may well give None for the sites of a reprice.
+        is_short = set(absent_titles) - set([] if self._is_dict_reader else field_titles[2:4])
+        if not is_short or self._short_row_error or str(operation).lower() == "delete":
+            return
+        message = (
+            f"the row has no fields for {absent_titles}, so its values may be in the wrong "
+            "columns; complete it, or pass restval='' to csv.DictReader"
+        )
+        if self._is_dict_reader:
+            raise ValueError(message)
+        self._short_row_error = (
+            f"row at index {row_index}: {message}; in other rows, replace None by ''"
+        )
+
     def _add_shifted_row(self, row: Mapping[Any, Any], field_titles: list[Any]) -> None:
         """With an empty last column, R's rows with names look like rows with a final delimiter."""
         titles = [title for title in row if title is not None]
@@ -82,6 +108,8 @@ class FieldCountCheck:
         )
 
     def check_rows(self) -> None:
+        if self._may_be_from_reader and self._short_row_error:
+            raise TableError(self._short_row_error)
         if self._untitled_count is None and len(self._delete_counts) > 1:
             raise TableError(f"a delete {_LONG_ROW_DEFECT}")
         has_valid_ids = self._has_fractional_id or not self._has_shifted_fractional_id

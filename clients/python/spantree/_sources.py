@@ -10,9 +10,10 @@ from types import NoneType
 from typing import Any
 
 from ._columns import read_column
-from ._extra_columns import ExtraColumn, map_titles_to_kinds
+from ._extra_columns import ExtraColumn, is_text_title, map_titles_to_kinds
 from ._model import Delete, Link, Put, Reprice
 from ._row_checks import EdgeKeyCheck, FieldCountCheck, TableError, WidenedFloatCheck
+from ._split_costs import SplitCostCheck
 from ._values import decode_site
 
 # A row is a sequence of these five fields. The aliases are those of CSV files.
@@ -22,6 +23,9 @@ _FIELD_ALIASES = {
     "site_a": ("source", "from"),
     "site_b": ("target", "to"),
     "cost": ("weight",),
+}
+_FIELD_TITLES = {
+    title.replace("_", "") for name, aliases in _FIELD_ALIASES.items() for title in (name, *aliases)
 }
 NO_LINK_ID = object()
 _ABSENT_FIELD_VALUES = ("put", NO_LINK_ID, None, None, None)
@@ -116,6 +120,7 @@ class _Layout:
         columns: Columns,
         is_graph: bool,
         known_columns: dict[Any, ExtraColumn],
+        are_edge_attributes: bool = False,
     ) -> None:
         """The layouts of one call share `known_columns`."""
         found_titles = _find_titles(titles, columns)
@@ -137,12 +142,35 @@ class _Layout:
         cost_titles.add(_normalize_title(found_titles[4]))
         has_op = found_titles[0] is not None
         kinds_by_title = map_titles_to_kinds(cost_titles)
+        cost_title = found_titles[4]
+        has_cost_alias = "cost" not in columns and _normalize_title(cost_title) == "weight"
+        # NetworkX defines the weight as the cost of an edge, and writes exactly these titles.
+        is_from_networkx = cost_title == "weight" and (
+            are_edge_attributes or found_titles[2:4] == ["source", "target"]
+        )
         self.extra_columns: list[ExtraColumn] = []
+        text_titles = []
         for title in dict.fromkeys(titles):
-            if title not in found_titles:
-                stem = _normalize_title(title).removeprefix("is").removesuffix("flag")
-                key = title, kinds_by_title.get(stem), has_op
-                self.extra_columns.append(known_columns.setdefault(key, ExtraColumn(*key, columns)))
+            if title in found_titles:
+                continue
+            name = _normalize_title(title)
+            kind = kinds_by_title.get(name.removeprefix("is").removesuffix("flag"))
+            if kind == "unit" or (kind is None and is_text_title(name)):
+                text_titles.append(title)
+            may_hold_cost = (
+                has_cost_alias
+                and kind is None
+                and title not in (*text_titles, "Index")
+                and name not in _FIELD_TITLES
+                and (not is_from_networkx or "cost" in name)
+            )
+            key = title, kind, has_op, cost_title if may_hold_cost else None
+            self.extra_columns.append(known_columns.setdefault(key, ExtraColumn(*key, columns)))
+        self.split_cost_check: SplitCostCheck | None = None
+        if cost_title is not None and "cost" not in columns and not are_edge_attributes:
+            extra_titles = [column.title for column in self.extra_columns]
+            check = SplitCostCheck(titles, cost_title, extra_titles, text_titles)
+            self.split_cost_check = check if check.titles else None
 
 
 def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
@@ -166,7 +194,7 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
             series.append(read_column(get_columns(title)[0], is_cost=name == "cost"))
     for extra_column in layout.extra_columns:
         for column in get_columns(extra_column.title):
-            if extra_column.kind:
+            if extra_column.kind or extra_column.cost_alias is not None:
                 values = read_column(column, is_cost=False)
             else:
                 # A number or a date names no operation.
@@ -175,11 +203,22 @@ def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[S
                 if not any(map(extra_column.is_operation, texts)):
                     continue
             series[4] = map(extra_column.check_value, values, series[0], series[4])
-    return zip(*series)
+
+    def iterate_rows() -> Iterator[Sequence[Any]]:
+        yield from zip(*series)
+        if check := layout.split_cost_check:
+            checked_columns = [get_columns(title)[0].tolist() for title in check.titles]
+            for operation, *values in zip(series[0], *checked_columns):
+                check.add_row(dict(zip(check.titles, values)), operation)
+            check.check_rows()
+
+    return iterate_rows()
 
 
 class _MappingReader:
     """Reads rows with keys, which may differ from row to row."""
+
+    _reads_edge_attributes = False
 
     def __init__(self, columns: Columns, is_graph: bool) -> None:
         self._columns = columns
@@ -202,7 +241,14 @@ class _MappingReader:
                 self._check_title_conflicts()
         for column in layout.extra_columns:
             column.check_value(values[column.title], fields[0], fields[4])
+        if layout.split_cost_check:
+            layout.split_cost_check.add_row(values, fields[0])
         return fields
+
+    def check_split_costs(self) -> None:
+        for layout in self.layouts.values():
+            if layout.split_cost_check:
+                layout.split_cost_check.check_rows()
 
     def _select_columns(self, titles: Sequence[Any]) -> dict[str, Any]:
         columns = dict(self._columns)
@@ -214,7 +260,13 @@ class _MappingReader:
         return columns
 
     def _create_layout(self, titles: Sequence[Any]) -> _Layout:
-        layout = _Layout(titles, self._select_columns(titles), self._is_graph, self._extra_columns)
+        layout = _Layout(
+            titles,
+            self._select_columns(titles),
+            self._is_graph,
+            self._extra_columns,
+            self._reads_edge_attributes,
+        )
         for (title, _), (used, _) in zip(layout.fields, self._titles):
             if title is not None:
                 used.add(title)
@@ -232,6 +284,8 @@ class _MappingReader:
 
 class _EdgeReader(_MappingReader):
     """Reads edge attributes. `columns` may name the site columns of the graph's source table."""
+
+    _reads_edge_attributes = True
 
     def __init__(self, columns: Columns, is_graph: bool) -> None:
         super().__init__({"site_a": None, "site_b": None, **columns}, is_graph)
@@ -329,7 +383,7 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
                 key_check.add_tuple(row)
         elif isinstance(row, (dict, Mapping)):
             fields = mappings.read_fields(row)
-            field_count_check.add_row(row, fields[0], mappings.last_field_titles)
+            field_count_check.add_row(row_count, row, fields[0], mappings.last_field_titles)
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
             is_from_pandas |= type(row).__name__ == "Pandas"
@@ -344,6 +398,8 @@ def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterato
     if titles and has_put_object and not mappings.layouts and not edges.layouts:
         raise TableError(f"columns has the titles {titles}, but the rows are Put or Link objects")
     field_count_check.check_rows()
+    if not isinstance(rows, csv.DictReader) or rows.reader.dialect.delimiter == ",":
+        mappings.check_split_costs()
     key_check.check_rows(row_count)
     float_check.check_rows(is_from_pandas)
 
