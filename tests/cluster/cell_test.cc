@@ -101,8 +101,7 @@ TEST(LaggingReplicaTest, ReadsTheLogIfItLacksManyUpdatesOfMoreThanTwoEpochs) {
       node.ApplyDelta();
       node.PublishDelta();
     }
-    node.ReceivePoll(0, id);
-    EXPECT_EQ(node.AdvanceTime(100ms), Lines{expected});
+    EXPECT_EQ(node.ReceivePoll(0, id), Lines{expected});
   }
 }
 
