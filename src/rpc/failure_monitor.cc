@@ -253,7 +253,9 @@ std::optional<Address> FailureMonitor::ReceiveMessage(Runtime& runtime, Address 
     peer.silent_ticks = 0;
     peer.reply_tick = tick_;
   }
-  peer.stale_forest_tick = message.has_current_forest() ? kNever : tick_;
+  // A message to an alias has no state of its sender.
+  if (message.boot_id() != 0)
+    peer.stale_forest_tick = message.has_current_forest() ? kNever : tick_;
   message.clear_route();
   message.clear_boot_id();
   return sender;

@@ -84,6 +84,18 @@ TEST_F(FailureMonitorTest, ProbesBehindASlowTransferFailNeitherEnd) {
   EXPECT_TRUE(sender_watch.HasFailed());
 }
 
+TEST_F(FailureMonitorTest, MessageWithoutTheSendersStateDoesNotMakeItsForestStale) {
+  world().RunFor(100ms);
+  ASSERT_TRUE(CallNode(1, 0));
+  EXPECT_TRUE(monitor.LacksCurrentForest(1));
+  GetMonitor(1).SetForestCurrent(true);
+  ASSERT_TRUE(CallNode(1, 0));
+  EXPECT_FALSE(monitor.LacksCurrentForest(1));
+  // As node 1 sends it to an alias of node 0.
+  GetService(0).HandleMessage({1, ServiceKind::kGateway}, {});
+  EXPECT_FALSE(monitor.LacksCurrentForest(1));
+}
+
 TEST_F(FailureMonitorTest, OwnPauseFailsNoNode) {
   const NodeWatch watch(monitor, 1);
   for (int step = 0; step < 20; ++step) {

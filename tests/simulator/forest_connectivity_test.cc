@@ -72,7 +72,8 @@ TEST_P(ForestConnectivityTest, EveryGatewayFindsTheOnlyReplicaThatItReaches) {
   PartitionForestsExcept(ListPreferredForests().front(), &NodeRoles::shard);
   scenario.world().RunFor(15s);
   for (const NodeId gateway : FindNodes(MakeConfig(), &NodeRoles::shard)) {
-    EXPECT_TRUE(scenario.Export(gateway)) << "node " << gateway;
+    const auto tree = scenario.Export(gateway);
+    EXPECT_TRUE(tree) << "node " << gateway << ": " << tree.error().message;
   }
 }
 
