@@ -30,9 +30,14 @@ void ReadLeaseRenewer::RequestLease() {
   const auto add_lease = [this, expiry_time](Version version) {
     published_view_.AddLease({version, expiry_time}, member_.runtime().GetTime());
   };
-  member_.log().ReadBounds([this, add_lease](const Result<LogBounds>& bounds) {
-    if (bounds || bounds.error().code == wire::OVERLOADED) ++reply_count_;
+  const auto has_reply = std::make_shared<bool>();
+  member_.log().ReadBounds([this, add_lease, has_reply](const Result<LogBounds>& bounds) {
+    *has_reply = bounds || bounds.error().code == wire::OVERLOADED;
+    if (*has_reply) ++reply_count_;
     if (bounds) add_lease(bounds->last_epoch_version);
+  });
+  runtime.Schedule(kRenewalInterval, [this, has_reply] {
+    if (!*has_reply) AwaitLateReply();
   });
   // A late reply to an earlier request shows that the link is slow, and that this is no partition.
   runtime.Schedule(kPartitionTimeout, [this, add_lease, expiry_time, reply_count = reply_count_] {
@@ -40,6 +45,18 @@ void ReadLeaseRenewer::RequestLease() {
     partition_lease_end_ = expiry_time;
     add_lease(Version(0));
   });
+}
+
+// ReadBounds gives up on a leader whose round trip exceeds the failure timeout.
+void ReadLeaseRenewer::AwaitLateReply() {
+  const std::optional<NodeId> leader = member_.log().leader();
+  if (!leader) return;
+  wire::Message request;
+  request.mutable_log()->mutable_bounds_request();
+  member_.rpc().Call({*leader, ServiceKind::kLog}, std::move(request),
+                     member_.timeouts().call_timeout, [this](const Result<wire::Message>& reply) {
+                       if (reply && reply->log().has_bounds()) ++reply_count_;
+                     });
 }
 
 }  // namespace spantree

@@ -20,6 +20,7 @@ class ReadLeaseRenewer {
  private:
   // Repeats itself periodically.
   void RequestLease();
+  void AwaitLateReply();
 
   Member& member_;
   PublishedView& published_view_;
