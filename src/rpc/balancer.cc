@@ -52,12 +52,17 @@ bool Balancer::AwaitsTransfer(const OpenCall& call) const {
 
 void Balancer::SendIfDue(uint64_t call_id, OpenCall& call) {
   const TimePoint now = GetTime();
-  if (call.watch && call.watch->HasFailed()) {
+  const bool has_failed = call.watch && call.watch->HasFailed();
+  if (has_failed) {
     call.watch.reset();
     call.send_time = now;
     std::erase(call.tried_nodes, call.node);  // It may have restarted, or have a relay.
   }
   std::vector<NodeId> nodes = call.policy.list_nodes();
+  // The cause of a second failure may affect all nodes, so their timeouts then run concurrently.
+  if (has_failed && call.copy_count > 1 && call.first_hop.node == call.node) {
+    for (const NodeId node : nodes) monitor_.ExpectReply(node);
+  }
   // An old call may have waited for a live node until that fell silent or resigned. The refusal
   // comes at a tick, so its timeout starts one tick early.
   TimePoint outage_start_time = std::max(call.start_time, last_success_time_);

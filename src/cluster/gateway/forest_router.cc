@@ -50,8 +50,9 @@ void ForestRouter::Read(wire::ForestRequest request, TimePoint arrival_time,
                     .hedge_delay = hedge_delay,
                     .timeout = std::min(retry_timeout + hedge_delay, remaining_time),
                     .retry_timeout = retry_timeout,
-// A watch has no reply deadline, and the change of one epoch has no size limit.
-.transfer_timeout = request.has_changes_from_version() ? kMaxTransferTimeout : remaining_time};
+                    // A watch has no reply deadline, and the change of one epoch has no size limit.
+                    .transfer_timeout =
+                        request.has_changes_from_version() ? kMaxTransferTimeout : remaining_time};
   balancer_.Call(MakeRequestMessage(std::move(request)), std::move(policy),
                  [this, read, callback = std::move(callback)](Result<NodeReply> reply) {
                    if (!reply) return callback(ExplainFailure(*read, reply.error()));
@@ -70,7 +71,13 @@ std::vector<NodeId> ForestRouter::ListForests() const {
   if (kMaxNodesPerReadReplica * std::ssize(forests) < member_.placement().nodes_size())
     forests.clear();
   if (FindReplica(member_.placement().forest(), self)) forests.push_back(self);
-  std::ranges::copy(member_.ListNearbyForests(kNearbyForestCount), std::back_inserter(forests));
+  // Failed replicas do not count, so the search widens during a partial partition.
+  size_t nearby_count = 0;
+  for (const NodeId node : member_.ListNearbyForests(SIZE_MAX)) {
+    if (nearby_count >= kNearbyForestCount) break;
+    forests.push_back(node);
+    if (!member_.IsForestServing(node) || !member_.failure_monitor().IsFailed(node)) ++nearby_count;
+  }
   // In a partition only this node's replica is reachable. Without a read lease it is last.
   const bool has_view = published_view_.GetView(member_.runtime().GetTime()) != nullptr;
   std::ranges::stable_sort(forests, {}, [&](NodeId node) {
@@ -110,10 +117,11 @@ Error ForestRouter::ExplainFailure(const OpenRead& read, Error error) const {
   if (read.truncation) {
     const std::optional<NodeId> source = FindPossibleSource(read);
     if (!source) return *read.truncation;
-    error = {wire::UNAVAILABLE,
-             fmt::format(
-                 "the forest replica on node {} did not answer, and may retain what another lacks: {}",
-                 *source, read.truncation->message)};
+    error = {
+        wire::UNAVAILABLE,
+        fmt::format(
+            "the forest replica on node {} did not answer, and may retain what another lacks: {}",
+            *source, read.truncation->message)};
   }
   if (error.code == wire::UNAVAILABLE && !member_.wait_reason().empty()) {
     error.message += "; " + member_.wait_reason();
