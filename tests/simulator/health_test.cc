@@ -134,6 +134,23 @@ TEST(HealthTest, NoIndicatorIsPositiveRightAfterANodeOfAnyRoleDies) {
   }
 }
 
+// The leader probes no node whose reports have timed out, and caches the health of the reports.
+TEST(HealthTest, StatusIsNotHealthyJustAfterTheReportsOfADeadNodeHaveTimedOut) {
+  constexpr NodeId kForest = 4;
+  ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(3, 3, 3));
+  config.options.max_direct_node_count = 0;
+  Scenario scenario(config);
+  const NodeId leader = scenario.monitor().status().leader;
+  for (Duration delay = 1s; delay < 1700ms; delay += 20ms) {
+    PollUntil(scenario, [&] { return IsHealthy(scenario, leader); });
+    scenario.world().RunFor(2s);
+    scenario.GetMachine(kForest).Crash();
+    scenario.world().RunFor(delay);
+    EXPECT_FALSE(IsHealthy(scenario, leader)) << "delay_ms=" << delay / 1ms;
+    scenario.GetMachine(kForest).Start();
+  }
+}
+
 TEST(HealthTest, StatusIsNotHealthyOnTheReportsOfANodeThatHasJustBeenEmptied) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 3)));
   scenario.WaitUntilTruncated(scenario.CommitRandomRequests(5));

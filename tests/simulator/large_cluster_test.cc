@@ -136,10 +136,18 @@ TEST_F(HubTest, ShardsOfFailedCellsNeverLookFailed) {
 TEST_F(HubTest, NodeProbesNoLaterHubWhileItsSecondAwaitsTheLog) {
   const NodeId leader = scenario.monitor().status().leader;
   std::set<NodeId> contacted_hubs;
+  std::set<NodeId> notice_senders;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
     const NodeId node = envelope.destination.node;
+    if (node == kFirstShard && envelope.message.cluster().has_membership()) {
+      notice_senders.insert(envelope.sender.node);
+    }
+    // The search for a relay to the dead hub may use only the paths that notices keep in use.
+    const bool is_relay_probe = envelope.message.has_probe() && envelope.message.has_route() &&
+                                envelope.message.route().destination().node() == hubs[0];
     if (envelope.sender.node != kFirstShard || std::ranges::count(hubs, node) == 0 ||
-        envelope.message.cluster().has_membership()) {
+        envelope.message.cluster().has_membership() ||
+        (is_relay_probe && notice_senders.contains(node))) {
       return Verdict::kDeliver;
     }
     contacted_hubs.insert(node);

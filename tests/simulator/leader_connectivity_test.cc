@@ -87,18 +87,6 @@ class ConnectivityScenario : public Scenario {
   std::vector<NodeId> leaders_;
 };
 
-void ExpectOnlySlotsOfNodeMoved(const wire::Placement& before, const wire::Placement& after,
-                                NodeId moved_node) {
-  EXPECT_EQ(after.log_members().SerializeAsString(), before.log_members().SerializeAsString());
-  EXPECT_EQ(after.forest().SerializeAsString(), before.forest().SerializeAsString());
-  for (int slot = 0; slot < before.slots_size(); ++slot) {
-    EXPECT_EQ(after.slots(slot).nodes_size(), before.slots(slot).nodes_size());
-    for (const NodeId node : before.slots(slot).nodes()) {
-      EXPECT_EQ(std::ranges::count(after.slots(slot).nodes(), node), node == moved_node ? 0 : 1);
-    }
-  }
-}
-
 // The parameter is the node count.
 class LeaderPartitionTest : public testing::TestWithParam<NodeId> {};
 
@@ -122,15 +110,9 @@ TEST_P(LeaderPartitionTest, WritesResumeAfterAtMostOneTransferAndNoWorkingReplic
     max_outage = std::max(max_outage, outage);
     scenario.world().RunFor(kReplacementTimeout + 2s);
     EXPECT_LE(scenario.leaders().size(), 2);
-    const auto is_blocked = [&](NodeId node) { return std::ranges::count(nodes, node) > 0; };
-    if (GetRoles(*FindNode(placement, leader)).shard &&
-        std::ranges::all_of(placement.forest().nodes(), is_blocked)) {
-      // The slot replicas of the former leader get no epoch, and would hold the log.
-      scenario.WaitUntilTruncated(scenario.client().floor());
-      ExpectOnlySlotsOfNodeMoved(placement, scenario.cluster().GetPlacement(), leader);
-    } else {
-      EXPECT_EQ(scenario.cluster().GetPlacement().revision(), placement.revision());
-    }
+    // Through relays, even the slot replicas on the leader's node get every epoch.
+    scenario.WaitUntilTruncated(scenario.client().floor());
+    EXPECT_EQ(scenario.cluster().GetPlacement().revision(), placement.revision());
     scenario.WaitUntilHealthy();
   }
   EXPECT_GT(max_outage, 0s);

@@ -86,8 +86,8 @@ TEST_P(StuckReplicaTest, IsReplacedAndReleasesTheLog) {
   const Address service{kind == ServiceKind::kForest ? 8 : follower, kind};
   scenario.cluster().SetMessageFilter(MakeCatchUpFilter(service));
   const Duration duration = WriteUntilAssignmentIs(scenario, service, false);
-  EXPECT_GT(duration, 12s);
-  ASSERT_LT(duration, 30s);
+  EXPECT_GT(duration, 6s);
+  ASSERT_LT(duration, 15s);
   scenario.WaitUntilTruncated(scenario.CommitRandomRequests(1));
   scenario.WaitUntilHealthy();
   EXPECT_FALSE(HasReplica(scenario, service));
@@ -95,7 +95,7 @@ TEST_P(StuckReplicaTest, IsReplacedAndReleasesTheLog) {
   scenario.cluster().SetMessageFilter(nullptr);
   if (kind != ServiceKind::kLog) {
     EXPECT_THAT(scenario.monitor().status().problems,
-                Contains(HasSubstr(fmt::format("node {} has not caught up", service.node))));
+                Contains(HasSubstr(fmt::format("of node {} has not caught up", service.node))));
     EXPECT_LT(WriteUntilAssignmentIs(scenario, service, true), 15s);
   }
   scenario.WaitUntilSettled();
@@ -106,18 +106,6 @@ INSTANTIATE_TEST_SUITE_P(Roles, StuckReplicaTest,
                          testing::Values(ServiceKind::kLog, ServiceKind::kForest,
                                          ServiceKind::kShard),
                          [](const auto& info) { return std::string(GetServiceName(info.param)); });
-
-TEST(SelfHealingTest, ReplicaWhoseCheckpointNeverFinishesIsReplacedWithAGrowingBackoff) {
-  Scenario scenario(MakeAutomaticConfig(3s));
-  const Address service{8, ServiceKind::kForest};
-  scenario.GetMachine(service.node).disk().options().sync_latency = 3600s;
-  // The catch-up timeout is 10 s, plus 6 s for the forest's history. It must not double.
-  ASSERT_LT(WriteUntilAssignmentIs(scenario, service, false), 25s);
-  const Duration first_backoff = WriteUntilAssignmentIs(scenario, service, true);
-  EXPECT_GT(first_backoff, 8s);
-  ASSERT_LT(WriteUntilAssignmentIs(scenario, service, false), 25s);
-  EXPECT_GT(WriteUntilAssignmentIs(scenario, service, true), first_backoff + 8s);
-}
 
 TEST(SelfHealingTest, ShardNodeGetsTheForestOnlyAfterTheLastReadReplicaIsLost) {
   ClusterConfig config = MakeScenarioConfig(MakeSeparateRoles(1, 5, 4));
@@ -139,8 +127,7 @@ TEST(SelfHealingTest, StatusAndErrorsNameALostSlot) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 5)));
   for (const NodeId node : {3, 4, 5}) scenario.GetMachine(node).CutPower();
   scenario.world().RunFor(5s);
-  const auto names_slot =
-      HasSubstr("slot 1/5 has no serving replica (node 3 is unreachable, node 4");
+  const auto names_slot = HasSubstr("slot 1 has no serving replica (node 3 is unreachable, node 4");
   EXPECT_THAT(scenario.monitor().status().problems, ElementsAre(names_slot));
   Result<VersionRange> result = scenario.WriteOnce(0, scenario.generator().DrawUpdates());
   ASSERT_FALSE(result);

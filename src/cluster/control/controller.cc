@@ -122,8 +122,16 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
 }
 
 void Controller::RunPeriodicTasks() {
-  rpc_.runtime().Schedule(GetReportInterval(*context_.map.GetPlacement()),
-                          [this] { RunPeriodicTasks(); });
+  const Duration interval = GetReportInterval(*context_.map.GetPlacement());
+  rpc_.runtime().Schedule(
+      interval, [this, interval, due_time = rpc_.runtime().GetTime() + interval] {
+        // While this process is paused the cluster has no working leader, and no outage grows.
+        if (const Duration delay = rpc_.runtime().GetTime() - due_time; delay > interval) {
+          reports_.ShortenOutages(delay);
+          reconciler_.ShortenOutages(delay);
+        }
+        RunPeriodicTasks();
+      });
   PublishOwnStatus();
   const bool is_leader = RefreshLeadership();
   if (!is_leader) {

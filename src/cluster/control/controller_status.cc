@@ -52,15 +52,17 @@ void Controller::ConfirmLeadership(const Caller& caller, Task task) {
             });
 }
 
-// Nodes that already count as unreachable are omitted, since each round would wait for them.
+// Nodes that already count as unreachable are omitted, since each round would wait for them. So
+// `health_` must not predate their timeout.
 ProbeTargets Controller::TakeProbeTargets() {
   ProbeTargets targets{.services = std::exchange(requested_targets_, {})};
   for (const NodeId node : reconciler_.ListRespondingLogNodes()) {
     targets.services.insert({node, ServiceKind::kLog});
   }
   for (const auto& [address, state] : reports_.services()) {
-    if (!reports_.IsReachable(state)) continue;
-    if (state.hub) {
+    if (!reports_.IsReachable(state)) {
+      if (health_ && health_->is_healthy && health_->is_serving.contains(address)) health_.reset();
+    } else if (state.hub) {
       targets.hub_clients[*state.hub].insert(address.node);
     } else {
       targets.services.insert({address.node, ServiceKind::kGateway});
@@ -275,11 +277,13 @@ wire::StatusReply Controller::GetStatus(const wire::StatusRequest& request) cons
     const bool is_assigned = entry != health_->is_serving.end();
     if (is_forest && !is_assigned && !GetRoles(*FindNode(placement, address.node)).forest) continue;
     // The first report of a boot has no replicas, and may be newer than `health_`.
-    const char* name = !reports_.IsReachable(state)                        ? "unreachable"
-                       : !is_assigned                                      ? "replaced"
-                       : state.has_stalled_replica                         ? "stalled"
-                       : entry->second && !state.report.replicas().empty() ? "serving"
-                                                                           : "recovering";
+    const std::string_view name = !reports_.IsReachable(state) ? "unreachable"
+                                  : !is_assigned               ? "replaced"
+                                  : state.has_stalled_replica  ? "stalled"
+                                  : entry->second && !state.report.replicas().empty()
+                                      ? "serving"
+                                      : "recovering";
+    if (is_assigned && name != "serving") status.set_is_healthy(false);
     auto& metrics = AddService(status, address, name);
     if (is_forest || !request.omits_shard_metrics()) metrics = state.report.metrics();
   }

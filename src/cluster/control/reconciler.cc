@@ -200,6 +200,12 @@ OutageTable::Outages Reconciler::ListLogOutages() const {
   return outages;
 }
 
+void Reconciler::ShortenOutages(Duration duration) {
+  for (auto& [node, contact] : log_contacts_) {
+    contact.time = std::min(contact.time + duration, rpc_.runtime().GetTime());
+  }
+}
+
 std::vector<NodeId> Reconciler::ListRespondingLogNodes() const {
   std::vector<NodeId> nodes = log_.GetStatus().active_members;
   for (const auto& [node, contact] : log_contacts_) {

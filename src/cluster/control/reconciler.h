@@ -38,6 +38,8 @@ class Reconciler {
                           const wire::HealthReply& probes);
   std::vector<NodeId> ListRespondingLogNodes() const;
   OutageTable::Outages ListLogOutages() const;
+  // Excludes `duration` from the time since each log node last responded.
+  void ShortenOutages(Duration duration);
   // FindRetainedNode of the map that the last Reconcile has planned.
   std::optional<NodeId> retained_node() const { return retained_node_; }
   // As of the last check, a replica is not moved or rebuilt because no node has the memory.

@@ -101,6 +101,12 @@ void ReportTable::AddReports(NodeId sender, wire::ReportBatch& batch, const Clus
   }
 }
 
+void ReportTable::ShortenOutages(Duration duration) {
+  for (auto& [address, state] : services_) {
+    state.healthy_time = std::min(state.healthy_time + duration, runtime_.GetTime());
+  }
+}
+
 Duration ReportTable::GetReportTimeout() const {
   return std::max(kMinReportTimeout, 3 * GetReportInterval(*placement_));
 }

@@ -50,6 +50,8 @@ class ReportTable {
   void SetPlacement(const std::shared_ptr<const wire::Placement>& placement);
   void AddReports(NodeId sender, wire::ReportBatch& batch, const ClusterOptions& options,
                   bool needs_truncation);
+  // Excludes `duration` from the time since each service was last healthy.
+  void ShortenOutages(Duration duration);
 
   // A service whose hub is silent too remains reachable for as long as it needs to find another.
   bool IsReachable(const ServiceState& state) const;
