@@ -223,6 +223,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-other-delimiter-in-name](bug-other-delimiter-in-name.md): Trailing semicolons became part of a name
 - [bug-truncated-pipe](bug-truncated-pipe.md): A pipe that ended inside its last cost stored the first digits
 - [bug-weight-beside-cost-with-currency](bug-weight-beside-cost-with-currency.md): `Weight` was stored instead of `Cost (EUR)`
+- [bug-python-split-costs-and-short-rows](bug-python-split-costs-and-short-rows.md): Python stored split costs and short rows that `import` refuses
 - [bug-export-mixed-line-ends](bug-export-mixed-line-ends.md): PostgreSQL refused an HTTP export
 - [bug-commands-need-majority-for-names](bug-commands-need-majority-for-names.md): Commands could not print site names without a log majority
 - [bug-color-taken-for-comment](bug-color-taken-for-comment.md): A hexadecimal color was refused as a comment

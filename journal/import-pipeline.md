@@ -119,6 +119,10 @@ The forest part alone, in three alternating runs of `bulk_benchmark --sites 2000
 | CPU time of the process, s | 9.5 to 9.6 | 9.5 to 9.7 |
 | Peak bytes per site | 157 to 159 | 127 to 128 |
 
+The parallel CSV parser was merged unchanged, because it reads only plain rows and stops at the first other one, so every rule of the newer parser sees the same rows.
+`ParallelParsingTest` compares 2 to 9 threads with one on random inputs. The copy of a gzip pipe is the main line's. The dry run of names is skipped for a single
+request unless `--restart` would reset a job's count before it. Python's `_conversions.py` was left out, since `_row_checks.py` has the same checks.
+
 The rest was merged later. Three rules of the main line had to be carried into the new loader:
 
 | Rule | Conflict | Resolution |

@@ -74,17 +74,27 @@ bool SiteNameClient::TryFetchAllNames() {
   return !has_listing_failed_;
 }
 
+bool SiteNameClient::EnsureAllNames() {
+  if (command_.options().consistency != Consistency::kLocal) {
+    FetchAllNamesOnce();
+  } else if (!has_fetched_all_) {
+    has_fetched_all_ = TryFetchAllNames();
+  }
+  return has_fetched_all_;
+}
+
 SiteNameCollector SiteNameClient::MakeCollector(bool has_literal_names) {
   const auto is_stored_name = [this](std::string_view name) {
-    return FetchAllNamesOnce().FindName(HashSiteName(name)) == name;
+    const SiteId id = HashSiteName(name);
+    return (EnsureAllNames() ? fetched_names_ : FetchNames({id})).FindName(id) == name;
   };
   return SiteNameCollector(has_literal_names, is_stored_name,
                            std::bind_front(&SiteNameClient::FindStoredVariant, this));
 }
 
 std::string SiteNameClient::FindStoredVariant(std::string_view name, uint64_t key) {
-  const SiteNameTable& names = FetchAllNamesOnce();
-  if (names.FindName(HashSiteName(name)) == name) return {};
+  const SiteNameTable& names = fetched_names_;
+  if (!EnsureAllNames() || names.FindName(HashSiteName(name)) == name) return {};
   look_alike_index_.AddLines(
       std::string_view(names.lines()).substr(look_alike_index_.lines().size()));
   return look_alike_index_.FindVariant(key);

@@ -38,6 +38,8 @@ class SiteNameClient {
   const SiteNameTable& FetchAllNamesOnce() {
     return std::exchange(has_fetched_all_, true) ? fetched_names_ : FetchAllNames();
   }
+  // Like FetchAllNamesOnce, but a local read returns false instead of waiting for a log majority.
+  bool EnsureAllNames();
   // Returns a collector that looks up stored names in this object, which must outlive it.
   SiteNameCollector MakeCollector(bool has_literal_names);
   // `text` is an id or a stored name.

@@ -92,17 +92,11 @@ void PrintExport(ClientCommand& command, const ExportFlags& flags,
   ExportFormatter formatter(flags, command.is_json());
   SiteNameClient names(command.options());
   ProgressReporter progress("exporting");
-  bool has_all_names = false;
   const auto print_links = [&](std::span<const Link> links) {
     std::vector<SiteId> named_sites;
     if (!flags.prints_site_ids) named_sites = FindNamedSites(links);
     // Names are stored before their links, so one fetch after the export's start has them all.
-    if (!named_sites.empty() && command.options().consistency != Consistency::kLocal) {
-      names.FetchAllNamesOnce();
-    } else if (!named_sites.empty() && !has_all_names) {
-      has_all_names = names.TryFetchAllNames();
-      if (!has_all_names) names.FetchNames(std::move(named_sites));
-    }
+    if (!named_sites.empty() && !names.EnsureAllNames()) names.FetchNames(std::move(named_sites));
     WriteOutput(formatter.FormatLinks(links, names.fetched_names()));
     progress.ReportRows(formatter.link_count());
   };

@@ -278,7 +278,7 @@ def test_answers_of_a_replaced_cluster_are_cleared(start_cluster, browser):
     cluster = start_cluster(1)
     open_console(browser, cluster)
     put_links(cluster, (1, 10, 20, 1))
-    browser.wait_for_text("#change-rows", "added\t1\t10\t20\t1")
+    browser.wait_for_text("#change-rows", "entered\t1\t10\t20\t1")
     browser.enter_text("#link-id", "1\n")
     browser.wait_for_text("#answer", "Link 1 is in the tree")
     cluster.stop()
@@ -299,7 +299,7 @@ def test_answers_and_rates_are_cleared_after_a_forced_recovery(start_cluster, br
     shutil.copytree(cluster.nodes[0]["data_dir"], tmp_path / "copy")
     cluster.restart_node(0)
     put_links(cluster, (2, 20, 30, 70))
-    browser.wait_for_text("#change-rows", "added\t2\t20\t30\t70")
+    browser.wait_for_text("#change-rows", "entered\t2\t20\t30\t70")
     browser.enter_text("#link-id", "2\n")
     browser.wait_for_text("#answer", "Link 2 is in the tree")
     cluster.kill_node(0)
@@ -350,7 +350,7 @@ def test_scrolling_by_touch_runs_no_query(start_cluster, browser):
     cluster = start_cluster(1)
     open_console(browser, cluster)
     put_links(cluster, (1, 10, 20, 1))
-    browser.wait_for_text("#change-rows", "added")
+    browser.wait_for_text("#change-rows", "entered")
     script = """for (const type of arguments[0]) {
           const event = new PointerEvent(type, { bubbles: true, pointerType: "touch" });
           document.querySelector("#change-rows tr").dispatchEvent(event);

@@ -2,6 +2,7 @@
 
 import re
 
+import pytest
 import spantree
 from api_client import send_request
 from cluster_processes import run_command
@@ -43,3 +44,42 @@ def test_request_count_does_not_grow_with_the_names_while_a_majority_exists(star
     (request_count,) = re.findall(r'duration_seconds_count\{.*"/v1/sites".*\} (\d+)', metrics)
     # Lookups by id would take 200 requests per command.
     assert int(request_count) < 50
+
+
+def test_what_if_and_link_exports_are_local_only_on_request(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    endpoint, scenario = cluster.endpoints[0], [(3, "Aue", "Ulm", 1)]
+    path = tmp_path / "scenario.csv"
+    path.write_text("id,from,to,cost\n3,Aue,Ulm,1\n")
+    client = spantree.Client(endpoint, discover_nodes=False, timeout_s=20)
+    version = client.put_links([(1, "Aue", "Hof", 5), (2, "Hof", "Aue", 7)]).version
+    commands = {
+        ("what-if", path): "total_cost: 5 -> 6",
+        ("links", "Aue"): "2,Hof,Aue,7",
+        ("export", "--graph"): "2,Hof,Aue,7",
+    }
+
+    def check_local_reads():
+        flags = "--consistency=local", "--min-version", version, "--endpoints", endpoint
+        for arguments, expected in commands.items():
+            result = run_command(*arguments, *flags, "--timeout", 20)
+            assert expected in result.stdout, result.stderr
+        assert client.run_what_if(scenario, consistency="local").after.total_cost == 6
+        assert len(list(client.export_site_links(["Aue"], consistency="local"))) == 2
+        assert len(list(client.export_graph(min_version=version))) == 2
+
+    check_local_reads()
+    with cluster.pause_node(1), cluster.pause_node(2):
+        check_local_reads()
+        for arguments in commands:
+            flags = "--min-version", version, "--endpoints", endpoint, "--timeout", 0.2
+            result = run_command(*arguments, *flags)
+            assert result.returncode == 1 and "unavailable" in result.stderr, result
+        reader = spantree.Client(endpoint, discover_nodes=False, timeout_s=0.2)
+        for read in (
+            reader.export_graph,
+            lambda: reader.export_site_links(["Aue"]),
+            lambda: reader.run_what_if(scenario),
+        ):
+            with pytest.raises(spantree.SpantreeError, match="unavailable"):
+                read()

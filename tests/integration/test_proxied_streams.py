@@ -81,6 +81,25 @@ def test_truncated_export_fails_in_every_client(start_cluster, omits_whole_row):
             send_request(f"http://{address}", "/v1/tree/links")
 
 
+@pytest.mark.parametrize("kept_line_count", [1, 3])
+def test_truncated_graph_export_fails_in_every_client(start_cluster, kept_line_count):
+    cluster = start_cluster(1)
+    put_path(cluster, 3)
+
+    def truncate_export(request_line, response):
+        if b"/v1/links" not in request_line:
+            return response
+        header, body = re.sub(rb"Content-Length: \d+\r\n", b"", response).split(b"\r\n\r\n")
+        return b"".join([header, b"\r\n\r\n", *body.splitlines(True)[:kept_line_count]])
+
+    with run_http10_proxy(cluster, truncate_export) as address:
+        result = run_command("export", "--graph", "--endpoints", address)
+        assert result.returncode == 1 and "the export is incomplete" in result.stderr
+        with spantree.Client(address, timeout_s=0, discover_nodes=False) as client:
+            with pytest.raises(spantree.SpantreeError, match="Spantree-Link-Count header is 3"):
+                list(client.export_graph())
+
+
 @pytest.mark.parametrize("is_refused", [False, True])
 def test_older_node_is_named_as_the_cause(start_cluster, is_refused):
     cluster = start_cluster(1)

@@ -2,6 +2,8 @@
 
 import itertools
 
+import functools
+
 import pytest
 import spantree
 from spantree import Put
@@ -32,6 +34,13 @@ def test_client_reports_its_lost_floor_and_keeps_a_covered_one(make_cluster):
         for _ in range(2):
             with pytest.raises(spantree.SpantreeError, match="history_truncated"):
                 client.is_in_tree(2)
+        for read in (
+            client.export_graph,
+            functools.partial(client.export_site_links, [2]),
+            functools.partial(client.run_what_if, [Put(7, 1, 3, 1)]),
+        ):
+            with pytest.raises(spantree.SpantreeError, match="history_truncated"):
+                read()
         with pytest.raises(spantree.WriteError, match="history_truncated.*unknown_count=0"):
             client.apply_updates([Put(6, 6, 7, 1)])
     assert covered_client.get_total().version == version
@@ -81,12 +90,12 @@ def test_put_links_reports_its_lost_request(make_cluster, monkeypatch, is_bulk, 
     encode_body = Writer._encode_body
     request_indexes = itertools.count()
 
-    def recover_before_last_request(writer, rows):
+    def recover_before_last_request(writer, rows, literal_names):
         if next(request_indexes) == 1:
             lose_later_writes(cluster, old_disk)
         # A broken connection would make the outcome of the next request unknown.
         writer._transport.close_connections()
-        return encode_body(writer, rows)
+        return encode_body(writer, rows, literal_names)
 
     with spantree.Client(cluster.get_endpoints(), timeout_s=30) as client:
         if keeps_session:
