@@ -113,6 +113,17 @@ std::string DescribeKeptWrites(const wire::RecoveryPlan& plan) {
         "such writes are lost.",
         plan.kept_version());
   }
+  const auto witness = std::ranges::find_if(
+      plan.survivors(), &wire::RecoveryPlan::Survivor::has_seen_discarding_recovery);
+  if (witness != plan.survivors().end()) {
+    return fmt::format(
+        "{}.\nDISCARDED WRITES MAY RETURN: the files of node {} show an earlier recovery that the "
+        "continued log has missed. The writes that it discarded are served again if this log has "
+        "them. Treat every write since that recovery as lost, whatever its version, although "
+        "checkpoints may keep some. To keep the result of that recovery, continue the log of a "
+        "node that took part in it, or restore a backup.",
+        evidence, witness->node());
+  }
   std::string text = fmt::format(
       "The continued log's writes through version {0} are kept.\n{1}. Treat every write after "
       "version {0} as lost, even if it was acknowledged.",

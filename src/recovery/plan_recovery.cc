@@ -6,6 +6,7 @@
 #include "log/timeline_state.h"
 #include "log/version_gap.h"
 #include "raft/members.h"
+#include "recovery/loss_evidence.h"
 #include "recovery/survivor_map.h"
 
 namespace spantree {
@@ -34,30 +35,6 @@ Survivors IndexSummaries(std::span<const wire::DirectorySummary> summaries) {
   return survivors;
 }
 
-// A forced recovery of release 0.1.0 has discarded such a log, and its positions are not
-// comparable.
-bool HasMissedRecovery(const wire::History& history, const wire::History& source) {
-  return history.first_release_recovery_count() < source.first_release_recovery_count();
-}
-
-bool IsPrefixOfSource(const wire::History& history, const wire::History& source) {
-  return ContainsHistory(source, history) && !HasMissedRecovery(history, source);
-}
-
-// True if `log` has another entry than `source` at a position that their histories share.
-bool HasConflictingEntry(const wire::StoredLogSummary& log, const wire::StoredLogSummary& source) {
-  const wire::History& prefix =
-      IsPrefixOfSource(log.history(), source.history()) ? log.history() : log.committed_history();
-  if (!IsPrefixOfSource(prefix, source.history())) return false;
-  return std::ranges::any_of(log.entry_samples(), [&](const auto& sample) {
-    const auto other = std::ranges::find(source.entry_samples(), sample.index(),
-                                         &wire::StoredLogSummary::EntrySample::index);
-    return sample.index() <= prefix.last_position().index() &&
-           other != source.entry_samples().end() &&
-           other->header_checksum() != sample.header_checksum();
-  });
-}
-
 // Only the operator can choose between logs that each have their own acknowledged writes.
 void CheckSourceIsUnambiguous(const wire::DirectorySummary& source, const Survivors& survivors) {
   for (const auto& [node, summary] : survivors) {
@@ -70,17 +47,21 @@ void CheckSourceIsUnambiguous(const wire::DirectorySummary& source, const Surviv
                       source.node().id(), GetGenerationId(source.history()), node,
                       GetGenerationId(summary->history())));
     }
-    const wire::History& committed = summary->log().committed_history();
-    // A log with a timeline may have acknowledged entries beyond its proven commit index.
-    const bool is_discarded = summary->log().history().timelines().empty() &&
-                              HasMissedRecovery(committed, source.log().history());
-    if ((!is_discarded && !IsPrefixOfSource(committed, source.log().history())) ||
-        HasConflictingEntry(summary->log(), source.log())) {
+    if (HasOwnCommittedEntries(summary->log(), source.log())) {
       throw InputError(fmt::format(
           "the logs of node {} (version {}) and node {} (version {}) have different committed "
           "entries; choose the one to continue with --source-node",
           source.node().id(), source.log().last_version(), node, summary->log().last_version()));
     }
+  }
+  for (const auto& [node, summary] : survivors) {
+    if (!HasSeenDiscardingRecovery(*summary, source.log())) continue;
+    throw InputError(fmt::format(
+        "the files of node {0} show an earlier recovery that the most recent log, of node {1}, has "
+        "missed, so that log can hold discarded writes; add the directory of a log member that "
+        "took part in that recovery, restore a backup, or see what the log would lose with "
+        "--source-node {1}",
+        node, source.node().id()));
   }
 }
 
@@ -114,11 +95,8 @@ wire::History CreateHistory(const wire::StoredLogSummary& log, const Survivors& 
   wire::Timeline timeline;
   timeline.set_number(GetLastTimeline(history).number() + 1);
   timeline.set_id(options.generation_id);
-  timeline.set_forced_count(1 + FindMaximum(survivors, [](const auto* each) {
-                              return std::max(
-                                  GetLastTimeline(each->history()).forced_count(),
-                                  GetLastTimeline(each->log().history()).forced_count());
-                            }));
+  timeline.set_forced_count(
+      1 + FindMaximum(survivors, [](const auto* each) { return FindMaxForcedCount(*each); }));
   timeline.set_is_offline_recovery(true);
   *timeline.mutable_base_position() = history.last_position();
   *timeline.mutable_committed_position() = log.committed_history().last_position();
@@ -130,7 +108,7 @@ wire::History CreateHistory(const wire::StoredLogSummary& log, const Survivors& 
       EncodePosition({FindMaximum(survivors, &wire::DirectorySummary::max_term) + 1,
                       history.last_position().index() + 1});
   history.set_first_release_recovery_count(FindMaximum(
-      survivors, [](const auto* each) { return each->history().first_release_recovery_count(); }));
+      survivors, [](const auto* each) { return FindMaxFirstReleaseRecoveryCount(*each); }));
   return history;
 }
 
@@ -232,9 +210,8 @@ wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summarie
         summary != &source && summary->has_log() &&
         (options.source_node || !IsPrefixOfSource(summary->log().history(), log.history())));
     survivor.set_has_corrupt_log(!summary->log_corruption().empty());
-    survivor.set_has_seen_lost_entries(!ContainsHistory(log.history(), summary->history()) ||
-                                       HasMissedRecovery(log.history(), summary->history()) ||
-                                       HasConflictingEntry(summary->log(), log));
+    survivor.set_has_seen_lost_entries(HasSeenLostEntries(*summary, log));
+    survivor.set_has_seen_discarding_recovery(HasSeenDiscardingRecovery(*summary, log));
     const wire::NodeInfo* previous = FindNode(log.placement(), node);
     survivor.set_has_new_roles(GetRoles(*FindNode(plan.placement(), node)) !=
                                GetRoles(previous != nullptr ? *previous : summary->node()));

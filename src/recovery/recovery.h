@@ -39,8 +39,8 @@ enum class ApplyResult : uint8_t { kApplied, kAlreadyApplied };
 wire::DirectorySummary ReadDirectorySummary(const ServiceDirectories& directories);
 
 // A pure function. Refuses summaries of several clusters, two of one node, survivors without a log,
-// logs that contradict each other without options.source_node, and a slot without a checkpoint that
-// the log continues.
+// and a slot without a checkpoint that the log continues. Without options.source_node, it also
+// refuses logs that contradict each other, and one that an earlier recovery may have discarded.
 wire::RecoveryPlan PlanRecovery(std::span<const wire::DirectorySummary> summaries,
                                 const RecoveryOptions& options);
 

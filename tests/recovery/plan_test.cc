@@ -117,6 +117,38 @@ TEST_F(PlanTest, OperatorChoosesBetweenLogsWithDifferentCommittedEntries) {
   EXPECT_TRUE(plan.survivors(1).renames_log());
 }
 
+// Stores `history` in a summary whose own history is older.
+using EvidenceWriter = std::function<void(wire::DirectorySummary&, const wire::History& history)>;
+
+TEST_F(PlanTest, ReportsAnEarlierRecoveryThatHasDiscardedEntriesOfTheSource) {
+  StopWithOutdatedNode();
+  const wire::History recovered = cluster.MakePlan({0}).history();
+  const std::vector<EvidenceWriter> writers = {
+      [](auto& summary, const auto& history) { *summary.mutable_history() = history; },
+      [](auto& summary, const auto& history) {
+        *summary.mutable_history()->mutable_superseded_by() = history;
+      },
+      [](auto& summary, const auto& history) {
+        *summary.add_slot_checkpoints()->mutable_history() = history;
+      }};
+  for (const EvidenceWriter& write_evidence : writers) {
+    std::vector summaries = {cluster.ReadSummary(0), cluster.ReadSummary(1)};
+    write_evidence(summaries[0], recovered);
+    EXPECT_THAT([&] { PlanRecovery(summaries, {.generation_id = 7}); },
+                IsRefusedWith("--source-node"));
+    const wire::RecoveryPlan plan = PlanRecovery(summaries, {.generation_id = 7, .source_node = 1});
+    EXPECT_TRUE(plan.survivors(0).has_seen_lost_entries());
+    EXPECT_TRUE(plan.survivors(0).has_seen_discarding_recovery());
+    EXPECT_EQ(GetLastTimeline(plan.history()).forced_count(), 2);
+
+    // That recovery has continued the log of node 0.
+    summaries.pop_back();
+    const auto prefix_plan = PlanRecovery(summaries, {.generation_id = 7, .source_node = 0});
+    EXPECT_TRUE(prefix_plan.survivors(0).has_seen_lost_entries());
+    EXPECT_FALSE(prefix_plan.survivors(0).has_seen_discarding_recovery());
+  }
+}
+
 TEST_F(PlanTest, VersionsSkipBeyondAllSurvivorsAtAnyClock) {
   StopWithOutdatedNode();
   std::vector summaries = {cluster.ReadSummary(0), cluster.ReadSummary(1)};

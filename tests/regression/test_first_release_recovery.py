@@ -126,6 +126,28 @@ def test_discarded_log_does_not_win_a_forced_recovery(cluster, is_disk_lost):
     check_recovered_graph(cluster)
 
 
+@pytest.mark.parametrize("cluster", ["missed", "replaced", "equal-terms", "mixed"], indirect=True)
+def test_plan_reports_that_only_discarded_logs_remain(cluster):
+    """Only the cluster maps show the forced recovery, and two of the three logs are intact."""
+    for node in (0, 1):
+        shutil.rmtree(cluster.get_data_directory(node) / "log")
+    shutil.copytree(*[cluster.get_data_directory(node) / "log" for node in (2, 1)])
+    refusal = cluster.plan_recovery(range(3))
+    assert refusal.returncode == 1 and "can hold discarded writes" in refusal.stderr, refusal
+    report = cluster.plan_recovery(range(3), "--source-node", 2).stdout
+    assert "BE LOST" in report and "DISCARDED WRITES MAY RETURN" in report, report
+    assert "are kept" not in report
+
+
+@pytest.mark.parametrize("cluster", ["equal-terms", "mixed"], indirect=True)
+def test_accepted_discarded_log_is_served_and_moves_without_a_loss(cluster):
+    assert "DISCARDED WRITES MAY RETURN" in cluster.recover_nodes(range(3), "--source-node", 2)
+    expected_link_ids = sorted([*KEPT_LINK_IDS[:-1], DISCARDED_LINK_IDS[0]])
+    assert list_stored_link_ids(cluster) == expected_link_ids
+    assert "show no loss" in cluster.recover_nodes(range(3))
+    assert list_stored_link_ids(cluster) == expected_link_ids
+
+
 def check_slot_keeps_waiting(cluster: FirstReleaseCluster, node: int, slot: int) -> None:
     """Expects two failed comparisons. The second starts after a replacement timeout of 3 s."""
     failure = f"loading slot {slot} failed.*have not answered"
@@ -569,3 +591,30 @@ def test_recovery_does_not_choose_the_segment_of_another_member(cluster):
     assert "--source-node" in cluster.plan_recovery(range(3)).stderr
     assert "BE LOST" in cluster.recover_nodes(range(3), "--source-node", 1)
     check_recovered_graph(cluster)
+
+
+@mark_known_issue("the other members no longer have the entries to compare")
+@pytest.mark.parametrize("cluster", ["kept-fork"], indirect=True)
+def test_log_segment_of_another_member_is_refused_after_a_truncation(cluster):
+    """Node 0 returns with a disk from before the truncation. Its later segments are its own."""
+    cluster.start_nodes(range(3), ["--checkpoint-interval", 600])
+    cluster.put_link_at_all_nodes(KEPT_LINK_IDS[0])
+    cluster.kill_nodes(range(3))
+    untruncated_log = cluster.copy_disk(0, "untruncated-copy") / "log"
+    cluster.start_nodes(range(3), ["--checkpoint-interval", 0.3])
+    for node in range(3):
+        segment = cluster.get_data_directory(node) / "log/segment-000000000001"
+        wait_for_result(lambda: not segment.exists(), f"node {node} has truncated its log")
+    cluster.kill_nodes(range(3))
+    shutil.rmtree(cluster.get_data_directory(0) / "log")
+    shutil.copytree(untruncated_log, cluster.get_data_directory(0) / "log")
+    copy_segment_of_other_fork(cluster)
+    cluster.start_nodes(range(3))
+
+    def has_conflict():
+        return "logs of an earlier release differ" in str(cluster.send_request(0, "/healthz")[1])
+
+    wait_for_result(
+        lambda: has_conflict() or cluster.are_nodes_ready(range(3)), "the logs are compared"
+    )
+    check_promise(has_conflict(), "node 0 has rejoined with the segment of another member")

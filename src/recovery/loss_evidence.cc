@@ -1,0 +1,112 @@
+#include "recovery/loss_evidence.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "raft/history.h"
+#include "raft/members.h"
+
+namespace spantree {
+namespace {
+
+uint64_t GetForcedCount(const wire::History& history) {
+  return GetLastTimeline(history).forced_count();
+}
+
+// A node's history omits those that have diverged from it, and the checkpoints of other
+// generations.
+std::vector<const wire::History*> ListCommittedHistories(const wire::DirectorySummary& survivor) {
+  const wire::History& history = survivor.history();
+  std::vector histories = {&history};
+  if (history.has_superseded_by()) histories.push_back(&history.superseded_by());
+  for (const wire::SlotCheckpointSummary& checkpoint : survivor.slot_checkpoints()) {
+    if (GetForcedCount(checkpoint.history()) > GetForcedCount(history)) {
+      histories.push_back(&checkpoint.history());
+    }
+  }
+  return histories;
+}
+
+// A forced recovery of release 0.1.0 has discarded such a log, and its positions are not
+// comparable.
+bool HasMissedRecovery(const wire::History& history, const wire::History& source) {
+  return history.first_release_recovery_count() < source.first_release_recovery_count();
+}
+
+// True if `log` has another entry than `source` at a position that their histories share.
+bool HasConflictingEntry(const wire::StoredLogSummary& log, const wire::StoredLogSummary& source) {
+  const wire::History& prefix =
+      IsPrefixOfSource(log.history(), source.history()) ? log.history() : log.committed_history();
+  if (!IsPrefixOfSource(prefix, source.history())) return false;
+  return std::ranges::any_of(log.entry_samples(), [&](const auto& sample) {
+    const auto other = std::ranges::find(source.entry_samples(), sample.index(),
+                                         &wire::StoredLogSummary::EntrySample::index);
+    return sample.index() <= prefix.last_position().index() &&
+           other != source.entry_samples().end() &&
+           other->header_checksum() != sample.header_checksum();
+  });
+}
+
+// The plan of that generation has already stated what its log had missed.
+bool IsOfSameOfflineRecovery(const wire::History& left, const wire::History& right) {
+  const auto start =
+      std::ranges::find(right.timelines(), GetGenerationId(right), &wire::Timeline::id);
+  return start != right.timelines().end() && start->is_offline_recovery() &&
+         GetGenerationId(left) == start->id();
+}
+
+}  // namespace
+
+uint64_t FindMaxForcedCount(const wire::DirectorySummary& survivor) {
+  uint64_t count = GetForcedCount(survivor.log().history());
+  for (const wire::History* history : ListCommittedHistories(survivor)) {
+    count = std::max(count, GetForcedCount(*history));
+  }
+  return count;
+}
+
+// Outside the log, the releases 0.1.0 and d7e3101 recorded those recoveries only in the revisions,
+// which count the recoveries of all kinds.
+uint64_t FindMaxFirstReleaseRecoveryCount(const wire::DirectorySummary& survivor) {
+  const uint64_t total_count =
+      std::max(survivor.max_placement_revision(), survivor.max_members_revision()) >>
+      kRevisionBitsPerRecovery;
+  return std::max(survivor.history().first_release_recovery_count(),
+                  total_count - std::min(total_count, FindMaxForcedCount(survivor)));
+}
+
+bool IsPrefixOfSource(const wire::History& history, const wire::History& source) {
+  return ContainsHistory(source, history) && !HasMissedRecovery(history, source);
+}
+
+bool HasOwnCommittedEntries(const wire::StoredLogSummary& log,
+                            const wire::StoredLogSummary& source) {
+  const wire::History& committed = log.committed_history();
+  // A log with a timeline may have acknowledged entries beyond its proven commit index.
+  const bool is_discarded =
+      log.history().timelines().empty() && HasMissedRecovery(committed, source.history());
+  return (!is_discarded && !IsPrefixOfSource(committed, source.history())) ||
+         HasConflictingEntry(log, source);
+}
+
+bool HasSeenLostEntries(const wire::DirectorySummary& survivor,
+                        const wire::StoredLogSummary& source) {
+  const auto is_lost = [&](const wire::History* history) {
+    return !ContainsHistory(source.history(), *history);
+  };
+  return std::ranges::any_of(ListCommittedHistories(survivor), is_lost) ||
+         HasSeenDiscardingRecovery(survivor, source) || HasConflictingEntry(survivor.log(), source);
+}
+
+bool HasSeenDiscardingRecovery(const wire::DirectorySummary& survivor,
+                               const wire::StoredLogSummary& source) {
+  const wire::History& log = source.history();
+  const auto discards_entries = [&](const wire::History* history) {
+    return GetForcedCount(*history) > GetForcedCount(log) && !ContainsHistory(*history, log);
+  };
+  return std::ranges::any_of(ListCommittedHistories(survivor), discards_entries) ||
+         (FindMaxFirstReleaseRecoveryCount(survivor) > log.first_release_recovery_count() &&
+          !IsOfSameOfflineRecovery(survivor.history(), log));
+}
+
+}  // namespace spantree
