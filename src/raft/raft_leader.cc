@@ -240,13 +240,14 @@ bool Raft::IsQuorumStalled() const {
 }
 
 // One confirmation round is in flight at a time, so any rate of reads costs one per round trip.
+// It releases no entry: each write is preceded by one, and rounds would be too small to be relayed.
 void Raft::StartRounds() {
+  pacer_.StartRoundIfDue(commit_index_, needs_heartbeat_);
   if (needs_confirmation_ && (needs_heartbeat_ || GetConfirmedRound() == confirmation_round_)) {
     ++confirmation_round_;
     needs_confirmation_ = false;
     needs_heartbeat_ = true;
   }
-  pacer_.StartRoundIfDue(commit_index_, needs_heartbeat_);
 }
 
 void Raft::Replicate(NodeId follower, Progress& progress) {

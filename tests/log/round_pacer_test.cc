@@ -53,7 +53,8 @@ class OpenRoundTest : public testing::Test {
       cluster.GetMachine(member).SetMaxBackgroundDelay(1000s);
     }
     cluster.StartWrite(MakeWrite(1));
-    cluster.world().RunFor(2ms);
+    // Two round trips for the majority check, and one for the entry.
+    cluster.world().RunFor(6 * cluster.network().options().max_latency);
   }
 
   LogCluster cluster{3, MakeOptionsWithoutEpochs()};

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/topology/cell_layout.h"
+#include "io/lifetime.h"
 #include "simulator/scenario.h"
 
 namespace spantree::sim {
@@ -54,19 +55,21 @@ class Probe {
   void SendWrite() {
     CheckedClient& client = scenario_.client();
     const RequestId id = client.history().AddRequest(scenario_.generator().DrawUpdates());
-    client.Write(node_, id, [this](const Result<VersionRange>& versions) {
+    client.Write(node_, id, lifetime_.Guard([this](const Result<VersionRange>& versions) {
       if (!versions) return;
       acknowledgement_time_ = scenario_.world().GetTime();
       unread_[versions->last] = *acknowledgement_time_;
-    });
+    }));
   }
 
   void SendRead() {
     const Version min_version = unread_.empty() ? Version(0) : unread_.begin()->first;
-    scenario_.client().AnswerQueries(
-        node_, {TotalQuery{}}, min_version, [this](const Result<QueryResults>& results) {
-          if (results) unread_.erase(unread_.begin(), unread_.upper_bound(results->version));
-        });
+    scenario_.client().AnswerQueries(node_, {TotalQuery{}}, min_version,
+                                     lifetime_.Guard([this](const Result<QueryResults>& results) {
+                                       if (results)
+                                         unread_.erase(unread_.begin(),
+                                                       unread_.upper_bound(results->version));
+                                     }));
   }
 
   Scenario& scenario_;
@@ -75,6 +78,7 @@ class Probe {
   std::map<Version, Duration> unread_;  // The acknowledgement time of each unread version.
   Duration max_stall_{};
   Duration max_lag_{};
+  Lifetime lifetime_;  // The scenario can run on after this probe.
 };
 
 bool IsCutOff(Scenario& scenario, Fault fault, NodeId other, double probability) {
@@ -218,7 +222,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomPartitionTest,
                          testing::Values(1, 2, 3, 4, 5, 6, 27, 113, 487, 496, 647));
 
 // A client without timeouts or probes can then retry at another node.
-TEST(LostLeaderTest, NodeRefusesWithinHalfASecondAndThenDefinitely) {
+TEST(LostLeaderTest, NodeRefusesDefinitelyWithinHalfASecond) {
   uint64_t seed = 0;
   for (const Fault fault : {Fault::kIsolation, Fault::kInputBlocked, Fault::kOutputBlocked}) {
     for (NodeId node = 0; node < 9; ++node) {
@@ -232,9 +236,9 @@ TEST(LostLeaderTest, NodeRefusesWithinHalfASecondAndThenDefinitely) {
       };
       ASSERT_TRUE(write(100ms));
       BeginFault(scenario, node, fault);
-      // A leader steps down, and so answers the first write, before the refusal timeout.
+      // The majority check fails, so no write is sent, and even the first refusal is definite.
       const Duration refusal_time = scenario.world().GetTime() + 425ms;
-      EXPECT_EQ(GetErrorCode(write(450ms)), wire::OUTCOME_UNKNOWN);
+      EXPECT_EQ(GetErrorCode(write(450ms)), wire::UNAVAILABLE);
       for (int step = 0; step < 30; ++step) {
         const auto limit = std::max<Duration>(100ms, refusal_time - scenario.world().GetTime());
         EXPECT_EQ(GetErrorCode(write(limit)), wire::UNAVAILABLE);

@@ -74,6 +74,9 @@ void Gateway::HandleMessage(Address sender, wire::Message message) {
 
 void Gateway::FillReport(wire::ServiceReport& report) {
   membership_.store().FillReport(report);
+  for (const NodeId peer : status_.ListSupersededPeers(runtime().GetTime())) {
+    report.add_superseded_nodes(peer);
+  }
   auto& metrics = *report.mutable_metrics();
   const uint64_t limit_bytes = runtime().GetMemoryLimitBytes();
   AddMetric(metrics, "resident_bytes", runtime().GetMemoryUtilization() * limit_bytes);
