@@ -277,6 +277,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-deleted-diverged-checkpoint-hides-others](bug-deleted-diverged-checkpoint-hides-others.md): Deleting one diverged checkpoint hid those with higher numbers
 - [bug-former-replica-never-asked](bug-former-replica-never-asked.md): A slot stayed unavailable although a former replica had its checkpoint
 - [bug-former-member-renames-current-logs](bug-former-member-renames-current-logs.md): A former or lagging member made the current members rename their logs
+- [bug-plan-ignores-earlier-recovery](bug-plan-ignores-earlier-recovery.md): The plan showed no loss for a log that an earlier recovery had discarded
 - [bug-mixed-units-under-unit-name](bug-mixed-units-under-unit-name.md): Costs in mixed units were stored if the column's title was `unit_name`
 - [bug-move-gives-memory-full](bug-move-gives-memory-full.md): An import that outgrew a small forest node exceeded its limit and got `memory_full`
 - [bug-name-lookup-ends-watch-or-delays-reply](bug-name-lookup-ends-watch-or-delays-reply.md): A name lookup ended a watch early, or delayed a reply beyond 6 s

@@ -102,5 +102,7 @@ gain in lag ([own-gains.md](own-gains.md)), and is gone. In the simulator 100 co
 earlier measurement the leader sends about a quarter more TCP segments; that was not measured again.
 
 A confirmation now has its own counter, so that it can overtake a request that waits for its chunks without being taken for a sign of loss.
+At first its heartbeat also released the waiting entries. But a majority check precedes each write, so 1,000 writes in one second took 701 rounds in the simulator,
+with syncs of 9 ms. Without that they take at most 125, and an entry waits for at most two syncs.
 
 The more frequent commits exposed a defect: a hub shared read index requests only among nodes with equal history stamps.

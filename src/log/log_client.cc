@@ -245,9 +245,18 @@ void LogClient::CallLeader(wire::Message request, CallKind kind, Callback<wire::
 }
 
 void LogClient::Read(const ReadRequest& request, Callback<ReadResult> callback) {
+  // An election suggests that the former leader has failed, before the monitor can know it.
+  auto list_nodes = [this, prefer_leader = request.prefer_leader,
+                     rotates_followers = request.rotates_followers,
+                     first_leader = leader_caller_.leader()] {
+    std::vector<NodeId> nodes = ListReplicas(prefer_leader, rotates_followers);
+    if (first_leader && first_leader != leader_caller_.leader() && nodes.size() > 1) {
+      std::erase(nodes, *first_leader);
+    }
+    return nodes;
+  };
   CallPolicy policy{.service = ServiceKind::kLog,
-                    .list_nodes = std::bind_front(&LogClient::ListReplicas, this,
-                                                  request.prefer_leader, request.rotates_followers),
+                    .list_nodes = std::move(list_nodes),
                     .review_reply = std::bind_front(&LogClient::ReviewReadReply, this),
                     .hedge_delay = timeouts_.GetResendDelay(),
                     .timeout = timeouts_.call_timeout,

@@ -81,7 +81,7 @@ TEST_F(OpenRoundTest, DeltaIsSentAtOnce) {
   }
 }
 
-TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostOneIntervalDespiteJitter) {
+TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostTwoSyncsDespiteJitter) {
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
   ASSERT_TRUE(cluster.Write(MakeWrite(0)));
   const NodeId follower = cluster.GetOtherMember(cluster.WaitUntilSettled());
@@ -111,8 +111,9 @@ TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostOneIntervalDespiteJitte
   }
   cluster.world().RunFor(50ms);
   EXPECT_EQ(entry_count, 1000);
-  EXPECT_LE(round_count, 125);  // One per interval, and one per heartbeat.
-  EXPECT_LE(max_delay, kSyncLatency + 3 * cluster.network().options().max_latency);
+  EXPECT_LE(round_count, 125);  // One per commit, and one per heartbeat.
+  // A round that a heartbeat starts also waits for the sync of the previous one.
+  EXPECT_LE(max_delay, 2 * kSyncLatency + 3 * cluster.network().options().max_latency);
 }
 
 }  // namespace
