@@ -89,8 +89,11 @@ class Machine::ServiceRuntime final : public Runtime {
   };
   using JobQueue = std::deque<Job>;
 
-  Duration DrawDelay() {
-    return machine_.random_.DrawDuration(Duration(1), machine_.max_background_delay_);
+  Duration DrawDelay(std::optional<Lane> lane = std::nullopt) {
+    const bool has_override = lane && machine_.max_lane_delays_.contains(*lane);
+    return machine_.random_.DrawDuration(Duration(1), has_override
+                                                          ? machine_.max_lane_delays_.at(*lane)
+                                                          : machine_.max_background_delay_);
   }
 
   Duration GetBusyDuration() const {
@@ -116,7 +119,7 @@ class Machine::ServiceRuntime final : public Runtime {
         ScheduleFirstJob(jobs, stall_duration + kStallPollInterval);
       });
     }
-    machine_.ExecuteAfter(DrawDelay(), [this, &jobs] {
+    machine_.ExecuteAfter(DrawDelay(lane), [this, &jobs] {
       const Duration previous_busy_time = machine_.disk_.busy_time();
       job_duration_ = Duration::zero();
       std::exchange(jobs.front().work, nullptr)();

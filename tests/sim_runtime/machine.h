@@ -64,6 +64,8 @@ class Machine {
   uint64_t GetPeakArrayBytes(ServiceKind kind) const { return peak_array_bytes_.at(kind); }
   // Background work waits up to this long before it runs, and again before `done`.
   void SetMaxBackgroundDelay(Duration delay) { max_background_delay_ = delay; }
+  // Overrides that for the wait of `lane` before each job.
+  void SetMaxLaneDelay(Lane lane, Duration delay) { max_lane_delays_[lane] = delay; }
   // One unit of `computation` keeps its thread busy for `cost`, which is 0 by default. A busy
   // service handles no message or timer, and its later messages are sent when it has finished.
   void SetComputationCost(Computation computation, Duration cost) {
@@ -96,6 +98,7 @@ class Machine {
   double free_page_utilization_ = 0;
   std::map<ServiceKind, uint64_t> peak_array_bytes_;
   Duration max_background_delay_{500};
+  std::map<Lane, Duration> max_lane_delays_;
   std::map<Computation, Duration> computation_costs_;
 
   Duration start_time_{};

@@ -51,6 +51,28 @@ TEST(EpochProtocolTest, PreparedDeltaThatLosesIsDiscarded) {
   scenario.CheckAllLinks();
 }
 
+TEST(EpochProtocolTest, NextRequestPublishesAPreparedDeltaWithoutTheLog) {
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
+  constexpr NodeId kCell = kFirstForest + 1;
+  const uint64_t confirmed_count = GetCounter(scenario, "forest.confirmed_deltas_total");
+  int proposal_count = 0;
+  bool has_sent_commit = false;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    has_sent_commit |= IsDeltaOf(envelope, kCell);
+    if (envelope.destination != Address{kCell, ServiceKind::kForest}) return Verdict::kDeliver;
+    const bool is_lost = envelope.message.cluster().has_delta_proposal()
+                             ? ++proposal_count > 1
+                             : !envelope.message.log().read_reply().deltas().empty();
+    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  scenario.CommitRandomRequests(2);
+  scenario.world().RunFor(300ms);
+  EXPECT_FALSE(has_sent_commit);
+  scenario.cluster().SetMessageFilter(nullptr);
+  EXPECT_GT(GetCounter(scenario, "forest.confirmed_deltas_total"), confirmed_count);
+  scenario.CheckAllLinks();
+}
+
 TEST(EpochProtocolTest, CellCommitsTheDeltaOfACoordinatorThatDiesAfterItsProposal) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 3, 3)));
   bool has_planned = false;

@@ -226,12 +226,13 @@ TEST(ReplayMemoryTest, ForestWaitsForAnOverdueRebuild) {
   });
   Machine& forest = scenario.GetMachine(kForest);
   forest.Crash();
-  forest.SetMaxBackgroundDelay(2s);
+  // A delay of the lanes that apply the deltas would slow the replay without any wait.
+  for (const Lane lane : {Lane::kCompute, Lane::kSecondCompute}) forest.SetMaxLaneDelay(lane, 2s);
   forest.Start();
   scenario.WaitUntil("the log is replayed", [&] { return end_time.has_value(); }, 100s);
   EXPECT_GT(*end_time - *start_time, 2s);
 
-  forest.SetMaxBackgroundDelay(1ms);
+  for (const Lane lane : {Lane::kCompute, Lane::kSecondCompute}) forest.SetMaxLaneDelay(lane, 1ms);
   scenario.WaitUntilHealthy();
   scenario.ReadTree();
 }
