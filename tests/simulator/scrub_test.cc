@@ -20,8 +20,9 @@ bool AreFilesIntact(Scenario& scenario, Address service) try {
   const std::unique_ptr<FileSystem> files = copy.OpenDirectory(service.service);
   if (service.service == ServiceKind::kLog) {
     const std::shared_ptr<File> term = files->OpenFile(kTermFileName);
+    const LogOwner owner{scenario.cluster().GetPlacement().cluster_id(), service.node};
     return DecodeFile(term->Read(0, term->GetSize())) &&
-           SegmentStore(*files, 4096).Recover().corruption.empty();
+           SegmentStore(*files, 4096, owner).Recover().corruption.empty();
   }
   for (const std::string& name : files->ListFiles()) {
     for (const auto reader = CheckpointReader::Open(*files, name); reader->ReadBlock();) continue;
@@ -42,6 +43,7 @@ TEST(ScrubTest, IdleClusterRepairsFlippedBitsWithoutARestart) {
       scenario.CommitRandomRequests(20);
       scenario.world().RunFor(2s);
       const Address service{static_cast<NodeId>(1 + seed % 2), kind};
+      ASSERT_TRUE(AreFilesIntact(scenario, service));
       ASSERT_TRUE(scenario.GetMachine(service.node).disk().FlipRandomBit(kind));
       corruption_count += !AreFilesIntact(scenario, service);
       scenario.world().RunFor(6s);
