@@ -204,6 +204,7 @@ TEST(BulkRunTest, WrongEmptyCheckpointDoesNotBecomeTheBaseOfTheNextOne) {
     return envelope.message.has_checkpoint() ? Verdict::kDrop : Verdict::kDeliver;
   });
   scenario.GetMachine(node).Start();
+  scenario.world().RunFor(scenario.cluster().config().options.log.bulk_quiet_time);
   scenario.StoreNewLinks(20);
   scenario.world().RunFor(2s);
   scenario.WaitUntilVisible(scenario.EndRun());
