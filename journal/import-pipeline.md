@@ -127,6 +127,6 @@ The rest was merged later. Three rules of the main line had to be carried into t
 
 | Rule | Conflict | Resolution |
 |---|---|---|
-| An empty checkpoint is wrong if the tree has a link of its slot | The loader wrote the checkpoint of a run, and shared its labels, before that check. The new file is not empty, so the next load would have trusted it. | A load from an empty file does neither. It writes its checkpoint once it serves. |
+| An empty checkpoint is wrong if the tree has a link of its slot | The loader wrote the checkpoint of a run, and shared its labels, before that check. The new file is not empty, so the next load would have trusted it. | A load from an empty file does neither. It writes its checkpoint once it serves. The test of that case then found a wrong tree: a retry sampled a link of the run, and accepted the file that it had refused. The loader now keeps the first missing link. |
 | A replica without a step for 5 s is stalled | A load was a sequence of small batches. It now has two background jobs, the sort and the index, whose time grows with the slot. | A pending job counts as progress, since it waits for neither a disk nor a peer. |
 | A replica that is too far behind for one reply reads the log | The branch relabelled every serving store that it reloaded | Only `must_reload` relabels; `must_read_log` keeps the labels. |

@@ -65,8 +65,6 @@ void SlotLoader::Restart(std::string_view cause) {
   store_.reset();
   label_request_.Clear();
   replayed_version_.reset();
-  is_checkpoint_empty_ = false;
-  missing_tree_link_.reset();
   member_.runtime().Schedule(member_.timeouts().GetLoadRetryDelay(),
                              lifetime_.Guard([this] { LoadCheckpoint(); }));
 }
@@ -89,7 +87,11 @@ void SlotLoader::ReadBlock(const RecoveryPoint& point) {
         if (!block) return RejectCheckpoint(block.error().message);
         checkpointer_.RecordProgress();
         if (!*block) {
-          is_checkpoint_empty_ = point.reader && blocks_.empty();
+          const std::optional<Version> empty_version =
+              point.reader && blocks_.empty() ? std::optional(version_) : std::nullopt;
+          if (std::exchange(empty_checkpoint_version_, empty_version) != empty_version) {
+            missing_tree_link_.reset();
+          }
           checkpointer_.ClaimRecoveryPoint(point);
           return SortLinks(nullptr, point.bounds.last_epoch_version);
         }
@@ -127,7 +129,8 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
         *segment = BuildUnlabelledSegment(std::move(*blocks));
       },
       [this, segment, committed_version] {
-        if (version_ > base_version_ && version_ == committed_version && !is_checkpoint_empty_) {
+        if (version_ > base_version_ && version_ == committed_version &&
+            !empty_checkpoint_version_) {
           LogInfo(member_.runtime(), "sorted the {} links of slot {} at version {}",
                   segment->links().size(), slot_.index(), version_);
           LinkStore links(*segment);
@@ -147,7 +150,7 @@ void SlotLoader::LabelNextBlock() {
                 const SpliceRun run(reply.committed());
                 for (const auto& splice : run.splices) labeller_->ApplySplice(*splice);
                 labeller_->SetLabels(*block_index, DecodeArray<TourPosition>(reply.labels()));
-                if (version_ > base_version_ && !is_checkpoint_empty_) {
+                if (version_ > base_version_ && !empty_checkpoint_version_) {
                   exchange_.ExchangeLabels(version_, *block_index, reply, *labeller_);
                 }
                 LabelNextBlock();
@@ -224,7 +227,9 @@ void SlotLoader::ApplyUpdates(std::vector<Update> updates, Version version) {
   std::vector<SiteId> sites;
   for (const Update& update : updates) {
     AppendPutSites(update, sites);
-    if (update.link.id == missing_tree_link_) missing_tree_link_.reset();
+    if (update.operation == Operation::kPut && update.link.id == missing_tree_link_) {
+      missing_tree_link_.reset();
+    }
   }
   FetchLabels(sites, version,
               [this, updates = std::move(updates), version](const wire::LabelReply& reply) {
@@ -238,7 +243,9 @@ void SlotLoader::FetchLabels(std::span<const SiteId> sites, Version version, Lab
   request.set_min_version(std::max(version, min_version_).value);
   request.set_sites(EncodeArray(sites));
   request.clear_tree_link_slot();
-  if (is_checkpoint_empty_ && !request.has_label_epoch()) request.set_tree_link_slot(slot_.value);
+  if (empty_checkpoint_version_ && !missing_tree_link_ && !request.has_label_epoch()) {
+    request.set_tree_link_slot(slot_.value);
+  }
   label_handler_ = std::move(handler);
   SendLabelRequest();
 }

@@ -88,7 +88,8 @@ class SlotLoader {
   // An empty checkpoint may stem from another slot's file of an earlier release. It is wrong if the
   // tree has a link of this slot that no later update has stored. Until that is known, this loader
   // writes no checkpoint and exchanges no labels.
-  bool is_checkpoint_empty_ = false;
+  std::optional<Version> empty_checkpoint_version_;
+  // Kept across retries, since a later tree may offer only links that later updates have stored.
   std::optional<LinkId> missing_tree_link_;
   Lifetime job_lifetime_;  // Renewed when a compute job completes.
   Lifetime lifetime_;
