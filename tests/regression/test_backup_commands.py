@@ -189,7 +189,8 @@ def test_version_gap_is_refused_to_an_earlier_release(make_cluster, tmp_path):
     cluster.start_and_wait([0, 1, 2])
     cluster.put_link(0, 1, 5)
     assert cluster.run_command("backup", tmp_path / "before").returncode == 0
-    cluster.flags += ["--checkpoint-interval", 600]  # So the gap is not truncated.
+    # So the gap is not truncated. Its versions count toward the interval in updates.
+    cluster.flags += ["--checkpoint-interval", 600, "--checkpoint-interval-updates", 2**50]
     cluster.kill_nodes([0, 1, 2])
     cluster.recover_nodes([0, 1])
     cluster.put_link(0, 2, 7)

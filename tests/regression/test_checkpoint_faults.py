@@ -29,6 +29,11 @@ def test_only_checkpoint_is_read_again_after_a_read_error(make_cluster):
 
 def test_backup_skips_the_checkpoint_of_another_slot(make_cluster):
     cluster = start_with_truncated_log(make_cluster, 3)
+    # Otherwise the scrub would rewrite the foreign files before the backup reads them.
+    cluster.kill_nodes(range(3))
+    cluster.flags = ["--checkpoint-interval", 600]
+    cluster.start_and_wait(range(3))
+    wait_for_result(lambda: cluster.fetch_json(0, "/v1/status")["healthy"], "all replicas serve")
     directories = [cluster.get_data_directory(node) / "shard" for node in range(3)]
     own_bytes = (directories[0] / "slot-0.checkpoint").read_bytes()
     foreign_bytes = (directories[0] / "slot-1.checkpoint").read_bytes()
