@@ -313,17 +313,17 @@ paths:
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/MinVersion"
         - {name: name_bytes, in: query, description: The size of the site names that end the body, schema: {$ref: "#/components/schemas/Count"}}
-        - {name: columns, in: query, schema: {type: string}}
-        - {name: decimal_separator, in: query, schema: {enum: [point, comma]}}
-        - {name: header, in: query, schema: {type: boolean, default: true}}
-        - {name: delimiter, in: query, schema: {type: string}}
-        - {name: encoding, in: query, schema: {type: string}}
-        - {name: cost, in: query, schema: {type: string}}
-        - {name: round_costs, in: query, schema: {type: boolean}}
-        - {name: ignore_extra_columns, in: query, schema: {type: boolean}}
+        - {name: check_appended_names, in: query, description: Refuses suspect names among those of name_bytes, schema: {type: boolean}}
+        - {name: columns, in: query, description: Only for a CSV body, schema: {type: string}}
+        - {name: decimal_separator, in: query, description: Only for a CSV body, schema: {enum: [point, comma]}}
+        - {name: header, in: query, description: Only for a CSV body, schema: {type: boolean, default: true}}
+        - {name: delimiter, in: query, description: Only for a CSV body, schema: {type: string}}
+        - {name: encoding, in: query, description: Only for a CSV body, schema: {type: string}}
+        - {name: cost, in: query, description: Only for a CSV body, schema: {type: string}}
+        - {name: round_costs, in: query, description: Only for a CSV body, schema: {type: boolean}}
+        - {name: row_names, in: query, description: Only for a CSV body, schema: {type: boolean}}
+        - {name: ignore_extra_columns, in: query, description: Only for a CSV body, schema: {type: boolean}}
         - {name: literal_names, in: query, schema: {type: boolean}}
-        - {name: row_names, in: query, schema: {type: boolean}}
-        - {name: check_appended_names, in: query, schema: {type: boolean}}
       requestBody:
         required: true
         content:
@@ -340,6 +340,7 @@ paths:
                 - {op: delete, link_id: 99}
           text/csv:
             schema: {type: string, description: graph.csv or updates.csv with its header}
+            example: "link_id,site_a,site_b,cost\n3,10,12,1\n"
           application/vnd.spantree.updates:
             schema: {type: string, format: binary, description: The binary encoding in api.md}
       responses:
