@@ -77,8 +77,8 @@ void AnalysisServer::StartRound(RequestQueue& queue) {
 void AnalysisServer::SendResults(const std::shared_ptr<SnapshotQuery>& query,
                                  const std::shared_ptr<const RequestList>& requests) {
   using Answers = std::vector<std::pair<Caller, Result<wire::ClusterMessage>>>;
-  context_.ComputeOnLane(
-      Lane::kQueryStep,
+  context_.RunWork(
+      query->IsSmall(), Lane::kQueryStep,
       [query, requests] {
         Answers answers;
         for (const PendingRequest& pending : *requests) {

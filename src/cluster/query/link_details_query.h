@@ -22,8 +22,11 @@ class LinkDetailsQuery : public SnapshotQuery {
   std::optional<SlotTask> ContinueQuery(const SnapshotContext& context,
                                         std::string_view output) override;
   Result<AnalysisResult> GetResult(const AnalysisQuery& request) override;
+  bool IsSmall() const override { return link_ids_.size() <= kMaxSmallLinkCount; }
 
  private:
+  static constexpr size_t kMaxSmallLinkCount = 32;
+
   std::vector<LinkId> link_ids_;
   std::vector<LinkId> tolerance_link_ids_;
   std::optional<LinkAnalysis> analysis_;

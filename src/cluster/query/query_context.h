@@ -64,6 +64,12 @@ struct QueryContext {
         lane, [result, compute = std::move(compute)]() mutable { result->emplace(compute()); },
         [result, consume = std::move(consume)]() mutable { consume(std::move(**result)); });
   }
+  // Like ComputeOnLane, but small work runs at once, since waking two threads takes longer.
+  template <class Compute, class Consume>
+  void RunWork(bool is_small, Lane lane, Compute compute, Consume consume) const {
+    if (is_small) return consume(compute());
+    ComputeOnLane(lane, std::move(compute), std::move(consume));
+  }
 
   Runtime& runtime;
   NodeContext& node;

@@ -24,6 +24,12 @@ std::vector<Slot> ListUncoveredSlots(const SlotTask& task, const auto& replicas)
   return slots;
 }
 
+bool AreAtVersion(const auto& replicas, Version version) {
+  return std::ranges::all_of(replicas, [version](const wire::SlotReply::Replica& replica) {
+    return Version(replica.snapshot().version()) == version;
+  });
+}
+
 }  // namespace
 
 QueryRunner::QueryRunner(QueryContext& context, ViewWaiter& views, SlotClient& client,
@@ -134,7 +140,7 @@ void QueryRunner::ChooseView() {
 }
 
 void QueryRunner::RunStep(std::function<std::optional<SlotTask>()> step) {
-  context_.ComputeOnLane(Lane::kQueryStep, std::move(step),
+  context_.RunWork(steps_->IsSmall(), Lane::kQueryStep, std::move(step),
                          lifetime_.Guard([this](std::optional<SlotTask> task) {
                            if (!task) return CompleteQuery(step_context_.view->GetVersion());
                            PrepareTask(std::make_shared<const SlotTask>(std::move(*task)));
@@ -155,8 +161,8 @@ void QueryRunner::PrepareTask(const std::shared_ptr<const SlotTask>& task) {
 }
 
 void QueryRunner::BuildRequest(const std::shared_ptr<const SlotTask>& task) {
-  context_.ComputeOnLane(
-      Lane::kQueryStep,
+  context_.RunWork(
+      steps_->IsSmall() && AreAtVersion(pinned_replicas_, step_context_.view->GetVersion()), Lane::kQueryStep,
       [context = step_context_, task, replicas = pinned_replicas_, has_labels = has_labels_] {
         return BuildTaskRequest(context, *task, replicas, has_labels);
       },

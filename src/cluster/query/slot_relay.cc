@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMinForwardingDelay = std::chrono::milliseconds(2);
 // A relay's own output is ready long before those of its subtrees.
 constexpr Duration kMinTreeForwardingDelay = 2 * kSlotTaskTiming.retry_interval;
+constexpr size_t kMaxSmallMergeBytes = 4 << 10;
 
 }  // namespace
 
@@ -91,11 +92,13 @@ void SlotRelay::ForwardReplies(uint64_t call_id) {
   };
   std::vector<std::string> outputs = std::exchange(call.waiting_outputs, {});
   if (outputs.size() <= 1) return send_reply(outputs.empty() ? "" : std::move(outputs.front()));
+  size_t byte_count = call.request->shared_input().size();
+  for (const std::string& output : outputs) byte_count += output.size();
   auto combine = [request = call.request, outputs = std::move(outputs)]() mutable {
     return CombineOutputs(GetSlotFunction(request->function()), request->shared_input(),
                           std::move(outputs));
   };
-  context_.ComputeOnLane(Lane::kCompute, std::move(combine), std::move(send_reply));
+  context_.RunWork(byte_count <= kMaxSmallMergeBytes, Lane::kCompute, std::move(combine), std::move(send_reply));
 }
 
 void SlotRelay::SendFinalReply(NodeId origin, wire::SlotReply reply) {

@@ -1,6 +1,7 @@
 // A query that needs the slots (docs/analysis.md). It alternates between steps on a forest replica,
 // the origin, and tasks that run a function on snapshots of the slots. The origin's view and all
-// snapshots are at one committed epoch. Steps and functions run on lanes of the query service.
+// snapshots are at one committed epoch. Steps and functions run on lanes of the query service,
+// unless they are small.
 #pragma once
 
 #include <map>
@@ -65,6 +66,8 @@ class SnapshotSteps {
   // If true, labelled snapshots of all slots are taken before StartQuery, which then runs only once
   // unless a replica fails. Otherwise they are taken when a task needs them.
   virtual bool PinsSlotsFirst() const { return false; }
+  // If true, the steps, the results and each task without labels take only microseconds.
+  virtual bool IsSmall() const { return false; }
 };
 
 // The steps that answer the request from which it was created.
@@ -72,7 +75,7 @@ class SnapshotQuery : public SnapshotSteps {
  public:
   // Returns true if the query will also answer `request`, which is of the same type.
   virtual bool AddRequest(const AnalysisQuery& /*request*/) { return false; }
-  // The answer to one of its requests. Also called on a lane.
+  // The answer to one of its requests. It runs where the steps do.
   virtual Result<AnalysisResult> GetResult(const AnalysisQuery& request) = 0;
 };
 
