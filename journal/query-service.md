@@ -28,8 +28,6 @@ scenarios and an export of 400M links could not be added that way.
   requested again from all replicas. Found by reading; relays now send the heartbeats, and use the failure monitor.
 - A relay that had lost a shard just fell silent. The origin tried the next relay, whose new heartbeats restarted the timeout, until the
   round ended. `AnswersAlthoughAShardStopsDuringItsSearch` found it; a relay now reports the loss.
-- An export of a graph with both names and ids is refused by `import` without `--site-names`, as its original input was. Taking a later word
-  for a name would also accept damaged ids, so that stayed.
 
 ## Measurements
 
@@ -85,5 +83,58 @@ Link exports on an idle cluster, `bench/time_link_export.py`, median ms of three
 | | A hub | 2M | 432 | 458 | 511 | 3,831 |
 | | Graph | 12.2M | 2,292 | 2,760 | 3,517 | |
 
-The cost is in small queries. On 3M links, against release 0.1.0, median ms: details of a tree link 0.39 to 0.70, of another link 0.64 to 1.29,
+The cost was in small queries. On 3M links, against release 0.1.0, median ms: details of a tree link 0.39 to 0.70, of another link 0.64 to 1.29,
 and of 10,000 others 16 to 23; one tolerance 1.1 to 1.7, and 1,000 of them 50 to 28; a path 1.6 to 2.7.
+
+## Small queries
+
+Two causes were found by counting the hops of one request, and confirmed by removing each.
+
+1. Every step ran on a lane, which costs two thread wake-ups. A lookup of one link outside the tree used five lanes in sequence.
+   The steps of up to 32 links, and merges of up to 4 KiB, now run on the service's thread.
+2. A lookup needed one round trip for the pin and one for the task. The task now travels with the pin, and runs if the snapshot is at the
+   view's version. Otherwise the second round trip follows as before.
+
+`metro` with 300,000 sites and 3M links. Four clusters of three local nodes ran at once, at load averages of 45 to 50 on 32 cores, and got each request in random order.
+Each cell has the medians of three runs of 400 requests (200 paths), in ms. On the idle clusters all answers were equal.
+
+| Idle cluster | 5f70cec | Query service | With 1 | With 1 and 2 |
+|---|---|---|---|---|
+| Details of a tree link | 0.64, 0.57, 0.60 | 0.67, 0.67, 0.71 | 0.65, 0.63, 0.62 | 0.66, 0.61, 0.66 |
+| Details of another link | 0.89, 0.90, 0.84 | 1.08, 1.04, 1.05 | 0.98, 1.03, 0.94 | 0.88, 0.89, 0.83 |
+| Tolerance of a tree link | 1.68, 1.73, 1.74 | 1.72, 1.75, 1.71 | 1.55, 1.61, 1.68 | 1.52, 1.61, 1.51 |
+| Tolerance of another link | 0.97, 0.89, 0.92 | 1.13, 1.03, 1.09 | 1.04, 0.94, 0.98 | 0.89, 0.86, 0.87 |
+| Path | 3.02, 2.86, 2.79 | 3.32, 3.27, 3.05 | 3.34, 2.95, 2.98 | 3.15, 3.12, 2.95 |
+
+| Beside one client that sends requests of 100 reprices | 5f70cec | Query service | With 1 | With 1 and 2 |
+|---|---|---|---|---|
+| Details of a tree link | 1.04, 1.53, 1.72 | 0.87, 1.19, 1.22 | 0.77, 1.07, 1.04 | 0.81, 1.01, 1.04 |
+| Details of another link | 2.13, 1.93, 1.71 | 1.97, 1.73, 1.55 | 1.80, 1.68, 1.40 | 1.73, 1.57, 1.29 |
+| Tolerance of a tree link | 1.85, 1.96, 2.21 | 1.57, 1.83, 1.98 | 1.44, 1.67, 1.80 | 1.42, 1.60, 1.72 |
+| Tolerance of another link | 1.65, 1.82, 1.74 | 1.57, 1.60, 1.54 | 1.36, 1.45, 1.41 | 1.30, 1.35, 1.31 |
+| Path | 4.13, 3.61, 3.78 | 3.19, 2.85, 3.18 | 3.20, 2.80, 3.19 | 3.18, 2.91, 3.16 |
+
+The factor of 1.5 to 2 did not reappear against 5f70cec: it was at most 1.2 here, and 1.45 in an earlier run of two clusters. Paths and the details of tree links remain up to
+9% slower on an idle cluster; the cause was not found.
+
+Not built: a lookup on the shard's thread without a snapshot. It would save the copy of one bit per link, but needs a second way to catch up.
+
+## Link exports and truncated responses
+
+A proxy can make a truncated response look complete ([bug](bug-export-truncated-behind-tls-proxy.md)). So a link export needs a link count before its
+first row, and over HTTP/1.0 two passes with equal text.
+
+| Question | Option | Verdict |
+|---|---|---|
+| The count | In the task that selects the sites | All replicas run that task, and one that is 250 ms late is left out. A scan would cost the export its spare replicas. |
+| | **One more task beside the first pages** | Chosen. The pages reuse its bitmap, so there is no second scan. |
+| The order of the slots' pages | As they arrive | The CSV's markers depend on the first rows, so two passes could differ in length. |
+| | **In turn, cut into full pages** | Chosen. A slow slot delays the others, which it did at the end anyway. |
+| The snapshots of a finished slot | Released at once | A second pass needs them. |
+
+## The readers' memory
+
+The budgets for pages and snapshots are 3/16 of the memory limit, and a full node has only 10% left. Reserving them always would lower every node's capacity by
+a fifth, for readers that are rarely there. Instead a reader gets more than an eighth of a budget only from the memory that is free after the reserves.
+
+Overlapping slots were removed together with slot splits.

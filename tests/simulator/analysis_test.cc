@@ -132,6 +132,28 @@ TEST(AnalysisTest, LookupDoesNotWaitForASearch) {
   EXPECT_LT(scenario.world().GetTime() - start_time, 100ms);
 }
 
+TEST(AnalysisTest, OnlyASmallLookupRunsWithItsPin) {
+  Scenario scenario(MakeConfig(), /*seed=*/1, {.site_count = 10, .link_count = 80});
+  scenario.world().RunFor(1s);
+  int run_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    run_count += IsRequestToShard(envelope, wire::SlotRequest::RUN) ? 1 : 0;
+    return Verdict::kDeliver;
+  });
+  LinksQuery query;
+  int non_tree_count = 0;
+  for (uint64_t link_id = 0; link_id < 80; ++link_id) {
+    const auto result = AwaitAnswer(scenario, LinksQuery{{LinkId(link_id)}});
+    ASSERT_TRUE(result);
+    non_tree_count += result->links[0].link && !result->links[0].in_tree ? 1 : 0;
+    query.link_ids.emplace_back(link_id);
+  }
+  EXPECT_GT(non_tree_count, 10);
+  EXPECT_EQ(run_count, 0);
+  EXPECT_TRUE(AwaitAnswer(scenario, query));
+  EXPECT_GT(run_count, 0);
+}
+
 struct TaskRoute {
   NodeId origin = 0;
   NodeId cell = 0;

@@ -64,11 +64,14 @@ void AnalysisServer::StartRound(RequestQueue& queue) {
     requests->splice(requests->end(), waiting, pending);
   }
   const auto finish_round = [this, &queue, query, requests](const Result<Version>& version) {
+    if (version) {
+      SendResults(query, requests);
+    } else {
+      for (const PendingRequest& pending : *requests)
+        context_.SendAnswer(pending.caller, version.error());
+    }
     queue.runner.reset();
     StartRound(queue);
-    if (version) return SendResults(query, requests);
-    for (const PendingRequest& pending : *requests)
-      context_.SendAnswer(pending.caller, version.error());
   };
   queue.runner = std::make_unique<QueryRunner>(context_, views_, client_, query, min_version,
                                                kSlotRoundTimeout, finish_round);

@@ -47,7 +47,8 @@ struct QueryContext {
   // What is left after the services' reserves until the node refuses puts. It reads a file.
   int64_t MeasureFreeBytes() const {
     const uint64_t max_bytes = node.options.max_memory_utilization * runtime.GetMemoryLimitBytes();
-    return static_cast<int64_t>(max_bytes - runtime.MeasureRequiredMemory(/*peak_array_bytes=*/0, max_bytes));
+    return static_cast<int64_t>(max_bytes -
+                                runtime.MeasureRequiredMemory(/*peak_array_bytes=*/0, max_bytes));
   }
   bool IsMemoryFull() const { return MeasureFreeBytes() < 0; }
   // Readers may not take the memory that is reserved for rebuilds and epochs.

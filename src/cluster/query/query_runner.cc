@@ -58,7 +58,8 @@ void QueryRunner::StartAttempt() {
   placement_ = context_.node.map.GetPlacement();
   step_context_.slots = ListSlots(*placement_);
   if (!steps_->PinsSlotsFirst()) return ChooseView();
-  PinSlots(step_context_.slots, /*uses_all_replicas=*/false, [this] { ChooseView(); });
+  PinSlots(step_context_.slots, /*uses_all_replicas=*/false, /*small_task=*/nullptr,
+           [this](const auto& /*outputs*/) { ChooseView(); });
 }
 
 void QueryRunner::RetryQuery(const Error& cause) {
@@ -102,28 +103,36 @@ void QueryRunner::EndCall() {
   call_.reset();
 }
 
-void QueryRunner::PinSlots(std::vector<Slot> slots, bool uses_all_replicas, Task on_pinned) {
+void QueryRunner::PinSlots(std::vector<Slot> slots, bool uses_all_replicas,
+                           const SlotTask* small_task,
+                           std::function<void(std::vector<std::string>)> on_pinned) {
   wire::SlotRequest request;
   request.set_action(wire::SlotRequest::PIN);
   request.set_needs_labels(has_labels_);
+  if (small_task != nullptr) {
+    request.set_function(GetSlotFunctionIndex(*small_task->function));
+    request.set_shared_input(small_task->shared_input);
+    request.set_version(step_context_.view->GetVersion().value);
+  }
   for (const Slot slot : slots) {
     for (const NodeId node : FindSlotReplicas(*placement_, slot).nodes()) {
       wire::SlotRequest::Target& target = *request.add_targets();
       target.set_slot(slot.value);
       target.set_node(node);
+      if (small_task != nullptr) target.set_input(small_task->inputs.at(slot));
     }
   }
   // The replica that answers first may be the one that has failed the previous attempt.
   const SlotCallOptions options{kPinTiming, kSlotLookupTimeout,
                                 uses_all_replicas || attempt_count_ > 1};
   StartCall(std::move(request), std::move(slots), options,
-            [this, on_pinned = std::move(on_pinned)](const Result<SlotCallResult>& result) {
+            [this, on_pinned = std::move(on_pinned)](Result<SlotCallResult> result) {
               if (!result) return CompleteQuery(result.error());
               for (const wire::SlotReply::Replica& replica : result->replicas) {
                 min_version_ = std::max(min_version_, Version(replica.snapshot().version()));
                 pinned_replicas_.push_back(replica);
               }
-              on_pinned();
+              on_pinned(std::move(result->outputs));
             });
 }
 
@@ -141,10 +150,10 @@ void QueryRunner::ChooseView() {
 
 void QueryRunner::RunStep(std::function<std::optional<SlotTask>()> step) {
   context_.RunWork(steps_->IsSmall(), Lane::kQueryStep, std::move(step),
-                         lifetime_.Guard([this](std::optional<SlotTask> task) {
-                           if (!task) return CompleteQuery(step_context_.view->GetVersion());
-                           PrepareTask(std::make_shared<const SlotTask>(std::move(*task)));
-                         }));
+                   lifetime_.Guard([this](std::optional<SlotTask> task) {
+                     if (!task) return CompleteQuery(step_context_.view->GetVersion());
+                     PrepareTask(std::make_shared<const SlotTask>(std::move(*task)));
+                   }));
 }
 
 void QueryRunner::PrepareTask(const std::shared_ptr<const SlotTask>& task) {
@@ -154,15 +163,24 @@ void QueryRunner::PrepareTask(const std::shared_ptr<const SlotTask>& task) {
   }
   std::vector<Slot> slots = ListUncoveredSlots(*task, pinned_replicas_);
   if (slots.empty()) return BuildRequest(task);
-  PinSlots(std::move(slots), task->function->uses_all_replicas, [this, task] {
-    if (min_version_ > step_context_.view->GetVersion()) return ChooseView();
-    BuildRequest(task);
-  });
+  // The slots are mostly at the view's version, and a small task then needs no second round trip.
+  const bool runs_with_pin = steps_->IsSmall() && !has_labels_ && asked_replicas_.empty();
+  PinSlots(std::move(slots), task->function->uses_all_replicas,
+           runs_with_pin ? task.get() : nullptr,
+           [this, task, runs_with_pin](std::vector<std::string> outputs) {
+             const Version version = step_context_.view->GetVersion();
+             if (min_version_ > version) return ChooseView();
+             if (runs_with_pin && AreAtVersion(pinned_replicas_, version)) {
+               return ContinueSteps(task, std::move(outputs));
+             }
+             BuildRequest(task);
+           });
 }
 
 void QueryRunner::BuildRequest(const std::shared_ptr<const SlotTask>& task) {
   context_.RunWork(
-      steps_->IsSmall() && AreAtVersion(pinned_replicas_, step_context_.view->GetVersion()), Lane::kQueryStep,
+      steps_->IsSmall() && AreAtVersion(pinned_replicas_, step_context_.view->GetVersion()),
+      Lane::kQueryStep,
       [context = step_context_, task, replicas = pinned_replicas_, has_labels = has_labels_] {
         return BuildTaskRequest(context, *task, replicas, has_labels);
       },
@@ -189,8 +207,12 @@ void QueryRunner::FinishTask(const std::shared_ptr<const SlotTask>& task, SlotCa
   std::erase_if(pinned_replicas_,
                 [&](const auto& replica) { return task->inputs.contains(Slot(replica.slot())); });
   std::ranges::move(result.replicas, std::back_inserter(pinned_replicas_));
-  RunStep([steps = steps_, context = step_context_, task,
-           outputs = std::move(result.outputs)]() mutable {
+  ContinueSteps(task, std::move(result.outputs));
+}
+
+void QueryRunner::ContinueSteps(const std::shared_ptr<const SlotTask>& task,
+                                std::vector<std::string> outputs) {
+  RunStep([steps = steps_, context = step_context_, task, outputs = std::move(outputs)]() mutable {
     return steps->ContinueQuery(
         context, CombineOutputs(*task->function, task->shared_input, std::move(outputs)));
   });

@@ -29,7 +29,10 @@ class QueryRunner {
   void StartCall(wire::SlotRequest request, std::vector<Slot> slots, const SlotCallOptions& options,
                  Callback<SlotCallResult> callback);
   void EndCall();
-  void PinSlots(std::vector<Slot> slots, bool uses_all_replicas, Task on_pinned);
+  // With `small_task`, the snapshots that are at the view's version run it, and `on_pinned` gets
+  // their outputs.
+  void PinSlots(std::vector<Slot> slots, bool uses_all_replicas, const SlotTask* small_task,
+                std::function<void(std::vector<std::string>)> on_pinned);
   // Starts the steps with a view at `min_version_`.
   void ChooseView();
   void RunStep(std::function<std::optional<SlotTask>()> step);
@@ -37,6 +40,7 @@ class QueryRunner {
   void BuildRequest(const std::shared_ptr<const SlotTask>& task);
   void SendTask(const std::shared_ptr<const SlotTask>& task, wire::SlotRequest request);
   void FinishTask(const std::shared_ptr<const SlotTask>& task, SlotCallResult result);
+  void ContinueSteps(const std::shared_ptr<const SlotTask>& task, std::vector<std::string> outputs);
   void CompleteQuery(Result<Version> result) {
     std::exchange(callback_, nullptr)(std::move(result));
   }

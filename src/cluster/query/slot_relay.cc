@@ -98,7 +98,8 @@ void SlotRelay::ForwardReplies(uint64_t call_id) {
     return CombineOutputs(GetSlotFunction(request->function()), request->shared_input(),
                           std::move(outputs));
   };
-  context_.RunWork(byte_count <= kMaxSmallMergeBytes, Lane::kCompute, std::move(combine), std::move(send_reply));
+  context_.RunWork(byte_count <= kMaxSmallMergeBytes, Lane::kCompute, std::move(combine),
+                   std::move(send_reply));
 }
 
 void SlotRelay::SendFinalReply(NodeId origin, wire::SlotReply reply) {

@@ -41,15 +41,16 @@ void SlotServer::PinSlots(const ReplyRoute& route, const wire::SlotRequest& requ
   message.mutable_cluster()->mutable_take_snapshots();
   context_.rpc.Call(
       {context_.runtime.GetAddress().node, ServiceKind::kShard}, std::move(message),
-      kSlotRoundTimeout,
-      [this, orders, nonce, id = request.snapshot_id()](const Result<wire::Message>& reply) {
+      kSlotRoundTimeout, [this, orders, nonce, request](const Result<wire::Message>& reply) {
         for (const auto& order : orders) {
-          FinishPin({id, order->slot}, nonce, reply ? std::move(order->snapshot) : nullptr);
+          FinishPin(request, order->slot, nonce, reply ? std::move(order->snapshot) : nullptr);
         }
       });
 }
 
-void SlotServer::FinishPin(SlotKey key, uint64_t nonce, std::shared_ptr<SlotSnapshot> snapshot) {
+void SlotServer::FinishPin(const wire::SlotRequest& request, Slot slot, uint64_t nonce,
+                           std::shared_ptr<SlotSnapshot> snapshot) {
+  const SlotKey key(request.snapshot_id(), slot);
   const auto entry = pinned_slots_.find(key);
   if (entry == pinned_slots_.end() || entry->second.nonce != nonce) return;
   uint64_t byte_count = 0;
@@ -58,11 +59,18 @@ void SlotServer::FinishPin(SlotKey key, uint64_t nonce, std::shared_ptr<SlotSnap
     if (other.snapshot && other_key.first != key.first) byte_count += other.snapshot->byte_count();
   }
   if (!snapshot) {
-    RefuseRequest(entry->second.route, key.second, wire::UNAVAILABLE, "the replica is loading");
+    RefuseRequest(entry->second.route, slot, wire::UNAVAILABLE, "the replica is loading");
   } else if (!context_.FitsBudget(byte_count, context_.budgets.snapshot_bytes)) {
-    RefuseRequest(entry->second.route, key.second, wire::OVERLOADED,
+    RefuseRequest(entry->second.route, slot, wire::OVERLOADED,
                   fmt::format("other queries hold {} bytes of snapshots", byte_count));
   } else {
+    const std::string& input =
+        std::ranges::find(request.targets(), slot.value, &wire::SlotRequest::Target::slot)->input();
+    if (!input.empty() && snapshot->initial_state().version() == request.version()) {
+      // No lane has the snapshot yet, so it needs no lock.
+      entry->second.output = GetSlotFunction(request.function())
+                                 .run(*snapshot, request.shared_input(), input, context_.runtime);
+    }
     entry->second.snapshot = std::move(snapshot);
     return ReportPin(entry->second);
   }
@@ -73,7 +81,8 @@ void SlotServer::ReportPin(const PinnedSlot& pinned) {
   wire::SlotReply::Replica replica;
   *replica.mutable_snapshot() = pinned.snapshot->initial_state();
   replica.mutable_snapshot()->set_nonce(pinned.nonce);
-  SendReply(pinned.route, pinned.snapshot->slot(), wire::SlotReply::FINISHED, std::move(replica));
+  SendReply(pinned.route, pinned.snapshot->slot(), wire::SlotReply::FINISHED, std::move(replica),
+            pinned.output);
 }
 
 void SlotServer::RunTask(const ReplyRoute& route,
@@ -154,7 +163,8 @@ void SlotServer::ReleaseSnapshots(const std::function<bool(const PinnedSlot&)>& 
     return true;
   });
   if (snapshots.empty()) return;
-  context_.runtime.RunInBackground(Lane::kQuery, [snapshots = std::move(snapshots)] {}, [] {});
+  context_.runtime.RunInBackground(
+      Lane::kQuery, [snapshots = std::move(snapshots)] {}, [] {});
 }
 
 void SlotServer::SendReply(const ReplyRoute& route, Slot slot, wire::SlotReply::State state,

@@ -26,10 +26,12 @@ class SlotServer {
     TimePoint expiry_time;
     ReplyRoute route;                        // Of the latest PIN.
     std::shared_ptr<SlotSnapshot> snapshot;  // Null until the shard service has taken it.
+    std::string output;  // Of the task that came with the first PIN, if that has run.
   };
 
   void PinSlots(const ReplyRoute& route, const wire::SlotRequest& request);
-  void FinishPin(SlotKey key, uint64_t nonce, std::shared_ptr<SlotSnapshot> snapshot);
+  void FinishPin(const wire::SlotRequest& request, Slot slot, uint64_t nonce,
+                 std::shared_ptr<SlotSnapshot> snapshot);
   void ReportPin(const PinnedSlot& pinned);
   void RunTask(const ReplyRoute& route, const std::shared_ptr<const wire::SlotRequest>& request,
                const wire::SlotRequest::Target& target);

@@ -67,6 +67,7 @@ class SnapshotSteps {
   // unless a replica fails. Otherwise they are taken when a task needs them.
   virtual bool PinsSlotsFirst() const { return false; }
   // If true, the steps, the results and each task without labels take only microseconds.
+  // Such a task must have an input for each of its slots.
   virtual bool IsSmall() const { return false; }
 };
 
