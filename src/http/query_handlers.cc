@@ -203,8 +203,10 @@ HandlerResult HandleQueries(Connection& connection, Request& request) {
     co_return MakeErrorResponse(*error);
   }
   const bool is_bulk = batch->queries.size() >= kMinBulkQueryCount;
-  const ReadOptions options{batch->min_version, batch->consistency.value_or(Consistency::kLinearizable)};
-  const auto results = co_await AnswerBatch(connection, std::move(batch->queries), options, is_bulk);
+  const ReadOptions options{batch->min_version,
+                            batch->consistency.value_or(Consistency::kLinearizable)};
+  const auto results =
+      co_await AnswerBatch(connection, std::move(batch->queries), options, is_bulk);
   if (!results) co_return MakeErrorResponse(results.error());
 
   auto body = co_await connection.RunWork<std::string>(

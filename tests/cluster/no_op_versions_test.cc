@@ -27,8 +27,10 @@ SnapshotContext MakeContext(uint64_t first_version, uint64_t last_version) {
         UpdateRecord{Version(version - 1), Version(version), std::move(encoded_updates)})};
     epochs->AddEpoch(std::make_shared<const CommittedEpoch>(std::move(epoch)));
   }
-  SnapshotContext context{Forest::Build({}, Epoch(last_version), Version(last_version))->GetView(), epochs};
-  for (uint32_t index = 0; index < kSlotCount; ++index) context.slots.emplace_back(index, kSlotCount);
+  SnapshotContext context{Forest::Build({}, Epoch(last_version), Version(last_version))->GetView(),
+                          epochs};
+  for (uint32_t index = 0; index < kSlotCount; ++index)
+    context.slots.emplace_back(index, kSlotCount);
   return context;
 }
 
@@ -81,7 +83,8 @@ TEST(NoOpVersionsTest, ReportsAHistoryThatHasNeitherEndOfABatch) {
   replica.mutable_snapshot()->set_version(80);
   const auto count_targets = [&](const SnapshotContext& context) {
     const auto task = NoOpVersionsQuery({Version(21), Version(60)}).StartQuery(context);
-    return BuildTaskRequest(context, task.value(), {&replica, 1}, /*has_labels=*/false).targets_size();
+    return BuildTaskRequest(context, task.value(), {&replica, 1}, /*has_labels=*/false)
+        .targets_size();
   };
   EXPECT_EQ(count_targets(MakeContext(20, 70)), 0);
   EXPECT_EQ(count_targets(MakeContext(20, 80)), 1);

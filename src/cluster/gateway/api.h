@@ -41,7 +41,7 @@ struct ClusterStatus {
   bool is_healthy = false;  // Every role has all its replicas, and they are serving now.
   LogBounds bounds;
   std::vector<ServiceStatus> services;
-  std::string outage_cause;  // Unless it is available.
+  std::string outage_cause;           // Unless it is available.
   std::vector<std::string> problems;  // Each with its remedy.
 };
 

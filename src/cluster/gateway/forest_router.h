@@ -38,7 +38,8 @@ class ForestRouter {
 
   // The replicas that this node reads from, in order of preference.
   std::vector<NodeId> ListForests() const;
-  ReplyAction ReviewReply(const std::shared_ptr<OpenRead>& read, NodeId node, const Result<wire::Message>& reply);
+  ReplyAction ReviewReply(const std::shared_ptr<OpenRead>& read, NodeId node,
+                          const Result<wire::Message>& reply);
   // A serving replica that has not reported a truncation.
   std::optional<NodeId> FindPossibleSource(const OpenRead& read) const;
   Error ExplainFailure(const OpenRead& read, Error error) const;

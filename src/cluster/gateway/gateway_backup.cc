@@ -101,9 +101,12 @@ void ForwardTransfer(Member& member, const wire::BackupRequest::Transfer& transf
   const Address source{transfer.node(), ServiceKind::kShard};
   wire::Message message;
   wire::CheckpointMessage& request = *message.mutable_checkpoint() = transfer.message();
-  if (request.has_open()) request.mutable_open()->set_name(GetSlotCheckpointName(GetSlot(member.placement(), transfer.slot_index())));
+  if (request.has_open())
+    request.mutable_open()->set_name(
+        GetSlotCheckpointName(GetSlot(member.placement(), transfer.slot_index())));
   if (!request.has_close()) {
-    return member.rpc().Call(source, std::move(message), member.timeouts().GetBackupBlockTimeout(), handle_reply);
+    return member.rpc().Call(source, std::move(message), member.timeouts().GetBackupBlockTimeout(),
+                             handle_reply);
   }
   member.runtime().Send(source, std::move(message));
   handle_reply(wire::Message());

@@ -73,7 +73,8 @@ std::optional<SlotTask> LinkDetailsQuery::StartQuery(const SnapshotContext& cont
   }
   for (const TreeLink& cut : cuts.links) {
     if (IsVirtual(cut.link)) continue;
-    lookups[context.GetSlot(cut.link.id)].mutable_cut_link_ids()->append(AsBytes(std::array{cut.link.id}));
+    lookups[context.GetSlot(cut.link.id)].mutable_cut_link_ids()->append(
+        AsBytes(std::array{cut.link.id}));
   }
   SlotTask task = cuts.links.empty()
                       ? SlotTask{&kFindLinksFunction}

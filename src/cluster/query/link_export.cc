@@ -46,8 +46,9 @@ Result<std::string> LinkExport::TakePage(uint64_t offset) {
   if (error_) return *error_;
   if (offset < buffer_offset_) StartPass();
   if (!link_count_ && !count_call_) {
-    count_call_ = CallSlots(kCountLinksFunction, {unfinished_slots_.begin(), unfinished_slots_.end()}, "",
-                            std::bind_front(&LinkExport::HandleLinkCounts, this));
+    count_call_ =
+        CallSlots(kCountLinksFunction, {unfinished_slots_.begin(), unfinished_slots_.end()}, "",
+                  std::bind_front(&LinkExport::HandleLinkCounts, this));
   }
   const auto take_links = [this](uint64_t max_link_count) {
     std::string links = buffer_.substr(0, max_link_count * sizeof(Link));
@@ -92,8 +93,9 @@ void LinkExport::RequestPages() {
   }
 }
 
-std::unique_ptr<SlotCall> LinkExport::CallSlots(const SlotFunction& function, std::vector<Slot> slots,
-                                                std::string_view input, Callback<SlotCallResult> callback) {
+std::unique_ptr<SlotCall> LinkExport::CallSlots(const SlotFunction& function,
+                                                std::vector<Slot> slots, std::string_view input,
+                                                Callback<SlotCallResult> callback) {
   wire::SlotRequest request;
   request.set_action(wire::SlotRequest::RUN);
   request.set_snapshot_id(snapshot_id_);

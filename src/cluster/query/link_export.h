@@ -18,7 +18,8 @@ inline constexpr Duration kLinkExportLease = std::chrono::seconds(30);
 // Destroying it releases the snapshots.
 class LinkExport {
  public:
-  // `on_progress` runs when a reply has arrived or the export has failed. It may destroy the export.
+  // `on_progress` runs when a reply has arrived or the export has failed. It may destroy the
+  // export.
   LinkExport(QueryContext& context, SlotClient& client, const wire::PinnedSnapshots& snapshots,
              Task on_progress);
   ~LinkExport() { RenewSnapshots(Duration(0), /*relay_rank=*/0); }

@@ -158,7 +158,8 @@ void ForestReadServer::AnswerPath(const Caller& caller, const SharedView& view,
   const bool is_short = query.max_link_count <= kMaxShortPathLinkCount;
   size_t& path_count = is_short ? short_path_count_ : long_path_count_;
   if (path_count >= (is_short ? kMaxShortPathCount : kMaxLongPathCount)) {
-    return context_.SendAnswer(caller, MakeOverloadError(fmt::format("{} pending paths", path_count)));
+    return context_.SendAnswer(caller,
+                               MakeOverloadError(fmt::format("{} pending paths", path_count)));
   }
   ++path_count;
   context_.ComputeOnLane(
@@ -196,7 +197,8 @@ void ForestReadServer::SendExportPage(const Caller& caller, const SharedView& vi
       [view, offset = cursor.offset(), max_link_count] {
         return ReadExportPage(*view, offset, max_link_count);
       },
-      [this, caller, view, known_id = cursor.export_id(), keeps_view = cursor.keeps_view()](wire::ClusterMessage answer) {
+      [this, caller, view, known_id = cursor.export_id(),
+       keeps_view = cursor.keeps_view()](wire::ClusterMessage answer) {
         if (answer.export_reply().has_next()) {
           const Result<uint64_t> export_id = known_id != 0 ? known_id : PinExport(view);
           if (!export_id) return context_.SendAnswer(caller, export_id.error());

@@ -41,8 +41,8 @@ class ForestReadServer {
   AnalysisServer analysis_server_;
   uint64_t waiting_bytes_ = 0;
   uint64_t pending_query_bytes_ = 0;  // On the query lane.
-  size_t short_path_count_ = 0;  // On Lane::kQuery.
-  size_t long_path_count_ = 0;   // On Lane::kLongPath.
+  size_t short_path_count_ = 0;       // On Lane::kQuery.
+  size_t long_path_count_ = 0;        // On Lane::kLongPath.
   std::map<uint64_t, PinnedExport> exports_;
   bool is_expiry_scheduled_ = false;
 };

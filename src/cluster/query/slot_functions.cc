@@ -11,8 +11,8 @@ namespace spantree {
 namespace {
 
 constexpr std::array kFunctions = {
-    &kFindLinksFunction,   &kFindReplacementsFunction, &kFindNoOpsFunction,
-    &kSelectLinksFunction, &kReadLinkPageFunction,     &kWhatIfFunction, &kCountLinksFunction,
+    &kFindLinksFunction,    &kFindReplacementsFunction, &kFindNoOpsFunction,  &kSelectLinksFunction,
+    &kReadLinkPageFunction, &kWhatIfFunction,           &kCountLinksFunction,
 };
 
 }  // namespace
