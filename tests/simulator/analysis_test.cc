@@ -134,6 +134,9 @@ TEST(AnalysisTest, LookupDoesNotWaitForASearch) {
 
 TEST(AnalysisTest, OnlyASmallLookupRunsWithItsPin) {
   Scenario scenario(MakeConfig(), /*seed=*/1, {.site_count = 10, .link_count = 80});
+  const auto graph = scenario.Await<TreeSnapshot>(
+      [&](auto callback) { scenario.client().ExportLinks(0, {}, std::nullopt, callback); });
+  ASSERT_TRUE(graph);
   scenario.world().RunFor(1s);
   int run_count = 0;
   scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
@@ -142,8 +145,8 @@ TEST(AnalysisTest, OnlyASmallLookupRunsWithItsPin) {
   });
   LinksQuery query;
   int non_tree_count = 0;
-  for (uint64_t link_id = 0; link_id < 80; ++link_id) {
-    const auto result = AwaitAnswer(scenario, LinksQuery{{LinkId(link_id)}});
+  for (const auto& [link_id, link] : graph->links) {
+    const auto result = AwaitAnswer(scenario, LinksQuery{{link_id}});
     ASSERT_TRUE(result);
     non_tree_count += result->links[0].link && !result->links[0].in_tree ? 1 : 0;
     query.link_ids.emplace_back(link_id);
