@@ -25,6 +25,8 @@ class SiteNameClient {
   void AddNewNames(const SiteNameTable& names, bool needs_check);
   // Returns the lines of the added names that `rows` use, and that no earlier call has returned.
   std::string TakeUnsentNames(const SiteNameTable& names, std::span<const Update> rows);
+  // Later results have these names, whether or not they are stored.
+  void AddKnownNames(const SiteNameTable& names) { fetched_names_.AddLines(names.lines()); }
   // The result has at least the stored names of `ids`.
   const SiteNameTable& FetchNames(std::vector<SiteId> ids);
   const SiteNameTable& FetchNamesOfChange(const TreeChange& change) {

@@ -64,8 +64,9 @@ void PrintWhatIf(ClientCommand& command, const ImportOptions& options, bool prin
 
   SiteNameTable names;
   if (!prints_site_ids) {
+    // The lookup of a name that is not stored would need the log's majority.
+    stored_names.AddKnownNames(input_names.table());
     names = stored_names.FetchNamesOfChange(result.change);
-    names.AddLines(input_names.table().lines());
   }
   WriteOutput(command.is_json() ? InsertSiteNames(FormatWhatIf(result), names)
                                 : DescribeWhatIf(result, names));

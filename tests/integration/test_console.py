@@ -288,7 +288,7 @@ def test_answers_of_a_replaced_cluster_are_cleared(start_cluster, browser):
     cluster.client.fetch_json("/v1/updates", {"updates": [update]})
     browser.wait_for_text("#total-cost .value", "77")
     assert browser.read_texts("#answer") == [""]
-    assert "added\t1\t10\t20\t1" not in browser.read_texts("#change-rows")[0]
+    assert "entered\t1\t10\t20\t1" not in browser.read_texts("#change-rows")[0]
 
 
 def test_answers_and_rates_are_cleared_after_a_forced_recovery(start_cluster, browser, tmp_path):
@@ -308,7 +308,7 @@ def test_answers_and_rates_are_cleared_after_a_forced_recovery(start_cluster, br
     cluster.recover_nodes([0])
     browser.wait_for_text("#total-cost", "2 sites")
     assert browser.read_texts("#answer") == [""]
-    assert "added\t2" not in browser.read_texts("#change-rows")[0]
+    assert "entered\t2" not in browser.read_texts("#change-rows")[0]
     browser.wait_for_text("#update-rate .value", "0")
     assert float(browser.read_texts("#update-rate .maximum")[0].replace(",", "")) < 10
 

@@ -70,4 +70,6 @@ def encode_read(queries: list[Query], min_version: int | None, is_local: bool) -
         target += f"{'&' if '?' in target else '?'}min_version={min_version}"
     if is_local:
         target += f"{'&' if '?' in target else '?'}consistency=local"
+    if query_type == "what_if":
+        return HttpRequest(target, body, "text/csv")
     return HttpRequest(target, body)
