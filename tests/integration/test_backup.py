@@ -142,6 +142,11 @@ def test_damaged_checkpoint_is_taken_from_another_replica(start_cluster, tmp_pat
     source = start_cluster(3, "--checkpoint-interval", "0.1")
     source.import_random_graph()
     wait_until(lambda: get_status_field(source, "truncated_version") > 0, "the log is truncated")
+    # Otherwise the scrub would repair the files before the backup reads them.
+    source.stop()
+    source.flags = ("--checkpoint-interval", "600")
+    source.start()
+    wait_until(lambda: get_status_field(source, "healthy"), "all replicas serve")
     for node in source.nodes[:2]:
         paths = list(Path(node["data_dir"]).glob("*/slot-*.checkpoint"))
         assert paths
