@@ -38,8 +38,8 @@ bool RoutingTree::IsParentFailed(size_t index) const {
 std::optional<Address> RoutingTree::ChooseParent() const {
   const std::vector<NodeId>& parents = position_.parents;
   if (runtime_.GetTime() < parent_role_end_time_ || bypasses_parents_) return std::nullopt;
-  const size_t first_index =
-      avoided_parent_ && parents.size() > 1 ? fallback_count_ % (parents.size() - 1) + 1 : 0;
+  const auto second_parent = std::ranges::find(parents, second_parent_);
+  const size_t first_index = second_parent == parents.end() ? 0 : second_parent - parents.begin();
   size_t failed_count = 0;
   for (size_t index = first_index; index < parents.size(); ++index) {
     if (parents[index] == avoided_parent_) continue;
@@ -176,11 +176,15 @@ void RoutingTree::RecordBatchOutcome(std::optional<Address> parent, TimePoint se
     bypasses_parents_ = true;
   } else {
     avoided_parent_ = parent->node;
+    std::vector<NodeId> others = position_.parents;
+    std::erase(others, parent->node);
+    if (!others.empty()) second_parent_ = others[fallback_count_ % others.size()];
   }
 }
 
 void RoutingTree::ResetFallback() {
   avoided_parent_.reset();
+  second_parent_.reset();
   bypasses_parents_ = false;
 }
 

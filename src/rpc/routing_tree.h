@@ -68,8 +68,9 @@ class RoutingTree {
   const RootCaller call_root_;
   std::optional<RouteFailure> route_failure_;
   std::optional<NodeId> avoided_parent_;  // The first that ran but reached no leader.
-  bool bypasses_parents_ = false;         // A second parent has reached no leader either.
-  size_t fallback_count_ = 0;  // How often the root has failed too. It selects the second parent.
+  std::optional<NodeId> second_parent_;   // It replaces `avoided_parent_`.
+  bool bypasses_parents_ = false;         // `second_parent_` has reached no leader either.
+  size_t fallback_count_ = 0;  // How often the root has failed too. It selects `second_parent_`.
   std::set<NodeId> replying_parents_;  // Those that have forwarded a reply to this node.
   // Until then this node has children, and so no parent: different maps could form a cycle.
   TimePoint parent_role_end_time_ = TimePoint::min();

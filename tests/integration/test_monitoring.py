@@ -86,7 +86,6 @@ def test_each_alert_fires_for_its_fault_and_no_other(tmp_path):
     run_promtool("test", "rules", test_path)
 
 
-<<<<<<< HEAD
 def test_disk_reserve_includes_the_minimum_and_the_next_checkpoints(start_cluster):
     cluster = start_cluster(1, "--min-free-disk", "100MiB")
     cluster.write_random_updates()
@@ -97,8 +96,8 @@ def test_disk_reserve_includes_the_minimum_and_the_next_checkpoints(start_cluste
         )
 
     wait_until(lambda: 0 < get_checkpoint_reserve() < 50 << 20, "the checkpoints are reserved")
-||||||| parent of 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
-=======
+
+
 def test_status_node_list_and_metrics_show_the_software_version(start_cluster):
     cluster = start_cluster(3)
     version = re.search(r"VERSION ([\d.]+) LANG", (REPOSITORY / "CMakeLists.txt").read_text())[1]
@@ -108,7 +107,6 @@ def test_status_node_list_and_metrics_show_the_software_version(start_cluster):
         assert cluster.run_client_command(*arguments).stdout.count(f" {version}\n") == row_count
     sample_name = f'spantree_node_info{{software_version="{version}"}}'
     assert [fetch_samples(each)[sample_name] for each in cluster.endpoints] == [1, 1, 1]
->>>>>>> 2e6505c (Keep the unreleased epoch state machine, relays, slot splits and what-if)
 
 
 def test_metrics_are_valid_complete_and_outlast_the_leader(start_cluster):

@@ -207,6 +207,23 @@ TEST_F(HubTest, NodeLeavesHubThatCannotReachTheLog) {
   }
 }
 
+// The failure monitor finds no fault, since only the requests to the log services are lost.
+TEST_F(HubTest, NodeFindsTheOnlyHubWhoseRequestsReachTheLog) {
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const NodeId sender = envelope.sender.node;
+    const bool is_cut_off =
+        sender == kFirstShard || (sender != hubs[2] && std::ranges::count(hubs, sender) > 0);
+    return is_cut_off && envelope.destination.service == ServiceKind::kLog ? Verdict::kDrop
+                                                                           : Verdict::kDeliver;
+  });
+  scenario.world().RunFor(20s);
+  for (int step = 0; step < 20; ++step) {
+    const auto versions = scenario.WriteOnce(kFirstShard, scenario.generator().DrawUpdates());
+    ASSERT_TRUE(versions) << "step " << step << ": " << versions.error().message;
+    scenario.world().RunFor(200ms);
+  }
+}
+
 TEST_F(HubTest, ChunksBypassTheHubOnlyDuringAnImport) {
   ClusterConfig config = MakeConfig();
   config.options.log.relay.min_proposal_bytes = 1;
