@@ -134,8 +134,9 @@ TEST(AnalysisTest, LookupDoesNotWaitForASearch) {
 
 TEST(AnalysisTest, OnlyASmallLookupRunsWithItsPin) {
   Scenario scenario(MakeConfig(), /*seed=*/1, {.site_count = 10, .link_count = 80});
-  const auto graph = scenario.Await<TreeSnapshot>(
-      [&](auto callback) { scenario.client().ExportLinks(0, {}, std::nullopt, callback); });
+  const auto graph = scenario.Await<TreeSnapshot>([&](auto callback) {
+    scenario.client().ExportLinks(0, {}, std::nullopt, std::move(callback));
+  });
   ASSERT_TRUE(graph);
   scenario.world().RunFor(1s);
   int run_count = 0;

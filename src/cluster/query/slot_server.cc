@@ -163,8 +163,7 @@ void SlotServer::ReleaseSnapshots(const std::function<bool(const PinnedSlot&)>& 
     return true;
   });
   if (snapshots.empty()) return;
-  context_.runtime.RunInBackground(
-      Lane::kQuery, [snapshots = std::move(snapshots)] {}, [] {});
+  context_.runtime.RunInBackground(Lane::kQuery, [snapshots = std::move(snapshots)] {}, [] {});
 }
 
 void SlotServer::SendReply(const ReplyRoute& route, Slot slot, wire::SlotReply::State state,
