@@ -306,6 +306,8 @@ fastest read replica, never to the last one, and a dropped node is not assigned 
 | `PausedCoordinatorOfLargeEpochIsReplacedSoon` waits for the acknowledgement | Stricter: it checked only that the successor sent a delta, within the same 600 ms |
 | `LargeDeltaIsRelayedOnlyToCellsAndOmittedByTheLog` becomes `LargeDeltaIsBroadcastInStripesAndOmittedByTheLog` | The policy changed on purpose |
 | `AttemptTest` is deleted | Coverage and late slots moved to `ScatterGather`, whose tests have them |
+| `ReplayMemoryTest` delays only the two compaction lanes by up to 2 s, instead of every lane | Deltas are now applied on lanes too. With all of them delayed, the replay was slow whether or not it waited for a rebuild, and took over 100 s. The limits are unchanged, and the test fails without the wait |
+| The mutation `prepared_delta_not_compared` runs with `--competing-deltas` | Replicas now commit a prepared delta themselves, so only 3 of 2,000 default seeds discard one, against 308 with that flag |
 | The tests of epochs on uncommitted deltas are deleted | [That mechanism was left out](speculative-epochs.md#why-speculation-was-left-out). `CellTest` and `CoordinatorTest` now assert that nothing runs on such a delta |
 
 ## Unused functions
