@@ -106,3 +106,18 @@ At first its heartbeat also released the waiting entries. But a majority check p
 with syncs of 9 ms. Without that they take at most 125, and an entry waits for at most two syncs.
 
 The more frequent commits exposed a defect: a hub shared read index requests only among nodes with equal history stamps.
+
+## Combining it with the later write path
+
+The measurements above precede the majority check, write effects, commit records and memory admission. They were not repeated for these changes.
+
+| Finding | Change | Rejected |
+|---|---|---|
+| The leader puts a write's effects before its updates, so the entry no longer equals the client's stream. Every request of an import job has effects. | A reference replaces only the body, and the prefix travels in the append request. The leader and each receiver hash such a body once more to find its reference. | Streaming the whole entry again: a second copy for every member. |
+| A commit record follows each write of a bulk run. The throttle asked whether the last entry is in a run, so it never held one: in the simulator a paused subscriber got 5.8 MB inline. | It asks for the last update. | |
+| A fetch timed out below 10 MB/s. | It continues while bytes arrive. A dead source is also noticed sooner, within 0.6 s for any size. | A lower assumed bandwidth: a dead source would block its queue for up to 32 s. |
+| The messages that await their chunks had no limit. | 16 MiB per service. | |
+| A chunk cache of 64 MiB per service exceeds the margin of a full node of 256 MiB. | It takes 1/64 of the memory limit. A client streams only what the smallest member can assemble. | |
+| With a sync latency of 400 ms, the election of a handover outlasted the refusal timeout of 0.4 s, and writes failed. | A call waits for up to 1.5 s while a majority answers. | The former 1.4 s for all calls: a minority would refuse a second later. |
+| A small write overtakes the delayed ones, and then waits at most 500 ms for those of its session. | It releases them. | Releasing all: any small write would end the throttling. |
+| The gateway told the leader whether a request contains a put. Admission needs their count. | The leader counts them from the column of operations. | |

@@ -10,6 +10,12 @@ constexpr uint64_t kEndMarginFactor = 2;
 
 }  // namespace
 
+bool EndsInBulkRun(const RaftLog& log, const LogHeader& last) {
+  if (last.version <= last.epoch_version) return false;
+  const LogIndex index = FindFirstIndexAfter(log, Version(last.version.value - 1));
+  return index <= last.index && GetLogHeader(log, index).bulk_role != BulkRole::kNone;
+}
+
 BulkAdmission::BulkAdmission(const RaftLog& log, const LogState& committed,
                              const LogOptions& options, FileSystem& file_system)
     : log_(log), committed_(committed), options_(options), file_system_(file_system) {

@@ -14,6 +14,10 @@ namespace spantree {
 // Starts the delta of a bulk run. It is no format version of forest/delta.h.
 inline constexpr char kBulkDeltaMarker = '\xff';
 
+// True if the last update through the entry `last` is in a bulk run, and has no epoch. Commands,
+// such as commit records, may follow that update.
+bool EndsInBulkRun(const RaftLog& log, const LogHeader& last);
+
 class BulkAdmission {
  public:
   // The references must outlive it.

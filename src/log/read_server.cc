@@ -1,5 +1,6 @@
 #include "log/read_server.h"
 
+#include "log/bulk_admission.h"
 #include "log/version_gap.h"
 
 namespace spantree {
@@ -190,7 +191,7 @@ void ReadServer::LoadAndSendEntries(const Read& read, std::vector<Entry> entries
 void ReadServer::RecordLaggingReader(const Read& read, Version version) {
   const LogHeader& last = committed_.last_header();
   const NodeId own_node = rpc_.runtime().GetAddress().node;
-  if (last.bulk_role == BulkRole::kNone || last.version - version > kMaxAwaitedReaderLag ||
+  if (!EndsInBulkRun(raft_.log(), last) || last.version - version > kMaxAwaitedReaderLag ||
       read.caller.address.node == own_node) {
     return;
   }

@@ -1,6 +1,6 @@
 #include "log/write_throttle.h"
 
-#include "log/log_header.h"
+#include "log/bulk_admission.h"
 
 namespace spantree {
 namespace {
@@ -41,7 +41,7 @@ bool WriteThrottle::IsSubscriberLeavingRun() {
   const LogHeader last = GetLastLogHeader(raft_.log());
   // The members can still refer to this many puts.
   const uint64_t max_unread_count = exchange_.options().GetMaxStreamBytes() / kMaxStreamBytesPerPut;
-  if (last.bulk_role == BulkRole::kNone || last.version.value < max_unread_count) return false;
+  if (!EndsInBulkRun(raft_.log(), last) || last.version.value < max_unread_count) return false;
   return std::ranges::any_of(
       subscribers_.ListSubscribersBefore(last.version.value - max_unread_count, runtime_.GetTime()),
       [this](NodeId node) { return !monitor_.IsFailed(node); });

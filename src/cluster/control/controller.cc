@@ -13,6 +13,10 @@ namespace {
 
 // The entries of a retained log stay within the memory that a node keeps free.
 constexpr uint64_t kMemoryPerRetainedByte = 32;
+// Until a requested truncation, they may also use the reserve for an epoch.
+constexpr uint64_t kMemoryPerUntruncatedByte = 8;
+// No process runs in less, so a lower limit would only cause needless checkpoints.
+constexpr uint64_t kMinLogMemoryBytes = 64 << 20;
 // A leader with outages sends a notice in every report interval.
 constexpr int kMaxIntervalsWithoutNotice = 8;
 // Above the round trip and the silence after which a running leader steps down.
@@ -104,7 +108,8 @@ void Controller::HandleReports(const Caller& caller, wire::ReportBatch& batch) {
   reply.set_last_epoch_version(bounds.last_epoch_version.value);
   if (health_ && !health_->wait_reason.empty()) reply.set_wait_reason(health_->wait_reason);
   reply.set_is_log_full(status.is_full);
-  if (status.is_between_bulk_runs) reply.set_required_checkpoint_version(bounds.last_version.value);
+  reply.set_required_checkpoint_version(
+      (status.is_between_bulk_runs ? bounds.last_version : required_checkpoint_version_).value);
   reply.set_site_name_bytes(status.site_name_bytes);
   reply.set_has_recent_majority(status.majority_time > rpc_.runtime().GetTime() - kMaxMajorityAge);
   for (const NodeId node : reports_.placement().forest().nodes()) {
@@ -239,13 +244,14 @@ void Controller::UpdateLogRetention() {
   const std::optional<NodeId> retained_node = reconciler_.retained_node();
   log_.SetLogRetained(retained_node.has_value());
   const LogStatus status = log_.GetStatus();
-  const auto lacks_memory = [&](const wire::NodeInfo& node) {
-    return IsLogMember(log_.GetMembers(), node.id()) &&
-           node.memory_bytes() < status.entry_header_bytes * kMemoryPerRetainedByte;
-  };
-  if (!retained_node ||
-      !(status.is_full || std::ranges::any_of(reports_.placement().nodes(), lacks_memory))) {
-    return log_.SetWriteRefusal(std::nullopt);
+  uint64_t memory_bytes = UINT64_MAX;
+  for (const NodeId member : ListLogMembers(log_.GetMembers())) {
+    const wire::NodeInfo* node = FindNode(reports_.placement(), member);
+    if (node) memory_bytes = std::min(memory_bytes, node->memory_bytes());
+  }
+  const bool lacks_memory = memory_bytes < status.entry_header_bytes * kMemoryPerRetainedByte;
+  if (!retained_node || !(status.is_full || lacks_memory)) {
+    return LimitLogMemory(status.entry_header_bytes, std::max(memory_bytes, kMinLogMemoryBytes));
   }
   log_.SetWriteRefusal(Error{
       wire::DISK_FULL,
@@ -253,6 +259,23 @@ void Controller::UpdateLogRetention() {
                   "replace a failed slot replica of node {}; start or repair that node, or add a "
                   "shard node",
                   status.is_full ? "disk" : "memory", *retained_node)});
+}
+
+// Small writes and their effects can fill the memory within one checkpoint interval.
+void Controller::LimitLogMemory(uint64_t entry_bytes, uint64_t memory_bytes) {
+  const LogBounds bounds = log_.GetBounds();
+  // While one replica delays the truncation, the others do not repeat their checkpoints.
+  if (entry_bytes > memory_bytes / kMemoryPerRetainedByte &&
+      bounds.truncated_version >= required_checkpoint_version_) {
+    required_checkpoint_version_ = bounds.last_epoch_version;
+  }
+  const uint64_t max_bytes = memory_bytes / kMemoryPerUntruncatedByte;
+  if (entry_bytes <= max_bytes) return log_.SetWriteRefusal(std::nullopt);
+  log_.SetWriteRefusal(
+      Error{wire::OVERLOADED,
+            fmt::format("the log's entries take {} bytes of memory, more than the limit of {}; it "
+                        "awaits every replica's checkpoint of version {}",
+                        entry_bytes, max_bytes, required_checkpoint_version_)});
 }
 
 void Controller::UpdateLeavingNodes() {

@@ -51,6 +51,7 @@ class Controller {
   void ApplyOutages();
   bool IsMemoryFull(Address address, const ReportTable::ServiceState& state) const;
   void UpdateLogRetention();
+  void LimitLogMemory(uint64_t entry_bytes, uint64_t memory_bytes);
   void SendRepairPermit();
 
   void HandleReports(const Caller& caller, wire::ReportBatch& batch);
@@ -80,6 +81,7 @@ class Controller {
   std::optional<Health> health_;
   TimePoint available_time_;  // When `health_` last had no unserved set, or the term began.
   uint64_t repair_interval_count_ = 0;
+  Version required_checkpoint_version_;  // Of LimitLogMemory.
   ReplicaOutageMonitor outage_monitor_{context_.options.timeouts};
   std::set<Address> requested_targets_;  // Further ones, for the next round of probes.
   // The report intervals since FindNodesLosingReplicas last returned each node.
