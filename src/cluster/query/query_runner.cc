@@ -190,7 +190,7 @@ void QueryRunner::BuildRequest(const std::shared_ptr<const SlotTask>& task) {
 void QueryRunner::SendTask(const std::shared_ptr<const SlotTask>& task, wire::SlotRequest request) {
   if (const auto slots = ListUncoveredSlots(*task, request.targets()); !slots.empty()) {
     return RetryQuery({wire::UNAVAILABLE, fmt::format("slot {} is too far behind version {}",
-                                                      slots.front(), request.version())});
+                                                      slots.front().index(), request.version())});
   }
   std::vector<Slot> slots;
   for (const auto& [slot, input] : task->inputs) slots.push_back(slot);

@@ -203,9 +203,9 @@ std::set<ReplicaKey> SlotCall::ListAskedReplicas() const {
 }
 
 void SlotCall::FailCall(Slot slot) {
-  const Error error = states_.at(slot).refusal.value_or(
-      Error{wire::UNAVAILABLE, fmt::format("no replica of slot {} answered within {} ms", slot,
-                                           options_.slot_timeout / std::chrono::milliseconds(1))});
+  const Error error = states_.at(slot).refusal.value_or(Error{
+      wire::UNAVAILABLE, fmt::format("no replica of slot {} answered within {} ms", slot.index(),
+                                     options_.slot_timeout / std::chrono::milliseconds(1))});
   std::exchange(callback_, nullptr)(error);
 }
 

@@ -129,7 +129,7 @@ void SlotRelay::SendHeartbeat(RelayedCall& call) {
     if (!is_lost) return false;
     replica.mutable_error()->set_code(wire::UNAVAILABLE);
     replica.mutable_error()->set_message(
-        fmt::format("slot {} on node {} does not respond", slot, node));
+        fmt::format("slot {} on node {} does not respond", slot.index(), node));
     return true;
   });
   if (call.request->action() == wire::SlotRequest::RUN) {

@@ -183,8 +183,8 @@ void SlotServer::RefuseRequest(const ReplyRoute& route, Slot slot, wire::ErrorCo
                                std::string_view reason) {
   wire::SlotReply::Replica replica;
   replica.mutable_error()->set_code(code);
-  replica.mutable_error()->set_message(
-      fmt::format("slot {} on node {}: {}", slot, context_.runtime.GetAddress().node, reason));
+  replica.mutable_error()->set_message(fmt::format("slot {} on node {}: {}", slot.index(),
+                                                   context_.runtime.GetAddress().node, reason));
   SendReply(route, slot, wire::SlotReply::REFUSED, std::move(replica));
 }
 
