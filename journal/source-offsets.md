@@ -39,7 +39,10 @@ The sources travel in the restore's first command, so no writer can open one and
 | The `backup` command of 5f70cec succeeded without the offsets. | The nodes refuse it if a source exists. | |
 | The memory limit of a log that cannot be truncated counted no offsets. | It counts all write effects. | |
 
-**Open.** Between two checkpoints, only the request rate limits the memory of the retained entries. Eight writers that stored only offsets of 1,024 bytes,
-6,700 per second in all, took a node with `--memory-limit 256MiB` to 372 MiB in 40 s. The log would have to request a checkpoint by its size.
+**Memory.** Between two checkpoints, only the request rate limited the memory of the retained entries. Eight writers that stored only offsets of 1,024 bytes,
+6,700 per second in all, took a node with `--memory-limit 256MiB` to 372 MiB in 40 s. The controller now requests checkpoints when the entries take 1/32 of
+the smallest member's limit, and refuses writes from 1/8 on. In one run of 40 s each, on a loaded machine, the node peaked at 48 MiB for 534,000 offsets,
+none refused, and without the change at 283 MiB for 199,000. Releasing superseded offsets from memory was rejected: a backup and a compaction would have to
+read them from the disk, and the 140 bytes of each entry would still have no bound.
 
-**Tests.** `SourceTest`, `SourceFaultTest`, `ClientTest.SourceWriter*` and `tests/integration/test_source_offsets.py`.
+**Tests.** `SourceTest`, `SourceFaultTest`, `ClientTest.SourceWriter*`, `tests/regression/test_log_memory.py` and `tests/integration/test_source_offsets.py`.
