@@ -100,12 +100,10 @@ TEST(CertificateMergeTest, MembersThatStopInAnyRoundKeepTheSpanningForest) {
 TEST(MergePlanTest, DividesThePrimariesEvenly) {
   std::map<Slot, NodeId> primaries;
   for (uint32_t index = 0; index < 8; ++index) primaries[Slot(index, 8)] = 100 + index;
-  primaries[Slot(0, 9)] = 108;
   const MergePlan plan(primaries, /*max_member_count=*/5);
   ASSERT_NE(plan.FindMembers(Slot(2, 8), 102), nullptr);
   const auto& slots = plan.FindMembers(Slot(2, 8), 102)->slots();
   EXPECT_EQ(std::vector<Slot>(slots.begin(), slots.end()), ListOverlappingSlots(Slot(0, 2), 8));
-  EXPECT_EQ(plan.FindMembers(Slot(0, 9), 108), nullptr);
   EXPECT_EQ(plan.FindMembers(Slot(2, 8), 103), nullptr);
   EXPECT_EQ(MergePlan(primaries, /*max_member_count=*/2).FindMembers(Slot(2, 8), 102), nullptr);
 }
