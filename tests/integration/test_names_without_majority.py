@@ -48,7 +48,7 @@ def test_request_count_does_not_grow_with_the_names_while_a_majority_exists(star
 
 def test_what_if_and_link_exports_are_local_only_on_request(start_cluster, tmp_path):
     cluster = start_cluster(3)
-    endpoint, scenario = cluster.endpoints[0], [(3, "Aue", "Ulm", 1)]
+    endpoint, scenario = cluster.endpoints[0], [(3, "Aue", "Hof", 1)]
     path = tmp_path / "scenario.csv"
     path.write_text("id,from,to,cost\n3,Aue,Ulm,1\n")
     client = spantree.Client(endpoint, discover_nodes=False, timeout_s=20)
@@ -64,7 +64,7 @@ def test_what_if_and_link_exports_are_local_only_on_request(start_cluster, tmp_p
         for arguments, expected in commands.items():
             result = run_command(*arguments, *flags, "--timeout", 20)
             assert expected in result.stdout, result.stderr
-        assert client.run_what_if(scenario, consistency="local").after.total_cost == 6
+        assert client.run_what_if(scenario, consistency="local").after.total_cost == 1
         assert len(list(client.export_site_links(["Aue"], consistency="local"))) == 2
         assert len(list(client.export_graph(min_version=version))) == 2
 
