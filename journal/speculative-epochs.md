@@ -89,6 +89,23 @@ An attempt again starts only on a committed view. Its request therefore proves t
 and the cell need not wait for the log. Of the three rules only the first remains, because it also saves computing an epoch again after its coordinator has failed.
 The receipts, `SpliceRun.committed_version`, the reload of slots that are ahead of every forest, and their tests are deleted.
 
+## What the executors cost a small epoch
+
+An epoch now passes through about ten jobs in sequence. One client sent 1,500 single puts, one at a time, to three nodes on a shared machine. The builds alternated.
+
+| Median latency of three runs, ms | Stages on the forest's thread | Executors |
+|---|---|---|
+| All cores | 1.88, 1.81, 1.88 | 2.15, 1.99, 2.10 |
+| Two cores | 1.92, 1.90, 2.24 | 2.31, 2.39, 2.21 |
+| Two cores, shared with four busy loops | 4.93, 4.61, 4.79 | 5.75, 5.11, 4.79 |
+
+The simulator charges up to 10 ms before and after each job, so there an epoch can take 78 ms. With `max_epoch_updates` 1 that allows 13 requests per second,
+and the densest workload sends more. Seeds 52010084, 52010794 and 52010890 of `--old-disks`, 3 of 1,500, failed with a healthy status: a preparing write without a session
+must be acknowledged within one call. In the first, which was traced, it waited behind about 270 requests. This is open.
+
+Running short jobs on the forest's thread would remove most of those jobs. It was not built: it gains at most the 0.5 ms above, needs a size threshold,
+and the classification may wait for a path index whose merge is long even after a small delta.
+
 ## Version gaps
 
 The rewrite took an attempt's update count from its versions. An [offline recovery](../docs/recovery.md) skips about 10^14 of them, so the
