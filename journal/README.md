@@ -249,6 +249,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-grouped-ids-get-wrong-remedy](bug-grouped-ids-get-wrong-remedy.md): The remedy for quoted, space-grouped ids stored them as names
 - [bug-grouped-ids-taken-for-name-marker](bug-grouped-ids-taken-for-name-marker.md): Quoted ids with thousands commas were taken for an export's marker
 - [bug-healthy-after-failure](bug-healthy-after-failure.md): `healthy` and `settled` were true with a dead replica
+- [bug-healthy-after-report-timeout](bug-healthy-after-report-timeout.md): The status was healthy although it listed a replica as unreachable
 - [bug-healthz-false-alarms](bug-healthz-false-alarms.md): `/healthz` failed at all nodes of a cluster that served
 - [bug-host-lookup-ends-early](bug-host-lookup-ends-early.md): A node divided by zero while it resolved a peer's name
 - [bug-hung-name-lookup-blocks-command](bug-hung-name-lookup-blocks-command.md): A name server that did not answer blocked every command
