@@ -229,9 +229,9 @@ class Raft {
   void HandleAppendResponse(NodeId follower, const wire::RaftMessage& message);
   void TrackBoot(NodeId follower, const wire::RaftMessage& message);
   bool IsAdmitted(const Progress& progress) const;
-  uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::*field) const;
+  uint64_t GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const;
   void AdvanceCommitIndex();
-  bool HasQuorumWithoutFault(bool has_own_fault, bool Progress::*has_fault) const;
+  bool HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const;
   void StartRounds();
   void Replicate(NodeId follower, Progress& progress);
   wire::AppendRequest& AddAppendRequest(NodeId follower, Progress& progress);

@@ -161,7 +161,7 @@ bool Raft::IsAdmitted(const Progress& progress) const {
 }
 
 // Returns the highest value that a majority of the voters has reached, counting only active ones.
-uint64_t Raft::GetQuorumValue(uint64_t own_value, uint64_t Progress::*field) const {
+uint64_t Raft::GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const {
   boost::container::small_vector<uint64_t, 8> values = {own_value};
   const wire::LogMembers& members = GetMembers();
   for (const auto& [follower, progress] : followers_) {
@@ -221,7 +221,7 @@ std::vector<NodeId> Raft::ListStalledMembers() const {
 }
 
 // False if every majority of responsive voters includes one with the fault.
-bool Raft::HasQuorumWithoutFault(bool has_own_fault, bool Progress::*has_fault) const {
+bool Raft::HasQuorumWithoutFault(bool has_own_fault, bool Progress::* has_fault) const {
   size_t healthy_count = !has_own_fault;
   size_t faulty_count = has_own_fault;
   for (const auto& [follower, progress] : followers_) {
