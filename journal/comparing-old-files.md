@@ -39,7 +39,7 @@ Tests that expected the automatic repair now carry out the remedy first. Two tha
 **What remains.** An error that all remaining copies share, including a vote that release 5f70cec has already applied. A foreign segment is not found once the
 other members have truncated its differing entries: a link that differs leaves no trace in their snapshots, and the member's own later segments have the
 correct headers. Taking a peer's snapshot instead would be a vote, since that peer may be the one with the foreign segment.
-`test_log_segment_of_another_member_is_refused_after_a_truncation` is the expected failure.
+The `truncated` case of `test_foreign_records_before_own_ones_are_refused` is the expected failure.
 
 **Cost.** Clusters in which one replica or log was wrong used to repair themselves, and now need the operator once. After a forced recovery of 0.1.0, the first start
 needs all replicas of each slot, and each replica downloads two files instead of one or two. It repeats that every few seconds while it waits.

@@ -593,28 +593,39 @@ def test_recovery_does_not_choose_the_segment_of_another_member(cluster):
     check_recovered_graph(cluster)
 
 
-@mark_known_issue("the other members no longer have the entries to compare")
+@pytest.mark.parametrize(
+    "is_truncated",
+    [False, pytest.param(True, marks=mark_known_issue("no other member has those entries"))],
+    ids=["untruncated", "truncated"],
+)
 @pytest.mark.parametrize("cluster", ["kept-fork"], indirect=True)
-def test_log_segment_of_another_member_is_refused_after_a_truncation(cluster):
-    """Node 0 returns with a disk from before the truncation. Its later segments are its own."""
+def test_foreign_records_before_own_ones_are_refused(cluster, is_truncated):
+    """Node 1 returns with an untruncated log, which has the last link of the other fork."""
+    name = "log/segment-000000000001"
+    link_end_offset = 16_263  # In both forks, the records of that link end there.
     cluster.start_nodes(range(3), ["--checkpoint-interval", 600])
     cluster.put_link_at_all_nodes(KEPT_LINK_IDS[0])
     cluster.kill_nodes(range(3))
-    untruncated_log = cluster.copy_disk(0, "untruncated-copy") / "log"
-    cluster.start_nodes(range(3), ["--checkpoint-interval", 0.3])
-    for node in range(3):
-        segment = cluster.get_data_directory(node) / "log/segment-000000000001"
-        wait_for_result(lambda: not segment.exists(), f"node {node} has truncated its log")
-    cluster.kill_nodes(range(3))
-    shutil.rmtree(cluster.get_data_directory(0) / "log")
-    shutil.copytree(untruncated_log, cluster.get_data_directory(0) / "log")
-    copy_segment_of_other_fork(cluster)
+    directory = cluster.get_data_directory(1)
+    untruncated_log = shutil.copytree(directory / "log", cluster.directory / "untruncated-log")
+    if is_truncated:
+        cluster.start_nodes(range(3), ["--checkpoint-interval", 0.3])
+        for node in range(3):
+            segment = cluster.get_data_directory(node) / name
+            wait_for_result(lambda: not segment.exists(), f"node {node} has truncated its log")
+        cluster.kill_nodes(range(3))
+    shutil.rmtree(directory / "log")
+    untruncated_log.rename(directory / "log")
+    foreign_bytes = (cluster.directory.parent / "other-fork/node-2" / name).read_bytes()
+    with open(directory / name, "r+b") as file:
+        file.write(foreign_bytes[:link_end_offset])
     cluster.start_nodes(range(3))
 
     def has_conflict():
-        return "logs of an earlier release differ" in str(cluster.send_request(0, "/healthz")[1])
+        return "logs of an earlier release differ" in cluster.read_log(1)
 
     wait_for_result(
         lambda: has_conflict() or cluster.are_nodes_ready(range(3)), "the logs are compared"
     )
-    check_promise(has_conflict(), "node 0 has rejoined with the segment of another member")
+    assert "log is unreadable" not in cluster.read_log(1)
+    check_promise(has_conflict(), "node 1 has rejoined with the records of another member")
