@@ -7,8 +7,8 @@ the cluster should wait. It restarted at version 0 instead, and the repair delet
 
 **Cause.** A member without readable entries counted as a founder, although its file `end` showed synced ones. No node had stored other evidence yet.
 
-**Fix.** A member that knows the index of a lost entry is no founder. Within the fault model that blocks nothing: an entry exists only after all founders have stored their votes, so the other disks are intact.
+**Fix.** A member that knows the index of a lost entry is no founder. Neither is a damaged one that has a segment or a snapshot, which covers a damaged `end` too. Within the fault model that blocks nothing: an entry exists only after all founders have stored their votes, so the other disks are intact.
 
-**Test.** `CorruptionTest.LogWithADamagedFirstEntryPreventsAnotherFirstElection`. The tester's script, which had failed 2 of 4 runs, passed 4 of 4.
+**Test.** `CorruptionTest.LogWithADamagedFirstEntryPreventsAnotherFirstElection` and `CorruptSyncedEndPreventsTheFirstElectionOnlyWithASegment`. The tester's script, which had failed 2 of 4 runs, passed 4 of 4.
 
 **Cost.** None.

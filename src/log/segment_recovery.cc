@@ -91,6 +91,8 @@ StoredLog SegmentStore::ReadLog() {
   log.hard_state.lost_position = std::max(log.hard_state.lost_position, repair_->lost_end.position);
   const bool is_complete = was_repairing && last_position_ >= repair_->lost_end.position;
   log.corruption = is_complete ? "" : corruption;
+  log.has_damaged_entry_files =
+      !ListSegmentNumbers(file_system_).empty() || file_system_.OpenFile(kSnapshotFileName);
   return log;
 }
 

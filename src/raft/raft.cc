@@ -23,6 +23,7 @@ Raft::Raft(RaftConfig config, StoredLog stored)
       log_(std::move(stored.snapshot), std::move(stored.entries)),
       hard_state_(stored.hard_state),
       durable_hard_state_(stored.hard_state),
+      had_damaged_entry_files_(stored.has_damaged_entry_files),
       // The election needs the addresses of the voters, which are in the state committed by then.
       commit_index_(
           std::max(log_.GetSnapshotIndex(), log_.GetMembers(log_.GetLastIndex()).commit_index())),

@@ -256,6 +256,7 @@ class Raft {
   RaftLog log_;
   HardState hard_state_;
   HardState durable_hard_state_;
+  const bool had_damaged_entry_files_;  // At the start.
   RaftRole role_ = RaftRole::kFollower;
   std::optional<NodeId> leader_;
   LogIndex commit_index_;

@@ -246,8 +246,8 @@ wire::VoteResponse Raft::MakeVoteResponse(bool is_pre_vote, bool is_granted,
       hard_state_.lost_position > candidate_position ||
       (is_rejoining_ && config_.is_restored_copy && config_.is_restored_copy()));
   const LogIndex lost_index = hard_state_.lost_position.index;
-  const bool has_had_entries =
-      log_.GetLastIndex() > 0 || (lost_index > 0 && lost_index != kUnknownLostIndex);
+  const bool has_had_entries = log_.GetLastIndex() > 0 || had_damaged_entry_files_ ||
+                               (lost_index > 0 && lost_index != kUnknownLostIndex);
   response.set_is_founder(!has_had_entries && config_.known_members.revision() == 0);
   return response;
 }

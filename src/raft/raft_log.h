@@ -35,6 +35,7 @@ struct StoredLog {
   std::shared_ptr<const Snapshot> snapshot = std::make_shared<const Snapshot>();
   std::deque<Entry> entries;
   std::string corruption;  // Names the file and offset at which replay failed. Empty if none.
+  bool has_damaged_entry_files = false;     // The log is corrupt, and has a segment or a snapshot.
   bool has_records_without_origin = false;  // An earlier release wrote them.
 
   const EntryHeader& GetLastHeader() const {

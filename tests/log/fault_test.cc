@@ -227,6 +227,29 @@ TEST(CorruptionTest, LogWithADamagedFirstEntryPreventsAnotherFirstElection) {
   EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
 }
 
+// Only member 0 has voted in the first election. With a segment, it may have committed entries.
+TEST(CorruptionTest, CorruptSyncedEndPreventsTheFirstElectionOnlyWithASegment) {
+  for (const bool has_segment : {false, true}) {
+    LogCluster cluster(3, MakeOptionsWithoutEpochs());
+    for (const NodeId member : cluster.members()) cluster.GetMachine(member).Crash();
+    sim::DiskImage image = cluster.GetMachine(0).disk().TakeSnapshot();
+    sim::DirectoryImage& files = image.at(ServiceKind::kLog);
+    files = {{kTermFileName, files.at(kTermFileName)}, {kSyncedEndFileName, "corrupt"}};
+    if (has_segment) files[GetSegmentName(1)] = "corrupt";
+    for (const NodeId member : cluster.members()) {
+      cluster.GetMachine(member).disk().Restore(member == 0 ? image : sim::DiskImage());
+    }
+    cluster.RestartAll();
+    cluster.world().RunFor(10s);
+    ASSERT_EQ(cluster.FindLeader().has_value(), !has_segment);
+    if (has_segment) continue;
+    ASSERT_TRUE(cluster.Write(MakeWrite(1)));
+    cluster.RestartAll();
+    cluster.WaitUntilSettled();
+    EXPECT_THAT(cluster.ReadLinkIds(), ElementsAre(1));
+  }
+}
+
 TEST(CorruptionTest, RestoringTheFlippedBitOfEveryMemberRecoversAllWrites) {
   for (const size_t member_count : {1, 3}) {
     LogCluster cluster(member_count, MakeOptionsWithoutEpochs());
