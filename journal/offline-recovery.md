@@ -68,5 +68,5 @@ Its first form combined each such step with every second step of the restart and
 The Spin model has up to three nodes, two plans and two disk faults, though not all in one search, and a counterexample without each of its 12 rules.
 The simulator's incidents `forced_recovery` and `lossless_recovery` are described in [docs/testing.md](../docs/testing.md#old-disks).
 Two planted bugs, `replicas_survive_forced_recovery` and `reused_term_keeps_old_leader`, needed a running node that changes its history. 150 seeds no longer caught
-them, so they were deleted. The code that the first changed remains, for superseded histories and for forced recoveries of earlier releases.
+them. The code that the first changes remains, for superseded histories and for forced recoveries of earlier releases, so `FencedServiceTest` now catches it.
 That of the second is deleted: a client follows any leader once its former one is silent or has resigned.
