@@ -1,6 +1,11 @@
 #include "cluster/topology/slot_table.h"
 
+#include "cluster/topology/node_table.h"
+
 namespace spantree {
+
+// There is one slot per shard node by default, and --slots has the same limit.
+static_assert(kMaxNodeCount <= kMaxSlotCount);
 
 std::vector<Slot> ListSlots(const wire::Placement& placement) {
   std::vector<Slot> slots;
