@@ -81,14 +81,18 @@ TEST_F(OpenRoundTest, DeltaIsSentAtOnce) {
   }
 }
 
-TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostTwoSyncsDespiteJitter) {
+struct RoundStatistics {
+  size_t round_count = 0;
+  Duration max_delay{};  // From the proposal of a write to its replication.
+};
+
+// Starts one write per millisecond for a second. The members' syncs then take `sync_latency`.
+RoundStatistics RunSteadyWrites(Duration sync_latency) {
   LogCluster cluster(3, MakeOptionsWithoutEpochs());
-  ASSERT_TRUE(cluster.Write(MakeWrite(0)));
+  EXPECT_TRUE(cluster.Write(MakeWrite(0)));
   const NodeId follower = cluster.GetOtherMember(cluster.WaitUntilSettled());
-  // The interval between rounds is the duration of a commit.
-  static constexpr Duration kSyncLatency = 9ms;
   for (const NodeId member : cluster.members()) {
-    cluster.GetMachine(member).disk().options().sync_latency = kSyncLatency;
+    cluster.GetMachine(member).disk().options().sync_latency = sync_latency;
   }
   std::deque<Duration> proposal_times;
   Duration max_delay{};
@@ -111,9 +115,20 @@ TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostTwoSyncsDespiteJitter) 
   }
   cluster.world().RunFor(50ms);
   EXPECT_EQ(entry_count, 1000);
+  return {round_count, max_delay};
+}
+
+TEST(RoundPacerTest, SteadyWritesShareRoundsAndWaitAtMostTwoSyncsDespiteJitter) {
+  // The interval between rounds is the duration of a commit.
+  constexpr Duration kSyncLatency = 9ms;
+  const auto [round_count, max_delay] = RunSteadyWrites(kSyncLatency);
   EXPECT_LE(round_count, 125);  // One per commit, and one per heartbeat.
   // A round that a heartbeat starts also waits for the sync of the previous one.
-  EXPECT_LE(max_delay, 2 * kSyncLatency + 3 * cluster.network().options().max_latency);
+  EXPECT_LE(max_delay, 2 * kSyncLatency + 3 * sim::NetworkOptions().max_latency);
+}
+
+TEST(RoundPacerTest, SteadyWritesWaitAtMostTenMillisecondsOnDefaultDisks) {
+  EXPECT_LE(RunSteadyWrites(sim::DiskOptions().sync_latency).max_delay, 10ms);
 }
 
 }  // namespace

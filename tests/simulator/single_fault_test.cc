@@ -148,19 +148,44 @@ std::vector<NodeId> ListOneNodePerRole(Scenario& scenario) {
   return {status.leader, *status.coordinator, layout.preferred_forests().front(), shard};
 }
 
-class SingleFaultTest : public testing::TestWithParam<std::pair<Fault, std::string>> {};
-
-TEST_P(SingleFaultTest, EachNodeOfASmallCluster) {
+// Applies `fault` to each node of a small cluster in turn.
+void CheckFailover(Fault fault) {
   uint64_t seed = 0;
   for (const NodeId node_count : {3, 5, 9}) {
     for (NodeId node = 0; node < node_count; ++node) {
       Scenario scenario({ChooseRoles(node_count)}, ++seed);
-      CheckFailover(scenario, node, GetParam().first);
+      CheckFailover(scenario, node, fault);
     }
   }
 }
 
-TEST_P(SingleFaultTest, EachRoleOfALargerCluster) {
+TEST(SingleFaultTest, Crash) { CheckFailover(Fault::kCrash); }
+TEST(SingleFaultTest, Pause) { CheckFailover(Fault::kPause); }
+TEST(SingleFaultTest, Isolation) { CheckFailover(Fault::kIsolation); }
+TEST(SingleFaultTest, InputBlocked) { CheckFailover(Fault::kInputBlocked); }
+TEST(SingleFaultTest, OutputBlocked) { CheckFailover(Fault::kOutputBlocked); }
+TEST(SingleFaultTest, InputThenOutputBlocked) { CheckFailover(Fault::kInputThenOutputBlocked); }
+TEST(SingleFaultTest, Restart) { CheckFailover(Fault::kRestart); }
+TEST(SingleFaultTest, CutFromLogMembers) { CheckFailover(Fault::kCutFromLogMembers); }
+TEST(SingleFaultTest, CutFromNonMembers) { CheckFailover(Fault::kCutFromNonMembers); }
+TEST(SingleFaultTest, CutFromForests) { CheckFailover(Fault::kCutFromForests); }
+TEST(SingleFaultTest, CutFromShards) { CheckFailover(Fault::kCutFromShards); }
+TEST(SingleFaultTest, CutFromRandomNodes) { CheckFailover(Fault::kCutFromRandomNodes); }
+TEST(SingleFaultTest, SlowDisk) { CheckFailover(Fault::kSlowDisk); }
+TEST(SingleFaultTest, FullDisk) { CheckFailover(Fault::kFullDisk); }
+
+// The slowest case: the followers still receive heartbeats.
+TEST(SingleFaultTest, InputOfLeaderBlocked) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Scenario scenario({ChooseRoles(3)}, seed);
+    CheckFailover(scenario, scenario.monitor().status().leader, Fault::kInputBlocked);
+  }
+}
+
+class SingleFaultByRoleTest : public testing::TestWithParam<std::pair<Fault, std::string>> {};
+
+TEST_P(SingleFaultByRoleTest, EachRoleOfALargerCluster) {
   for (const NodeId node_count : {32, 70}) {
     Scenario scenario({ChooseRoles(node_count)}, fmt::underlying(GetParam().first));
     for (const NodeId node : ListOneNodePerRole(scenario)) {
@@ -171,7 +196,7 @@ TEST_P(SingleFaultTest, EachRoleOfALargerCluster) {
   }
 }
 
-TEST_P(SingleFaultTest, EachRelayOfStreamedPayloads) {
+TEST_P(SingleFaultByRoleTest, EachRelayOfStreamedPayloads) {
   ClusterConfig config{MakeSeparateRoles(5, 3, 3)};
   for (NodeId node = 0; node < 8; ++node) {
     // The leader streams the smaller requests, and the gateway the larger ones.
@@ -188,8 +213,8 @@ TEST_P(SingleFaultTest, EachRelayOfStreamedPayloads) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, SingleFaultTest,
-                         testing::ValuesIn(std::vector<SingleFaultTest::ParamType>{
+INSTANTIATE_TEST_SUITE_P(Faults, SingleFaultByRoleTest,
+                         testing::ValuesIn(std::vector<SingleFaultByRoleTest::ParamType>{
                              {Fault::kCrash, "Crash"},
                              {Fault::kPause, "Pause"},
                              {Fault::kIsolation, "Isolation"},
@@ -244,15 +269,6 @@ TEST(LostLeaderTest, NodeRefusesDefinitelyWithinHalfASecond) {
         EXPECT_EQ(GetErrorCode(write(limit)), wire::UNAVAILABLE);
       }
     }
-  }
-}
-
-// The slowest case: the followers still receive heartbeats.
-TEST(LostLeaderTest, InputOfLeaderBlocked) {
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
-    SCOPED_TRACE(fmt::format("seed={}", seed));
-    Scenario scenario({ChooseRoles(3)}, seed);
-    CheckFailover(scenario, scenario.monitor().status().leader, Fault::kInputBlocked);
   }
 }
 
