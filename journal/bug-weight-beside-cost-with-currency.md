@@ -17,14 +17,12 @@ An identifier such as `cost_eur` stays an extra column, since programs that writ
 title with the word cost or price, also in the plural or in camel case. A search for the substring would also have refused `Costa` and `priced`. Both lists of
 currencies are gone. `Cost centre` beside `weight` now needs `--columns cost=weight`. `test_cost_titles.py` compares files and Python.
 
-**Third fix.** `Weight` was still stored beside `costeur`, `Kosten` and any title in another language, so no list of words converges. The values decide instead: `weight` is
-refused beside another column whose first value is an amount, such as `3`, `3,50 €` or `EUR 3`.
+**A third fix was built and reverted** (a5ce220). `Weight` is still the cost beside `costeur`, `Kosten` and any title in another language, and no list of words
+converges. That commit let the values decide: it refused `weight` beside another column whose first value is an amount, such as `3`, `3,50 €` or `EUR 3`.
 
 | Option | Result |
 |---|---|
 | More words | Rejected: each round had added some, and `Kosten` cannot be told from `capacity` by its letters |
-| Refuse `weight` beside every column of numbers | Rejected: it refuses `source,target,weight,capacity`, which NetworkX writes, and in which that library defines the weight as the cost |
-| **The same, except in NetworkX's graphs and under its exact titles** | Chosen. There only a title that contains `cost`, or has the word price, causes a refusal. So `source,target,weight,Kosten` still stores the weight |
-
-The rule for titles stays, because it also covers `Cost €` beside `Price`, and costs that are no amounts yet, such as `ca. 3`. `from,to,weight,capacity` now needs
-`--columns cost=weight`. The tests are `PlannerFilesTest.ColumnOfAmountsMakesWeightAmbiguous` and `test_files_and_python_refuse_weight_beside_the_same_values`.
+| Refuse `weight` beside every column of numbers | Refuses `source,target,weight,capacity`, which NetworkX writes |
+| The same, except under NetworkX's exact titles | Built. It refused the ordinary `from,to,weight,capacity`, needed changes to three tests, and still accepted `source,target,weight,Kosten` |
+| **Only the rule for titles** | Kept. `weight` is a documented name of the cost, and the import's summary names the ignored columns |

@@ -450,8 +450,6 @@ CsvHeader::CsvHeader(CsvTokenizer& tokenizer, std::span<const CsvField> fields,
     }
     column_indices_.push_back(matches.empty() ? kNoColumn : matches[0]);
     field_titles_.push_back(NormalizeTitle(fields[field].name));
-    has_alias_titles_.push_back(!matches.empty() && matcher.GetMappedTitle(field).empty() &&
-                                NormalizeTitle(titles_[matches[0]]) != field_titles_.back());
     field_titles_.insert(field_titles_.end(), fields[field].aliases.begin(),
                          fields[field].aliases.end());
     if (has_titles_ && !matches.empty())

@@ -55,8 +55,6 @@ class CsvHeader {
   bool IsFieldTitle(std::string_view text) const;
 
   bool HasField(size_t field) const { return column_indices_[field] != kNoColumn; }
-  // True if the field's column was chosen by an alias, and not by its name or by --columns.
-  bool HasAliasTitle(size_t field) const { return has_alias_titles_[field]; }
   size_t column_count() const { return titles_.size(); }
   size_t GetColumnIndex(size_t field) const { return column_indices_[field]; }
   std::string_view GetTitle(size_t column_index) const { return titles_[column_index]; }
@@ -108,7 +106,6 @@ class CsvHeader {
   bool may_have_row_names_;
   std::vector<std::string> titles_;
   std::vector<size_t> column_indices_;
-  std::vector<bool> has_alias_titles_;
   std::vector<std::string> field_titles_;     // Normalized.
   size_t indent_size_ = 0;                    // Of a header between spaces.
   std::vector<size_t> title_suffix_lengths_;  // Of the same, from MeasureWordSuffixes.

@@ -8,7 +8,6 @@
 #include <ranges>
 
 #include "format/fields.h"
-#include "format/unicode_text.h"
 #include "graph/check.h"
 
 namespace spantree {
@@ -99,31 +98,6 @@ bool IsPlainNumber(std::string_view text) {
          (end == text.end() || (*end == '.' && HasOnlyDigits({end + 1, text.end()})));
 }
 
-// True for a number, also with a currency or a unit, as in "$3", "EUR 3", "3,50 kr" and "12km".
-bool IsAmount(std::string_view text) {
-  constexpr std::string_view kDigits = "0123456789";
-  const size_t start = text.find_first_of(kDigits);
-  if (start == text.npos) return false;
-  const size_t end = text.find_last_of(kDigits) + 1;
-  const std::string_view prefix = text.substr(0, start);
-  const auto is_letter = [](unsigned char byte) { return std::isalpha(byte) != 0; };
-  const auto is_capital = [](unsigned char byte) { return std::isupper(byte) != 0; };
-  const bool is_currency_code = prefix.size() == 4 && prefix.ends_with(' ') &&
-                                std::ranges::all_of(prefix.substr(0, 3), is_capital);
-  return (is_currency_code || HasCurrencySign(prefix) ||
-          (IsAscii(prefix) && std::ranges::none_of(prefix, is_letter))) &&
-         text.find(' ', end + 1) == text.npos && IsNumber(text.substr(start, end - start));
-}
-
-// NetworkX writes exactly these titles, and defines the weight as the cost of an edge.
-bool IsNetworkxEdgeList(const CsvHeader& header) {
-  const auto has_title = [&](UpdateField field, std::string_view title) {
-    return header.HasField(field) && header.GetTitle(header.GetColumnIndex(field)) == title;
-  };
-  return has_title(kSiteAField, "source") && has_title(kSiteBField, "target") &&
-         has_title(kCostField, "weight");
-}
-
 }  // namespace
 
 // Quotes and spaces would separate the two views by more than the comma.
@@ -169,15 +143,8 @@ ExtraColumns::ExtraColumns(const CsvHeader& header, CsvNumberFormat& number_form
   }
   // With --columns cost=reverse_cost, the column cost holds the other direction.
   if (cost_title == "reversecost") kinds_by_title["cost"] = Kind::kReverseCost;
-  const bool is_edge_list = IsNetworkxEdgeList(header);
-  for (size_t index = 0; index < columns_.size(); ++index) {
-    Column& column = columns_[index];
-    const std::string& title = extra_titles[index];
-    column.kind = ClassifyTitle(title, kinds_by_title);
-    column.may_hold_cost = header.HasAliasTitle(kCostField) && column.kind == Kind::kOther &&
-                           !header.IsFieldTitle(title) &&
-                           (!is_edge_list || title.find("cost") != title.npos);
-  }
+  for (size_t index = 0; index < columns_.size(); ++index)
+    columns_[index].kind = ClassifyTitle(extra_titles[index], kinds_by_title);
 }
 
 void ExtraColumns::CheckRow(CsvRecord record, const Update& update) {
@@ -200,9 +167,6 @@ void ExtraColumns::CheckRow(CsvRecord record, const Update& update) {
 
 std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord record, Cost cost) {
   const std::string_view value = record[column.index];
-  if (column.may_hold_cost) {
-    if (std::optional<std::string> defect = FindCompetingCost(column, value)) return defect;
-  }
   // Most rows repeat the flag or the unit, and only a number can be the second half of a cost.
   if (!value.empty() && value == column.first_value && !IsDecimalDigit(value[0]))
     return std::nullopt;
@@ -226,19 +190,6 @@ std::optional<std::string> ExtraColumns::FindDefect(Column& column, CsvRecord re
     }
   }
   return FindSplitCost(column, record);
-}
-
-// A weight may be a mass, so it is certain to be the cost only if no other column could be that. No
-// title shows this in every language, but the values do.
-std::optional<std::string> ExtraColumns::FindCompetingCost(Column& column,
-                                                           std::string_view value) const {
-  if (!IsAmount(value)) {
-    column.may_hold_cost = value.empty() || value == "-" || IsMissingValueMarker(value);
-    return std::nullopt;
-  }
-  return fmt::format(
-      "so it and {} may both name cost; select one by --columns cost=TITLE (HTTP: columns)",
-      QuoteValue(header_.GetTitle(header_.GetColumnIndex(kCostField))));
 }
 
 // A missing value means nothing in an unused column, but "no" beside a mark such as "x".

@@ -39,12 +39,10 @@ class ExtraColumns {
     Kind kind = Kind::kOther;
     std::string first_value;  // Of a unit or a kActive column.
     bool has_empty_value = false;
-    bool may_hold_cost = false;  // Until its first value shows that it holds no amounts.
   };
 
   // These return the cause and the remedy.
   std::optional<std::string> FindDefect(Column& column, CsvRecord record, Cost cost);
-  std::optional<std::string> FindCompetingCost(Column& column, std::string_view value) const;
   static std::optional<std::string> FindInactiveLink(Column& column, std::string_view value);
   std::optional<std::string> FindDirectedCost(std::string_view reverse_cost, Cost cost);
   std::optional<std::string> FindSplitCost(const Column& column, CsvRecord record);

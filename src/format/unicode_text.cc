@@ -151,10 +151,4 @@ bool HasSymbol(std::string_view text) {
   });
 }
 
-bool HasCurrencySign(std::string_view text) {
-  return std::ranges::any_of(ConvertText<char32_t>(text), [](char32_t character) {
-    return utf8proc_category(character) == UTF8PROC_CATEGORY_SC;
-  });
-}
-
 }  // namespace spantree

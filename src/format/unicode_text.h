@@ -30,6 +30,4 @@ std::string RemovePunctuationAndCurrencySigns(std::string_view text);
 
 // True if `text` has a percent sign or a character of Unicode's category S, such as $ or +.
 bool HasSymbol(std::string_view text);
-bool HasCurrencySign(std::string_view text);
-
 }  // namespace spantree

@@ -216,24 +216,7 @@ TEST(PlannerFilesTest, CostWithACurrencyMakesItsAliasAmbiguous) {
     EXPECT_EQ(ConvertCsv("from,to," + title + ",cost\n5,6,1,40\n"), "1,5,6,40\n");
   }
   for (const std::string title : {"Costa", "priced", "accosted"})
-    EXPECT_EQ(ConvertCsv("from,to," + title + ",Weight\n5,6,no,40\n"), "1,5,6,40\n") << title;
-}
-
-TEST(PlannerFilesTest, ColumnOfAmountsMakesWeightAmbiguous) {
-  for (const std::string title : {"costeur", "Kosten", "co\u00fbt", "\u8cbb\u7528", "km"}) {
-    const std::string text = "from;to;" + title + ";Weight\n5;6;;40\n6;7;NA;50\n7;8;3,5;60\n";
-    EXPECT_THAT(ConvertCsv(text), IsErrorWith("line 4", title, "both name cost", "--columns"));
-    EXPECT_EQ(ConvertRows(text, "cost=Weight"), "1,5,6,40\n2,6,7,50\n3,7,8,60\n");
-  }
-  EXPECT_THAT(ConvertCsv("source,target,weight,costeur\n5,6,40,3\n"),
-              IsErrorWith("both name cost"));
-  for (const char* text :
-       {"from,to,cost,Kosten\n5,6,40,3\n", "source,target,weight,capacity\n5,6,40,3\n",
-        ",from,to,Weight\n0,5,6,40\n", "from,to,Weight,active\n5,6,40,1\n",
-        "link_id,id,from,to,Weight\n1,7,5,6,40\n"}) {
-    EXPECT_EQ(ConvertCsv(text), "1,5,6,40\n") << text;
-  }
-  EXPECT_EQ(ConvertCsv("duct,from,to,Weight\nA,5,6,40\n7,6,7,50\n"), "1,5,6,40\n2,6,7,50\n");
+    EXPECT_EQ(ConvertCsv("from,to," + title + ",Weight\n5,6,1,40\n"), "1,5,6,40\n") << title;
 }
 
 TEST(PlannerFilesTest, HexColorBesideWordsIsNoComment) {

@@ -500,7 +500,7 @@ def test_cost_with_a_currency_makes_its_alias_ambiguous(client):
     for source in [{**row, "Cost (EUR)": 3}], pandas.DataFrame([{**row, "cost in USD": 3}]):
         assert_refused(client, client.put_links, source, "all name cost")
     client.put_links([{**row, "Cost (EUR)": 3}], columns={"cost": "Cost (EUR)"})
-    client.put_links([{**row, "id": 2, "Costa": "Brava"}])
+    client.put_links([{**row, "id": 2, "Costa": 3}])
     client.put_links([{**row, "id": 3, "Cost (EUR)": 3, "cost": 4}])
     assert [link.cost for link in get_links(client)] == [3, 40, 4]
 

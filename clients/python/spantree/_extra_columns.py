@@ -2,11 +2,9 @@
 
 import re
 import string
-import unicodedata
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from decimal import Decimal, InvalidOperation
-from numbers import Real
 from typing import Any
 
 # COST stands for a title of the cost. tests/integration/test_extra_columns.py keeps this table
@@ -37,9 +35,6 @@ _ACTIVE_WORDS = {"active", "enabled", "aktiv", "actif"}
 _OTHER_OPERATIONS = {"delete", "deleted", "deletion", "remove", "removed", "reprice"}
 _ABBREVIATIONS_BY_KIND = {"change": {"d", "del", "drop", "rm", "-"}, "status": {"del"}}
 _NUMBER_START = re.compile(r"[-+]?[.,]?[0-9]")
-# As in the CSV reader: a number, also with a currency or a unit.
-_AMOUNT = re.compile(r"(\D*)[0-9]+([.,'\s][0-9]{3})*([.,][0-9]+)?([eE][-+]?[0-9]+)?\s?[^0-9\s]*")
-_CURRENCY_CODE_OR_PUNCTUATION = re.compile(r"[A-Z]{3} |[ -@\[-`{-~]*")
 _TEXT_TITLE = re.compile(
     "^$|note|comment|remark|descr|bemerk|beschreib|kommentar|notiz|remarque|coment|observac|opmerk"
 )
@@ -62,15 +57,6 @@ def is_missing_value(value: Any) -> bool:
     return text in ("", "\\n") or text.strip(string.punctuation) in _MISSING_WORDS
 
 
-def _is_amount(value: Any) -> bool:
-    if not isinstance(value, str):
-        return isinstance(value, (Real, Decimal)) and not isinstance(value, bool)
-    if not (match := _AMOUNT.fullmatch(value.strip())):
-        return False
-    has_currency_sign = any(unicodedata.category(each) == "Sc" for each in match[1])
-    return has_currency_sign or bool(_CURRENCY_CODE_OR_PUNCTUATION.fullmatch(match[1]))
-
-
 def map_titles_to_kinds(cost_titles: Collection[str]) -> dict[str, str]:
     """All titles are normalized. `cost_titles` are those by which others may refer to the cost."""
     return {
@@ -85,16 +71,9 @@ class ExtraColumn:
     """Checks the values of one ignored column in one call. `kind` is a key of TITLES_BY_KIND."""
 
     def __init__(
-        self,
-        title: Any,
-        kind: str | None,
-        has_op: bool,
-        cost_alias: Any,
-        columns: Mapping[str, Any],
+        self, title: Any, kind: str | None, has_op: bool, columns: Mapping[str, Any]
     ) -> None:
-        """`cost_alias` is None, or the title of the cost if this column could be the cost too."""
         self.title = title
-        self.cost_alias = cost_alias
         # A mapping that the titles do not need is the documented way to store such rows.
         is_confirmed = (kind in ("deleted", "active") and "op" in columns) or (
             kind == "reverse_cost" and str(columns.get("cost")).lower() == "cost"
@@ -102,7 +81,9 @@ class ExtraColumn:
         self.kind = None if is_confirmed else kind
         self._operations = set[str]()
         if not has_op and "op" not in columns:
-            self._operations = _OTHER_OPERATIONS | _ABBREVIATIONS_BY_KIND.get(kind or "", set())
+            self._operations = _OTHER_OPERATIONS | _ABBREVIATIONS_BY_KIND.get(
+                kind or "", set()
+            )
         self._absent_link_defect = (
             "but the row would be stored as a put; remove it, give it an op for apply_updates, or "
             f"pass columns={{'op': {'TITLE' if has_op else None}}} to store it"
@@ -116,9 +97,9 @@ class ExtraColumn:
 
     def check_value(self, value: Any, operation: Any, cost: Any) -> Any:
         """Returns `cost`."""
-        if self.cost_alias is not None and str(operation).lower() != "delete":
-            self._check_competing_cost(value)
-        if self.kind is None and not (isinstance(value, str) and self.is_operation(value)):
+        if self.kind is None and not (
+            isinstance(value, str) and self.is_operation(value)
+        ):
             return cost
         # MySQL's BIT(1) is a byte.
         text = value.hex() if isinstance(value, bytes) else str(value).strip().lower()
@@ -133,28 +114,23 @@ class ExtraColumn:
             raise ValueError(f"{self.title!r} is {value!r}, {defect}")
         return cost
 
-    def _check_competing_cost(self, value: Any) -> None:
-        """A weight may be a mass, so it is the cost only if no other column holds amounts."""
-        if is_missing_value(value) or str(value) == "-":
-            return
-        if _is_amount(value):
-            raise ValueError(
-                f"{self.title!r} is {value!r}, so {[self.cost_alias, self.title]} may all name "
-                "cost; select one by columns={'cost': TITLE}"
-            )
-        self.cost_alias = None
-
     def _find_defect(self, text: str, cost: Any) -> str:
         if text in self._operations:
             return self._absent_link_defect
         if self.kind == "deleted":
-            is_present = not text.strip("-.") or _parse_flag(text) is False or text in _ACTIVE_WORDS
+            is_present = (
+                not text.strip("-.")
+                or _parse_flag(text) is False
+                or text in _ACTIVE_WORDS
+            )
             return "" if is_present else self._absent_link_defect
         if self.kind == "active":
             return self._find_inactive_link(text)
         if self.kind == "reverse_cost":
             return _find_directed_cost(text, cost)
-        if self.kind == "unit" or (self.kind == "unit_or_count" and not _NUMBER_START.match(text)):
+        if self.kind == "unit" or (
+            self.kind == "unit_or_count" and not _NUMBER_START.match(text)
+        ):
             return self._find_other_unit(text)
         return ""
 
@@ -166,7 +142,9 @@ class ExtraColumn:
         self._first_value = self._first_value or text
         if not self._has_missing_value or not self._first_value:
             return ""
-        return f"and a missing value may mark an absent link, {self._absent_link_defect}"
+        return (
+            f"and a missing value may mark an absent link, {self._absent_link_defect}"
+        )
 
     def _find_other_unit(self, unit: str) -> str:
         if unit in ("", "-"):
@@ -185,5 +163,7 @@ def _find_directed_cost(reverse_cost: str, cost: Any) -> str:
         )
     with suppress(InvalidOperation):
         if 0 <= Decimal(reverse_cost) < Decimal(str(cost)):
-            return f"which is less than the cost {cost}; use the lower one, {_COST_REMEDY}"
+            return (
+                f"which is less than the cost {cost}; use the lower one, {_COST_REMEDY}"
+            )
     return ""
