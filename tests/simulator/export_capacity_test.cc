@@ -48,5 +48,20 @@ TEST_F(ExportCapacityTest, CancelledExportFreesItsEntryAtOnce) {
   EXPECT_TRUE(ReadPage());
 }
 
+// An export to an HTTP/1.0 client reads all pages twice, the first time for their length.
+TEST_F(ExportCapacityTest, LastPageFreesTheEntryUnlessItKeepsTheView) {
+  const std::optional<ExportCursor> second_page = ReadPage()->next;
+  ASSERT_TRUE(second_page);
+  for (const bool keeps_view : {true, false}) {
+    for (std::optional<ExportCursor> cursor = second_page; cursor;) {
+      cursor->keeps_view = keeps_view;
+      const Result<ExportPage> page = ReadPage(cursor);
+      ASSERT_TRUE(page) << "keeps_view=" << keeps_view;
+      cursor = page->next;
+    }
+  }
+  EXPECT_EQ(GetErrorCode(ReadPage(second_page)), wire::UNAVAILABLE);
+}
+
 }  // namespace
 }  // namespace spantree::sim
