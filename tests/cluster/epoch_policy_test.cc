@@ -2,6 +2,7 @@
 
 #include "cluster/epoch/epoch_history.h"
 #include "cluster/epoch/epoch_limit.h"
+#include "cluster/epoch/shard_feed.h"
 #include "forest/forest.h"
 
 namespace spantree {
@@ -38,6 +39,32 @@ TEST(EpochHistoryTest, BacklogDisplacesAtMostOneThirdOfTheEpochs) {
     }
     EXPECT_EQ(Version(100) - history.first_version(), expected_epoch_count)
         << "backlog_count=" << backlog_count;
+  }
+}
+
+TEST(ShardFeedTest, LaggingReplicaReloadsIfItsSplicesExceed64Mebibytes) {
+  constexpr uint64_t kEpochCount = 4;
+  for (const auto& [splice_mebibytes, epoch_lag, must_reload] :
+       {std::tuple(17, 3, false), std::tuple(17, 4, true), std::tuple(33, 2, false)}) {
+    const auto splice = std::make_shared<SharedPayload>(std::string(splice_mebibytes << 20, 'x'));
+    ForestState state(Forest().GetView(), {.history_bytes = 1 << 30});
+    for (uint64_t epoch = 1; epoch <= kEpochCount; ++epoch) {
+      state.history.AddUpdates({Version(epoch - 1), Version(epoch),
+                                EncodeUpdates(std::array{Update::MakeDelete(LinkId(1))})});
+      state.view = Forest::Build({}, Epoch(epoch), Version(epoch))->GetView();
+      state.history.AddEpoch(*state.view, {.splice = splice}, TimePoint());
+    }
+    wire::WorkRequest request;
+    wire::WorkRequest::Slot& replica = *request.add_slots();
+    replica.set_slot(kWholeHashSpace.value);
+    replica.set_label_epoch(kEpochCount - epoch_lag);
+    replica.set_version(replica.label_epoch());
+    replica.set_tour_hash(state.view->GetTourHash());
+    const WorkOrder order =
+        ShardFeed(state, /*max_epoch_updates=*/1000).MakeOrder(request, nullptr, [](const auto&) {
+          return ShardFeed::Task::kAdvance;
+        });
+    EXPECT_EQ(order.reply.slots(0).must_reload(), must_reload) << "epoch_lag=" << epoch_lag;
   }
 }
 

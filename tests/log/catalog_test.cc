@@ -292,6 +292,20 @@ TEST_F(CatalogTest, NameIsComparedWithThoseThatItsSenderHasNotSeen) {
   EXPECT_EQ(FindAllNames().value().site_names(), "A1\nB1\nA3\nC1\nD1\n");
 }
 
+TEST_F(CatalogTest, NameOfAWriteIsComparedWithThoseThatItsSenderHasNotSeen) {
+  const auto write_name = [&](const std::string& line, uint64_t key) {
+    WriteRequest request = MakeWrite(key);
+    request.site_names = line;
+    request.look_alike_keys.add_keys(key);
+    request.look_alike_keys.set_compared_byte_count(0);
+    return cluster.Write(std::move(request));
+  };
+  ASSERT_TRUE(write_name("A1\n", 1));
+  EXPECT_TRUE(write_name("B1\n", 2));
+  EXPECT_EQ(GetErrorCode(write_name("A2\n", 1)), wire::INVALID_ARGUMENT);
+  EXPECT_EQ(FindAllNames().value().site_names(), "A1\nB1\n");
+}
+
 TEST(SiteNameTableTest, CountAndBytesAreBounded) {
   for (const size_t line_bytes : {8, 256}) {
     SiteNameTable table;

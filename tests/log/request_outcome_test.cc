@@ -168,6 +168,37 @@ TEST_F(RequestOutcomeTest, WriteDirectlyAfterTheCrashOfTheLeaderGoesToItsSuccess
   EXPECT_EQ(cluster.Write(MakeWrite(1)).value(), MakeRange(1, 1));
 }
 
+TEST_F(RequestOutcomeTest, AbandonedWriteGoesToTheLeaderButNotToItsSuccessor) {
+  const auto write_abandoned = [&](uint64_t link_id) {
+    WriteRequest request = MakeWrite(link_id);
+    request.is_abandoned = [] { return true; };
+    return cluster.Write(std::move(request));
+  };
+  EXPECT_TRUE(write_abandoned(1));
+  cluster.GetMachine(cluster.WaitUntilSettled()).Crash();
+  const Result<VersionRange> versions = write_abandoned(2);
+  ASSERT_EQ(GetErrorCode(versions), wire::UNAVAILABLE);
+  EXPECT_THAT(versions.error().message, testing::HasSubstr("closed its connection"));
+  cluster.world().RunFor(std::chrono::seconds(2));
+  EXPECT_THAT(cluster.ReadLinkIds(), testing::ElementsAre(1));
+}
+
+TEST_F(RequestOutcomeTest, RefusalNamesALogConflictAlthoughAnotherMemberAnswersLater) {
+  for (const NodeId member : cluster.members()) cluster.GetMachine(member).Crash();
+  const auto read = cluster.StartCall<LogBounds>(&LogClient::ReadBounds);
+  for (int index = 0; index < 40; ++index) {
+    for (const NodeId member : {0, 1}) {
+      wire::LogMessage message;
+      message.mutable_leader_hint()->set_has_log_conflict(member == 0);
+      message.mutable_leader_hint()->set_wait_reason(fmt::format("reason of member {}", member));
+      cluster.GetClient().HandleMessage({{member, ServiceKind::kLog}}, message);
+    }
+    cluster.world().RunFor(std::chrono::milliseconds(50));
+  }
+  EXPECT_THAT(cluster.WaitForResult(read).error().message,
+              testing::HasSubstr("reason of member 0"));
+}
+
 TEST_F(RequestOutcomeTest, ChangeIsNotSentToASilentLeader) {
   DropMessagesToClient(/*is_dropping=*/true);
   cluster.world().RunFor(std::chrono::seconds(1));

@@ -1,5 +1,6 @@
 """A write that awaits a log leader does not apply after its disconnected client's next write."""
 
+import itertools
 import json
 import socket
 import time
@@ -32,6 +33,27 @@ def test_abandoned_write_is_not_sent_to_the_next_leader(make_cluster):
         assert connection.recv(12) == b"HTTP/1.1 503"
     cluster.resume_node(leader)
     assert cluster.fetch_json(gateway, "/v1/links/1")["link"]["cost"] == "2"
+
+
+def test_abandoned_write_is_refused_although_the_election_ends_in_time(make_cluster):
+    """A majority answers throughout, so only the closed connection can refuse the write."""
+    cluster = make_cluster(3, uses_proxy=False)
+    cluster.start_and_wait(range(3))
+    link_ids = itertools.count(1)
+
+    # An attempt fails if the election ends before its request arrives.
+    def try_abandoned_write():
+        leader, link_id = cluster.find_leader(0), next(link_ids)
+        gateway = min(cluster.members - {leader})
+        cluster.pause_node(leader)
+        with start_half_closed_write(cluster, gateway, make_put(link_id, 1, 2, 1)) as connection:
+            response = connection.makefile("rb").read()
+        cluster.resume_node(leader)
+        return b"closed its connection" in response and link_id
+
+    link_id = wait_for_result(try_abandoned_write, "a write is refused as abandoned")
+    cluster.put_link(0, next(link_ids))
+    assert not cluster.list_link_ids(0, [link_id])
 
 
 def test_half_closed_write_is_applied_without_a_fault(make_cluster):

@@ -55,6 +55,39 @@ TEST(GatewayReadTest, ReadersOfAllNamesShareOneCopyThatArrivesInPages) {
   EXPECT_LT(max_bytes, 257 << 10);
 }
 
+TEST(GatewayReadTest, OnlyAWatchAwaitsASlowTransferBeyondTheReplyTimeout) {
+  constexpr Address kGateway{0, ServiceKind::kGateway};
+  constexpr Address kReadService{1, ServiceKind::kQuery};
+  constexpr Duration kTransferDuration = 8s;
+  Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 1, 1)));
+  const Version version = scenario.CommitRandomRequests(1);
+  scenario.CommitRandomRequests(1);
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    return envelope.sender == kReadService && envelope.destination == kGateway ? Verdict::kHold
+                                                                               : Verdict::kDeliver;
+  });
+  Envelope report{kGateway, kGateway};
+  report.message.mutable_transfer_progress()->set_node(kReadService.node);
+  report.message.mutable_transfer_progress()->set_service(fmt::underlying(kReadService.service));
+  for (Duration delay{}; delay <= kTransferDuration; delay += std::chrono::milliseconds(25)) {
+    scenario.world().Schedule(delay, [&] { scenario.world().network().Send(report); });
+  }
+  std::optional<wire::ErrorCode> export_error;
+  size_t change_count = 0;
+  scenario.cluster().Call<ExportPage>(
+      kGateway.node, [&](Node& node, auto respond) { node.GetApi().StartExport(version, respond); },
+      [&](const auto& page) { export_error = GetErrorCode(page); });
+  scenario.cluster().Call<std::vector<TreeChange>>(
+      kGateway.node, [&](Node& node, auto respond) { node.GetApi().ReadChanges(version, respond); },
+      [&](const auto& changes) { change_count = changes ? changes->size() : 0; });
+  scenario.world().RunFor(kTransferDuration);
+  EXPECT_EQ(export_error, wire::UNAVAILABLE);
+  scenario.cluster().SetMessageFilter(nullptr);
+  scenario.world().network().ReleaseHeldMessages();
+  scenario.world().RunFor(1s);
+  EXPECT_GT(change_count, 0);
+}
+
 TEST(GatewayReadTest, ChangesAreTruncatedOnlyIfNoServingReplicaMayRetainThem) {
   Scenario scenario(MakeScenarioConfig(MakeSeparateRoles(1, 2, 1)));
   const Version from_version = scenario.CommitRandomRequests(1);

@@ -81,6 +81,21 @@ TEST_P(OutageRefusalTest, WriteWaitsForAShortRecovery) {
   EXPECT_EQ(GetErrorCode(WriteOnce()), std::nullopt);
 }
 
+// In a partition, relays would still deliver these reports.
+TEST_P(OutageRefusalTest, WriteIsAcceptedWhileOnlyTheCellsHearOfASlot) {
+  scenario.cluster().SetMessageFilter([nodes = ListSlotNodes()](const Envelope& envelope) {
+    const bool is_lost = envelope.message.cluster().has_report_batch() &&
+                         std::ranges::count(nodes, envelope.sender.node) > 0;
+    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  for (int step = 0; step < 3; ++step) {
+    scenario.world().RunFor(7s);
+    ASSERT_FALSE(scenario.monitor().status().is_healthy);
+    const Result<VersionRange> versions = WriteOnce();
+    ASSERT_TRUE(versions) << "step " << step << ": " << versions.error().message;
+  }
+}
+
 TEST_P(OutageRefusalTest, WriteIsAcceptedWhileASlotReachesOnlyTheCells) {
   scenario.world().network().Partition(ListSlotNodes(), FindNodes(MakeConfig(), &NodeRoles::log));
   for (int step = 0; step < 3; ++step) {
