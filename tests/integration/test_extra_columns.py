@@ -110,7 +110,10 @@ UNSPLIT_COST_TABLES = [
 
 def check_split_cost_table(endpoint, table):
     titles, *rows = table.split("|")
-    lines = [f"id,source,target,{titles}", *(f"{index},1,2,{row}" for index, row in enumerate(rows))]
+    lines = [
+        f"id,source,target,{titles}",
+        *(f"{index},1,2,{row}" for index, row in enumerate(rows)),
+    ]
     text = "\n".join(lines)
     response = send_request(endpoint, "/v1/updates", text.encode())
     assert response.status == 200 or "unquoted decimal comma" in response.text

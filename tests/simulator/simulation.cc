@@ -16,7 +16,7 @@ std::vector<NodeRoles> DrawRoles(Random& random) {
   const size_t node_count = random.DrawElement({1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9});
   if (random.DrawBool()) return ChooseRoles(node_count);
   std::vector<NodeRoles> nodes(node_count);
-  const auto assign_role = [&](bool NodeRoles::*role, size_t max_count) {
+  const auto assign_role = [&](bool NodeRoles::* role, size_t max_count) {
     for (size_t count = std::min(node_count, max_count); count > 0;) {
       if (!std::exchange(nodes[random.DrawBelow(node_count)].*role, true)) --count;
     }

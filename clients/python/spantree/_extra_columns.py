@@ -81,9 +81,7 @@ class ExtraColumn:
         self.kind = None if is_confirmed else kind
         self._operations = set[str]()
         if not has_op and "op" not in columns:
-            self._operations = _OTHER_OPERATIONS | _ABBREVIATIONS_BY_KIND.get(
-                kind or "", set()
-            )
+            self._operations = _OTHER_OPERATIONS | _ABBREVIATIONS_BY_KIND.get(kind or "", set())
         self._absent_link_defect = (
             "but the row would be stored as a put; remove it, give it an op for apply_updates, or "
             f"pass columns={{'op': {'TITLE' if has_op else None}}} to store it"
@@ -97,9 +95,7 @@ class ExtraColumn:
 
     def check_value(self, value: Any, operation: Any, cost: Any) -> Any:
         """Returns `cost`."""
-        if self.kind is None and not (
-            isinstance(value, str) and self.is_operation(value)
-        ):
+        if self.kind is None and not (isinstance(value, str) and self.is_operation(value)):
             return cost
         # MySQL's BIT(1) is a byte.
         text = value.hex() if isinstance(value, bytes) else str(value).strip().lower()
@@ -118,19 +114,13 @@ class ExtraColumn:
         if text in self._operations:
             return self._absent_link_defect
         if self.kind == "deleted":
-            is_present = (
-                not text.strip("-.")
-                or _parse_flag(text) is False
-                or text in _ACTIVE_WORDS
-            )
+            is_present = not text.strip("-.") or _parse_flag(text) is False or text in _ACTIVE_WORDS
             return "" if is_present else self._absent_link_defect
         if self.kind == "active":
             return self._find_inactive_link(text)
         if self.kind == "reverse_cost":
             return _find_directed_cost(text, cost)
-        if self.kind == "unit" or (
-            self.kind == "unit_or_count" and not _NUMBER_START.match(text)
-        ):
+        if self.kind == "unit" or (self.kind == "unit_or_count" and not _NUMBER_START.match(text)):
             return self._find_other_unit(text)
         return ""
 
@@ -142,9 +132,7 @@ class ExtraColumn:
         self._first_value = self._first_value or text
         if not self._has_missing_value or not self._first_value:
             return ""
-        return (
-            f"and a missing value may mark an absent link, {self._absent_link_defect}"
-        )
+        return f"and a missing value may mark an absent link, {self._absent_link_defect}"
 
     def _find_other_unit(self, unit: str) -> str:
         if unit in ("", "-"):
@@ -163,7 +151,5 @@ def _find_directed_cost(reverse_cost: str, cost: Any) -> str:
         )
     with suppress(InvalidOperation):
         if 0 <= Decimal(reverse_cost) < Decimal(str(cost)):
-            return (
-                f"which is less than the cost {cost}; use the lower one, {_COST_REMEDY}"
-            )
+            return f"which is less than the cost {cost}; use the lower one, {_COST_REMEDY}"
     return ""

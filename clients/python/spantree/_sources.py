@@ -35,17 +35,13 @@ def _normalize_title(title: object) -> str:
 
 
 def _has_symbol(title: object) -> bool:
-    return any(
-        each == "%" or unicodedata.category(each)[0] == "S" for each in str(title)
-    )
+    return any(each == "%" or unicodedata.category(each)[0] == "S" for each in str(title))
 
 
 def _has_cost_word(title: object) -> bool:
     """A word is a run of ASCII letters, which camel case also ends, as in the CSV reader."""
     words = re.findall("[A-Z]+(?![a-z])|[A-Z]?[a-z]+", str(title))
-    return any(
-        word.lower().endswith(("cost", "costs", "price", "prices")) for word in words
-    )
+    return any(word.lower().endswith(("cost", "costs", "price", "prices")) for word in words)
 
 
 def _are_values_equal(left: Any, right: Any) -> bool:
@@ -64,9 +60,7 @@ def _find_titles(
 ) -> list[Any]:
     """Returns the title of each field, or None."""
     free_titles = {
-        title: _normalize_title(title)
-        for title in titles
-        if title not in columns.values()
+        title: _normalize_title(title) for title in titles if title not in columns.values()
     }
     found_titles = []
     for name in field_names:
@@ -74,9 +68,7 @@ def _find_titles(
         if name in columns:
             matches = [title for title in titles if title == columns[name]]
             if not matches and columns[name] is not None:
-                raise ValueError(
-                    f"columns[{name!r}] is {columns[name]!r}, not one of {titles}"
-                )
+                raise ValueError(f"columns[{name!r}] is {columns[name]!r}, not one of {titles}")
         else:
             # With a symbol, as in "cost %", the name may mean something else, like an alias.
             names = _normalize_title(name), *aliases
@@ -92,9 +84,7 @@ def _find_titles(
                 other_titles = [title for title in free_titles if title not in matches]
                 matches.extend(filter(_has_cost_word, other_titles))
         if len(matches) > 1:
-            raise ValueError(
-                f"{matches} all name {name}; select one by the parameter columns"
-            )
+            raise ValueError(f"{matches} all name {name}; select one by the parameter columns")
         found_titles.append(matches[0] if matches else None)
     return found_titles
 
@@ -118,11 +108,7 @@ def _check_titles(
             raise ValueError(
                 f"no column, key or edge attribute among {list(titles)} names {name}; pass "
                 f"columns={{{name!r}: TITLE}}"
-                + (
-                    ", or columns={'op': None} if all rows are puts"
-                    if name == "op"
-                    else ""
-                )
+                + (", or columns={'op': None} if all rows are puts" if name == "op" else "")
             )
 
 
@@ -151,9 +137,7 @@ class _Layout:
             if found_titles[index] not in (None, title)
             and _normalize_title(title) in (_normalize_title(name), *aliases)
         ]
-        ignored_titles = {
-            _normalize_title(title) for title in titles if title not in found_titles
-        }
+        ignored_titles = {_normalize_title(title) for title in titles if title not in found_titles}
         # Other columns may refer to the cost by a generic word, unless that is a title too.
         cost_titles = {"cost", "weight", "price"} - ignored_titles
         cost_titles.add(_normalize_title(found_titles[4]))
@@ -170,9 +154,7 @@ class _Layout:
             if kind == "unit" or (kind is None and is_text_title(name)):
                 text_titles.append(title)
             key = title, kind, has_op
-            self.extra_columns.append(
-                known_columns.setdefault(key, ExtraColumn(*key, columns))
-            )
+            self.extra_columns.append(known_columns.setdefault(key, ExtraColumn(*key, columns)))
         self.split_cost_check: SplitCostCheck | None = None
         if cost_title is not None and "cost" not in columns and not are_edge_attributes:
             extra_titles = [column.title for column in self.extra_columns]
@@ -180,14 +162,10 @@ class _Layout:
             self.split_cost_check = check if check.titles else None
 
 
-def _read_data_frame(
-    frame: Any, columns: Columns, is_graph: bool
-) -> Iterator[Sequence[Any]]:
+def _read_data_frame(frame: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
     if len(frame) == 0:
         return iter(())
-    index_titles = [
-        title for title in frame.index.names if title and title not in frame
-    ]
+    index_titles = [title for title in frame.index.names if title and title not in frame]
     layout = _Layout([*index_titles, *frame.columns], columns, is_graph, {})
 
     def get_columns(title: Any) -> list[Any]:
@@ -244,15 +222,10 @@ class _MappingReader:
         if (layout := self.layouts.get(titles := tuple(values))) is None:
             layout = self.layouts[titles] = self._create_layout(titles)
         self.last_field_titles = layout.field_titles
-        fields = [
-            default if title is None else values[title]
-            for title, default in layout.fields
-        ]
+        fields = [default if title is None else values[title] for title, default in layout.fields]
         for index, title in layout.shadowed_titles:
             unused = self._titles[index][1]
-            if title not in unused and not _are_values_equal(
-                values[title], fields[index]
-            ):
+            if title not in unused and not _are_values_equal(values[title], fields[index]):
                 unused.add(title)
                 self._check_title_conflicts()
         for column in layout.extra_columns:
@@ -336,21 +309,15 @@ class _EdgeReader(_MappingReader):
         fields = self.read_fields(edge[-1])
         if str(fields[0]).lower() == "put":
             for index, title in enumerate(self._site_titles):
-                if title is None or (
-                    self._has_site_attributes is False and title not in edge[-1]
-                ):
+                if title is None or (self._has_site_attributes is False and title not in edge[-1]):
                     fields[2 + index] = edge[index]
         return fields
 
 
-def _check_no_untitled_ids(
-    row: Any, row_index: int, used_titles: Sequence[Any]
-) -> None:
+def _check_no_untitled_ids(row: Any, row_index: int, used_titles: Sequence[Any]) -> None:
     """itertuples() names the index Index, and a column whose title is no identifier _N."""
     for title, value in row._asdict().items():
-        is_untitled = title.startswith("_") or (
-            title == "Index" and str(value) != str(row_index)
-        )
+        is_untitled = title.startswith("_") or (title == "Index" and str(value) != str(row_index))
         if is_untitled and title not in used_titles:
             raise ValueError(
                 f"the field {title}, whose title itertuples() has removed, may be the link id; "
@@ -372,16 +339,12 @@ def _check_unmapped_values(row: Sequence[Any], columns: Columns) -> None:
                 )
 
 
-def _read_rows(
-    rows: Iterable[Any], columns: Columns, is_graph: bool
-) -> Iterator[Sequence[Any]]:
+def _read_rows(rows: Iterable[Any], columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
     mappings = _MappingReader(columns, is_graph)
     edges = _EdgeReader(columns, is_graph)
     titles = [title for title in columns.values() if title is not None]
     ignored_indices = [
-        index
-        for index, name in enumerate(_FIELD_ALIASES)
-        if columns.get(name, "") is None
+        index for index, name in enumerate(_FIELD_ALIASES) if columns.get(name, "") is None
     ]
     key_check, float_check = EdgeKeyCheck(), WidenedFloatCheck()
     field_count_check = FieldCountCheck(is_dict_reader=isinstance(rows, csv.DictReader))
@@ -409,9 +372,7 @@ def _read_rows(
                 key_check.add_tuple(row)
         elif isinstance(row, (dict, Mapping)):
             fields = mappings.read_fields(row)
-            field_count_check.add_row(
-                row_count, row, fields[0], mappings.last_field_titles
-            )
+            field_count_check.add_row(row_count, row, fields[0], mappings.last_field_titles)
         elif hasattr(row, "_asdict"):
             fields = mappings.read_fields(row._asdict())
             is_from_pandas |= type(row).__name__ == "Pandas"
@@ -419,16 +380,12 @@ def _read_rows(
             if is_graph and fields[1] is NO_LINK_ID and "link_id" not in columns:
                 _check_no_untitled_ids(row, row_count, titles)
         else:
-            raise ValueError(
-                f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values"
-            )
+            raise ValueError(f"{row!r} is not an update, a mapping or a tuple of 3 to 5 values")
         float_check.add_row(fields)
         row_count += 1
         yield fields
     if titles and has_put_object and not mappings.layouts and not edges.layouts:
-        raise TableError(
-            f"columns has the titles {titles}, but the rows are Put or Link objects"
-        )
+        raise TableError(f"columns has the titles {titles}, but the rows are Put or Link objects")
     field_count_check.check_rows()
     if not isinstance(rows, csv.DictReader) or rows.reader.dialect.delimiter == ",":
         mappings.check_split_costs()
@@ -438,24 +395,16 @@ def _read_rows(
 
 def _check_distinct_sites(nodes: Collection[Any]) -> None:
     for node in nodes:
-        if (
-            isinstance(node, str)
-            and isinstance(site := decode_site(node), int)
-            and site in nodes
-        ):
+        if isinstance(node, str) and isinstance(site := decode_site(node), int) and site in nodes:
             raise ValueError(f"the nodes {node!r} and {site!r} would be one site")
 
 
 def _is_edge_view(source: Any) -> bool:
     views = sys.modules.get("networkx.classes.reportviews")
-    return views is not None and isinstance(
-        source, (views.OutEdgeView, views.OutEdgeDataView)
-    )
+    return views is not None and isinstance(source, (views.OutEdgeView, views.OutEdgeDataView))
 
 
-def _read_edge_view(
-    view: Any, columns: Columns
-) -> Iterator[tuple[Any, Any, dict[Any, Any]]]:
+def _read_edge_view(view: Any, columns: Columns) -> Iterator[tuple[Any, Any, dict[Any, Any]]]:
     """Yields (u, v, attributes), without the key that a multigraph's view may have."""
     # The pickle state is the only public record of a view's arguments.
     state = (view(data=True) if callable(view) else view).__getstate__()
@@ -464,23 +413,17 @@ def _read_edge_view(
     _check_distinct_sites(state["viewer"].__getstate__()["_adjdict"])
     for edge in edges:
         if edge[2] is None:
-            raise ValueError(
-                f"edge {edge[:2]} has no attribute {data!r} to use as its cost"
-            )
+            raise ValueError(f"edge {edge[:2]} has no attribute {data!r} to use as its cost")
         if data is True:
             yield edge if type(edge[2]) is dict else (*edge[:2], dict(edge[2]))
         else:
             yield edge[0], edge[1], {data if "cost" in columns else "cost": edge[2]}
 
 
-def read_source(
-    source: Any, columns: Columns, is_graph: bool
-) -> Iterator[Sequence[Any]]:
+def read_source(source: Any, columns: Columns, is_graph: bool) -> Iterator[Sequence[Any]]:
     """Yields (op, link_id, site_a, site_b, cost). With `is_graph` the rows need no op."""
     if unknown_fields := columns.keys() - _FIELD_ALIASES.keys():
-        raise ValueError(
-            f"columns has the keys {unknown_fields}; expected {list(_FIELD_ALIASES)}"
-        )
+        raise ValueError(f"columns has the keys {unknown_fields}; expected {list(_FIELD_ALIASES)}")
     if isinstance(source, (str, os.PathLike)):
         raise ValueError(f"{source!r} is not rows; for a file, run `spantree import`")
     # A pandas object also has its labels as attributes, so its type decides.
