@@ -123,9 +123,9 @@ void EndFault(Scenario& scenario, NodeId node) {
 
 void CheckFailover(Scenario& scenario, NodeId node, Fault fault, Duration duration = 3s) {
   const NodeId node_count = scenario.cluster().GetNodeCount();
+  const ClusterStatus status = scenario.monitor().status();
   SCOPED_TRACE(fmt::format("node_count={} node={} leader={} coordinator={}", node_count, node,
-                           scenario.monitor().status().leader,
-                           *scenario.monitor().status().coordinator));
+                           status.leader, testing::PrintToString(status.coordinator)));
   const auto offset =
       static_cast<NodeId>(scenario.cluster().random().DrawBetween(1, node_count - 1));
   Probe probe(scenario, (node + offset) % node_count);
@@ -145,7 +145,7 @@ std::vector<NodeId> ListOneNodePerRole(Scenario& scenario) {
   const ClusterStatus status = scenario.monitor().status();
   const NodeId shard = FindNodes(config, &NodeRoles::shard).front();
   const CellLayout layout(scenario.cluster().GetPlacement(), config.options, shard);
-  return {status.leader, *status.coordinator, layout.preferred_forests().front(), shard};
+  return {status.leader, status.coordinator.value(), layout.preferred_forests().front(), shard};
 }
 
 // Applies `fault` to each node of a small cluster in turn.
