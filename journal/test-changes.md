@@ -296,6 +296,8 @@ fastest read replica, never to the last one, and a dropped node is not assigned 
 | Change | Verdict |
 |---|---|
 | `RoundPacerTest` no longer asserts 10 ms between rounds (100 writes in 800 to 1,100 ms) | The interval is deleted. The same writes must now take under 400 ms, and `OpenRoundTest` asserts that a delta and a read index do not wait for an open round |
+| `SteadyWritesShareRounds...` uses syncs of 9 ms in place of the interval, and allows a delay of 21 ms instead of 11 | The limit of 125 rounds is unchanged. The delay limit is weaker: a round that a heartbeat starts waits for two syncs (19.3 ms measured). |
+| `LostLeaderTest` expects a definite refusal of the first write at a cut-off node, instead of an unknown outcome | Stricter. The majority check fails, so the write is never sent. |
 | A third of the simulator's seeds use small relay thresholds | They follow from the seed's value, so no random draw of a run's configuration changes |
 
 ## Speculative epochs
