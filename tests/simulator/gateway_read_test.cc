@@ -75,10 +75,12 @@ TEST(GatewayReadTest, OnlyAWatchAwaitsASlowTransferBeyondTheReplyTimeout) {
   std::optional<wire::ErrorCode> export_error;
   size_t change_count = 0;
   scenario.cluster().Call<ExportPage>(
-      kGateway.node, [&](Node& node, auto respond) { node.GetApi().StartExport(version, respond); },
+      kGateway.node,
+      [&](Node& node, const auto& respond) { node.GetApi().StartExport(version, respond); },
       [&](const auto& page) { export_error = GetErrorCode(page); });
   scenario.cluster().Call<std::vector<TreeChange>>(
-      kGateway.node, [&](Node& node, auto respond) { node.GetApi().ReadChanges(version, respond); },
+      kGateway.node,
+      [&](Node& node, const auto& respond) { node.GetApi().ReadChanges(version, respond); },
       [&](const auto& changes) { change_count = changes ? changes->size() : 0; });
   scenario.world().RunFor(kTransferDuration);
   EXPECT_EQ(export_error, wire::UNAVAILABLE);

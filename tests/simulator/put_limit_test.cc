@@ -68,6 +68,27 @@ TEST(PutLimitTest, BacklogFitsIntoTheReportedMemory) {
   scenario.CheckAllLinks();
 }
 
+TEST(PutLimitTest, BacklogIsDividedIntoEpochsThatFitIntoTheMemoryLimit) {
+  Scenario scenario(MakeConfig());
+  bool drops_results = true;
+  uint64_t max_update_count = 0;
+  scenario.cluster().SetMessageFilter([&](const Envelope& envelope) {
+    const wire::ClusterMessage& message = envelope.message.cluster();
+    const wire::AttemptId& attempt = message.slot_result().attempt();
+    max_update_count = std::max(max_update_count, attempt.version() - attempt.base_version());
+    return drops_results && message.has_slot_result() ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  for (int index = 0; index < 9; ++index) {
+    ASSERT_EQ(StartWrite(scenario, std::vector(50'000, Update::MakeDelete(LinkId(1000)))),
+              std::nullopt);
+  }
+  drops_results = false;
+  scenario.CommitUpdates(MakePuts(2000, 1, 1));
+  // 4 GiB suffice for 268,435 updates, and an epoch ends with a whole request.
+  EXPECT_GE(max_update_count, 268'435);
+  EXPECT_LT(max_update_count, 268'435 + 50'000);
+}
+
 TEST(PutLimitTest, SequentialWriterWaitsForTheReports) {
   Scenario scenario(MakeConfig());
   scenario.GetMachine(kForest).SetMemoryUtilization(0.89999);
