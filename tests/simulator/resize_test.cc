@@ -58,6 +58,19 @@ TEST(ResizeTest, GrowsFromEightToSixteenNodesAndShrinksBack) {
   for (const NodeId node : new_nodes) EXPECT_FALSE(scenario.GetMachine(node).IsUp());
 }
 
+TEST(ResizeTest, GatewayReportsAnUnknownOutcomeOnlyForAnUnansweredChange) {
+  Scenario scenario(MakeConfig(4, 600s));
+  scenario.cluster().SetMessageFilter([](const Envelope& envelope) {
+    return envelope.message.cluster().membership().has_admin_request() ? Verdict::kDrop
+                                                                       : Verdict::kDeliver;
+  });
+  EXPECT_EQ(GetErrorCode(scenario.Administer({})), wire::UNAVAILABLE);
+  for (const auto action : {wire::AdminRequest::DRAIN, wire::AdminRequest::REMOVE}) {
+    EXPECT_EQ(GetErrorCode(scenario.Administer(MakeAdminRequest(action, {3}))),
+              wire::OUTCOME_UNKNOWN);
+  }
+}
+
 TEST(ResizeTest, ASingleNodeGrowsToThreeReplicasAndLeaves) {
   ResizeScenario scenario(1);
   EXPECT_EQ(GetErrorCode(scenario.ChangeNodes(wire::AdminRequest::REMOVE, {0})),
