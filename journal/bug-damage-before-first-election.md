@@ -9,7 +9,7 @@ needs disks that have joined, which a new cluster lacks.
 
 **Fix.** A voter without entries that knows of no committed member list is a founder, damaged or not. The first election needs an undamaged
 founder in every majority. That went too far for a member whose files [show that it had entries](bug-damaged-log-passes-as-new.md). A sole member
-with a damaged file, or two of three, still elect no leader and keep their files. The Spin model has emptied disks, and is unchanged.
+with a damaged file, or two of three, still elect no leader and keep their files. The Spin model `first_election.pml` has a counterexample without either rule.
 
 **Test.** `CorruptionTest.FirstElectionToleratesADamagedMinority`.
 

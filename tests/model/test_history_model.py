@@ -1,4 +1,4 @@
-"""Small configurations of the models of diverged histories and mixed logs."""
+"""Small configurations of the models of diverged histories, mixed logs and the first election."""
 
 import pytest
 from check_model import check_model
@@ -42,6 +42,10 @@ def test_assertion_is_violated_without_rule(rule, assertions):
         ("mixed_logs", "COMPARES_ENTRIES", {"elected_logs_agree"}),
         ("mixed_logs", "COMPARES_RECOVERY_COUNTS", {"elected_logs_agree"}),
         ("mixed_logs", "COMPARES_EACH_BOOT", {"conflict_is_real"}),
+        ("first_election", None, {None}),
+        ("first_election", "ACCEPTS_DAMAGED_FOUNDERS", {"minority_blocks_no_election"}),
+        ("first_election", "CHECKS_LOST_INDEX", {"election_erases_no_evidence"}),
+        ("first_election", "CHECKS_ENTRY_FILES", {"election_erases_no_evidence"}),
     ],
 )
 def test_assertion_is_violated_only_without_a_rule(
