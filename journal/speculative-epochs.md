@@ -101,7 +101,7 @@ An epoch now passes through about ten jobs in sequence. One client sent 1,500 si
 
 The simulator charges up to 10 ms before and after each job, so there an epoch can take 78 ms. With `max_epoch_updates` 1 that allows 13 requests per second,
 and the densest workload sends more. Seeds 52010084, 52010794 and 52010890 of `--old-disks`, 3 of 1,500, failed with a healthy status: a preparing write without a session
-must be acknowledged within one call. In the first, which was traced, it waited behind about 270 requests. This is open.
+must be acknowledged within one call. In the first, which was traced, it waited behind about 270 requests. Overload may delay acknowledgements, so [that step changed](test-changes.md#speculative-epochs).
 
 Running short jobs on the forest's thread would remove most of those jobs. It was not built: it gains at most the 0.5 ms above, needs a size threshold,
 and the classification may wait for a path index whose merge is long even after a small delta.

@@ -100,6 +100,17 @@ Version TestBed::CommitUpdates(const std::vector<Update>& updates) {
   return RetryUntilSuccess<VersionRange>(attempt).last;
 }
 
+Version TestBed::CommitUpdatesUnderLoad(const std::vector<Update>& updates, Workload& workload) {
+  const auto attempt = [&] {
+    Result<VersionRange> versions =
+        Write(DrawUnpausedNode(), client_.history().AddRequest(updates));
+    if (versions || versions.error().code == wire::OUTCOME_UNKNOWN)
+      workload.SetWritesPaused(!versions);
+    return versions;
+  };
+  return RetryUntilSuccess<VersionRange>(attempt).last;
+}
+
 TreeSnapshot TestBed::ReadTree() {
   return RetryUntilSuccess<TreeSnapshot>([&] { return Export(DrawUnpausedNode()); });
 }

@@ -50,6 +50,7 @@ void Workload::RunPeriodically(Duration max_delay, void (Workload::*operation)()
 }
 
 void Workload::SendWrite() {
+  if (are_writes_paused_) return;
   if (options_.bulk_probability > 0 && random_.DrawBool(options_.bulk_probability)) {
     for (uint64_t count = random_.DrawBetween(1, 3); count > 0; --count) {
       const BulkRole role = DrawBulkRole();

@@ -30,6 +30,8 @@ class Workload {
   void Start();
   // Sends no new operations. Retries and the mirror continue.
   void Stop() { is_stopped_ = true; }
+  // Reads and retries continue.
+  void SetWritesPaused(bool is_paused) { are_writes_paused_ = is_paused; }
   // True if every request with a session has a final outcome.
   bool IsIdle() const;
 
@@ -52,6 +54,7 @@ class Workload {
   std::deque<SessionWriter> writers_;
   WatchMirror mirror_;
   bool is_stopped_ = false;
+  bool are_writes_paused_ = false;
   Version last_floor_;
   Duration floor_change_time_{};
 };
