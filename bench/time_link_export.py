@@ -35,7 +35,7 @@ def run_command(options: argparse.Namespace, sites: list[str] | None) -> None:
     arguments = ["export", "--graph"] if sites is None else ["links", "--file", "-"]
     subprocess.run(
         [options.binary, *arguments, "--endpoints", options.endpoint],
-        input="\n".join(sites or []).encode(),
+        input="".join(f"{site}\n" for site in sites or []).encode(),
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
         check=True,
