@@ -37,6 +37,7 @@ void ReadSiteFile(const SiteListFlags& flags, std::vector<SiteText>& sites) try 
                                    fields.size(), kFileFormat));
     }
     if (fields[0].empty()) continue;
+    CheckUtf8(fmt::format("line {}: site", tokenizer.line_number()), fields[0]);
     sites.push_back({std::string(RemoveFormulaGuard(fields[0])), tokenizer.line_number(),
                      sites.size() == flags.sites.size() && IsColumnTitle(fields[0])});
   }

@@ -1,6 +1,7 @@
 // `spantree export`, `spantree links` and `spantree watch`.
 #include "cli/change_text.h"
 #include "cli/commands.h"
+#include "cli/incomplete_export_marker.h"
 #include "cli/site_list.h"
 #include "format/csv_writer.h"
 #include "format/geojson.h"
@@ -53,6 +54,7 @@ class ExportFormatter {
       }
       if (!names.lines().empty()) text_ = InsertSiteNames(text_, names);
     } else {
+      if (!incomplete_marker_) incomplete_marker_.emplace();
       csv_writer_.AppendRows(links, names, text_);
     }
     link_count_ += links.size();
@@ -61,6 +63,7 @@ class ExportFormatter {
 
   void PrintEnd(Version version) const {
     WriteOutput(is_json_ ? fmt::format("{}],\"version\":{}}}\n", text_, version) : text_);
+    IncompleteExportMarker::Dismiss();
     fmt::print(stderr, "exported {} links at version {}\n", link_count_, version);
     if (unlocated_count_ == 0) return;
     fmt::print(stderr,
@@ -69,17 +72,13 @@ class ExportFormatter {
                unlocated_count_, first_unlocated_row_);
   }
 
-  // Ends the output so that no program takes it for a whole export.
-  void PrintFailure() const {
-    if (link_count_ > 0 && !is_json_) WriteOutput("error: the export is incomplete\n");
-  }
-
   uint64_t link_count() const { return link_count_; }
 
  private:
   bool is_json_;
   GraphCsvWriter csv_writer_{GraphCsvWriter::PointMarker::kTrailingZero};
   std::optional<GeoJsonWriter> geojson_writer_;
+  std::optional<IncompleteExportMarker> incomplete_marker_;  // Unclosed JSON needs none.
   std::string text_;  // The header is not printed until the export has started.
   uint64_t link_count_ = 0;
   uint64_t unlocated_count_ = 0;
@@ -101,12 +100,8 @@ void PrintExport(ClientCommand& command, const ExportFlags& flags,
     progress.ReportRows(formatter.link_count());
   };
   formatter.PrintEnd(command.Await<Version>([&](const Callback<Version>& callback) {
-    const auto finish_export = [&formatter, callback](const Result<Version>& version) {
-      if (!version) formatter.PrintFailure();
-      callback(version);
-    };
-    if (selection) return command.client().ExportLinks(*selection, print_links, finish_export);
-    command.client().Export(print_links, finish_export);
+    if (selection) return command.client().ExportLinks(*selection, print_links, callback);
+    command.client().Export(print_links, callback);
   }));
 }
 
@@ -177,8 +172,6 @@ void AddExportOptions(CLI::App& command, ExportFlags* flags) {
           [flags](int64_t count) { flags->sites_layout.has_row_names = count > 0; },
           "Each row of the sites file starts with a row name that has no title")
       ->needs("--sites");
-  command.add_option("--encoding", flags->encoding, "The encoding of the sites file")
-      ->needs("--sites");
   command
       .add_flag("--no-site-names", flags->drops_leading_zeros,
                 "Read 007 in the sites file as the id 7, as import does with this flag")
@@ -196,6 +189,8 @@ void AddExportCommand(CLI::App& app) {
       });
   command.add_flag("--graph", flags->exports_graph, "Print all links instead of the tree's");
   AddExportOptions(command, flags.get());
+  command.add_option("--encoding", flags->encoding, "The encoding of the sites file")
+      ->needs("--sites");
 }
 
 void AddLinksCommand(CLI::App& app) {
@@ -205,6 +200,7 @@ void AddLinksCommand(CLI::App& app) {
       app, "links", "Print all links of some sites as graph.csv or GeoJSON",
       std::chrono::seconds(10), [flags, site_list](ClientCommand& client) {
         SiteNameClient names(client.options());
+        site_list->encoding = flags->encoding;
         PrintExport(client, *flags, LinkSelection{ResolveSiteList(*site_list, names)});
       });
   command.add_option("site", site_list->sites)->type_name("ID|NAME");
@@ -212,8 +208,7 @@ void AddLinksCommand(CLI::App& app) {
       .add_option("--file", site_list->path,
                   "A file with one site per line, or - for standard input")
       ->type_name("FILE|-");
-  command.add_option("--file-encoding", site_list->encoding, "The encoding of that file")
-      ->needs("--file");
+  command.add_option("--encoding", flags->encoding, "The encoding of --file and --sites");
   AddExportOptions(command, flags.get());
 }
 

@@ -3,13 +3,16 @@
 import http.client
 import io
 import json
+import os
+import select
+import signal
 import subprocess
 from decimal import Decimal
 
 import pytest
 import spantree
 from api_client import open_connection, send_request
-from cluster_processes import BINARY
+from cluster_processes import BINARY, TIMEOUT_S
 from graph_model import index_links, parse_csv
 
 # Their CSV exceeds the buffers of the sockets and the pages that a node reads ahead.
@@ -112,7 +115,7 @@ def test_names_select_sites_and_survive_an_import(start_cluster, tmp_path):
     path.write_bytes('\ufeffSite\r\nZürich\r\n"Portland, OR"\r\n\r\n Oslo '.encode())
     assert_csv_has_links(run_export(cluster, "links", "--file", path), expected)
     path.write_bytes("Zürich\nPortland, OR\n".encode("windows-1252"))
-    flags = ["--file", path, "--file-encoding", "windows-1252"]
+    flags = ["--file", path, "--encoding", "windows-1252"]
     assert_csv_has_links(run_export(cluster, "links", "Oslo", *flags), expected)
     with spantree.Client(cluster.endpoints) as client:
         assert sorted(client.export_site_links(["=cmd"])) == [
@@ -124,6 +127,16 @@ def test_names_select_sites_and_survive_an_import(start_cluster, tmp_path):
     import_text(copy, run_export(cluster, "links", "Zürich", "=cmd"))
     import_text(copy, run_export(cluster, "links", "7"), "--site-names")
     assert_csv_has_links(copy.client.send_with_retries("/v1/links?names=true").text, links)
+
+
+@pytest.mark.parametrize("encoding", ["windows-1252", "utf-16"])
+def test_encoding_error_of_a_site_file_names_a_valid_flag(start_cluster, tmp_path, encoding):
+    cluster = start_cluster(1)
+    import_text(cluster, NAMED_GRAPH)
+    (path := tmp_path / "sites.txt").write_text("Zürich\n", encoding)
+    assert f"--encoding {encoding}" in cluster.run_client_command("links", "--file", path).stderr
+    text = run_export(cluster, "links", "--file", path, "--encoding", encoding)
+    assert sorted(index_links(parse_csv(text))) == ["1", "2"]
 
 
 @pytest.mark.parametrize("body", [None, '{"sites": [{"site": 0}]}'])
@@ -221,3 +234,50 @@ def test_export_that_is_cut_off_never_looks_complete(start_cluster, tmp_path):
         assert empty_cluster.run_client_command("import", tmp_path / "part.csv").returncode == 1
     assert process.wait() == 1
     assert empty_cluster.client.fetch_json("/v1/tree")["version"] == 0
+
+
+def start_export_process(cluster, *arguments):
+    """Returns once the command has printed its header and more. It then blocks on the full pipe."""
+    command = [BINARY, *arguments, "--endpoints", cluster.endpoints[0]]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+    assert process.stdout.readline() == b"link_id,site_a,site_b,cost\n"
+    assert select.select([process.stdout], [], [], TIMEOUT_S)[0]
+    return process
+
+
+def test_failed_name_lookup_marks_the_export_as_incomplete(start_cluster):
+    cluster = start_cluster(3)
+    import_text(cluster, "id,from,to,cost\n" + "".join(f"{i},0,{i},{i}\n" for i in range(100_000)))
+    # The highest cost puts the only names after the first rows.
+    import_text(cluster, "id,from,to,cost\n100000,Oslo,Bergen,100000\n")
+    cluster.client.wait_until_healthy()
+    processes = [
+        start_export_process(cluster, "export", *flags, "--timeout", "2")
+        for flags in ([], ["--graph"])
+    ]
+    cluster.kill_node(1)
+    cluster.kill_node(2)
+    for process in processes:
+        output, error_output = process.communicate()
+        assert process.returncode == 1, error_output
+        assert output[-100:].endswith(b"\nerror: the export is incomplete\n")
+
+
+def test_signal_marks_the_export_as_incomplete(start_cluster):
+    cluster = start_cluster(1)
+    import_text(cluster, "id,from,to,cost\n" + "".join(f"{i},0,{i},{i}\n" for i in range(100_000)))
+    process = start_export_process(cluster, "export", "--graph")
+    # The pipe has free space when the signal arrives, however late this test is scheduled.
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    process.stdout.read(1 << 20)
+    process.terminate()
+    process.send_signal(signal.SIGCONT)
+    output, _ = process.communicate()
+    assert output[-100:].endswith(b"error: the export is incomplete\n")
+    assert process.returncode == -signal.SIGTERM
+
+    # The marker does not keep the process alive if the pipe has no active reader.
+    with start_export_process(cluster, "links", "0") as process:
+        process.terminate()
+        assert process.wait(TIMEOUT_S) != 0
