@@ -132,6 +132,12 @@ first row, and over HTTP/1.0 two passes with equal text.
 | | **In turn, cut into full pages** | Chosen. A slow slot delays the others, which it did at the end anyway. |
 | The snapshots of a finished slot | Released at once | A second pass needs them. |
 
+## Iterating links in Python
+
+Iterating a `LinkStream` was nine times slower than `write_csv`, since it called three Python functions per link. It now converts each block by
+columns, with the code of the what-if's answer. For 1.02M links on a loaded machine, in four alternating runs, that took 1.04 to 1.43 s instead of 2.25 to 2.61 s.
+Transposing the rows of `csv.reader` gained nothing in a microbenchmark, so a block without quotes is split with `str.split`.
+
 ## The readers' memory
 
 The budgets for pages and snapshots are 3/16 of the memory limit, and a full node has only 10% left. Reserving them always would lower every node's capacity by

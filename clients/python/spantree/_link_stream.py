@@ -1,17 +1,15 @@
 """Candidate links, streamed with bounded memory."""
 
-import csv
 import math
 from collections.abc import Generator, Iterable, Iterator
-from decimal import Decimal
-from itertools import islice
+from itertools import chain, islice
 from typing import Any, BinaryIO
 
 from . import _model as model
 from ._errors import RetryableError, SpantreeError
 from ._reader import Reader, ReadOptions, get_export_link_count
 from ._transport import MAX_BODY_BYTES, Request, RetryState, Transport
-from ._values import convert_site, decode_csv_site, encode_json, replace_site_names
+from ._values import convert_site, decode_csv_links, encode_json, replace_site_names
 
 _MAX_SITE_COUNT = 100_000
 _BLOCK_BYTES = 1 << 18
@@ -41,15 +39,10 @@ class LinkStream:
         self.close()
 
     def __iter__(self) -> Iterator[model.Link]:
-        # A name has no line break, but may have characters at which str.splitlines splits.
-        rows = csv.reader(
-            line for block in self._read_blocks() for line in block[:-1].decode().split("\n")
-        )
-        next(rows)
-        for link_id, site_a, site_b, cost in rows:
-            yield model.Link(
-                int(link_id), decode_csv_site(site_a), decode_csv_site(site_b), Decimal(cost)
-            )
+        blocks = self._read_blocks()
+        _, _, first_rows = next(blocks).partition(b"\n")
+        for block in chain([first_rows], blocks):
+            yield from decode_csv_links(block)
 
     def write_csv(self, output: BinaryIO) -> int:
         """Writes graph.csv, and returns the link count. It is much faster than iterating.

@@ -1,13 +1,15 @@
 """Converts ids, sites and costs to JSON and back. A value is exact, or a ValueError is raised."""
 
+import csv
 import dataclasses
 import json
 import math
 import re
 import unicodedata
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from decimal import Decimal
 from functools import partial
+from itertools import chain
 from numbers import Integral, Real
 from operator import itemgetter
 from typing import Any, TypeVar
@@ -117,23 +119,41 @@ def _decode_link(link: dict[str, str]) -> Link:
     return Link(int(link["link_id"]), site_a, site_b, Decimal(link["cost"]))
 
 
-def _decode_sites(texts: list[str]) -> Iterable[Site]:
+def _decode_sites(texts: list[str], decode_text: Callable[[str], Site]) -> Iterable[Site]:
     digits = "".join(texts)
     # Text order puts a name with a leading zero first.
     if digits.isascii() and digits.encode().isdigit() and not min(texts).startswith("0"):
         if max(site_ids := list(map(int, texts))) < _ID_LIMIT:
             return site_ids
-    return map(decode_site, texts)
+    return map(decode_text, texts)
+
+
+def _decode_columns(
+    link_type: type[Link | RepricedLink],
+    columns: Iterable[list[str]],
+    decode_text: Callable[[str], Site],
+) -> Iterator[Any]:
+    """Calls no Python function per link, unless the sites have names."""
+    ids, sites_a, sites_b, *costs = columns
+    sites = _decode_sites(sites_a, decode_text), _decode_sites(sites_b, decode_text)
+    rows = zip(map(int, ids), *sites, *(map(Decimal, texts) for texts in costs))
+    return map(partial(tuple.__new__, link_type), rows)
 
 
 def _decode_links(link_type: type[Link | RepricedLink], links: list[dict[str, str]]) -> list[Any]:
-    """Column by column, so that no Python function is called per link."""
-    ids, sites_a, sites_b, *costs = (
-        list(map(itemgetter(name), links)) for name in link_type._fields
-    )
-    columns = map(int, ids), _decode_sites(sites_a), _decode_sites(sites_b)
-    rows = zip(*columns, *(map(Decimal, texts) for texts in costs))
-    return list(map(partial(tuple.__new__, link_type), rows))
+    columns = (list(map(itemgetter(name), links)) for name in link_type._fields)
+    return list(_decode_columns(link_type, columns, decode_site))
+
+
+def decode_csv_links(block: bytes) -> Iterator[Link]:
+    """`block` has whole rows of an export, each with its line feed, and no header."""
+    text = block.decode()
+    if '"' in text:
+        # A name has no line break, but may have characters at which str.splitlines splits.
+        fields = list(chain.from_iterable(csv.reader(text.split("\n"))))
+    else:
+        fields = text.replace("\n", ",").split(",")[:-1]
+    return _decode_columns(Link, (fields[index::4] for index in range(4)), decode_csv_site)
 
 
 _FIELD_DECODERS: dict[str, Callable[[Any], object]] = {
