@@ -230,6 +230,7 @@ One entry per bug: who found it, how it showed, its cause, its fix, its test and
 - [bug-labelled-title-taken-for-row](bug-labelled-title-taken-for-row.md): A title line with labels was refused as a row
 - [bug-python-refuses-unambiguous-inputs](bug-python-refuses-unambiguous-inputs.md): Python refused three inputs that d7e3101 stored
 - [bug-export-saved-with-crlf](bug-export-saved-with-crlf.md): An export lost its markers when it was saved with CRLF
+- [bug-export-lacks-error-line](bug-export-lacks-error-line.md): A failed export command left a CSV that `import` accepted
 - [bug-export-truncated-behind-tls-proxy](bug-export-truncated-behind-tls-proxy.md): Behind a proxy, a truncated export looked complete
 - [bug-export-truncated-for-http10-client](bug-export-truncated-for-http10-client.md): Behind nginx, a truncated export looked complete to an HTTP/1.0 client
 - [bug-file-rewritten](bug-file-rewritten.md): A file that was saved during its import lost rows

@@ -55,7 +55,23 @@ compares a removed link with its own copy would then fail. A delta's reprices ar
 
 The first series, before the three changes above and the speculative epochs, had one run of each large scenario, and its load was not verified.
 Seconds through HTTP, the command and Python: `metro` 1.1, 0.8 and 1.9; raises 2.3, 2.5 and 5.8; deletes, after the load had ended, 2.1, 1.9 and 3.5.
-The second, on other machines, is in [docs/what-if.md](../docs/what-if.md#measured-times). Deleting 100,000 tree links still misses the 2 s.
+The second, on other machines, is [below](#on-64-machines). Deleting 100,000 tree links still misses the 2 s.
 
 In the second series the median of the highest lag per 100 ms was 52 ms before the what-ifs, 54 to 85 ms during each kind, and 76 ms afterwards.
 No run without what-ifs was made, so it is open whether that rise is the load's own or an effect that outlasts them.
+
+## On 64 machines
+
+Commit dd1dfb0, `metro` with 5M sites and 51M links on 64 one-core virtual machines, whose processors differ by up to a factor of 2.
+The load of 50,000 updates/s and 20,000 queries/s was verified; the what-if answers of this run were not.
+The command is `PYTHONPATH=clients/python python3 bench/time_what_if.py updates.csv --endpoint URL --runs 2`.
+
+| Scenario | 100 updates, median of 20, ms: HTTP; command; Python | 100,000 updates, mean of 2, s: HTTP; command; Python |
+|---|---|---|
+| The updates of `metro` | 44; 61; 79 | 0.8; 0.8; 1.5 |
+| New links of cost 0 between random sites | 57; 80; 62 | 1.4; 1.7; 3.8 |
+| Tree links raised by 20% | 47; 59; 43 | 1.8; 1.9; 3.6 |
+| Tree links deleted | 49; 59; 51 | 2.7; 2.0; 3.6 |
+
+The slowest requests took 124 ms and 3.2 s, or 4.1 s in Python, which converts up to 200,000 links. The highest lag was 129 ms during the
+what-ifs, 88 ms in the first 12 s of the load, and 157 ms in the 20 s after them.
