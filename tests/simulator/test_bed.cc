@@ -101,10 +101,15 @@ Version TestBed::CommitUpdates(const std::vector<Update>& updates) {
 }
 
 Version TestBed::CommitUpdatesUnderLoad(const std::vector<Update>& updates, Workload& workload) {
+  // The slowest simulated machines take half of a call's timeout for this many epochs.
+  constexpr uint64_t kOverloadEpochCount = 20;
   const auto attempt = [&] {
     Result<VersionRange> versions =
         Write(DrawUnpausedNode(), client_.history().AddRequest(updates));
-    if (versions || versions.error().code == wire::OUTCOME_UNKNOWN)
+    const auto& bounds = monitor_.status().bounds;
+    const bool is_overloaded = bounds.last_version - bounds.last_epoch_version >
+                               kOverloadEpochCount * cluster_.config().options.max_epoch_updates;
+    if (versions || (versions.error().code == wire::OUTCOME_UNKNOWN && is_overloaded))
       workload.SetWritesPaused(!versions);
     return versions;
   };

@@ -47,8 +47,8 @@ class TestBed {
   // These retry at random nodes until they succeed. `updates` must be idempotent.
   Version CommitUpdates(const std::vector<Update>& updates);
   // `workload` may send more than the epochs take, and no write is acknowledged behind a backlog
-  // that outlasts its call. So from an unknown outcome until the acknowledgement, it starts no
-  // write.
+  // that outlasts its call. So from an unknown outcome behind such a backlog until the
+  // acknowledgement, it starts no write.
   Version CommitUpdatesUnderLoad(const std::vector<Update>& updates, Workload& workload);
   TreeSnapshot ReadTree();
   // Deletes the tree's links until the graph is empty. Every stored link enters the tree on the
