@@ -333,3 +333,19 @@ fastest read replica, never to the last one, and a dropped node is not assigned 
 | Each node's proxies run in a process of their own | Accepted: the same pairs are blocked, and no check or limit changes |
 | `LostLeaderTest` accepts a refusal within 425 ms of the fault, as well as within 100 ms of the write | Accepted, although it is looser for one write by up to about 25 ms. The old limit failed a node for answering the *previous* write early: it allowed 550 ms after a late answer, and 412 after an early one |
 | Two tests wait for the HTTP port | Accepted: only their set-up changes |
+
+## Review of the merge
+
+A model that wrote none of the merged code compared the tests of both sides with the merged ones. It then removed 39 ported fixes, one at a time, and ran the tests meant to cover them.
+An unchanged test that passes proved too little: faster refusals and relays can keep it from reaching its code.
+
+| Finding | Change |
+|---|---|
+| `test_abandoned_write_is_not_sent_to_the_next_leader` passed without its fix, because the write is refused after 0.4 s without a majority | A process test and a log test in which the election ends in time |
+| `WriteIsAcceptedWhileASlotReachesOnlyTheCells` passed without its fix, because relays deliver the reports | A variant drops the reports themselves |
+| `OnlyAnUnansweredNodeChangeHasAnUnknownOutcome` passes the call kind that it used to check | `ResizeTest` checks the gateway's choice |
+| No C++ test noticed the removal of the replica's path queues, the second pass of a tree export, a watch's transfer timeout, the splice limit, the epoch size by memory, `accounted_version`, `replayed_version`, the progress of a block, a write's look-alike keys or the precedence of a log conflict | Each has one |
+| `CorruptSyncedEndPreventsTheFirstElectionOnlyWithASegment` had been deleted, and failed | [Fixed](bug-damaged-log-passes-as-new.md) and restored |
+| The eight tests of `SingleFaultTest` had other names, and `RoundPacerTest` had moved its steady writes to slower disks | The names are restored, and the limit of 10 ms holds on the former disks too. The limit on their rounds went with the interval |
+| Three backup tests have longer checkpoint intervals | Accepted: the scrub or a truncation would remove the fault before the backup meets it |
+| `NodeProbesNoLaterHubWhileItsSecondAwaitsTheLog` allows probes for a relay | Accepted: only to hubs that already send notices to the node, so it gets no new peer |
