@@ -145,7 +145,10 @@ std::vector<NodeId> ListOneNodePerRole(Scenario& scenario) {
   const ClusterStatus status = scenario.monitor().status();
   const NodeId shard = FindNodes(config, &NodeRoles::shard).front();
   const CellLayout layout(scenario.cluster().GetPlacement(), config.options, shard);
-  return {status.leader, status.coordinator.value(), layout.preferred_forests().front(), shard};
+  // The status names the coordinator of the last epoch, so none before the first.
+  const NodeId coordinator =
+      status.coordinator.value_or(scenario.cluster().GetPlacement().forest().home_nodes(0));
+  return {status.leader, coordinator, layout.preferred_forests().front(), shard};
 }
 
 // Applies `fault` to each node of a small cluster in turn.
