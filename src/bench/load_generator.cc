@@ -7,6 +7,7 @@
 
 #include "bench/reader.h"
 #include "graph/check.h"
+#include "workload/region_stream.h"
 
 namespace spantree::bench {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr double kUpdatesPerSecondPerWriter = 250'000;
+// There are enough sessions to send the repricing of `region-reprice` in this time.
+constexpr double kRepricingTargetSeconds = 60;
 constexpr double kRequestsPerSecondPerReader = 12'000;
 constexpr double kQueriesPerSecondPerReader = 250'000;
 // Reads are what observes visibility, so their rate bounds the resolution of the lag.
@@ -67,10 +70,22 @@ class LoadGenerator {
   }
 
  private:
+  // The steady load continues until the repricing is visible, for at most the drain timeout.
+  Duration GetMaxEndTime() const {
+    return ConvertSeconds(options_.duration_s) +
+           (options_.workload.HasRepricing() ? options_.drain_timeout : Duration());
+  }
+
+  uint64_t CountRepricedLinks(workload::Partition partition) const {
+    if (!options_.workload.HasRepricing()) return 0;
+    return workload::RepricingStream(workload_.graph(), partition).CountLinks();
+  }
+
   void PlanWriters() {
+    const double peak_rate =
+        options_.updates_per_s + CountRepricedLinks({}) / kRepricingTargetSeconds;
     const uint32_t writer_count = options_.writer_count.value_or(std::max(
-        1.0,
-        std::ceil(options_.updates_per_s / options_.generator_count / kUpdatesPerSecondPerWriter)));
+        1.0, std::ceil(peak_rate / options_.generator_count / kUpdatesPerSecondPerWriter)));
     result_.partition_count = writer_count * options_.generator_count;
     const uint64_t burst_size =
         options_.burst_size.value_or(options_.workload.HasBursts() ? workload_.GetBurstSize() : 0);
@@ -89,6 +104,14 @@ class LoadGenerator {
             {.is_burst = true,
              .partition_index = partition,
              .schedule = {static_cast<double>(burst_period.count()), share, burst_period / 2}});
+      }
+      if (const uint64_t count = CountRepricedLinks({partition, result_.partition_count});
+          count > 0) {
+        const Duration due_time = std::min(burst_period, ConvertSeconds(options_.duration_s)) / 2;
+        result_.writers.push_back({.is_burst = true,
+                                   .partition_index = partition,
+                                   .schedule = Schedule::MakeSingleGroup(count, due_time),
+                                   .is_repricing = true});
       }
     }
   }
@@ -117,8 +140,7 @@ class LoadGenerator {
     std::rotate(endpoints.begin(), endpoints.begin() + first_index % preferred_count,
                 endpoints.begin() + preferred_count);
     // Only the end of the run makes a client give up.
-    const Duration retry_timeout =
-        ConvertSeconds(options_.duration_s) + options_.drain_timeout + kPendingWriteTimeout;
+    const Duration retry_timeout = GetMaxEndTime() + options_.drain_timeout + kPendingWriteTimeout;
     return {.endpoints = std::move(endpoints),
             .preferred_endpoint_count = options_.has_sticky_reads ? 1 : preferred_count,
             .max_concurrent_reads = options_.coalesced_request_count.value_or(kMaxPendingReads),
@@ -168,7 +190,7 @@ class LoadGenerator {
     }
     state_.start_time =
         std::chrono::steady_clock::now() + ConvertSeconds(result_.start_unix_time - now);
-    state_.end_time = ConvertSeconds(options_.duration_s);
+    state_.end_time = GetMaxEndTime();
 
     std::vector<std::future<void>> threads;
     threads.reserve(workers_.size());
@@ -196,6 +218,9 @@ class LoadGenerator {
     const auto work_guard = boost::asio::make_work_guard(io_context);
     Duration next_progress_time = kProgressInterval;
     while (true) {
+      if (options_.workload.HasRepricing() && state_.IsRepricingVisible()) {
+        state_.EndSchedule(ConvertSeconds(options_.duration_s));
+      }
       const Duration now = state_.GetElapsedTime();
       const Duration overtime = now - state_.end_time.load();
       const bool is_drained = overtime > 0s && state_.active_writer_count == 0 &&
@@ -230,6 +255,11 @@ LoadResult GenerateLoad(const LoadOptions& options, std::ostream& progress) {
   if (options.generator_index >= options.generator_count) {
     throw InputError(fmt::format("generator_index={} is not below generator_count={}",
                                  options.generator_index, options.generator_count));
+  }
+  if (options.workload.HasRepricing() && options.burst_size) {
+    throw InputError(fmt::format(
+        "burst_size={} is invalid for region-reprice, whose repricing is its only burst",
+        *options.burst_size));
   }
   return LoadGenerator(options, progress).Run();
 }

@@ -77,11 +77,17 @@ void AddWriter(const WriterLog& writer, const VisibilityTimeline& timeline, Dura
   const auto add_updates = [&](uint64_t count, std::optional<Duration> acknowledgement_time,
                                std::optional<Duration> visible_time) {
     const Duration completion_time = acknowledgement_time.value_or(stop_time);
-    completions.push_back({writer.schedule.GetDueTime(next_index), completion_time});
+    if (!writer.is_repricing) {
+      completions.push_back({writer.schedule.GetDueTime(next_index), completion_time});
+    }
     if (!visible_time) result.invisible_count += count;
     for (const uint64_t end = next_index + count; next_index < end; ++next_index) {
       const Duration due_time = writer.schedule.GetDueTime(next_index);
       const Duration update_lag = visible_time.value_or(stop_time) - due_time;
+      if (writer.is_repricing) {
+        result.repricing_lag.AddSample(update_lag);
+        continue;
+      }
       lag.AddSample(update_lag);
       if (!writer.is_burst && result.initial_lags.size() < Measurements::kInitialLagCount) {
         result.initial_lags.push_back(update_lag);

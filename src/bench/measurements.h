@@ -32,6 +32,7 @@ struct WriterLog {
   uint64_t scheduled_count = 0;         // Updates, including those never sent.
   std::vector<RequestRecord> requests;  // Consecutive ranges of the schedule.
   ErrorCounts error_counts;
+  bool is_repricing = false;  // The single burst of `region-reprice`, which is measured separately.
 };
 
 // A read returned `version` at `time`.
@@ -75,7 +76,10 @@ struct ReaderLog {
 struct Measurements {
   static constexpr size_t kInitialLagCount = 1024;
 
-  // One sample per update, measured from its scheduled time.
+  // One sample per update of the repricing. These count in `scheduled_count`, `invisible_count`
+  // and the errors, but in no other duration and no interval.
+  Histogram repricing_lag;
+  // One sample per other update, measured from its scheduled time.
   Histogram lag;
   Histogram burst_lag;   // The samples of `lag` that belong to bursts.
   Histogram steady_lag;  // The other samples of `lag`.

@@ -65,6 +65,14 @@ json::value DescribeSingleCuts(const LoadResult& result, const Measurements& mea
   return cuts;
 }
 
+// The whole repricing is due at one time, so its maximum lag is the time until it is all visible.
+json::value DescribeRepricing(const Histogram& lag) {
+  if (lag.sample_count() == 0) return nullptr;
+  return {{"links", lag.sample_count()},
+          {"visible_after_s", ToSeconds(lag.maximum())},
+          {"links_per_s", lag.sample_count() / ToSeconds(lag.maximum())}};
+}
+
 double GetReal(const json::object& object, std::string_view key) {
   return object.at(key).to_number<double>();
 }
@@ -132,6 +140,7 @@ json::object BuildSummary(const LoadResult& result, const Measurements& measurem
       {"burst_lag_ms", DescribeHistogram(measurements.burst_lag)},
       {"lag_trend_ms", DescribeLagTrend(measurements.intervals)},
       {"single_cuts", DescribeSingleCuts(result, measurements, services)},
+      {"repricing", DescribeRepricing(measurements.repricing_lag)},
       {"acknowledgement_ms", DescribeHistogram(measurements.acknowledgement_delay)},
       {"query_ms", DescribeHistogram(measurements.query_latency)},
       {"linearizable_query_ms", DescribeHistogram(measurements.linearizable_query_latency)},
@@ -169,6 +178,12 @@ std::string FormatSummary(const json::object& summary) {
   text += FormatDistribution("generator's own delay", get_object("generator_delay_ms"));
   text += FormatLagTrend(get_object("lag_trend_ms"));
   if (!summary.at("single_cuts").is_null()) text += FormatSingleCuts(get_object("single_cuts"));
+  if (const json::object* repricing = summary.at("repricing").if_object()) {
+    text += fmt::format(
+        "repricing: {:.0f} links {} after {:.2f} s, {:.0f} /s\n", GetReal(*repricing, "links"),
+        GetReal(summary, "invisible_updates") == 0 ? "visible" : "possibly incomplete",
+        GetReal(*repricing, "visible_after_s"), GetReal(*repricing, "links_per_s"));
+  }
   text += fmt::format("updates: {:.0f} /s, {:.0f} never visible, longest write stall {:.1f} ms\n",
                       GetReal(summary, "updates_per_s"), GetReal(summary, "invisible_updates"),
                       GetReal(summary, "longest_write_stall_ms"));

@@ -12,6 +12,10 @@ namespace spantree::bench {
 // `group_size` operations are due at `offset`, and as many again after every `period_us`.
 struct Schedule {
   static Schedule MakeUniform(double operations_per_s) { return {1e6 / operations_per_s}; }
+  // The period is 31 years.
+  static Schedule MakeSingleGroup(uint64_t operation_count, Duration due_time) {
+    return {1e15, operation_count, due_time};
+  }
 
   Duration GetDueTime(uint64_t index) const {
     const uint64_t group_index = index / group_size;

@@ -15,7 +15,13 @@ struct RunState {
   Duration GetElapsedTime() const {
     return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
   }
-  void EndSchedule() { end_time = std::clamp(GetElapsedTime(), Duration(), end_time.load()); }
+  void EndSchedule(Duration min_end_time = {}) {
+    end_time = std::min(std::max(GetElapsedTime(), min_end_time), end_time.load());
+  }
+  bool IsRepricingVisible() const {
+    return unacknowledged_repricing_count == 0 &&
+           visible_version.load() >= repricing_version.load();
+  }
 
   std::chrono::steady_clock::time_point start_time;
   std::atomic<Duration> end_time;  // No operation is scheduled from then on. It can only decrease.
@@ -23,6 +29,9 @@ struct RunState {
   std::atomic<uint64_t> answered_count = 0;
   std::atomic<Version> acknowledged_version;
   std::atomic<Version> visible_version;
+  // The updates of the repricing without an acknowledgement, and the last version of the others.
+  std::atomic<uint64_t> unacknowledged_repricing_count = 0;
+  std::atomic<Version> repricing_version;
   std::atomic<size_t> active_writer_count = 0;
   std::atomic<bool> has_timed_out = false;  // Writers then only complete their pending requests.
 };

@@ -18,6 +18,7 @@ Writer::Writer(RunState& state, ClientOptions client_options, BatchOptions batch
       stream_(std::move(stream)),
       log_(log) {
   ++state.active_writer_count;
+  if (log.is_repricing) state.unacknowledged_repricing_count += log.schedule.group_size;
 }
 
 Duration Writer::SendDueOperations(Duration now) {
@@ -77,6 +78,9 @@ void Writer::SendRequest(uint32_t update_count, Duration now) {
     request.acknowledgement_time = state().GetElapsedTime();
     state().acknowledged_count += request.update_count;
     RaiseVersion(state().acknowledged_version, versions->last);
+    if (!log_.is_repricing) return;
+    RaiseVersion(state().repricing_version, versions->last);
+    state().unacknowledged_repricing_count -= request.update_count;
   });
 }
 

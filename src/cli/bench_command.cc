@@ -39,7 +39,7 @@ void AddScheduleOptions(CLI::App& command, bench::LoadOptions& options) {
       ->check(rate);
   command
       .add_option("--burst-period", options.burst_period_s,
-                  "Seconds between bursts; the first comes after half a period")
+                  "Seconds between bursts; the first, or the repricing, comes after half a period")
       ->check(seconds);
   command.add_option("--generator-index", options.generator_index, "This generator's index");
   command

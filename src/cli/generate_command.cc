@@ -6,6 +6,7 @@
 #include "cli/workload_options.h"
 #include "format/csv_writer.h"
 #include "format/file_streams.h"
+#include "workload/region_stream.h"
 
 namespace spantree {
 namespace {
@@ -16,7 +17,24 @@ struct GenerateOptions {
   workload::WorkloadOptions workload;
   std::filesystem::path output_directory = ".";
   std::optional<std::filesystem::path> graph_path;
+  std::optional<std::filesystem::path> repricing_path;
   uint64_t update_count = 0;
+};
+
+// A file, or standard output for the path "-".
+class CsvOutput {
+ public:
+  explicit CsvOutput(const std::filesystem::path& path)
+      : name_(path == "-" ? "standard output" : path.string()) {
+    if (path != "-") file_.emplace(path);
+  }
+
+  void AppendText(std::string_view text) { file_ ? file_->AppendText(text) : WriteOutput(text); }
+  const std::string& name() const { return name_; }
+
+ private:
+  std::string name_;
+  std::optional<OutputFile> file_;
 };
 
 std::string FormatGraphChunk(const workload::SyntheticGraph& graph, uint64_t first_row) {
@@ -29,24 +47,32 @@ std::string FormatGraphChunk(const workload::SyntheticGraph& graph, uint64_t fir
 
 void WriteGraph(const GenerateOptions& options) {
   const auto graph = workload::CreateGraph(options.workload);
-  const std::filesystem::path path =
-      options.graph_path.value_or(options.output_directory / "graph.csv");
-  std::optional<OutputFile> file;
-  if (path != "-") file.emplace(path);
-  const auto append_text = [&](std::string_view text) {
-    file ? file->AppendText(text) : WriteOutput(text);
-  };
-  append_text(kGraphCsvHeader);
+  CsvOutput output(options.graph_path.value_or(options.output_directory / "graph.csv"));
+  output.AppendText(kGraphCsvHeader);
   std::deque<std::future<std::string>> chunks;
   for (uint64_t row = 0; row < graph->link_count() || !chunks.empty(); chunks.pop_front()) {
     for (; row < graph->link_count() && chunks.size() < options.workload.thread_count;
          row += kRowsPerChunk) {
       chunks.push_back(std::async(std::launch::async, FormatGraphChunk, std::cref(*graph), row));
     }
-    append_text(chunks.front().get());
+    output.AppendText(chunks.front().get());
   }
   fmt::print(stderr, "wrote {} links between {} sites to {}\n", graph->link_count(),
-             graph->site_count(), file ? path.string() : "standard output");
+             graph->site_count(), output.name());
+}
+
+template <class Draw>
+void WriteUpdateRows(const std::filesystem::path& path, uint64_t row_count, Draw draw_update) {
+  CsvOutput output(path);
+  output.AppendText(kUpdatesCsvHeader);
+  for (uint64_t row = 0; row < row_count;) {
+    std::vector<Update> updates(std::min(kRowsPerChunk, row_count - row));
+    for (Update& update : updates) update = draw_update(row++);
+    std::string text;
+    AppendUpdatesCsvRows(updates, text);
+    output.AppendText(text);
+  }
+  fmt::print(stderr, "wrote {} updates to {}\n", row_count, output.name());
 }
 
 // Bursts alternate with as many steady updates.
@@ -54,19 +80,17 @@ void WriteUpdates(const GenerateOptions& options) {
   const workload::Workload workload(options.workload);
   const std::array streams = {workload.CreateUpdateStream(), workload.CreateBurstStream()};
   const uint64_t stream_count = options.workload.HasBursts() ? 2 : 1;
-  const std::filesystem::path path = options.output_directory / "updates.csv";
-  OutputFile output(path);
-  output.AppendText(kUpdatesCsvHeader);
-  for (uint64_t row = 0; row < options.update_count;) {
-    std::vector<Update> updates(std::min(kRowsPerChunk, options.update_count - row));
-    for (Update& update : updates) {
-      update = streams[row++ / workload.GetBurstSize() % stream_count]->DrawUpdate();
-    }
-    std::string text;
-    AppendUpdatesCsvRows(updates, text);
-    output.AppendText(text);
-  }
-  fmt::print(stderr, "wrote {} updates to {}\n", options.update_count, path.string());
+  WriteUpdateRows(options.output_directory / "updates.csv", options.update_count,
+                  [&](uint64_t row) {
+                    return streams[row / workload.GetBurstSize() % stream_count]->DrawUpdate();
+                  });
+}
+
+void WriteRepricing(const workload::WorkloadOptions& options, const std::filesystem::path& path) {
+  if (!options.HasRepricing()) throw InputError("--repricing needs the workload region-reprice");
+  const auto graph = workload::CreateGraph(options);
+  workload::RepricingStream stream(*graph);
+  WriteUpdateRows(path, stream.CountLinks(), [&](uint64_t /*row*/) { return stream.DrawUpdate(); });
 }
 
 }  // namespace
@@ -86,7 +110,13 @@ void AddGenerateCommand(CLI::App& app) {
   command
       .add_option("--updates", options->update_count, "Also write updates.csv with this many rows")
       ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--repricing", options->repricing_path,
+                  "Write only the repricing of region-reprice, to this file or standard output")
+      ->type_name("FILE|-")
+      ->excludes("--output-dir", "--output", "--updates");
   command.callback([options] {
+    if (options->repricing_path) return WriteRepricing(options->workload, *options->repricing_path);
     std::filesystem::create_directories(options->output_directory);
     WriteGraph(*options);
     // An importer gets the end of its input before the tree is computed.

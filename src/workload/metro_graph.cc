@@ -50,10 +50,30 @@ IndexedLink MetroGraph::DrawLink(uint64_t link_index, Random& random) const {
                                    : random.DrawBelow(site_count());
   const Point a = GetPosition(city_a, site_a);
   const Point b = GetPosition(is_local ? city_a : FindCity(site_b), site_b);
-  const double distance = std::sqrt((a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y));
+  const double distance = ComputeDistance(a, b);
   const double terrain_factor = random.DrawReal(1, 1.5);
   return {site_a, site_b,
           1 + static_cast<int64_t>(distance * terrain_factor * kCostUnitsPerDistance)};
+}
+
+std::vector<IndexRange> MetroGraph::SelectRegion(uint64_t region_link_count) const {
+  const Point centre =
+      cities_[Random(seed() + kCitySeedOffset, 1).DrawBelow(cities_.size())].origin;
+  std::vector<City> cities = cities_;
+  std::ranges::stable_sort(cities, {},
+                           [&](const City& city) { return ComputeDistance(centre, city.origin); });
+  std::vector<IndexRange> ranges;
+  for (auto city = cities.begin(); region_link_count > 0; ++city) {
+    const uint64_t begin = city->first_site * kLinksPerSite;
+    const uint64_t count = std::min(region_link_count, city->site_count * kLinksPerSite);
+    ranges.push_back({begin, begin + count});
+    region_link_count -= count;
+  }
+  return ranges;
+}
+
+double MetroGraph::ComputeDistance(Point a, Point b) {
+  return std::sqrt((a.x - b.x) * (a.x - b.x) + (a.y - b.y) * (a.y - b.y));
 }
 
 const MetroGraph::City& MetroGraph::FindCity(uint64_t site) const {

@@ -16,6 +16,8 @@ class MetroGraph : public SyntheticGraph {
   MetroGraph(uint64_t site_count, uint64_t seed);
 
   IndexedLink DrawLink(uint64_t link_index, Random& random) const override;
+  // The cities that are nearest to one which the seed selects, and the first grid rows of the next.
+  std::vector<IndexRange> SelectRegion(uint64_t region_link_count) const override;
 
  private:
   struct Point {
@@ -30,6 +32,7 @@ class MetroGraph : public SyntheticGraph {
     Point origin;
   };
 
+  static double ComputeDistance(Point a, Point b);
   const City& FindCity(uint64_t site) const;
   Point GetPosition(const City& city, uint64_t site) const;
   static uint64_t GetNeighbour(const City& city, uint64_t site, uint64_t direction);

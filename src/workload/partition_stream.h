@@ -13,7 +13,9 @@ namespace spantree::workload {
 class PartitionStream : public UpdateStream {
  protected:
   PartitionStream(const Workload& workload, Partition partition)
-      : graph_(workload.graph()),
+      : PartitionStream(workload.graph(), partition) {}
+  PartitionStream(const SyntheticGraph& graph, Partition partition)
+      : graph_(graph),
         partition_(partition),
         random_(graph_.seed() + kUpdateSeedOffset + MixBits(partition.stream_seed),
                 partition.index) {

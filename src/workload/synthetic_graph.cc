@@ -147,10 +147,11 @@ Link SyntheticGraph::MakeLink(uint64_t link_index, const IndexedLink& link) cons
           MakeCost(link.cost_units)};
 }
 
-Link SyntheticGraph::GetRow(uint64_t row_index) const {
+uint64_t SyntheticGraph::GetLinkIndexOfRow(uint64_t row_index) const {
   // A prime above every link count, so the multiplication is a permutation.
   constexpr uint64_t kStride = 2'654'435'761;
-  return GetLink(row_index * kStride % link_count());
+  static_assert(kMaxSiteCount * kLinksPerSite + kMaxSiteCount / 2 < kStride);
+  return row_index * kStride % link_count();
 }
 
 }  // namespace spantree::workload

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "graph/link.h"
 #include "workload/random.h"
@@ -22,7 +23,8 @@ enum class Topology : uint8_t {
 };
 
 inline constexpr uint64_t kMinSiteCount = 1'000;
-inline constexpr uint64_t kMaxSiteCount = 100'000'000;
+// Link indexes have 32 bits, and must be below the stride of the rows.
+inline constexpr uint64_t kMaxSiteCount = 250'000'000;
 inline constexpr uint64_t kLinksPerSite = 10;
 // Generated link and site ids avoid [kFirstReservedId, kFirstReservedId + kReservedIdCount), which
 // is left to other writers.
@@ -34,6 +36,12 @@ struct IndexedLink {
   uint64_t site_a = 0;
   uint64_t site_b = 0;
   int64_t cost_units = 0;  // In units of 1e-4.
+};
+
+// The indexes from `begin` to `end` - 1.
+struct IndexRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
 };
 
 class SyntheticGraph {
@@ -52,6 +60,11 @@ class SyntheticGraph {
   IndexedLink GetIndexedLink(uint64_t link_index) const;
   // A further link of the same kind and neighbourhood as the link at `link_index`.
   virtual IndexedLink DrawLink(uint64_t link_index, Random& random) const = 0;
+  // The link indexes of one contiguous region with `region_link_count` links, which is at most
+  // kLinksPerSite per site. In a graph of random sites, any links are as contiguous as any others.
+  virtual std::vector<IndexRange> SelectRegion(uint64_t region_link_count) const {
+    return {{0, region_link_count}};
+  }
 
   // Both are injective on indexes below 2^62.
   LinkId GetLinkId(uint64_t link_index) const;
@@ -61,7 +74,8 @@ class SyntheticGraph {
     return MakeLink(link_index, GetIndexedLink(link_index));
   }
   // The link in row `row_index` of graph.csv. Consecutive rows have no spatial locality.
-  Link GetRow(uint64_t row_index) const;
+  Link GetRow(uint64_t row_index) const { return GetLink(GetLinkIndexOfRow(row_index)); }
+  uint64_t GetLinkIndexOfRow(uint64_t row_index) const;
 
  protected:
   static constexpr uint64_t kHubCount = 4;

@@ -60,6 +60,7 @@ const std::map<std::string, WorkloadKind>& GetWorkloadNames() {
       {"tree-burst", WorkloadKind::kTreeBurst},
       {"tree-deletes", WorkloadKind::kTreeDeletes},
       {"tree-raises", WorkloadKind::kTreeRaises},
+      {"region-reprice", WorkloadKind::kRegionReprice},
       {"single-cuts", WorkloadKind::kSingleCuts}};
   return names;
 }
@@ -140,6 +141,9 @@ std::unique_ptr<UpdateStream> Workload::CreateUpdateStream(Partition partition) 
 
 std::unique_ptr<UpdateStream> Workload::CreateBurstStream(Partition partition) const {
   if (kind_ == WorkloadKind::kTreeBurst) return std::make_unique<TreeBurstStream>(*this, partition);
+  if (kind_ == WorkloadKind::kRegionReprice) {
+    return std::make_unique<RepricingStream>(*graph_, partition);
+  }
   return std::make_unique<RegionStream>(*this, partition);
 }
 

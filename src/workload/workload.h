@@ -34,7 +34,8 @@ enum class WorkloadKind : uint8_t {
   kPriceRegions,
   kTies,
   kTreeBurst,
-  kTreeRaises
+  kTreeRaises,
+  kRegionReprice
 };
 
 const std::map<std::string, WorkloadKind>& GetWorkloadNames();
@@ -45,6 +46,7 @@ struct WorkloadOptions {
   bool HasBursts() const {
     return kind == WorkloadKind::kBurst || kind == WorkloadKind::kTreeBurst;
   }
+  bool HasRepricing() const { return kind == WorkloadKind::kRegionReprice; }
 
   WorkloadKind kind = WorkloadKind::kMetro;
   uint64_t site_count = 100'000;
@@ -102,9 +104,9 @@ class Workload {
   // For a workload with bursts this is the background traffic, equal to that of kMetro.
   std::unique_ptr<UpdateStream> CreateUpdateStream(Partition partition = {}) const;
   // Reprices one region, alternately up and down. For kTreeBurst it alternately modifies and
-  // restores tree links.
+  // restores tree links, and for kRegionReprice it is a RepricingStream.
   std::unique_ptr<UpdateStream> CreateBurstStream(Partition partition = {}) const;
-  // The updates of one burst, over all partitions.
+  // The updates of one periodic burst, over all partitions.
   uint64_t GetBurstSize() const;
   // For kSingleCuts, the crossing links of each of its cuts, in their order. Otherwise empty.
   std::vector<uint64_t> CountCrossingLinks(size_t thread_count) const;

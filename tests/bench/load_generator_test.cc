@@ -67,6 +67,27 @@ TEST_F(LoadGeneratorTest, AppliesItsShareOfTheScheduleOnceDespiteLostAcknowledge
   EXPECT_EQ(result.write_error_counts.at("outcome_unknown"), 3);
 }
 
+TEST_F(LoadGeneratorTest, SteadyLoadContinuesUntilTheRepricingIsVisible) {
+  options.workload.kind = workload::WorkloadKind::kRegionReprice;
+  options.workload.topology = workload::Topology::kTwoRegions;
+  options.writer_count = 2;
+  // The duration has only 2,000 steady updates and the repricing 1,000.
+  api.map_version = [](Version version) { return version < Version(6'000) ? Version(0) : version; };
+  const Measurements result = RunLoad();
+  EXPECT_EQ(result.repricing_lag.sample_count(), 1'000);
+  EXPECT_GE(result.steady_lag.sample_count(), 5'000);
+  EXPECT_LT(result.steady_lag.sample_count(), 500'000);
+  EXPECT_EQ(result.invisible_count, 0);
+}
+
+TEST_F(LoadGeneratorTest, RepricingThatNoReadReturnsEndsTheLoadAfterTheTimeout) {
+  options.workload.kind = workload::WorkloadKind::kRegionReprice;
+  options.workload.topology = workload::Topology::kTwoRegions;
+  options.drain_timeout = 100ms;
+  api.map_version = [](Version) { return Version(0); };
+  EXPECT_EQ(RunLoad().invisible_count, 3'000 + 1'000);
+}
+
 TEST_F(LoadGeneratorTest, InitialCountersIncludeTheWholeImport) {
   api.list_services = [request_count = 0]() mutable -> std::vector<ServiceStatus> {
     const uint64_t forest_version = ++request_count < 4 ? 6'000 : 10'000;

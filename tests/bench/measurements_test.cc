@@ -46,6 +46,23 @@ TEST(MeasurementsTest, UnreadUnacknowledgedAndUnsentUpdatesAreInvisible) {
   EXPECT_EQ(result.longest_write_stall, 4850ms);
 }
 
+TEST(MeasurementsTest, TheRepricingIsMeasuredApartFromTheSteadyUpdates) {
+  const WriterLog steady_writer = MakeWriter(1, {{1, Version(1), 10ms}});
+  const WriterLog repricing_writer{.is_burst = true,
+                                   .schedule = Schedule::MakeSingleGroup(5, 1s),
+                                   .scheduled_count = 5,
+                                   .requests = {{2, Version(2), 2s}, {3, Version(4), 7s}},
+                                   .is_repricing = true};
+  const ReaderLog reader{.versions = {{Version(1), 20ms}, {Version(5), 3s}, {Version(6), 8s}}};
+  const Measurements result = ComputeMeasurements({steady_writer, repricing_writer}, {reader}, 9s);
+  EXPECT_EQ(result.repricing_lag.sample_count(), 5);
+  EXPECT_EQ(result.repricing_lag.maximum(), 7s);
+  EXPECT_EQ(result.lag.maximum(), 20ms);
+  EXPECT_EQ(result.longest_write_stall, 10ms);
+  EXPECT_EQ(result.intervals.size(), 1);
+  EXPECT_EQ(result.invisible_count, 0);
+}
+
 TEST(MeasurementsTest, IdleTimeBetweenBurstsIsNoStall) {
   const WriterLog writer{.is_burst = true,
                          .schedule = {10e6, 3, 5s},

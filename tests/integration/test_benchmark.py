@@ -62,6 +62,45 @@ def test_verify_needs_every_writers_updates(start_cluster, tmp_path, workload):
     assert report["version"] == graph_version + 4500 and report["checked_answers"] > 0
 
 
+def test_region_reprice_is_verified_from_a_file_and_under_load(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    selection = ("region-reprice", "--sites", 3000, "--seed", 5)
+    graph_file, repricing_file = tmp_path / "graph.csv", tmp_path / "repricing.csv"
+    assert run_command("generate", *selection, "-o", tmp_path).returncode == 0
+    link_count = len(graph_file.read_text().splitlines()) - 1
+    cluster.run_json_command("import", graph_file)
+
+    summary = cluster.run_json_command("bench", *selection, *LIGHT_LOAD, "-o", tmp_path / "run")
+    assert summary["repricing"]["links"] == link_count // 10
+    assert 0.5 + summary["repricing"]["visible_after_s"] <= summary["duration_s"]
+    assert summary["lag_ms"] == summary["steady_lag_ms"]
+    for graph_arguments in ((), (graph_file,)):
+        report = cluster.run_json_command("verify", *graph_arguments, "--run", tmp_path / "run")
+        assert report["version"] == link_count + link_count // 10 + summary["lag_ms"]["count"]
+        assert report["checked_answers"] > 0
+    cluster.stop()
+
+    cluster = start_cluster(1)
+    assert run_command("generate", *selection, "--repricing", repricing_file).returncode == 0
+    cluster.run_json_command("import", graph_file)
+    initial_tree = cluster.run_client_command("export").stdout
+    cluster.run_json_command("apply", repricing_file)
+    report = cluster.run_json_command("verify", graph_file, repricing_file)
+    assert report["version"] == link_count + link_count // 10
+    tree = cluster.run_client_command("export").stdout
+    # The region has a tenth of the sites, and at least a fifth of its tree links are replaced.
+    assert len(parse_link_ids(tree) - parse_link_ids(initial_tree)) > 3000 // 10 // 5
+
+
+def parse_link_ids(graph_csv):
+    return {row.split(",")[0] for row in graph_csv.splitlines()}
+
+
+def test_repricing_of_another_workload_is_refused():
+    result = run_command("generate", "metro", "--repricing", "-")
+    assert result.returncode != 0 and "needs the workload region-reprice" in result.stderr
+
+
 def test_piped_graph_is_verified_from_a_saved_state(start_cluster, tmp_path):
     cluster = start_cluster(1)
     cache = ("--cache-dir", tmp_path / "cache")

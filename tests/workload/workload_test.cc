@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 #include <utility>
 
@@ -383,7 +384,24 @@ TEST(WorkloadTest, TiesHasEightDistinctCosts) {
   EXPECT_EQ(costs.size(), 8);
 }
 
+TEST_P(TopologyTest, TheLargestGraphHas32BitIndexesAndDistinctRows) {
+  const auto graph = SyntheticGraph::Create(GetParam(), kMaxSiteCount, /*seed=*/7);
+  ASSERT_LE(graph->link_count(), UINT32_MAX);
+  // The rows are a permutation if their stride and the link count are coprime, and nothing
+  // overflows.
+  const uint64_t stride = graph->GetLinkIndexOfRow(1);
+  EXPECT_EQ(std::gcd(stride, graph->link_count()), 1);
+  for (uint64_t row = graph->link_count() - 1; row > 0; row -= std::min<uint64_t>(row, 1'000'003)) {
+    const uint64_t link_index = graph->GetLinkIndexOfRow(row);
+    ASSERT_EQ(link_index, __uint128_t{row} * stride % graph->link_count());
+    const IndexedLink link = graph->GetIndexedLink(link_index);
+    ASSERT_LT(std::max(link.site_a, link.site_b), kMaxSiteCount);
+    ASSERT_GT(link.cost_units, 0);
+  }
+}
+
 TEST(WorkloadTest, RejectsInvalidSizes) {
+  EXPECT_THROW(CreateGraph({.site_count = kMaxSiteCount + 1}), InputError);
   EXPECT_THROW(Workload({.site_count = 999}), InputError);
   EXPECT_THROW(Workload({.site_count = 1'000}).CreateUpdateStream({0, 11}), InputError);
   EXPECT_THROW(Workload({.site_count = 1'000}).CreateUpdateStream({2, 2}), InputError);
