@@ -63,6 +63,27 @@ std::istringstream ReadCheckedFile(const path& file, const json::value& manifest
   return std::istringstream(std::move(text));
 }
 
+class GeneratedGraph : public verify::InitialGraph {
+ public:
+  explicit GeneratedGraph(const workload::WorkloadOptions& options)
+      : graph_(workload::CreateGraph(options)) {}
+
+  uint64_t GetRowCount() const override { return graph_->link_count(); }
+  uint32_t GetSiteCount() const override { return graph_->site_count(); }
+  SiteId GetSiteId(uint32_t site_index) const override { return graph_->GetSiteId(site_index); }
+  Row GetRow(uint64_t row_index) const override {
+    const uint64_t link_index = graph_->GetLinkIndexOfRow(row_index);
+    const workload::IndexedLink link = graph_->GetIndexedLink(link_index);
+    return {{workload::MakeCost(link.cost_units), graph_->GetLinkId(link_index)},
+            static_cast<uint32_t>(link.site_a),
+            static_cast<uint32_t>(link.site_b),
+            Version(row_index + 1)};
+  }
+
+ private:
+  std::unique_ptr<workload::SyntheticGraph> graph_;
+};
+
 void ReplayRequests(workload::UpdateStream& stream, std::span<const RequestRecord> requests,
                     verify::History& history) {
   std::vector<VersionRange> ranges;
@@ -115,17 +136,10 @@ void WriteRunRecords(const path& directory, const workload::WorkloadOptions& wor
 }
 
 Version RunRecordReader::ReadGraph(const path& directory, verify::History& history) {
-  const auto graph =
-      workload::CreateGraph(ParseWorkload(ReadManifest(directory).at("workload"), thread_count_));
-  constexpr uint64_t kRowsPerTask = verify::History::kUpdatesPerBatch;
-  RunInParallel(graph->link_count() / kRowsPerTask + 1, thread_count_, [&](size_t task_index) {
-    const uint64_t first_row = task_index * kRowsPerTask;
-    std::vector<Update> updates(std::min(kRowsPerTask, graph->link_count() - first_row));
-    uint64_t row = first_row;
-    for (Update& update : updates) update = Update::MakePut(graph->GetRow(row++));
-    history.AddUpdates(Version(first_row + 1), updates);
-  });
-  return Version(graph->link_count());
+  const auto graph = std::make_shared<GeneratedGraph>(
+      ParseWorkload(ReadManifest(directory).at("workload"), thread_count_));
+  history.SetInitialGraph(graph);
+  return Version(graph->GetRowCount());
 }
 
 void RunRecordReader::ReadRun(const path& directory, verify::History& history,

@@ -21,7 +21,7 @@ class RunRecordReader {
   explicit RunRecordReader(size_t thread_count, std::string cache_directory = {})
       : thread_count_(thread_count), cache_directory_(std::move(cache_directory)) {}
 
-  // Adds the rows of the run's graph.csv, from version 1. Returns the version of the last row.
+  // Sets the run's graph as the initial graph of the empty `history`. Returns its last version.
   Version ReadGraph(const std::filesystem::path& directory, verify::History& history);
   // Adds the run's acknowledged updates and sampled answers.
   void ReadRun(const std::filesystem::path& directory, verify::History& history,

@@ -1,10 +1,18 @@
 #include "verify/history.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
+#include "graph/check.h"
 #include "graph/radix_sort.h"
 
 namespace spantree::verify {
+
+void SiteTable::ReserveSites(size_t site_count) {
+  indexes_.reserve(site_count);
+  ids_.reserve(site_count);
+}
 
 uint32_t SiteTable::InsertSite(SiteId id) {
   const auto [entry, is_new] = indexes_.try_emplace(id.value, ids_.size());
@@ -15,6 +23,41 @@ uint32_t SiteTable::InsertSite(SiteId id) {
 std::optional<uint32_t> SiteTable::FindSite(SiteId id) const {
   const auto entry = indexes_.find(id.value);
   return entry == indexes_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void History::SetInitialGraph(std::shared_ptr<const InitialGraph> graph) {
+  SPANTREE_CHECK(update_count_ == 0, "update_count={}", update_count_);
+  const uint32_t site_count = graph->GetSiteCount();
+  sites_.ReserveSites(site_count);
+  for (uint32_t index = 0; index < site_count; ++index) sites_.InsertSite(graph->GetSiteId(index));
+  SPANTREE_CHECK(sites_.size() == site_count, "{} sites have {} ids", site_count, sites_.size());
+  update_count_ = graph->GetRowCount();
+  ranges_.push_back({Version(1), Version(update_count_)});
+  initial_graph_ = std::move(graph);
+}
+
+void History::StoreInitialRows(Version min_version, size_t thread_count) {
+  if (!initial_graph_) return;
+  LinkIdFilter updated_links(CountRecords());
+  for (const auto& chunk : std::views::join(buckets_)) {
+    for (const Record& record : chunk) updated_links.InsertId(record.link_id);
+  }
+  SelectRows(
+      *std::exchange(initial_graph_, nullptr), updated_links, min_version, thread_count,
+      [&](std::span<const InitialGraph::Row> rows) {
+        std::vector<Record> records;
+        records.reserve(rows.size());
+        for (const auto& [key, site_a, site_b, version] : rows) {
+          records.push_back({key.id, version.value, Operation::kPut, key.cost, site_a, site_b});
+        }
+        InsertRecords(records);
+      });
+}
+
+uint64_t History::CountRecords() const {
+  uint64_t record_count = 0;
+  for (const auto& chunk : std::views::join(buckets_)) record_count += chunk.size();
+  return record_count;
 }
 
 void History::AddUpdates(Version first_version, std::span<const Update> updates) {
@@ -32,7 +75,13 @@ void History::AddRequests(std::span<const VersionRange> ranges, std::span<const 
     }
   }
   AssignSites(updates, records);
+  InsertRecords(records);
+  const std::lock_guard lock(locks_->ranges);
+  ranges_.insert(ranges_.end(), ranges.begin(), ranges.end());
+  update_count_ += records.size();
+}
 
+void History::InsertRecords(std::vector<Record>& records) {
   RadixSort(records, GetBucket);
   for (auto begin = records.begin(); begin != records.end();) {
     const size_t bucket = GetBucket(*begin);
@@ -41,9 +90,6 @@ void History::AddRequests(std::span<const VersionRange> ranges, std::span<const 
     const std::lock_guard lock(locks_->buckets[bucket]);
     for (; begin != end; ++begin) AppendRecord(*begin, buckets_[bucket]);
   }
-  const std::lock_guard lock(locks_->ranges);
-  ranges_.insert(ranges_.end(), ranges.begin(), ranges.end());
-  update_count_ += records.size();
 }
 
 void History::AppendRecord(const Record& record, Bucket& bucket) {
@@ -98,7 +144,12 @@ Version History::CheckVersions() {
 std::vector<LinkId> History::SampleLinkIds() const {
   std::vector<LinkId> link_ids;
   for (const Bucket& bucket : buckets_) {
-    if (!bucket.empty()) link_ids.push_back(bucket.back().back().link_id);
+    if (!bucket.empty()) {
+      link_ids.push_back(bucket.back().back().link_id);
+    } else if (initial_graph_) {
+      link_ids.push_back(
+          initial_graph_->GetRow(MixBits(link_ids.size()) % initial_graph_->GetRowCount()).key.id);
+    }
   }
   return link_ids;
 }

@@ -1,5 +1,5 @@
-// The acknowledged updates of all writers, with their versions. Takes 32 bytes per update.
-// Only the methods that add updates may run concurrently.
+// The acknowledged updates of all writers, with their versions. Takes 32 bytes per update,
+// except for those of the initial graph. Only the methods that add updates may run concurrently.
 #pragma once
 
 #include <array>
@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "graph/update.h"
+#include "verify/initial_graph.h"
 
 namespace spantree::verify {
 
@@ -25,6 +26,7 @@ class VerificationFailure : public std::runtime_error {
 // Dense indexes for site ids, in order of first appearance.
 class SiteTable {
  public:
+  void ReserveSites(size_t site_count);
   uint32_t InsertSite(SiteId id);
   std::optional<uint32_t> FindSite(SiteId id) const;
   SiteId GetSiteId(uint32_t index) const { return ids_[index]; }
@@ -37,6 +39,8 @@ class SiteTable {
 
 class History {
  public:
+  // Adds the rows of `graph`, which has at least one, without storing them. The history is empty.
+  void SetInitialGraph(std::shared_ptr<const InitialGraph> graph);
   // `updates` take consecutive versions from `first_version`. Calls may come in any order.
   void AddUpdates(Version first_version, std::span<const Update> updates);
   // The same for several requests, whose updates are concatenated. Calls with fewer than
@@ -79,12 +83,17 @@ class History {
     return MixBits(record.link_id.value) % kBucketCount;
   }
   static void AppendRecord(const Record& record, Bucket& bucket);
+  void InsertRecords(std::vector<Record>& records);
+  uint64_t CountRecords() const;
+  // Stores those rows of the initial graph that can be in a tree from `min_version` on.
+  void StoreInitialRows(Version min_version, size_t thread_count);
   void AssignSites(std::span<const Update> updates, std::span<Record> records);
 
   std::shared_ptr<Locks> locks_ = std::make_shared<Locks>();  // Keeps a history copyable.
   // By link id, so that the buckets can be replayed independently.
   std::vector<Bucket> buckets_{kBucketCount};
   std::vector<VersionRange> ranges_;
+  std::shared_ptr<const InitialGraph> initial_graph_;  // Null if all updates are in `buckets_`.
   SiteTable sites_;
   uint64_t update_count_ = 0;
 };

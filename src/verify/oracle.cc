@@ -6,39 +6,55 @@
 #include <array>
 #include <boost/sort/block_indirect_sort/block_indirect_sort.hpp>
 #include <mutex>
-#include <numeric>
 
+#include "graph/check.h"
 #include "graph/parallel_for.h"
 
 namespace spantree::verify {
 
-OracleTree::OracleTree(const SiteTable& sites)
-    : sites_(sites), leaders_(sites.size()), merges_(sites.size()) {
-  std::iota(leaders_.begin(), leaders_.end(), 0);
-  links_.reserve(sites.size());
+OracleTree::OracleTree(const SiteTable& sites, std::span<const LinkState> states,
+                       size_t version_index)
+    : sites_(sites),
+      states_(states),
+      sets_(sites.size()),
+      merges_(sites.size(), Contents::kArbitrary) {
+  SPANTREE_CHECK(states.size() <= UINT32_MAX, "state_count={}", states.size());
+  std::ranges::fill(merges_, Merge());
+  state_indexes_.reserve(sites.size());
+  // The two filters have no branches, so that their cache misses overlap.
+  std::array<uint32_t, 1024> block;
+  for (size_t begin = 0; begin < states.size(); begin += block.size()) {
+    size_t present_count = 0;
+    for (size_t index = begin; index < std::min(begin + block.size(), states.size()); ++index) {
+      const LinkState& state = states[index];
+      block[present_count] = index;
+      present_count += static_cast<size_t>(version_index - state.begin_index <
+                                           state.end_index - state.begin_index);
+    }
+    size_t candidate_count = 0;
+    for (const uint32_t index : std::span(block).first(present_count)) {
+      block[candidate_count] = index;
+      candidate_count +=
+          static_cast<size_t>(!sets_.HaveSameLeader(states[index].site_a, states[index].site_b));
+    }
+    for (const uint32_t index : std::span(block).first(candidate_count)) OfferLink(index);
+  }
 }
 
-void OracleTree::OfferLink(LinkKey key, uint32_t site_a, uint32_t site_b) {
-  uint32_t larger = FindLeader(site_a);
-  uint32_t smaller = FindLeader(site_b);
+void OracleTree::OfferLink(uint32_t state_index) {
+  uint32_t larger = sets_.FindLeader(states_[state_index].site_a);
+  uint32_t smaller = sets_.FindLeader(states_[state_index].site_b);
   if (larger == smaller) return;
   if (merges_[larger].site_count < merges_[smaller].site_count) std::swap(larger, smaller);
-  leaders_[smaller] = larger;
+  sets_.ReplaceLeader(smaller, larger);
   merges_[smaller].parent = larger;
-  merges_[smaller].link_rank = links_.size();
+  merges_[smaller].link_rank = state_indexes_.size();
   merges_[larger].site_count += merges_[smaller].site_count;
-  links_.push_back({key, site_a, site_b});
-}
-
-uint32_t OracleTree::FindLeader(uint32_t site) {
-  uint32_t leader = leaders_[site];
-  while (leaders_[leader] != leader) leader = leaders_[leader];
-  while (leaders_[site] != leader) site = std::exchange(leaders_[site], leader);
-  return leader;
+  state_indexes_.push_back(state_index);
 }
 
 Link OracleTree::GetLink(size_t rank) const {
-  const TreeLink& link = links_[rank];
+  const LinkState& link = states_[state_indexes_[rank]];
   return {link.key.id, sites_.GetSiteId(link.site_a), sites_.GetSiteId(link.site_b), link.key.cost};
 }
 
@@ -49,8 +65,8 @@ std::vector<QueryResult> OracleTree::AnswerQueries(std::span<const Query> querie
       is_in_tree[in_tree->link_id.value] = false;
     }
   }
-  for (const TreeLink& link : links_) {
-    const auto entry = is_in_tree.find(link.key.id.value);
+  for (const uint32_t index : state_indexes_) {
+    const auto entry = is_in_tree.find(states_[index].key.id.value);
     if (entry != is_in_tree.end()) entry->second = true;
   }
 
@@ -73,8 +89,8 @@ bool OracleTree::HasLink(uint32_t site) const {
 }
 
 TreeSummary OracleTree::ComputeSummary() const {
-  TreeSummary summary{.link_count = links_.size()};
-  for (const TreeLink& link : links_) summary.total_cost.Add(link.key.cost);
+  TreeSummary summary{.link_count = link_count()};
+  for (const uint32_t index : state_indexes_) summary.total_cost.Add(states_[index].key.cost);
   for (uint32_t site = 0; site < merges_.size(); ++site) {
     if (!HasLink(site)) continue;
     ++summary.site_count;
@@ -100,8 +116,9 @@ PathMaxResult OracleTree::FindPathMax(const PathMaxQuery& query) const {
 
 Oracle::Oracle(History history, std::vector<Version> versions, size_t thread_count)
     : sites_(std::move(history.sites_)), versions_(std::move(versions)) {
+  history.StoreInitialRows(versions_.front(), thread_count);
   // An upper bound. Pages are touched only as the buckets are released.
-  states_.reserve(history.update_count());
+  states_.reserve(history.CountRecords());
   std::mutex mutex;
   // Without trimming, malloc keeps the pages of the released buckets.
   constexpr size_t kBucketsPerTrim = 64;
@@ -123,21 +140,22 @@ void Oracle::DropUnselectableStates() {
   constexpr size_t kBlockSize = 1024;
   size_t kept_count = 0;
   {
-    OracleTree permanent_tree(sites_);
+    SiteSets permanent_sets(sites_.size());
     for (size_t begin = 0; begin < states_.size(); begin += kBlockSize) {
       size_t candidate_end = kept_count;
       for (const LinkState state :
            std::span(states_).subspan(begin, std::min(kBlockSize, states_.size() - begin))) {
         states_[candidate_end] = state;
         candidate_end +=
-            static_cast<size_t>(!permanent_tree.HaveSameLeader(state.site_a, state.site_b));
+            static_cast<size_t>(!permanent_sets.HaveSameLeader(state.site_a, state.site_b));
       }
       for (size_t index = kept_count; index < candidate_end; ++index) {
         const LinkState state = states_[index];
-        if (permanent_tree.AreConnected(state.site_a, state.site_b)) continue;
+        if (permanent_sets.FindLeader(state.site_a) == permanent_sets.FindLeader(state.site_b))
+          continue;
         states_[kept_count++] = state;
         if (state.end_index - state.begin_index == versions_.size()) {
-          permanent_tree.OfferLink(state.key, state.site_a, state.site_b);
+          permanent_sets.MergeSets(state.site_a, state.site_b);
         }
       }
     }
@@ -146,7 +164,7 @@ void Oracle::DropUnselectableStates() {
   if (kept_count < states_.capacity() / 2) states_.shrink_to_fit();
 }
 
-std::vector<Oracle::LinkState> Oracle::ReplayBucket(History::Bucket bucket) const {
+std::vector<LinkState> Oracle::ReplayBucket(History::Bucket bucket) const {
   std::vector<History::Record> records;
   for (const auto& chunk : std::exchange(bucket, {})) {
     records.insert(records.end(), chunk.begin(), chunk.end());
@@ -179,30 +197,6 @@ std::vector<Oracle::LinkState> Oracle::ReplayBucket(History::Bucket bucket) cons
     if (is_last) state.reset();
   }
   return states;
-}
-
-OracleTree Oracle::ComputeTree(size_t version_index) const {
-  OracleTree tree(sites_);
-  // The two filters have no branches, so that their cache misses overlap.
-  std::array<const LinkState*, 1024> block;
-  for (size_t begin = 0; begin < states_.size(); begin += block.size()) {
-    size_t present_count = 0;
-    for (const LinkState& state :
-         std::span(states_).subspan(begin, std::min(block.size(), states_.size() - begin))) {
-      block[present_count] = &state;
-      present_count += static_cast<size_t>(version_index - state.begin_index <
-                                           state.end_index - state.begin_index);
-    }
-    size_t candidate_count = 0;
-    for (const LinkState* state : std::span(block).first(present_count)) {
-      block[candidate_count] = state;
-      candidate_count += static_cast<size_t>(!tree.HaveSameLeader(state->site_a, state->site_b));
-    }
-    for (const LinkState* state : std::span(block).first(candidate_count)) {
-      tree.OfferLink(state->key, state->site_a, state->site_b);
-    }
-  }
-  return tree;
 }
 
 }  // namespace spantree::verify

@@ -10,38 +10,35 @@
 
 #include "graph/query.h"
 #include "verify/history.h"
+#include "verify/site_sets.h"
 
 namespace spantree::verify {
 
-// The minimum spanning forest at one version. It refers to its oracle's site table.
+// Holds at the oracle's versions with the indexes `begin_index` to `end_index` - 1.
+struct LinkState {
+  LinkKey key;
+  uint32_t site_a;
+  uint32_t site_b;
+  uint32_t begin_index;
+  uint32_t end_index;
+};
+
+// The minimum spanning forest at one version. It refers to its oracle's sites and states.
 class OracleTree {
  public:
-  explicit OracleTree(const SiteTable& sites);
+  static constexpr size_t kBytesPerSite = 20;
 
-  // Links must be offered in increasing (cost, link id) order.
-  void OfferLink(LinkKey key, uint32_t site_a, uint32_t site_b);
-
-  bool AreConnected(uint32_t site_a, uint32_t site_b) {
-    return FindLeader(site_a) == FindLeader(site_b);
-  }
-  // A sufficient test for AreConnected, without a branch.
-  bool HaveSameLeader(uint32_t site_a, uint32_t site_b) const {
-    return leaders_[site_a] == leaders_[site_b];
-  }
+  // `states` is in increasing (cost, link id) order.
+  OracleTree(const SiteTable& sites, std::span<const LinkState> states, size_t version_index);
 
   std::vector<QueryResult> AnswerQueries(std::span<const Query> queries) const;
-  size_t link_count() const { return links_.size(); }
+  size_t link_count() const { return state_indexes_.size(); }
   // By increasing (cost, link id).
   Link GetLink(size_t rank) const;
 
  private:
   static constexpr uint32_t kNoRank = UINT32_MAX;
 
-  struct TreeLink {
-    LinkKey key;
-    uint32_t site_a;
-    uint32_t site_b;
-  };
   // The union-by-size forest without path compression. Ranks increase towards a root, and the
   // highest rank between two sites is that of the link that connected them: their path maximum.
   struct Merge {
@@ -50,34 +47,27 @@ class OracleTree {
     uint32_t site_count = 1;
   };
 
-  uint32_t FindLeader(uint32_t site);
+  void OfferLink(uint32_t state_index);
   bool HasLink(uint32_t site) const;
   TreeSummary ComputeSummary() const;
   PathMaxResult FindPathMax(const PathMaxQuery& query) const;
 
   const SiteTable& sites_;
-  std::vector<uint32_t> leaders_;  // The same sets as merges_, with path compression.
-  std::vector<Merge> merges_;
-  std::vector<TreeLink> links_;
+  std::span<const LinkState> states_;
+  SiteSets sets_;  // The same sets as merges_, with path compression.
+  LargeArray<Merge> merges_;
+  std::vector<uint32_t> state_indexes_;  // Of the tree's links, by rank.
 };
 
 class Oracle {
  public:
-  // `versions` is strictly increasing.
+  // `versions` is strictly increasing, and not empty.
   Oracle(History history, std::vector<Version> versions, size_t thread_count);
 
-  OracleTree ComputeTree(size_t version_index) const;
+  OracleTree ComputeTree(size_t version_index) const { return {sites_, states_, version_index}; }
+  size_t site_count() const { return sites_.size(); }
 
  private:
-  // Holds at versions_[begin_index] to versions_[end_index - 1].
-  struct LinkState {
-    LinkKey key;
-    uint32_t site_a;
-    uint32_t site_b;
-    uint32_t begin_index;
-    uint32_t end_index;
-  };
-
   std::vector<LinkState> ReplayBucket(History::Bucket bucket) const;
   void DropUnselectableStates();
 

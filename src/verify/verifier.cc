@@ -10,6 +10,9 @@
 namespace spantree::verify {
 namespace {
 
+// For the trees that are computed concurrently. It allows three at 115M sites.
+constexpr size_t kMaxTreeBytes = size_t{8} << 30;
+
 std::string DescribeLink(const Link& link) {
   return fmt::format("link {} (site_a={}, site_b={}, cost={})", link.id, link.site_a, link.site_b,
                      link.cost.ToString());
@@ -124,7 +127,10 @@ VerifierReport VerifyObservations(History history, Observations observations,
   const std::vector<Version> versions =
       SelectVersions(observations.answers, options.max_version_count);
   const Oracle oracle(std::move(history), versions, options.thread_count);
-  RunInParallel(versions.size(), options.thread_count, [&](size_t index) {
+  const size_t concurrent_tree_count =
+      std::clamp<size_t>(kMaxTreeBytes / OracleTree::kBytesPerSite / (oracle.site_count() + 1), 1,
+                         options.thread_count);
+  RunInParallel(versions.size(), concurrent_tree_count, [&](size_t index) {
     const OracleTree tree = oracle.ComputeTree(index);
     CheckAnswers(tree, versions[index], observations.answers.at(versions[index]));
     if (versions[index] != report.last_version) return;
