@@ -43,6 +43,8 @@ describes the code of its time; [docs/](../docs) describes the current product.
 - [shard-search](shard-search.md): The link store and its cut search
 - [shard-large-epochs](shard-large-epochs.md): The link store under many splices
 - [shard-full-scan](shard-full-scan.md): One parallel pass in key order, and its price for small epochs
+- [range-index](range-index.md): A search that does not read every link
+- [splice-link-tokens](splice-link-tokens.md): Splices without the tokens of exchanged links
 - [shard-memory](shard-memory.md): Peak bytes per link
 
 ## Log

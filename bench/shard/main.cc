@@ -12,7 +12,7 @@ int main(int argument_count, char** arguments) {
   namespace workload = spantree::workload;
   const std::map<std::string, SearchMode> modes = {{"automatic", SearchMode::kAutomatic},
                                                    {"flat", SearchMode::kFlatScan},
-                                                   {"levels", SearchMode::kLevels}};
+                                                   {"index", SearchMode::kIndex}};
   spantree::TraceOptions trace_options{.workload = {.site_count = 5'000'000, .thread_count = 8}};
   spantree::ReplayOptions replay_options;
   std::vector<std::string> mode_names = {"automatic"};

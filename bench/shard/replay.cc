@@ -63,7 +63,8 @@ class NodeReplay {
       examined_percent_.push_back(100.0 * result.examined_count / store.GetLinkCount());
       tier_counts_.push_back(store.GetTierCount());
     }
-    AdvanceCompaction();
+    AdvanceJob(jobs_[0], &LinkStore::StartCompaction);
+    AdvanceJob(jobs_[1], &LinkStore::StartSecondCompaction);
   }
 
   void PrintResults() const {
@@ -81,15 +82,22 @@ class NodeReplay {
   }
 
  private:
-  void AdvanceCompaction() {
-    remaining_job_ms_ -= options_.epoch_period_ms / 2;
-    if (job_ && remaining_job_ms_ <= 0) {
-      finish_ms_.push_back(MeasureMs([&] { std::exchange(job_, std::nullopt)->finish(); }));
+  struct RunningJob {
+    std::optional<BackgroundJob> job;
+    double remaining_ms = 0;
+    size_t next_store_index = 0;
+  };
+
+  void AdvanceJob(RunningJob& running, std::optional<BackgroundJob> (LinkStore::*start_job)()) {
+    auto& [job, remaining_ms, next_store_index] = running;
+    remaining_ms -= options_.epoch_period_ms / 2;
+    if (job && remaining_ms <= 0) {
+      finish_ms_.push_back(MeasureMs([&] { std::exchange(running.job, std::nullopt)->finish(); }));
     }
-    for (size_t attempt = 0; !job_ && attempt < stores_.size(); ++attempt) {
-      job_ = stores_[next_store_index_++ % stores_.size()].StartCompaction();
-      if (!job_) continue;
-      run_ms_.push_back(remaining_job_ms_ = MeasureMs(job_->run));
+    for (size_t attempt = 0; !job && attempt < stores_.size(); ++attempt) {
+      job = (stores_[next_store_index++ % stores_.size()].*start_job)();
+      if (!job) continue;
+      run_ms_.push_back(remaining_ms = MeasureMs(job->run));
       uint64_t link_count = 0;
       for (const LinkStore& store : stores_) link_count += store.GetLinkCount();
       bytes_per_link_.push_back((GetAllocatedBytes() - initial_bytes_) / link_count);
@@ -100,9 +108,7 @@ class NodeReplay {
   ReplayOptions options_;
   std::vector<LinkStore> stores_;
   double initial_bytes_;
-  std::optional<BackgroundJob> job_;
-  double remaining_job_ms_ = 0;
-  size_t next_store_index_ = 0;
+  std::array<RunningJob, 2> jobs_;
   size_t epoch_count_ = 0;
   std::vector<double> search_ms_;
   std::vector<double> apply_ms_;

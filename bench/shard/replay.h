@@ -12,7 +12,7 @@ struct ReplayOptions {
   double epoch_period_ms = 10;
 };
 
-// Replays `trace` like a one-core shard node: three slots, one compaction at a time. Prints the
+// Replays `trace` like a one-core shard node: three slots, two background threads. Prints the
 // CPU time per store and epoch, and the memory per link.
 void ReplayTrace(const Trace& trace, const ReplayOptions& options);
 

@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "graph/parallel_algorithms.h"
+
 namespace spantree {
 namespace {
 
@@ -28,8 +30,8 @@ class TraceFile {
 
   void TransferValue(std::integral auto& value) { TransferBytes(&value, sizeof(value)); }
 
-  template <class Value>
-  void TransferValue(std::vector<Value>& values) {
+  template <class Value, class Allocator>
+  void TransferValue(std::vector<Value, Allocator>& values) {
     size_t size = values.size();
     TransferValue(size);
     values.resize(size);
@@ -46,14 +48,21 @@ class TraceFile {
     function = StepFunction(std::move(steps));
   }
 
+  void TransferValue(Splice& splice) {
+    UninitializedVector<StepFunction::Step> steps;
+    AppendCopies(splice.offsets().steps(), steps);
+    auto last_sources =
+        GenerateValues(steps.size(), [&](size_t index) { return splice.GetLastSource(index); });
+    TransferFields(steps, last_sources);
+    splice = Splice(std::move(steps), std::move(last_sources));
+  }
+
   void TransferValue(LabelledUpdates& batch) { TransferFields(batch.updates, batch.labels); }
 
   void TransferValue(TracedEpoch& epoch) {
     Fragments& fragments = epoch.fragments;
-    StepFunction offsets = epoch.splice.offsets();
     TransferFields(fragments.by_position, fragments.count, fragments.tour_length,
-                   fragments.dearer_links, offsets, epoch.slots, epoch.certificate_hashes);
-    epoch.splice = Splice(std::move(offsets));
+                   fragments.dearer_links, epoch.splice, epoch.slots, epoch.certificate_hashes);
   }
 
   std::fstream file_;

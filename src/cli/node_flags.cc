@@ -76,7 +76,8 @@ void AddLogFlags(CLI::App& group, LogOptions& log) {
 void AddClusterFlags(CLI::App& group, ClusterOptions& cluster) {
   static const std::map<std::string, SearchMode> search_modes = {{"auto", SearchMode::kAutomatic},
                                                                  {"flat", SearchMode::kFlatScan},
-                                                                 {"levels", SearchMode::kLevels}};
+                                                                 {"index", SearchMode::kIndex},
+                                                                 {"levels", SearchMode::kIndex}};
   group
       .add_option_function<std::string>(
           "--search", [&cluster](const auto& name) { cluster.search_mode = search_modes.at(name); },

@@ -15,6 +15,8 @@ namespace spantree {
 struct SplicedTour {
   // At most 6 pieces per swap, 3 if it moves a leaf, and 2 per new leaf.
   Splice splice;
+  // The same for the sites of both tours, with gaps for the tokens that left.
+  Splice site_splice;
   // Element 2 * i + side is TreeLink::tokens[side] of added link i.
   std::vector<TourPosition> added_tokens;
   std::vector<TourPosition> new_site_positions;

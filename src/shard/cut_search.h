@@ -1,4 +1,4 @@
-// A slot's certificate (docs/algorithm.md), if the position index finds it within its budget.
+// A slot's certificate (docs/algorithm.md), by the range indexes or else by the full scan.
 #pragma once
 
 #include "shard/cut_search_result.h"

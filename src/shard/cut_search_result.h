@@ -1,6 +1,9 @@
 #pragma once
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "graph/fragments.h"
+#include "graph/packed_key.h"
 
 namespace spantree {
 
@@ -9,15 +12,26 @@ struct CutSearchResult {
   // unchanged or makes dearer, in LinkKey order (SearchResult::certificate).
   std::vector<CrossingLink> certificate;
   uint64_t examined_count = 0;
-  // An estimate of the time that a position index in current coordinates would have saved.
+  // An estimate of the time that labels in current coordinates would have saved.
   uint64_t overhead_ns = 0;
+  // The search began on the range indexes, and had to finish with a scan.
+  bool has_exceeded_budget = false;
 };
+
+inline LinkKey GetCrossingKey(const CrossingLink& crossing) { return GetKey(crossing.link); }
+
+inline void SortByKey(std::vector<CrossingLink>& links) {
+  boost::sort::pdqsort_branchless(links.begin(), links.end(),
+                                  [](const CrossingLink& left, const CrossingLink& right) {
+                                    return PackKey(GetKey(left.link)) < PackKey(GetKey(right.link));
+                                  });
+}
 
 // The keys of Fragments::dearer_links, which a certificate omits because the forest has those
 // links.
 class DearerKeys {
  public:
-  explicit DearerKeys(const Fragments& fragments) : links_(fragments.dearer_links) {}
+  explicit DearerKeys(std::span<const CrossingLink> dearer_links) : links_(dearer_links) {}
 
   // `key` must not decrease from one call to the next.
   bool ContainsKey(LinkKey key) {

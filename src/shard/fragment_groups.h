@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <numeric>
 #include <utility>
@@ -12,12 +13,15 @@ namespace spantree {
 class FragmentGroups {
  public:
   explicit FragmentGroups(size_t fragment_count)
-      : parents_(fragment_count), ranks_(fragment_count) {
+      : parents_(fragment_count), ranks_(fragment_count), set_count_(fragment_count) {
     std::iota(parents_.begin(), parents_.end(), 0);
   }
 
   // By fragment. Fragments with equal parents are in one set.
   const uint32_t* parents() const { return parents_.data(); }
+
+  size_t set_count() const { return set_count_; }
+  bool IsConnected() const { return set_count_ == 1; }
 
   uint32_t FindRoot(uint32_t fragment) {
     uint32_t root = parents_[parents_[fragment]];
@@ -34,12 +38,14 @@ class FragmentGroups {
     ranks_[root] +=
         static_cast<int>(are_distinct) & static_cast<int>(ranks_[left] == ranks_[right]);
     parents_[left] = parents_[right] = root;
+    set_count_ -= static_cast<size_t>(are_distinct);
     return are_distinct;
   }
 
  private:
   std::vector<uint32_t> parents_;
   std::vector<uint8_t> ranks_;
+  size_t set_count_;
 };
 
 }  // namespace spantree

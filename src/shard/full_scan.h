@@ -1,5 +1,5 @@
-// The cut search for any input (docs/algorithm.md): one parallel pass over all labels in LinkKey
-// order, which sorts no stored link.
+// The cut search for large epochs (docs/algorithm.md): a Kruskal scan of all links, which
+// translates each label to current coordinates.
 #pragma once
 
 #include "shard/cut_search_result.h"

@@ -1,96 +1,196 @@
 #include "shard/inverse_splice.h"
 
-#include "graph/check.h"
 #include "graph/radix_sort.h"
 
 namespace spantree {
+namespace {
 
 using Step = StepFunction::Step;
 
-InverseSplice::InverseSplice(const Splice& splice, const Occupancy* occupancy) {
-  struct Piece {
-    Step inverse;
-    Neighbours neighbours;
-  };
-  const auto steps = splice.offsets().steps();
-  std::vector<Piece> pieces(steps.size());
-  // The first and the last piece count as used, so that every other has two neighbours.
-  size_t previous_index = 0;
-  for (size_t index = 0; index < steps.size(); ++index) {
-    const auto [start, offset] = steps[index];
-    const uint32_t target = start + offset;
-    pieces[index] = {{target, -offset}, {target, target}};
-    const bool is_last = index + 1 == steps.size();
-    if (index > 0 &&
-        (is_last || !occupancy || occupancy->MayBeUsed(start, GetLastArgument(steps, index)))) {
-      pieces[index].neighbours.previous =
-          GetLastArgument(steps, previous_index) + steps[previous_index].value;
-      pieces[previous_index].neighbours.next = target;
-      previous_index = index;
-    }
-  }
-  RadixSort(pieces, [](const Piece& piece) { return piece.inverse.start; });
+constexpr size_t kStepsPerTask = 8192;
 
-  std::vector<Step> inverse_steps = StepFunction::ReserveSteps(pieces.size());
-  neighbours_.reserve(pieces.size());
-  for (const Piece& piece : pieces) {
-    inverse_steps.push_back(piece.inverse);
-    neighbours_.push_back(piece.neighbours);
-  }
-  offsets_ = StepFunction(std::move(inverse_steps));
-  SPANTREE_CHECK(offsets_.steps().size() == pieces.size(),
-                 "splice is not a permutation: piece_count={} inverse_piece_count={}",
-                 pieces.size(), offsets_.steps().size());
+uint32_t GetFirstTarget(const Splice& splice, size_t piece_index) {
+  const auto [start, offset] = splice.offsets().steps()[piece_index];
+  return start + offset;
 }
 
-size_t InverseSplice::AddBoundaries(uint32_t first, uint32_t last, uint32_t value,
-                                    uint32_t common_value, Boundaries& boundaries) const {
-  const auto pieces = offsets_.steps();
-  const size_t first_index = offsets_.FindStep(first);
-  const size_t last_index = offsets_.FindStep(last);
-  const auto is_outside = [&](uint32_t position) { return position - first > last - first; };
-  const auto add_piece = [&](size_t index) {
-    const auto [piece_first, offset] = pieces[index];
-    const auto [previous, next] = neighbours_[index];
-    if (previous == piece_first && index > 0) return;
-    const uint32_t piece_last = GetLastArgument(pieces, index);
-    if (piece_first < first || is_outside(previous) || index == 0) {
-      boundaries.starts.push_back({std::max(first, piece_first) + offset, value});
-    }
-    if (piece_last > last || (is_outside(next) && piece_last != UINT32_MAX)) {
-      boundaries.ends.push_back({std::min(last, piece_last) + offset + 1, common_value});
-    }
-  };
-  add_piece(first_index);
-  for (size_t index = first_index + 1; index < last_index; ++index) {
-    const auto [previous, next] = neighbours_[index];
-    if (std::max(previous - first, next - first) > last - first) add_piece(index);
-  }
-  if (last_index != first_index) add_piece(last_index);
-  return last_index - first_index + 1;
+uint32_t GetLastTarget(const Splice& splice, size_t piece_index) {
+  return splice.GetLastSource(piece_index) + splice.offsets().steps()[piece_index].value;
 }
 
-StepFunction InverseSplice::PullBackFunction(const StepFunction& function, uint32_t common_value,
-                                             uint64_t& piece_count) const {
-  const auto steps = function.steps();
-  Boundaries boundaries;
-  boundaries.starts.reserve(steps.size());
-  boundaries.ends.reserve(steps.size() + 1);
-  boundaries.ends.push_back({0, common_value});
-  for (size_t index = 0; index < steps.size(); ++index) {
-    if (steps[index].value == common_value) continue;
-    piece_count += AddBoundaries(steps[index].start, GetLastArgument(steps, index),
-                                 steps[index].value, common_value, boundaries);
+}  // namespace
+
+InverseSplice::InverseSplice(const Splice& splice) : pieces_(splice.piece_count()) {
+  const size_t piece_count = splice.piece_count();
+  // Each value is the piece's index in `splice`, until its first source replaces it.
+  auto steps = GenerateValues(piece_count, [&](size_t index) {
+    return Step{GetFirstTarget(splice, index), static_cast<uint32_t>(index)};
+  });
+  RadixSort(steps, [](Step step) { return step.start; });
+  ForEachRange(piece_count, [&](size_t begin, size_t end) {
+    for (size_t rank = begin; rank < end; ++rank) {
+      const size_t index = steps[rank].value;
+      steps[rank].value = splice.offsets().steps()[index].start;
+      pieces_[rank] = {GetLastTarget(splice, index),
+                       index > 0 ? GetLastTarget(splice, index - 1) : 0,
+                       index + 1 < piece_count ? GetFirstTarget(splice, index + 1) : UINT32_MAX};
+    }
+  });
+  sources_ = StepFunction::AdoptSteps(std::move(steps));
+  zones_ = GenerateValues((piece_count - 1) / kPiecesPerZone + 1, [&](size_t zone) {
+    Interval bounds = {UINT32_MAX, 0};
+    const size_t begin = zone * kPiecesPerZone;
+    for (size_t index = begin; index < std::min(begin + kPiecesPerZone, piece_count); ++index) {
+      bounds.first = std::min({bounds.first, pieces_[index].previous, pieces_[index].next});
+      bounds.last = std::max({bounds.last, pieces_[index].previous, pieces_[index].next});
+    }
+    return bounds;
+  });
+}
+
+// One call of MapFragments.
+class InverseSplice::Mapping {
+ public:
+  Mapping(const InverseSplice& inverse, const StepFunction& fragments,
+          std::span<const uint32_t> sizes)
+      : inverse_(inverse), fragments_(fragments), steps_(fragments.steps()), sizes_(sizes) {
+    FindExtents();
   }
-  const auto get_start = [](Step step) { return step.start; };
-  RadixSort(boundaries.starts, get_start);
-  RadixSort(boundaries.ends, get_start);
-  // At equal positions the merge puts the start last, and of equal steps the last one holds.
-  std::vector<Step> result =
-      StepFunction::ReserveSteps(boundaries.starts.size() + boundaries.ends.size());
-  std::ranges::merge(boundaries.ends, boundaries.starts, std::back_inserter(result), {}, get_start,
-                     get_start);
-  return StepFunction(std::move(result));
+
+  // Returns, in no order, the steps of the result that start where one of the steps [begin, end)
+  // meets a larger fragment.
+  UninitializedVector<Step> FindBoundaries(size_t begin, size_t end) const {
+    std::vector<uint32_t> small_steps(end - begin);
+    size_t count = 0;
+    for (size_t step = begin; step < end; ++step) {
+      small_steps[count] = step;
+      count += steps_[step].value != largest_fragment_;
+    }
+    // The first and the last piece of each.
+    std::vector<uint32_t> end_pieces(2 * count);
+    inverse_.sources_.FindSteps(
+        end_pieces.size(),
+        [&](size_t index) {
+          const size_t step = small_steps[index / 2];
+          return index % 2 == 0 ? steps_[step].start : GetLastArgument(steps_, step);
+        },
+        [&](size_t index, size_t piece) {
+          end_pieces[index] = piece;
+          __builtin_prefetch(&inverse_.pieces_[piece]);
+        });
+    UninitializedVector<Step> boundaries;
+    boundaries.reserve(2 * (end - begin));
+    for (size_t index = 0; index < count; ++index) {
+      AddStep(small_steps[index], end_pieces[2 * index], end_pieces[2 * index + 1], boundaries);
+    }
+    return boundaries;
+  }
+
+ private:
+  // A total order of the fragments.
+  uint64_t GetSizeKey(uint32_t fragment) const {
+    return uint64_t{sizes_[fragment]} << 32 | fragment;
+  }
+
+  void FindExtents() {
+    struct OpenStep {
+      uint64_t size_key;
+      size_t step;
+    };
+    extents_.assign(steps_.size(), {0, UINT32_MAX});
+    std::vector<OpenStep> stack;  // Their size keys do not increase.
+    for (size_t step = 0; step < steps_.size(); ++step) {
+      const uint64_t size_key = GetSizeKey(steps_[step].value);
+      for (; !stack.empty() && stack.back().size_key < size_key; stack.pop_back()) {
+        extents_[stack.back().step].last = steps_[step].start - 1;
+      }
+      if (!stack.empty()) {
+        extents_[step].first = stack.back().size_key == size_key
+                                   ? extents_[stack.back().step].first
+                                   : steps_[stack.back().step + 1].start;
+      }
+      stack.push_back({size_key, step});
+    }
+    largest_fragment_ = steps_[stack.front().step].value;
+  }
+
+  void AddStep(size_t step, size_t first_piece, size_t last_piece,
+               UninitializedVector<Step>& boundaries) const {
+    const Interval extent = extents_[step];
+    AddPiece(step, first_piece, boundaries);
+    for (size_t begin = first_piece + 1, end = 0; begin < last_piece; begin = end) {
+      end = std::min((begin / kPiecesPerZone + 1) * kPiecesPerZone, last_piece);
+      if (end - begin == kPiecesPerZone) {
+        const Interval zone = inverse_.zones_[begin / kPiecesPerZone];
+        if (zone.first >= extent.first && zone.last <= extent.last) continue;
+      }
+      for (size_t index = begin; index < end; ++index) {
+        const Piece& piece = inverse_.pieces_[index];
+        if (!extent.ContainsPosition(piece.previous) || !extent.ContainsPosition(piece.next)) {
+          AddPiece(step, index, boundaries);
+        }
+      }
+    }
+    if (last_piece != first_piece) AddPiece(step, last_piece, boundaries);
+  }
+
+  // Tests both ends of the part of a piece that lies in `step`.
+  void AddPiece(size_t step, size_t piece_index, UninitializedVector<Step>& boundaries) const {
+    const auto [first_target, first_source] = inverse_.sources_.steps()[piece_index];
+    const Piece piece = inverse_.pieces_[piece_index];
+    const uint32_t first = std::max(first_target, steps_[step].start);
+    const uint32_t last = std::min(piece.last, GetLastArgument(steps_, step));
+    if (first > last) return;
+    const Interval extent = extents_[step];
+    const uint32_t fragment = steps_[step].value;
+    const uint32_t offset = first_source - first_target;
+    const auto is_larger = [&](uint32_t other) { return GetSizeKey(other) > GetSizeKey(fragment); };
+    if (first > first_target ? first == extent.first
+                             : !extent.ContainsPosition(piece.previous) &&
+                                   is_larger(fragments_.GetValue(piece.previous))) {
+      boundaries.push_back({first + offset, fragment});
+    }
+    if (last < piece.last) {
+      if (last == extent.last) boundaries.push_back({last + offset + 1, steps_[step + 1].value});
+    } else if (!extent.ContainsPosition(piece.next)) {
+      const uint32_t next_fragment = fragments_.GetValue(piece.next);
+      if (is_larger(next_fragment)) boundaries.push_back({last + offset + 1, next_fragment});
+    }
+  }
+
+  const InverseSplice& inverse_;
+  const StepFunction& fragments_;
+  std::span<const Step> steps_;
+  std::span<const uint32_t> sizes_;
+  // By step: the widest interval around it that contains no larger fragment.
+  std::vector<Interval> extents_;
+  uint32_t largest_fragment_ = 0;
+};
+
+StepFunction InverseSplice::MapFragments(const StepFunction& fragments,
+                                         std::span<const uint32_t> sizes) const {
+  const Mapping mapping(*this, fragments, sizes);
+  UninitializedVector<Step> steps = ConcatenateRanges(
+      fragments.steps().size(), kStepsPerTask,
+      [&](size_t begin, size_t end) { return mapping.FindBoundaries(begin, end); });
+  steps.push_back(fragments.steps().front());  // No splice moves position 0.
+  RadixSort(steps, [](Step step) { return step.start; });
+  return StepFunction::AdoptSteps(std::move(steps));
+}
+
+double EstimateBoundaryShare(const Splice& splice, const StepFunction& fragments) {
+  constexpr size_t kMaxSampleCount = 256;
+  constexpr size_t kMinPiecesPerSample = 16;
+  const size_t pair_count = splice.piece_count() - 1;
+  if (pair_count == 0) return 0;
+  const size_t sample_count = std::min(kMaxSampleCount, pair_count / kMinPiecesPerSample + 1);
+  size_t boundary_count = 0;
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    const size_t index = (2 * sample + 1) * pair_count / (2 * sample_count);
+    boundary_count += fragments.GetValue(GetLastTarget(splice, index)) !=
+                      fragments.GetValue(GetFirstTarget(splice, index + 1));
+  }
+  return static_cast<double>(boundary_count) / sample_count;
 }
 
 }  // namespace spantree

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "graph/splice.h"
-#include "shard/occupancy.h"
 
 namespace spantree {
 
@@ -11,37 +10,44 @@ namespace spantree {
 // coordinates. Immutable.
 //
 // Most exchanges move pieces within a small region, so a large fragment has many pieces but only a
-// few intervals in source coordinates. Each piece therefore records where its two neighbours in
-// source order went: if both are in the piece's own interval, it bounds nothing and is skipped.
+// few intervals in source coordinates. Each piece therefore records the targets of its two
+// neighbours in source order. It bounds an interval only if one of them is in another fragment.
+// Each boundary is found from the side of the smaller fragment, so the largest is never read.
 class InverseSplice {
  public:
-  // If `occupancy` is not null, results need to be right only at the source positions that it uses.
-  InverseSplice(const Splice& splice, const Occupancy* occupancy);
+  explicit InverseSplice(const Splice& splice);
 
-  // Returns the same function as ComposeAfterSplice(splice, function). Only the pieces in steps
-  // with a value other than `common_value` are read; their number is added to `piece_count`.
-  StepFunction PullBackFunction(const StepFunction& function, uint32_t common_value,
-                                uint64_t& piece_count) const;
+  // Returns a function that equals ComposeAfterSplice(splice, fragments) outside the gaps of the
+  // splice. `sizes` is indexed by fragment, and affects only the speed.
+  StepFunction MapFragments(const StepFunction& fragments, std::span<const uint32_t> sizes) const;
 
  private:
-  // Target positions of the used source positions next to a piece. In an unused piece, both are its
-  // own first target position.
-  struct Neighbours {
-    uint32_t previous;
-    uint32_t next;
+  class Mapping;
+
+  // All three are target positions.
+  struct Piece {
+    uint32_t last;
+    uint32_t previous;  // Of the last position of the previous piece in source order.
+    uint32_t next;      // Of the first position of the next one.
   };
-  // The source positions at which a step's value starts and stops to hold.
-  struct Boundaries {
-    std::vector<StepFunction::Step> starts;
-    std::vector<StepFunction::Step> ends;
+  // Inclusive.
+  struct Interval {
+    uint32_t first;
+    uint32_t last;
+
+    bool ContainsPosition(uint32_t position) const { return position - first <= last - first; }
   };
 
-  // Returns the number of pieces that overlap the target positions [first, last].
-  size_t AddBoundaries(uint32_t first, uint32_t last, uint32_t value, uint32_t common_value,
-                       Boundaries& boundaries) const;
+  static constexpr size_t kPiecesPerZone = 16;
 
-  StepFunction offsets_;                // Target position -> offset to its source position.
-  std::vector<Neighbours> neighbours_;  // Parallel to offsets_.steps().
+  StepFunction sources_;               // A piece's first target -> its first source.
+  UninitializedVector<Piece> pieces_;  // Parallel to sources_.steps().
+  // For each kPiecesPerZone pieces, the bounds of their Piece::previous and Piece::next.
+  UninitializedVector<Interval> zones_;
 };
+
+// Estimates, from a fixed sample, the share of the pieces of `splice` that start in another
+// fragment than the previous piece ends in. `fragments` is in the target coordinates.
+double EstimateBoundaryShare(const Splice& splice, const StepFunction& fragments);
 
 }  // namespace spantree

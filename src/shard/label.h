@@ -11,12 +11,14 @@ struct Label {
   TourPosition position_a;
   TourPosition position_b;
 
-  uint32_t GetLow() const { return std::min(position_a.value, position_b.value); }
   uint32_t GetHigh() const { return std::max(position_a.value, position_b.value); }
 };
 
-inline Label TranslateLabel(const Splice& splice, Label label) {
-  return {splice.Translate(label.position_a), splice.Translate(label.position_b)};
+inline void TranslateInPlace(const Splice& splice, std::span<Label> labels) {
+  if (splice.piece_count() == 1) return;
+  // The array is read as two positions per element.
+  auto* const positions = reinterpret_cast<TourPosition*>(labels.data());
+  splice.TranslateAll(2 * labels.size(), [=](size_t index) -> auto& { return positions[index]; });
 }
 
 }  // namespace spantree

@@ -80,10 +80,9 @@ LabelMapper::LabelMapper(std::shared_ptr<const Splice> splice, const StepFunctio
 }
 
 [[gnu::flatten]] void LabelMapper::FillBuckets(uint32_t first_position, uint32_t last_position) {
-  const auto pieces =
-      splice_->offsets().steps().subspan(splice_->offsets().FindStep(first_position));
-  const size_t piece_count =
-      splice_->offsets().FindStep(last_position) - splice_->offsets().FindStep(first_position) + 1;
+  const size_t first_piece = splice_->offsets().FindStep(first_position);
+  const auto pieces = splice_->offsets().steps().subspan(first_piece);
+  const size_t piece_count = splice_->offsets().FindStep(last_position) - first_piece + 1;
   const auto steps = fragments_.steps();
   const auto get_first_target = [&](size_t index) {
     return std::max(pieces[index].start, first_position) + pieces[index].value;
@@ -99,7 +98,9 @@ LabelMapper::LabelMapper(std::shared_ptr<const Splice> splice, const StepFunctio
   };
   fragments_.FindSteps(piece_count, get_first_target, [&](size_t index, size_t step) {
     const uint32_t offset = pieces[index].value;
-    const uint32_t last_target = std::min(GetLastArgument(pieces, index), last_position) + offset;
+    const uint32_t last_source = splice_->GetLastSource(first_piece + index);
+    if (last_source < first_position) return;
+    const uint32_t last_target = std::min(last_source, last_position) + offset;
     for (uint64_t target = get_first_target(index); target <= last_target; ++step) {
       const uint64_t length =
           uint64_t{std::min(GetLastArgument(steps, step), last_target)} + 1 - target;

@@ -25,6 +25,14 @@ class LinkBitmap {
     for (size_t word = 0; word < words_.size(); ++word) words_[word] &= ~other.words_[word];
   }
 
+  // `size` must not exceed the size of this bitmap.
+  LinkBitmap CopyPrefix(size_t size) const {
+    LinkBitmap prefix;
+    prefix.words_.assign(words_.data(), words_.data() + (size + kWordBits - 1) / kWordBits);
+    if (size % kWordBits != 0) prefix.words_.back() = GetMaskedWord(size / kWordBits, 0, size);
+    return prefix;
+  }
+
   // Of the indexes [begin, end).
   size_t CountSetBits(size_t begin, size_t end) const {
     size_t count = 0;

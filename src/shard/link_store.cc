@@ -3,19 +3,14 @@
 #include "graph/array_codec.h"
 #include "graph/check.h"
 #include "graph/parallel_algorithms.h"
+#include "shard/compaction.h"
 #include "shard/cut_search.h"
 #include "shard/full_scan.h"
 #include "shard/link_set.h"
-#include "shard/merge_policy.h"
-#include "shard/splice_queue.h"
 #include "shard/tier_merge.h"
 
 namespace spantree {
 namespace {
-
-// Larger splices are inverted by a background merge only. Most come from imports, which have no
-// cuts and so never use an inverse.
-constexpr size_t kMaxForegroundInversePieceCount = 1 << 15;
 
 class TierSnapshot : public LinkSnapshot {
  public:
@@ -41,30 +36,28 @@ class TierSnapshot : public LinkSnapshot {
   std::vector<std::pair<std::shared_ptr<const LinkTable>, LinkBitmap>> tiers_;
 };
 
-// The positions used by all tiers below `index`, or null if no single bitmap has them.
-std::shared_ptr<const Occupancy> GetOccupancyBelow(std::span<const Tier> tiers, size_t index) {
-  if (index != 1 || !tiers[0].segment().position_index) return nullptr;
-  const auto& position_index = tiers[0].segment().position_index;
-  return {position_index, &position_index->occupancy};
-}
-
 // A put always takes its new label, because the stored one may be arbitrary.
 bool NeedsRewrite(const NetChange& change) {
   return change.change != Change::kNone || change.last_put_index != NetChange::kAbsent;
 }
 
-Label GetCurrentLabel(std::span<const Tier> tiers, const NetChange& change,
-                      std::span<const TourPosition> put_labels) {
-  if (IsSelfLoop(*change.after)) return {};
-  if (change.last_put_index != NetChange::kAbsent) {
-    const size_t offset = size_t{2} * change.last_put_index;
-    return {put_labels[offset], put_labels[offset + 1]};
+// Writes the link of each of `changes`, with its label in current coordinates, to `entries`.
+void LabelChanges(std::span<const Tier> tiers, std::span<const NetChange* const> changes,
+                  std::span<const TourPosition> put_labels, SegmentEntry* entries) {
+  std::vector<LinkLocation> locations;
+  for (const NetChange* change : changes) {
+    if (change->last_put_index != NetChange::kAbsent) continue;
+    locations.push_back({change->tier_index, change->link_index});
   }
-  Label label = (*tiers[change.tier_index].segment().labels)[change.link_index];
-  for (const Tier& tier : tiers.subspan(change.tier_index + 1)) {
-    label = TranslateLabel(tier.splice(), label);
+  const std::vector<Label> stored_labels = GetCurrentLabels(tiers, locations);
+  auto stored_label = stored_labels.begin();
+  for (const NetChange* change : changes) {
+    const size_t offset = size_t{2} * change->last_put_index;
+    const Label label = change->last_put_index == NetChange::kAbsent
+                            ? *stored_label++
+                            : Label{put_labels[offset], put_labels[offset + 1]};
+    *entries++ = {&*change->after, IsSelfLoop(*change->after) ? Label() : label};
   }
-  return label;
 }
 
 // Indexes the links that exist after `changes`, in current coordinates.
@@ -77,53 +70,29 @@ Segment BuildChangedSegment(std::span<const Tier> tiers, std::span<const NetChan
   }
   std::vector<SegmentEntry> entries(stored_changes.size());
   RunRangesInParallel(stored_changes.size(), kChangesPerTask, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) {
-      const NetChange& change = *stored_changes[index];
-      entries[index] = {&*change.after, GetCurrentLabel(tiers, change, put_labels)};
-    }
+    LabelChanges(tiers, std::span(stored_changes).subspan(begin, end - begin), put_labels,
+                 &entries[begin]);
   });
   return SortIntoSegment(entries);
 }
 
 std::vector<LabelledLink> LabelLinks(std::span<const Tier> tiers,
                                      std::span<const CrossingLink> certificate) {
-  std::vector<LabelledLink> links;
-  std::vector<LinkId> ids;
-  std::vector<uint64_t> hashes;
-  for (const auto& [link, fragment_a, fragment_b] : certificate) {
-    links.push_back({GetKey(link), {}, HashSites(link.site_a, link.site_b)});
-    hashes.push_back(IdIndex::HashId(ids.emplace_back(link.id)));
-  }
-  for (const Tier& tier : tiers) {
-    if (tier.splice().piece_count() > 1) {
-      tier.splice().TranslateAll(
-          2 * links.size(), [&](size_t end) -> auto& { return links[end / 2].positions[end % 2]; });
-    }
-    tier.FindLinks(ids, hashes, [&](size_t index, uint32_t link_index) {
-      const Label label = (*tier.segment().labels)[link_index];
-      links[index].positions = {label.position_a, label.position_b};
-    });
+  const std::vector<Label> labels = FindCurrentLabels(tiers, certificate);
+  std::vector<LabelledLink> links(certificate.size());
+  for (size_t index = 0; index < links.size(); ++index) {
+    const Link& link = certificate[index].link;
+    links[index] = {GetKey(link),
+                    {labels[index].position_a, labels[index].position_b},
+                    HashSites(link.site_a, link.site_b)};
   }
   return links;
 }
 
-// Moves each splice of `queue` into an empty tier on top of `tiers`. Returns whether there was one.
-bool AppendSplices(SpliceQueue& queue, std::vector<Tier>& tiers) {
-  const auto splices = queue.TakeSplices();
-  for (const auto& splice : splices) tiers.emplace_back(splice, Segment());
-  return !splices.empty();
-}
-
 }  // namespace
 
-struct LinkStore::Compaction {
-  CompactionPlan plan;
-  std::vector<Tier> inputs;
-  std::vector<Tier> outputs;
-};
-
-LinkStore::LinkStore() : splices_since_pinning_(std::make_shared<SpliceQueue>()) {}
-LinkStore::LinkStore(Segment segment) : LinkStore() {
+LinkStore::LinkStore() = default;
+LinkStore::LinkStore(Segment segment) {
   if (!segment.links().empty()) tiers_.emplace_back(GetIdentitySplice(), std::move(segment));
 }
 LinkStore::~LinkStore() = default;
@@ -138,12 +107,8 @@ void LinkStore::ApplySplice(std::shared_ptr<const Splice> splice) {
 }
 
 void LinkStore::RelabelInForeground(const std::function<void()>& relabel_tiers) {
-  if (pinned_tier_count_ > 0) {
-    // Even without a later splice, the job's result must lose its own, as the pinned tiers do.
-    splices_since_pinning_->PushSplice(GetIdentitySplice());
-    for (const Tier& tier : std::span(tiers_).subspan(pinned_tier_count_)) {
-      if (tier.splice().piece_count() > 1) splices_since_pinning_->PushSplice(tier.shared_splice());
-    }
+  for (const auto& compaction : {first_compaction_, second_compaction_}) {
+    if (compaction) compaction->RecordRelabelling(tiers_);
   }
   relabel_tiers();
   RemoveEmptyTiers();
@@ -153,12 +118,12 @@ void LinkStore::RemoveEmptyTiers() {
   const auto is_empty = [](const Tier& tier) {
     return tier.GetStoredCount() == 0 && tier.splice().piece_count() == 1;
   };
-  const auto first_removable = tiers_.begin() + std::max<size_t>(pinned_tier_count_, 1);
+  const auto first_removable = tiers_.begin() + std::max<size_t>(CountPinnedTiers(), 1);
   tiers_.erase(std::remove_if(first_removable, tiers_.end(), is_empty), tiers_.end());
 }
 
-bool LinkStore::MaintainsPositionIndex() const {
-  return !policy_.IsEager() || tiers_.front().segment().position_index;
+bool LinkStore::MaintainsIndexes() const {
+  return policy_.NeedsIndexes() || tiers_.front().segment().range_index;
 }
 
 std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
@@ -173,7 +138,7 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
     }
   }
   if (segment.links().empty()) return net_changes.no_op_indexes();
-  if (tiers_.size() > pinned_tier_count_ && tiers_.back().GetStoredCount() == 0) {
+  if (tiers_.size() > CountPinnedTiers() && tiers_.back().GetStoredCount() == 0) {
     tiers_.back().SetSegment(std::move(segment));
   } else {
     tiers_.emplace_back(GetIdentitySplice(), std::move(segment));
@@ -181,12 +146,13 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
   // After the search, a merge has no splice to compose.
   if (!policy_.IsRelabelledBySearch() || tiers_.back().splice().piece_count() == 1)
     MergeInForeground();
-  if (MaintainsPositionIndex()) tiers_.back().IndexPositions();
+  if (MaintainsIndexes() && tiers_.back().LacksRangeIndex()) tiers_.back().BuildRangeIndex();
   return net_changes.no_op_indexes();
 }
 
 SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments& fragments,
                                SearchMode mode, const ChangedLinksSink& sink) {
+  policy_.RecordSearch();
   const NetChanges attempt(tiers_, updates);
   std::vector<Link> changed_links;
   for (const NetChange& change : attempt.changes()) {
@@ -203,6 +169,10 @@ SearchResult LinkStore::Search(std::span<const Update> updates, const Fragments&
 
 CutSearchResult LinkStore::FindCertificate(const NetChanges& attempt, const Fragments& fragments,
                                            SearchMode mode) {
+  if (mode == SearchMode::kIndex && fragments.count > 1) {
+    std::ranges::for_each(tiers_, &Tier::BuildRangeIndex);
+    std::ranges::for_each(tiers_, &Tier::ComputeInverse);
+  }
   if (auto result = TrySearchWithoutFullScan(tiers_, attempt, fragments, mode, policy_)) {
     return std::move(*result);
   }
@@ -226,75 +196,54 @@ std::vector<LabelledLink> LinkStore::LabelCertificate(
 }
 
 void LinkStore::MergeInForeground() {
-  const auto first_index = SelectForegroundMerge(tiers_, pinned_tier_count_);
+  const auto first_index = SelectForegroundMerge(tiers_, CountPinnedTiers());
   if (!first_index) return;
   Tier merged = MergeTiers(std::span(tiers_).subspan(*first_index), *first_index == 0);
-  if (MaintainsPositionIndex()) {
-    merged.IndexPositions();
-    if (merged.splice().piece_count() <= kMaxForegroundInversePieceCount) {
-      merged.ComputeInverse(GetOccupancyBelow(tiers_, *first_index).get());
-    }
-  }
-  ReplaceTiers(*first_index, tiers_.size(), {&merged, 1});
+  if (MaintainsIndexes()) IndexMergedTier(tiers_, *first_index, merged);
+  tiers_.erase(tiers_.begin() + *first_index, tiers_.end());
+  tiers_.push_back(std::move(merged));
 }
 
-void LinkStore::ReplaceTiers(size_t begin, size_t end, std::span<Tier> replacements) {
-  tiers_.insert(tiers_.erase(tiers_.begin() + begin, tiers_.begin() + end),
-                std::move_iterator(replacements.begin()), std::move_iterator(replacements.end()));
+size_t LinkStore::CountPinnedTiers() const {
+  const auto& highest = second_compaction_ ? second_compaction_ : first_compaction_;
+  return highest ? highest->end_index() : 0;
+}
+
+bool LinkStore::IsRebuilding() const {
+  return first_compaction_ && first_compaction_->plan().kind == CompactionPlan::Kind::kMerge &&
+         first_compaction_->plan().first_index == 0;
 }
 
 std::optional<BackgroundJob> LinkStore::StartCompaction() {
-  if (pinned_tier_count_ > 0) return std::nullopt;
+  if (first_compaction_ || second_compaction_) return std::nullopt;
+  return StartJob(first_compaction_);
+}
+
+std::optional<BackgroundJob> LinkStore::StartSecondCompaction() {
+  if (!first_compaction_ || second_compaction_) return std::nullopt;
+  return StartJob(second_compaction_);
+}
+
+std::optional<BackgroundJob> LinkStore::StartJob(std::shared_ptr<Compaction>& compaction) {
   const auto plan =
-      SelectCompaction(tiers_, {.search_overhead_ns = search_overhead_ns_,
-                                .pieces_per_epoch = policy_.mean_piece_count(),
-                                .is_eager = policy_.IsEager(),
+      SelectCompaction(tiers_, {.pinned_tier_count = CountPinnedTiers(),
+                                .search_overhead_ns = search_overhead_ns_,
+                                .needs_indexes = policy_.NeedsIndexes(),
                                 .is_relabelled_by_search = policy_.IsRelabelledBySearch(),
                                 .has_snapshot = !last_snapshot_.expired()});
   if (!plan) return std::nullopt;
-  const size_t first_index = plan->first_index;
-  pinned_tier_count_ = tiers_.size();
-  is_rebuilding_ = plan->kind == CompactionPlan::Kind::kMerge && first_index == 0;
-  const auto compaction = std::make_shared<Compaction>(
-      Compaction{*plan, {tiers_.begin() + first_index, tiers_.end()}, {}});
-  // The job after a rebuild indexes its result, once the replaced links have been freed.
-  const bool is_indexed =
-      first_index == 0 ? !policy_.IsEager() && !is_rebuilding_ : MaintainsPositionIndex();
-  const auto run = [compaction, occupancy = GetOccupancyBelow(tiers_, first_index), is_indexed,
-                    later_splices = splices_since_pinning_] {
-    auto& [plan, inputs, outputs] = *compaction;
-    if (plan.kind == CompactionPlan::Kind::kMerge) {
-      outputs.push_back(MergeTiers(inputs, plan.first_index == 0));
-      if (is_indexed) outputs.front().ComputeInverse(occupancy.get());
-      if (AppendSplices(*later_splices, outputs)) RelabelTiers(outputs);
-    } else {
-      RelabelTiers(outputs = inputs);
-    }
-    if (is_indexed) std::ranges::for_each(outputs, &Tier::IndexPositions);
-  };
-  return BackgroundJob{run, [this, compaction] { FinishCompaction(std::move(*compaction)); }};
+  const bool is_indexed = plan->first_index == 0 ? policy_.NeedsIndexes() : MaintainsIndexes();
+  compaction = std::make_shared<Compaction>(*plan, tiers_, is_indexed);
+  return BackgroundJob{[compaction] { compaction->BuildResult(); },
+                       [this, &compaction] { FinishJob(*std::exchange(compaction, nullptr)); }};
 }
 
-void LinkStore::FinishCompaction(Compaction compaction) {
-  auto& [plan, inputs, outputs] = compaction;
-  SPANTREE_CHECK(!outputs.empty(), "finish was called before run, first_index={}",
-                 plan.first_index);
-  const bool has_later_splices = AppendSplices(*splices_since_pinning_, outputs);
-  if (plan.kind == CompactionPlan::Kind::kMerge) {
-    for (size_t index = 0; index < inputs.size(); ++index) {
-      ReplayRemovals(inputs[index], tiers_[plan.first_index + index], outputs.front());
-    }
-    // A bottom tier leaves the later splices pending. Any other must reach the tiers below it.
-    if (plan.first_index > 0 && has_later_splices) RelabelTiers(outputs);
-    ReplaceTiers(plan.first_index, pinned_tier_count_, outputs);
-  } else if (!has_later_splices) {  // Otherwise the pinned tiers are ahead of the job's.
-    for (size_t index = 0; index < outputs.size(); ++index) {
-      tiers_[index].SetRelabelledSegment(outputs[index].segment());
-    }
-  }
-  if (plan.first_index == 0) search_overhead_ns_ = 0;
-  pinned_tier_count_ = 0;
-  is_rebuilding_ = false;
+void LinkStore::FinishJob(Compaction& compaction) {
+  const auto previous_tier_count = std::ssize(tiers_);
+  compaction.InstallResult(tiers_);
+  if (second_compaction_)
+    second_compaction_->ShiftPinnedTiers(std::ssize(tiers_) - previous_tier_count);
+  if (compaction.plan().first_index == 0) search_overhead_ns_ = 0;
   RemoveEmptyTiers();
 }
 

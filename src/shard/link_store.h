@@ -19,8 +19,8 @@
 
 namespace spantree {
 
+class Compaction;
 class NetChanges;
-class SpliceQueue;
 class Tier;
 struct CutSearchResult;
 struct Segment;
@@ -74,6 +74,8 @@ class LinkStore {
 
   // Returns a job if compaction is due and none is running. Results never depend on when it runs.
   std::optional<BackgroundJob> StartCompaction();
+  // While that job runs, which can take seconds, returns one that merges the tiers added since.
+  std::optional<BackgroundJob> StartSecondCompaction();
   // Takes a few milliseconds at most.
   std::shared_ptr<const LinkSnapshot> TakeSnapshot();
   // Returns an independent store for use on another thread. It shares the arrays and copies one bit
@@ -81,7 +83,7 @@ class LinkStore {
   std::unique_ptr<LinkStore> Fork() const;
   std::span<const Tier> tiers() const;
   // Whether a job is replacing all tiers. A snapshot taken then keeps the old links in memory.
-  bool IsRebuilding() const { return is_rebuilding_; }
+  bool IsRebuilding() const;
 
   // Omits the links that are absent.
   std::vector<Link> FindLinks(std::span<const LinkId> ids) const;
@@ -89,25 +91,23 @@ class LinkStore {
   size_t GetTierCount() const;
 
  private:
-  struct Compaction;
-
   CutSearchResult FindCertificate(const NetChanges& attempt, const Fragments& fragments,
                                   SearchMode mode);
-  bool MaintainsPositionIndex() const;
+  bool MaintainsIndexes() const;
   // `relabel_tiers` must call RelabelTiers on all tiers.
   void RelabelInForeground(const std::function<void()>& relabel_tiers);
   void RemoveEmptyTiers();
   void MergeInForeground();
-  void ReplaceTiers(size_t begin, size_t end, std::span<Tier> replacements);
-  void FinishCompaction(Compaction compaction);
+  // The foreground merges or removes no tier below this index. It is 0 if no job is running.
+  size_t CountPinnedTiers() const;
+  // `compaction` is the member that holds the job until it finishes.
+  std::optional<BackgroundJob> StartJob(std::shared_ptr<Compaction>& compaction);
+  void FinishJob(Compaction& compaction);
 
   std::vector<Tier> tiers_;
-  // The tiers below this index keep their indexes and segments until the running job finishes. It
-  // is 0 if no job is running.
-  size_t pinned_tier_count_ = 0;
-  // The splices that relabelling has applied to the pinned tiers, but not to the job's copies.
-  std::shared_ptr<SpliceQueue> splices_since_pinning_;
-  bool is_rebuilding_ = false;
+  // Null unless it is running. The second one's tiers are above those of the first.
+  std::shared_ptr<Compaction> first_compaction_;
+  std::shared_ptr<Compaction> second_compaction_;
   std::weak_ptr<const LinkSnapshot> last_snapshot_;
   uint64_t search_overhead_ns_ = 0;
   SearchPolicy policy_;

@@ -5,7 +5,7 @@ namespace {
 
 // The weight of a tier is proportional to the time that merging it takes.
 constexpr uint64_t kWeightPerLink = 2;
-constexpr uint64_t kIndexNsPerLink = 25;
+constexpr uint64_t kIndexNsPerLink = 50;
 
 // A tier is merged when it weighs at most this many times the tiers above it.
 constexpr uint64_t kTierRatio = 3;
@@ -15,13 +15,8 @@ constexpr uint64_t kBottomTierRatio = 8;
 constexpr uint64_t kMinLiveLinksPerDeadLink = 24;
 // A rebuild is overdue at this multiple of any of its thresholds.
 constexpr uint64_t kOverdueFactor = 3;
-// The time to map a large fragment to the bottom tier is proportional to the pieces above it.
-constexpr uint64_t kMinLinksPerPiece = 16;
-// Without a position index, composing splices costs less than relabelling up to this ratio.
-constexpr uint64_t kMinLinksPerDeferredPiece = 8;
-// But pending pieces slow the search of a standby that is hedged or takes over, so it also
-// relabels at this interval. That costs it this fraction of a primary's time.
-constexpr uint64_t kMaxDeferredEpochCount = 12;
+// Mapping fragments through a smaller splice costs at most as much as a scan of a KeyPrefix.
+constexpr uint64_t kMaxLinksPerPrefixPiece = 64;
 // Relabelling is overdue beyond both of these limits.
 constexpr uint64_t kMinLinksPerOverduePiece = 4;
 constexpr uint64_t kMaxPendingSpliceCount = 3;
@@ -66,15 +61,12 @@ bool IsRebuildDue(std::span<const Tier> tiers, const CompactionConditions& condi
 bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& conditions) {
   const uint64_t piece_count = CountPendingPieces(tiers);
   const uint64_t link_count = CountStoredLinks(tiers);
-  if (conditions.is_eager) {
-    return !conditions.is_relabelled_by_search &&
-           piece_count > std::min(link_count / kMinLinksPerDeferredPiece,
-                                  kMaxDeferredEpochCount * conditions.pieces_per_epoch);
-  }
+  if (conditions.is_relabelled_by_search) return false;
+  if (kMinLinksPerPiece * piece_count > link_count) return true;
+  if (!conditions.needs_indexes) return false;
   // Ski rental: index again once the searches have lost as much time as that takes.
   return (piece_count > 0 && conditions.search_overhead_ns >= kIndexNsPerLink * link_count) ||
-         kMinLinksPerPiece * piece_count > link_count ||
-         std::ranges::any_of(tiers, &Tier::LacksPositionIndex);
+         std::ranges::any_of(tiers, &Tier::LacksRangeIndex);
 }
 
 }  // namespace
@@ -104,15 +96,27 @@ bool IsRelabellingOverdue(std::span<const Tier> tiers) {
          kMinLinksPerOverduePiece * CountPendingPieces(tiers) > CountStoredLinks(tiers);
 }
 
+bool IsKeyPrefixDue(uint64_t piece_count, uint64_t store_link_count) {
+  return piece_count > 1 && kMaxLinksPerPrefixPiece * piece_count >= store_link_count;
+}
+
 std::optional<CompactionPlan> SelectCompaction(std::span<const Tier> tiers,
                                                const CompactionConditions& conditions) {
   using enum CompactionPlan::Kind;
   if (tiers.empty()) return std::nullopt;
-  if (IsRebuildDue(tiers, conditions)) return CompactionPlan{kMerge};
-  if (IsRelabellingDue(tiers, conditions)) return CompactionPlan{kRelabel};
+  if (conditions.pinned_tier_count == 0) {
+    if (IsRebuildDue(tiers, conditions)) return CompactionPlan{kMerge};
+    if (IsRelabellingDue(tiers, conditions)) return CompactionPlan{kRelabel};
+  }
   const auto first_index = FindLowestDueTier(
-      tiers, 1, conditions.is_relabelled_by_search ? GetLinkWeight : GetWeight,
-      [&](size_t, uint64_t weight, uint64_t above) {
+      tiers, std::max<size_t>(conditions.pinned_tier_count, 1),
+      conditions.is_relabelled_by_search ? GetLinkWeight : GetWeight,
+      [&](size_t index, uint64_t weight, uint64_t above) {
+        // Only a merge builds an inverse, and without one every search reads all pieces.
+        if (conditions.needs_indexes && tiers[index].inverse() == nullptr &&
+            tiers[index].splice().piece_count() > kMaxForegroundLimit) {
+          return true;
+        }
         return weight <= kTierRatio * above && weight + above > kMinForegroundLimit;
       });
   if (!first_index) return std::nullopt;

@@ -6,10 +6,9 @@ namespace spantree {
 
 // How the cut search reads the links. All modes return the same certificate.
 enum class SearchMode : uint8_t {
-  kAutomatic,  // kLevels until it has cost as much as kFlatScan would.
+  kAutomatic,  // The faster one for each search.
   kFlatScan,   // Every link.
-  kLevels,     // Only the links near the boundaries of all groups but the largest, if there is a
-               // position index.
+  kIndex,      // The range indexes, without a work limit. A search first builds the missing ones.
 };
 
 }  // namespace spantree

@@ -1,7 +1,10 @@
 #include "shard/search_policy.h"
 
+#include <algorithm>
+
 #include "graph/parallel_for.h"
-#include "shard/index_search.h"
+#include "shard/merge_policy.h"
+#include "shard/search_budget.h"
 
 namespace spantree {
 namespace {
@@ -12,8 +15,8 @@ constexpr double kLazyCostDecayPerEpoch = 0.995;
 // Estimates from bench/shard.
 constexpr uint64_t kFullScanSetupNs = 50'000;
 constexpr uint64_t kFullScanNsPerLink = 4;
-// The scan's serial selection and the memory bandwidth limit the gain from further threads.
-constexpr size_t kMaxFullScanSpeedup = 8;
+// The full scan gains up to this factor more from the compute threads than an index search does.
+constexpr size_t kMaxFullScanSpeedup = 2;
 // What a splice piece costs a lazy store, in merges, searches and indexing.
 constexpr uint64_t kLazyNsPerPiece = 1000;
 
@@ -30,6 +33,8 @@ void SearchPolicy::RecordSplice(uint64_t piece_count, uint64_t link_count) {
   const uint64_t threshold = EstimateFullScanNs(link_count) / (lazy_cost_factor_ * kLazyNsPerPiece);
   is_eager_ = mean_piece_count_ > (is_eager_ ? threshold / 2 : threshold);
   if (piece_count > 1) ++splices_since_scan_;
+  pieces_since_search_ += piece_count - 1;
+  is_standby_ = kMinLinksPerPiece * pieces_since_search_ > link_count;
 }
 
 void SearchPolicy::RecordAbandonedIndexSearch() {
@@ -37,9 +42,7 @@ void SearchPolicy::RecordAbandonedIndexSearch() {
 }
 
 uint64_t GetIndexBudgetNs(SearchMode mode, uint64_t link_count) {
-  if (mode == SearchMode::kLevels) return kUnlimitedBudget;
-  if (mode == SearchMode::kFlatScan) return 0;
-  return EstimateFullScanNs(link_count);
+  return mode == SearchMode::kIndex ? SearchBudget::kUnlimitedNs : EstimateFullScanNs(link_count);
 }
 
 }  // namespace spantree

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "shard/id_index.h"
-#include "shard/position_index.h"
+#include "shard/range_index.h"
 
 namespace spantree {
 
@@ -19,7 +19,7 @@ struct Segment {
 
   std::shared_ptr<const LinkTable> table = std::make_shared<LinkTable>();
   std::shared_ptr<LargeArray<Label>> labels = std::make_shared<LargeArray<Label>>();  // By link.
-  std::shared_ptr<const PositionIndex> position_index;  // May be null.
+  std::shared_ptr<const RangeIndex> range_index;  // May be null.
 };
 
 struct SegmentEntry {
@@ -30,7 +30,7 @@ struct SegmentEntry {
 // Writes one element to `links` and to `labels` for each of `entries`.
 void CopyEntries(std::span<const SegmentEntry> entries, Link* links, Label* labels);
 
-// Both require distinct link ids, and build no position index. `links` are in LinkKey order.
+// Both require distinct link ids, and build no range index. `links` are in LinkKey order.
 Segment CreateSegment(LargeArray<Link> links, LargeArray<Label> labels);
 Segment SortIntoSegment(std::span<SegmentEntry> entries);
 

@@ -1,5 +1,7 @@
 #include "shard/tier.h"
 
+#include <numeric>
+
 #include "graph/check.h"
 #include "graph/parallel_for.h"
 
@@ -26,8 +28,15 @@ Tier::Tier(std::shared_ptr<const Splice> splice, Segment segment) : splice_(std:
   SetSegment(std::move(segment));
 }
 
-void Tier::ComputeInverse(const Occupancy* occupancy) {
-  inverse_ = std::make_shared<InverseSplice>(*splice_, occupancy);
+Tier Tier::CopyWithoutLiveLinks() const {
+  Tier copy(splice_, Segment());
+  copy.key_prefix_ = key_prefix_;
+  copy.segment_ = segment_;
+  return copy;
+}
+
+void Tier::ComputeInverse() {
+  if (!inverse_ && splice_->piece_count() > 1) inverse_ = std::make_shared<InverseSplice>(*splice_);
 }
 
 void Tier::SetSegment(Segment segment) {
@@ -37,15 +46,15 @@ void Tier::SetSegment(Segment segment) {
   is_live_ = LinkBitmap(live_count_);
 }
 
-void Tier::IndexPositions() {
-  if (!LacksPositionIndex()) return;
-  segment_.position_index = std::make_shared<PositionIndex>(
-      BuildPositionIndex(segment_.links(), *segment_.labels, is_live_));
+void Tier::BuildRangeIndex() {
+  if (live_count_ == 0 || segment_.range_index) return;
+  segment_.range_index = std::make_shared<RangeIndex>(segment_.links(), *segment_.labels, is_live_);
 }
 
 void Tier::SetRelabelledSegment(Segment segment) {
   splice_ = GetIdentitySplice();
   inverse_.reset();
+  key_prefix_.reset();
   segment_ = std::move(segment);
 }
 
@@ -59,6 +68,42 @@ size_t CountStoredLinks(std::span<const Tier> tiers) {
   size_t link_count = 0;
   for (const Tier& tier : tiers) link_count += tier.GetStoredCount();
   return link_count;
+}
+
+std::vector<Label> GetCurrentLabels(std::span<const Tier> tiers,
+                                    std::span<const LinkLocation> locations) {
+  // A counting sort by tier, so that each splice translates a prefix of the labels in one batch.
+  std::vector<uint32_t> offsets(tiers.size() + 1);
+  for (const LinkLocation location : locations) ++offsets[location.tier_index + 1];
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  std::vector<uint32_t> cursors = offsets;
+  std::vector<Label> sorted_labels(locations.size());
+  for (const auto [tier_index, link_index] : locations) {
+    sorted_labels[cursors[tier_index]++] = (*tiers[tier_index].segment().labels)[link_index];
+  }
+  for (size_t index = 1; index < tiers.size(); ++index) {
+    TranslateInPlace(tiers[index].splice(), std::span(sorted_labels).first(offsets[index]));
+  }
+  std::vector<Label> labels(locations.size());
+  std::ranges::transform(locations, labels.begin(), [&](LinkLocation location) {
+    return sorted_labels[offsets[location.tier_index]++];
+  });
+  return labels;
+}
+
+std::vector<Label> FindCurrentLabels(std::span<const Tier> tiers,
+                                     std::span<const CrossingLink> links) {
+  std::vector<LinkId> ids(links.size());
+  std::ranges::transform(links, ids.begin(), &Link::id, &CrossingLink::link);
+  std::vector<uint64_t> hashes(ids.size());
+  std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
+  std::vector<LinkLocation> locations(ids.size());
+  for (uint32_t tier_index = 0; tier_index < tiers.size(); ++tier_index) {
+    tiers[tier_index].FindLinks(ids, hashes, [&](size_t index, uint32_t link_index) {
+      locations[index] = {tier_index, link_index};
+    });
+  }
+  return GetCurrentLabels(tiers, locations);
 }
 
 TierMappers CreateMappers(std::span<const Tier> tiers, const StepFunction& fragments) {
@@ -108,7 +153,7 @@ void RelabelTiers(std::span<Tier> tiers, const std::function<void(LabelOutputs)>
     const bool is_shared = tiers[index].segment().labels.use_count() > 1;
     Segment& segment = segments.emplace_back(tiers[index].segment());
     if (index >= moved_count) continue;
-    segment.position_index.reset();
+    segment.range_index.reset();
     if (is_shared) {
       segment.labels =
           std::make_shared<LargeArray<Label>>(segment.labels->size(), Contents::kArbitrary);

@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 
+#include "graph/fragments.h"
 #include "graph/splice.h"
 #include "shard/inverse_splice.h"
 #include "shard/label_mapper.h"
@@ -18,27 +19,41 @@
 
 namespace spantree {
 
+class KeyPrefix;
+
 class Tier {
  public:
   Tier(std::shared_ptr<const Splice> splice, Segment segment);
+
+  // Takes O(1) time. The copy has an empty `is_live`, so only its labels and splice may be read.
+  Tier CopyWithoutLiveLinks() const;
 
   const Splice& splice() const { return *splice_; }
   const std::shared_ptr<const Splice>& shared_splice() const { return splice_; }
   // Null until ComputeInverse is called.
   const InverseSplice* inverse() const { return inverse_.get(); }
+  // Null until SetKeyPrefix is called.
+  const KeyPrefix* key_prefix() const { return key_prefix_.get(); }
   const Segment& segment() const { return segment_; }
   // Live and dead links.
   size_t GetStoredCount() const { return segment_.links().size(); }
   const LinkBitmap& is_live() const { return is_live_; }
   size_t live_count() const { return live_count_; }
 
-  // If `occupancy` is not null, it must cover the links of all lower tiers, now and later.
-  void ComputeInverse(const Occupancy* occupancy);
+  // Does nothing if the tier has an inverse, or if its splice is the identity.
+  void ComputeInverse();
+  // `key_prefix` is null, or in this tier's coordinates.
+  void SetKeyPrefix(std::shared_ptr<const KeyPrefix> key_prefix) {
+    key_prefix_ = std::move(key_prefix);
+  }
   // The tier must have no links yet.
   void SetSegment(Segment segment);
-  // Does nothing if the tier has a position index, or no live link.
-  void IndexPositions();
-  bool LacksPositionIndex() const { return live_count_ > 0 && !segment_.position_index; }
+  // Does nothing if the tier has a range index, or no live link.
+  void BuildRangeIndex();
+  // False for a small tier, which a search scans.
+  bool LacksRangeIndex() const {
+    return live_count_ >= kMinIndexedLinkCount && !segment_.range_index;
+  }
   // `segment` has the same links in other coordinates, which all lower tiers must move to as well:
   // the tier's splice becomes the identity.
   void SetRelabelledSegment(Segment segment);
@@ -51,14 +66,29 @@ class Tier {
   void FindLinks(std::span<const LinkId> ids, std::span<const uint64_t> hashes, Visit visit) const;
 
  private:
+  static constexpr size_t kMinIndexedLinkCount = 1 << 14;
+
   std::shared_ptr<const Splice> splice_;
   std::shared_ptr<const InverseSplice> inverse_;
+  std::shared_ptr<const KeyPrefix> key_prefix_;
   Segment segment_;
   LinkBitmap is_live_;
   size_t live_count_ = 0;
 };
 
 size_t CountStoredLinks(std::span<const Tier> tiers);
+
+struct LinkLocation {
+  uint32_t tier_index;
+  uint32_t link_index;
+};
+
+// Both return one label per element, in the coordinates of the last of `tiers`.
+std::vector<Label> GetCurrentLabels(std::span<const Tier> tiers,
+                                    std::span<const LinkLocation> locations);
+// The ids of `links` must be live.
+std::vector<Label> FindCurrentLabels(std::span<const Tier> tiers,
+                                     std::span<const CrossingLink> links);
 
 // By tier: a mapper from its coordinates to those of the last of `tiers`, in which `fragments` is.
 // That of an empty tier other than the first is arbitrary.
@@ -70,7 +100,7 @@ TierMappers CreateMappers(std::span<const Tier> tiers,
 // own array, or null if they are in those coordinates already.
 using LabelOutputs = std::span<Label* const>;
 
-// Moves the labels of `tiers` to the coordinates of the last, in O(links), and drops the position
+// Moves the labels of `tiers` to the coordinates of the last, in O(links), and drops the range
 // indexes of those that move.
 void RelabelTiers(std::span<Tier> tiers);
 // The same, but `write_labels` translates the labels, from the still unchanged `tiers`.

@@ -5,7 +5,7 @@
 namespace spantree {
 
 // Returns one tier that can replace the consecutive `tiers`, with their live links in the
-// coordinates of the last, and without a position index. If `is_bottom`, no tier is below them and
+// coordinates of the last, and without a range index. If `is_bottom`, no tier is below them and
 // their splices are dropped.
 Tier MergeTiers(std::span<const Tier> tiers, bool is_bottom);
 

@@ -24,12 +24,41 @@ TEST(TourCodecTest, SpliceRoundTrips) {
   }
 }
 
-TEST(TourCodecTest, RejectsSpliceWithRepeatedRank) {
+TEST(TourCodecTest, SpliceWithGapsRoundTrips) {
+  const SmallTasks small_tasks;
+  std::mt19937_64 random(1);
+  for (const uint32_t tour_length : {2U, 100U, 15'000'000U, UINT32_MAX}) {
+    for (const size_t piece_count : {0, 1, 10, 5000}) {
+      const Splice splice = MakeRandomSpliceWithGaps(random, tour_length, piece_count);
+      const Splice decoded = DecodeSplice(EncodeSplice(splice));
+      ASSERT_TRUE(std::ranges::equal(decoded.offsets().steps(), splice.offsets().steps()))
+          << "tour_length=" << tour_length << " piece_count=" << piece_count;
+      ASSERT_EQ(ListLastSources(decoded), ListLastSources(splice));
+    }
+  }
+}
+
+// Both pieces start 5 positions before the next one. The rank code 0 means the next rank.
+std::string EncodeTwoPieces(uint64_t second_rank_code, uint64_t source_gap, uint64_t target_gap) {
   ColumnWriter writer;
   writer.WriteValue(2);
-  writer.WriteColumn(2, [](size_t index) { return index; });  // Both codes mean rank 0.
-  writer.WriteColumn(2, [](size_t) { return 5; });
-  EXPECT_THROW(DecodeSplice(std::move(writer).TakeBytes()), InvariantViolation);
+  writer.WriteColumn(2, [&](size_t index) { return index * second_rank_code; });
+  for (const uint64_t value : {uint64_t{5}, source_gap, target_gap}) {
+    writer.WriteColumn(2, [&](size_t) { return value; });
+  }
+  return std::move(writer).TakeBytes();
+}
+
+TEST(TourCodecTest, RejectsSpliceWithRepeatedRank) {
+  // Both codes mean rank 0.
+  EXPECT_THROW(DecodeSplice(EncodeTwoPieces(1, 0, 0)), InvariantViolation);
+}
+
+TEST(TourCodecTest, RejectsSpliceWithInconsistentGaps) {
+  EXPECT_EQ(DecodeSplice(EncodeTwoPieces(0, 4, 4)).GetLastSource(1), 5);
+  EXPECT_THROW(DecodeSplice(EncodeTwoPieces(0, 5, 5)), InvariantViolation);
+  EXPECT_THROW(DecodeSplice(EncodeTwoPieces(0, 1, 2)), InvariantViolation);
+  EXPECT_THROW(DecodeSplice(EncodeTwoPieces(0, 0, uint64_t{1} << 32)), InvariantViolation);
 }
 
 // The fragment numbers are arbitrary rather than nested, so that every transition occurs.

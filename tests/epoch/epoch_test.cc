@@ -170,8 +170,19 @@ class EpochHarness {
     for (size_t index = 0; index < sites.size(); ++index) {
       if (before[index].value == 0) continue;
       ASSERT_EQ(splice.Translate(before[index]), after[index]) << "site=" << sites[index];
+      const uint32_t source = before[index].value;
+      ASSERT_LE(source, splice.GetLastSource(splice.offsets().FindStep(source)));
     }
-    EXPECT_EQ(ComposeSplices(splice, InvertSplice(splice)).piece_count(), 1U);
+    // The first and last targets of the pieces, which must be disjoint.
+    std::vector<std::pair<uint32_t, uint32_t>> targets;
+    for (const auto [start, offset] : splice.offsets().steps()) {
+      targets.emplace_back(start + offset, splice.GetLastSource(targets.size()) + offset);
+      ASSERT_LE(targets.back().first, targets.back().second);
+    }
+    std::ranges::sort(targets);
+    for (size_t index = 1; index < targets.size(); ++index) {
+      ASSERT_LT(targets[index - 1].second, targets[index].first);
+    }
   }
 
   void CheckTreeChange(const std::vector<Link>& old_tree, TreeChange change) const {
@@ -212,7 +223,7 @@ TEST_P(EpochTest, MatchesKruskalAfterEveryEpoch) {
   const auto& [scenario, mode] = GetParam();
   for (int seed = 0; seed < scenario.seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    EpochHarness(scenario, mode, 2 * seed + (mode == SearchMode::kLevels ? 1 : 0))
+    EpochHarness(scenario, mode, 2 * seed + (mode == SearchMode::kIndex ? 1 : 0))
         .RunEpochs(scenario);
   }
 }
@@ -240,9 +251,9 @@ std::vector<Scenario> ListScenarios() {
 INSTANTIATE_TEST_SUITE_P(Scenarios, EpochTest,
                          testing::Combine(testing::ValuesIn(ListScenarios()),
                                           testing::Values(SearchMode::kFlatScan,
-                                                          SearchMode::kLevels)),
+                                                          SearchMode::kIndex)),
                          [](const auto& test) {
-                           const bool uses_levels = std::get<1>(test.param) == SearchMode::kLevels;
+                           const bool uses_levels = std::get<1>(test.param) == SearchMode::kIndex;
                            return std::get<0>(test.param).name +
                                   (uses_levels ? "Levels" : "FlatScan");
                          });

@@ -150,7 +150,7 @@ TEST_F(ForestTest, ReclaimsSitesWithoutLinks) {
 // Both counts include the two pieces before and after the part of the tour that moves.
 TEST_F(ForestTest, SplicesLeavesWithFewPieces) {
   PutPath(20);
-  EXPECT_EQ(PutLinks({MakeLink(100, 5, 100, 50)}).splice.piece_count(), 4U);
+  EXPECT_EQ(PutLinks({MakeLink(100, 5, 100, 50)}).splice.piece_count(), 3U);
   EXPECT_EQ(PutLinks({MakeLink(101, 15, 100, 40)}).splice.piece_count(), 4U);
 }
 

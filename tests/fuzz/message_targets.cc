@@ -113,7 +113,7 @@ void CheckLookups(const StepFunction& function) {
 }
 
 std::string GenerateSplice(Random& random) {
-  return EncodeSplice(MakeRandomSplice(random, 100'000, 10));
+  return EncodeSplice(MakeRandomSpliceWithGaps(random, 100'000, 10));
 }
 
 bool CheckSplice(std::string_view input) {
@@ -122,6 +122,7 @@ bool CheckSplice(std::string_view input) {
   CheckLookups(splice->offsets());
   const Splice copy = DecodeSplice(EncodeSplice(*splice));
   FUZZ_EXPECT(std::ranges::equal(copy.offsets().steps(), splice->offsets().steps()));
+  FUZZ_EXPECT(ListLastSources(copy) == ListLastSources(*splice));
   return true;
 }
 

@@ -40,4 +40,46 @@ inline Splice MakeRandomSplice(std::mt19937_64& random, uint32_t tour_length, si
   return Splice(StepFunction(std::move(steps)));
 }
 
+// Returns `splice` with gaps that contain none of `used_positions`. Three quarters of the pieces
+// shrink to the range of their used positions. Those without any keep one position or disappear.
+inline Splice AddGaps(const Splice& splice, std::span<const TourPosition> used_positions) {
+  const auto pieces = splice.offsets().steps();
+  std::vector<std::pair<uint32_t, uint32_t>> used_ranges(pieces.size(), {UINT32_MAX, 0});
+  for (const TourPosition position : used_positions) {
+    auto& [first, last] = used_ranges[splice.offsets().FindStep(position.value)];
+    first = std::min(first, position.value);
+    last = std::max(last, position.value);
+  }
+  UninitializedVector<StepFunction::Step> steps;
+  UninitializedVector<uint32_t> last_sources;
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    if (index == 0 || index + 1 == pieces.size() || MixBits(pieces[index].start) % 4 == 0) {
+      used_ranges[index] = {pieces[index].start, splice.GetLastSource(index)};
+    }
+    auto [first, last] = used_ranges[index];
+    if (first > last && MixBits(pieces[index].start) % 16 == 1) continue;
+    if (first > last) first = last = splice.GetLastSource(index);
+    steps.push_back({first, pieces[index].value});
+    last_sources.push_back(last);
+  }
+  return {std::move(steps), std::move(last_sources)};
+}
+
+// As MakeRandomSplice, with gaps of all sizes.
+inline Splice MakeRandomSpliceWithGaps(std::mt19937_64& random, uint32_t tour_length,
+                                       size_t piece_count) {
+  std::vector<TourPosition> positions(4 * piece_count);
+  for (TourPosition& position : positions) position.value = random() % tour_length;
+  return AddGaps(MakeRandomSplice(random, tour_length, piece_count), positions);
+}
+
+// The last source of each piece.
+inline std::vector<uint32_t> ListLastSources(const Splice& splice) {
+  std::vector<uint32_t> last_sources(splice.piece_count());
+  for (size_t index = 0; index < last_sources.size(); ++index) {
+    last_sources[index] = splice.GetLastSource(index);
+  }
+  return last_sources;
+}
+
 }  // namespace spantree

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <optional>
+
 #include "graph/random_splice.h"
+#include "graph/small_tasks.h"
 
 namespace spantree {
 namespace {
@@ -45,6 +48,54 @@ TEST_P(SpliceTest, ComposeAfterSpliceEvaluatesFunctionAtTranslatedPosition) {
   for (TourPosition position; position.value < 2 * kTourLength; ++position.value) {
     ASSERT_EQ(composed.GetValue(position.value),
               function.GetValue(first.Translate(position).value));
+  }
+}
+
+// Returns nothing for a position in a gap.
+std::optional<uint32_t> FindTarget(const Splice& splice, std::optional<uint32_t> position) {
+  if (!position || *position > splice.GetLastSource(splice.offsets().FindStep(*position))) {
+    return std::nullopt;
+  }
+  return splice.Translate(TourPosition(*position)).value;
+}
+
+TEST_P(SpliceTest, CompositionHasTheGapsOfBothSplices) {
+  const SmallTasks small_tasks;
+  for (const Splice& lower : {first, MakeRandomSpliceWithGaps(random, kTourLength, GetParam())}) {
+    for (const Splice& upper :
+         {InvertSplice(first), MakeRandomSpliceWithGaps(random, kTourLength, 5),
+          MakeRandomSpliceWithGaps(random, 2 * kTourLength, 1000)}) {
+      const Splice composed = ComposeSplices(lower, upper);
+      for (uint32_t position = 0; position < 3 * kTourLength; ++position) {
+        ASSERT_EQ(FindTarget(composed, position), FindTarget(upper, FindTarget(lower, position)));
+      }
+      EXPECT_EQ(FindTarget(composed, UINT32_MAX), UINT32_MAX);
+    }
+  }
+}
+
+TEST_P(SpliceTest, CompositionMergesAllContiguousPiecesWithEqualOffsets) {
+  const SmallTasks small_tasks;
+  const Splice with_gaps = AddGaps(first, {});
+  const Splice composed = ComposeSplices(with_gaps, InvertSplice(first));
+  for (size_t index = 1; index < composed.piece_count(); ++index) {
+    ASSERT_GT(composed.offsets().steps()[index].start, composed.GetLastSource(index - 1) + 1);
+  }
+  for (uint32_t position = 0; position <= kTourLength; ++position) {
+    ASSERT_EQ(FindTarget(composed, position).has_value(),
+              FindTarget(with_gaps, position).has_value());
+  }
+}
+
+TEST_P(SpliceTest, ComposeAfterSpliceStartsNoStepInAGap) {
+  const SmallTasks small_tasks;
+  const Splice with_gaps = MakeRandomSpliceWithGaps(random, kTourLength, GetParam());
+  const StepFunction function = MakeRandomSplice(random, kTourLength, 200).offsets();
+  const StepFunction composed = ComposeAfterSplice(with_gaps, function);
+  for (uint32_t position = 0; position <= kTourLength; ++position) {
+    const std::optional<uint32_t> target = FindTarget(with_gaps, position);
+    ASSERT_EQ(composed.GetValue(position),
+              target ? function.GetValue(*target) : composed.GetValue(position - 1));
   }
 }
 

@@ -1,9 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "graph/parallel_for.h"
-#include "shard/cut_search.h"
-#include "shard/full_scan.h"
-#include "shard/index_search.h"
 #include "shard/link_store_model.h"
 
 namespace spantree {
@@ -47,37 +44,12 @@ TEST_P(FullScanTest, MatchesTheModelOnAnyThreadCount) {
 
 INSTANTIATE_TEST_SUITE_P(CostCounts, FullScanTest, testing::Values(1, 8, 1 << 20));
 
-// Each region has its own price range and two fragments, which all its links join. A cost level
-// then has many links between groups.
-TEST(IndexBudgetTest, PriceRegionsAbandonTheIndexAndMakeSmallSplicesEager) {
-  constexpr uint32_t kRegionCount = 64;
-  constexpr uint32_t kFragmentSize = 1000;
+TEST(SearchPolicyTest, AbandonedSearchesMakeSmallSplicesEager) {
   constexpr uint32_t kLinkCount = 20'000;
-  std::vector<Link> links(kLinkCount);
-  std::vector<SegmentEntry> entries;
-  for (uint32_t id = 0; id < kLinkCount; ++id) {
-    const uint32_t region = id % kRegionCount;
-    const TourPosition position(2 * region * kFragmentSize + id / kRegionCount);
-    links[id] = {LinkId(id), SiteId(0), SiteId(1), Cost::FromKey(region)};
-    entries.push_back({&links[id], {position, position + kFragmentSize}});
-  }
-  std::array tiers = {Tier(GetIdentitySplice(), SortIntoSegment(entries))};
-  tiers[0].IndexPositions();
-  std::vector<StepFunction::Step> steps(size_t{2} * kRegionCount);
-  for (uint32_t index = 0; index < steps.size(); ++index)
-    steps[index] = {index * kFragmentSize, index};
-  const Fragments fragments = {StepFunction(steps), 2 * kRegionCount,
-                               2 * kRegionCount * kFragmentSize};
-  const NetChanges attempt(tiers, {});
-  ASSERT_TRUE(
-      CanSearchIndex(tiers, fragments, GetIndexBudgetNs(SearchMode::kAutomatic, kLinkCount)));
-  EXPECT_EQ(ScanAllLinks(tiers, attempt, fragments).certificate.size(), kRegionCount);
-
   SearchPolicy searching_policy;
   SearchPolicy standby_policy;
   for (int epoch = 0; epoch < 10; ++epoch) {
-    EXPECT_FALSE(TrySearchWithoutFullScan(tiers, attempt, fragments, SearchMode::kAutomatic,
-                                          searching_policy));
+    searching_policy.RecordAbandonedIndexSearch();
     searching_policy.RecordSplice(50, kLinkCount);
     standby_policy.RecordSplice(50, kLinkCount);
   }

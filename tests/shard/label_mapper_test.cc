@@ -67,7 +67,8 @@ TEST_P(LabelMapperTest, MatchesTheSpliceFollowedByTheFunction) {
       begin += count;
     }
     for (size_t index = 0; index < labels.size(); ++index) {
-      const auto [expected_a, expected_b] = TranslateLabel(splice, labels[index]);
+      const TourPosition expected_a = splice.Translate(labels[index].position_a);
+      const TourPosition expected_b = splice.Translate(labels[index].position_b);
       ASSERT_EQ(std::tuple(translated[index].position_a, translated[index].position_b,
                            pairs[index].fragment_a, pairs[index].fragment_b),
                 std::tuple(expected_a, expected_b, function.GetValue(expected_a.value),

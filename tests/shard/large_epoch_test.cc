@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <set>
 
 #include "graph/parallel_for.h"
 #include "shard/link_store_model.h"
@@ -28,6 +29,17 @@ class LargeEpochTest : public testing::Test {
     const SearchResult result = store.Search({}, fragments);
     EXPECT_EQ(result.certificate, model.Search({}, fragments).certificate);
     return result.examined_count;
+  }
+
+  // No site is in the cut's smaller fragment, so a scan would read every link.
+  bool SearchesWithIndex() {
+    uint32_t position = 1;
+    std::set<uint32_t> site_positions;
+    for (uint64_t site = 0; site < 4000; ++site)
+      site_positions.insert(model.GetPosition(SiteId(site)).value);
+    while (site_positions.contains(position)) ++position;
+    const Fragments cut = {StepFunction({{0, 0}, {position, 1}, {position + 1, 0}}), 2, 100'000};
+    return store.Search({}, cut).examined_count < store.GetLinkCount() / 100;
   }
 
   LinkStoreModel model{
@@ -116,17 +128,31 @@ TEST_F(LargeEpochTest, StandbyWithoutJobsKeepsAtMostThreeLargeSplicesPending) {
   CompareSearch(300);
 }
 
-TEST_F(LargeEpochTest, RebuildLeavesThePositionIndexToTheNextJob) {
-  for (int round = 0; round < 2; ++round) model.ApplyUpdates(model.MakeUpdates(500, 100), store);
-  for (const bool is_rebuild_expected : {true, false}) {
-    const auto job = store.StartCompaction();
-    ASSERT_TRUE(job);
-    EXPECT_EQ(store.IsRebuilding(), is_rebuild_expected);
-    job->run();
-    job->finish();
-    CompareSearch(10);
-  }
+TEST_F(LargeEpochTest, RebuildIndexesItsResult) {
+  for (int round = 0; round < 2; ++round) model.ApplyUpdates(model.MakeUpdates(10'000, 100), store);
+  const auto job = store.StartCompaction();
+  ASSERT_TRUE(job && store.IsRebuilding());
+  job->run();
+  job->finish();
+  EXPECT_TRUE(SearchesWithIndex());
   EXPECT_FALSE(store.StartCompaction());
+}
+
+TEST_F(LargeEpochTest, StandbyDropsItsIndexAndBuildsItAfterATakeover) {
+  model.ApplyUpdates(model.MakeUpdates(20'000, 100), store);
+  const auto commit_epoch = [&] {
+    model.ApplyRandomSplice(40, store);
+    FinishCompactions();
+  };
+  for (int epoch = 0; epoch < 200; ++epoch) commit_epoch();
+  EXPECT_FALSE(SearchesWithIndex());
+  CompareSearch(30);
+  // Occasional hedged searches keep the index across relabellings.
+  for (int hedge = 0; hedge < 10; ++hedge) {
+    for (int epoch = 0; epoch < 20; ++epoch) commit_epoch();
+    EXPECT_TRUE(SearchesWithIndex());
+  }
+  CompareSearch(30);
 }
 
 TEST_F(LargeEpochTest, SnapshotDelaysRebuildUntilItIsReleased) {

@@ -81,7 +81,8 @@ class LinkStoreModel {
   }
 
   void ApplyRandomSplice(size_t piece_count, LinkStore& store) {
-    const Splice splice = MakeRandomSplice(random_, options_.tour_length, piece_count);
+    const Splice splice =
+        AddGaps(MakeRandomSplice(random_, options_.tour_length, piece_count), positions_);
     for (TourPosition& position : positions_) position = splice.Translate(position);
     store.ApplySplice(splice);
   }

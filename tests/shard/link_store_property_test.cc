@@ -129,7 +129,7 @@ class RandomHistory {
     const Fragments fragments = model_.MakeFragments(model_.DrawSize(scenario_.max_boundary_count));
     const SearchResult expected = model_.Search(updates, fragments);
     certificate_link_count_ += expected.certificate.size();
-    for (const auto mode : {SearchMode::kAutomatic, SearchMode::kFlatScan, SearchMode::kLevels}) {
+    for (const auto mode : {SearchMode::kAutomatic, SearchMode::kFlatScan, SearchMode::kIndex}) {
       const SearchResult actual = store_.Search(updates, fragments, mode);
       EXPECT_EQ(actual.certificate, expected.certificate) << "mode=" << static_cast<int>(mode);
       EXPECT_EQ(SortById(actual.changed_links), expected.changed_links);

@@ -36,7 +36,7 @@ ClusterOptions DrawClusterOptions(Random& random) {
   options.log.max_backlog_updates = random.DrawElement({20, 300, 1'000'000});
   options.log.min_free_disk_bytes = random.DrawElement({32'768, 262'144});
   options.search_mode =
-      random.DrawElement({SearchMode::kAutomatic, SearchMode::kFlatScan, SearchMode::kLevels});
+      random.DrawElement({SearchMode::kAutomatic, SearchMode::kFlatScan, SearchMode::kIndex});
   options.max_epoch_updates = random.DrawElement({1, 30, 200'000});
   options.cuts_per_merge_member = random.DrawElement({1, 1, 1000});
   options.min_broadcast_saving_bytes = random.DrawElement({1, 2 << 20});

@@ -158,6 +158,13 @@ std::string EncodeSplice(const Splice& splice) {
     chunk.WriteColumn(end - begin,
                       [&](size_t index) { return predictor.EncodeRank(ranks[begin + index]); });
     WriteLengths(steps.subspan(begin, end - begin + 1), chunk);
+    chunk.WriteColumn(end - begin, [&](size_t index) {
+      return steps[begin + index + 1].start - splice.GetLastSource(begin + index) - 1;
+    });
+    chunk.WriteColumn(end - begin, [&](size_t index) {
+      const size_t piece = begin + index;
+      return targets[ranks[piece] + 1].start - splice.GetLastSource(piece) - steps[piece].value - 1;
+    });
   });
   return std::move(writer).TakeBytes();
 }
@@ -167,27 +174,38 @@ Splice DecodeSplice(std::string_view encoded) {
   const size_t piece_count = reader.ReadCount();
   UninitializedVector<Step> steps(piece_count + 1);  // At first, the values are ranks.
   LargeVector<uint32_t> targets(piece_count);        // By rank: first the lengths, then the starts.
+  UninitializedVector<uint32_t> last_sources(piece_count + 1);  // At first, the pieces' lengths.
   reader.ReadChunks(piece_count, [&](size_t begin, size_t end, ColumnReader& chunk) {
     RankPredictor predictor;
     chunk.ReadColumn(end - begin, [&](size_t index, uint64_t code) {
       steps[begin + index].value = predictor.DecodeRank(code);
     });
     ReadLengths(chunk, std::span(steps).subspan(begin, end - begin + 1));
-    for (size_t index = begin; index < end; ++index) {
-      const uint32_t rank = steps[index].value;
+    chunk.ReadColumn(end - begin, [&](size_t index, uint64_t gap_length) {
+      const uint32_t distance = steps[begin + index + 1].start;
+      SPANTREE_CHECK(gap_length < distance, "gap_length={} distance={}", gap_length, distance);
+      last_sources[begin + index] = distance - gap_length;
+    });
+    chunk.ReadColumn(end - begin, [&](size_t index, uint64_t gap_length) {
+      const uint32_t distance = AddLength(last_sources[begin + index] - 1, gap_length + 1);
+      const uint32_t rank = steps[begin + index].value;
       SPANTREE_CHECK(rank < piece_count, "rank={} piece_count={}", rank, piece_count);
       // Atomic, since damaged input may repeat a rank. Another rank then keeps the length 0.
-      std::atomic_ref(targets[rank]).store(steps[index + 1].start, std::memory_order_relaxed);
-    }
+      std::atomic_ref(targets[rank]).store(distance, std::memory_order_relaxed);
+    });
   });
   AccumulateLengths(steps);
   uint32_t start = 0;
   for (uint32_t& target : targets) start = AddLength(start, std::exchange(target, start));
   ForEachIndex(piece_count, [&](size_t index) {
     steps[index].value = targets[steps[index].value] - steps[index].start;
+    last_sources[index] += steps[index].start - 1;
   });
+  SPANTREE_CHECK(start == steps.back().start, "last piece moves: source={} target={}",
+                 steps.back().start, start);
   steps.back().value = 0;
-  return Splice(StepFunction::CompactSteps(steps));
+  last_sources.back() = UINT32_MAX;
+  return {std::move(steps), std::move(last_sources)};
 }
 
 std::string EncodeFragments(const Fragments& fragments) {

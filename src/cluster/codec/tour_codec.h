@@ -1,5 +1,5 @@
 // The wire form of splices and fragments. Every shard receives all of them, so their size bounds
-// its traffic: about 2.3 bytes per splice piece, 3 per cut, and 3 more per dearer link.
+// its traffic: a few bytes per splice piece, about 3 per cut, and 3 more per dearer link.
 #pragma once
 
 #include <string>
@@ -11,7 +11,8 @@
 
 namespace spantree {
 
-// Per piece: its length, and its rank in the new tour.
+// Per piece: its rank in the new tour, the distance to the next piece, and the length of the gap
+// after it in each tour.
 std::string EncodeSplice(const Splice& splice);
 Splice DecodeSplice(std::string_view encoded);
 

@@ -38,10 +38,14 @@ void LabelledStore::Advance(const SpliceRun& run, std::span<const Update> update
 }
 
 void LabelledStore::StartCompactionIfDue() {
-  std::optional<BackgroundJob> job = links_.StartCompaction();
+  RunCompaction(Lane::kCompute, links_.StartCompaction());
+  RunCompaction(Lane::kSecondCompute, links_.StartSecondCompaction());
+}
+
+void LabelledStore::RunCompaction(Lane lane, std::optional<BackgroundJob> job) {
   if (!job) return;
   // Tiers added during the job are merged next, even if no further epoch arrives.
-  runtime_.RunInBackground(Lane::kCompute, std::move(job->run),
+  runtime_.RunInBackground(lane, std::move(job->run),
                            lifetime_.Guard([this, finish = std::move(job->finish)] {
                              finish();
                              StartCompactionIfDue();

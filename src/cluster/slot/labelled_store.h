@@ -45,6 +45,7 @@ class LabelledStore {
 
  private:
   void StartCompactionIfDue();
+  void RunCompaction(Lane lane, std::optional<BackgroundJob> job);
 
   Runtime& runtime_;
   LinkStore links_;

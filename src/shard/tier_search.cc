@@ -1,0 +1,391 @@
+#include "shard/tier_search.h"
+
+#include "graph/parallel_algorithms.h"
+
+namespace spantree {
+namespace {
+
+using enum RoundGroups::State;
+
+// Estimates from bench/shard. They affect speed, never a result.
+constexpr uint64_t kNsPerEntry = 2;
+constexpr uint64_t kNsPerList = 25;
+constexpr uint64_t kNsPerLookup = 20;
+constexpr uint64_t kNsPerInterval = 4;
+
+// A group with fewer positions than this many blocks covers too few to gain from the matrix.
+constexpr uint32_t kMinBlocksPerLargeGroup = 6;
+constexpr int kIntervalRemovalRound = 4;
+constexpr size_t kMaxTestedBucketCount = 4;
+constexpr size_t kMaxTestedEntryCount = 128;
+constexpr size_t kRangesPerTask = 2048;
+constexpr size_t kRangePrefetchDistance = 8;
+constexpr uint64_t kMaxUnreportedCostNs = 100'000;
+constexpr size_t kFanOut = 1 << RangeIndex::kFanOutBits;
+
+}  // namespace
+
+// One thread's part of FindLightestLinks. Threads share `best_ranks`, whose elements only decrease,
+// so an outdated value excludes fewer links but never a wrong one.
+class TierSearch::Worker {
+ public:
+  Worker(const TierSearch& search, const RoundGroups& groups, std::span<uint32_t> best_ranks,
+         SearchBudget& budget)
+      : search_(search),
+        index_(search.index()),
+        groups_(groups),
+        best_ranks_(best_ranks),
+        budget_(budget) {}
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker() {
+    budget_.AddCost(cost_ns_);
+    budget_.AddExaminedLinks(examined_count_);
+  }
+
+  void SearchIntervals(std::span<const Range> intervals) {
+    for (size_t index = 0; index < intervals.size(); ++index) {
+      const auto get_later = [&](size_t distance) {
+        return intervals[std::min(index + distance, intervals.size() - 1)];
+      };
+      index_.PrefetchBucketOffset(get_later(2 * kRangePrefetchDistance).first);
+      index_.PrefetchBucketOffset(get_later(2 * kRangePrefetchDistance).last);
+      index_.PrefetchBucketEntries(get_later(kRangePrefetchDistance).first);
+      index_.PrefetchBucketEntries(get_later(kRangePrefetchDistance).last);
+      SearchRange(intervals[index].first, intervals[index].last, intervals[index]);
+    }
+  }
+
+  // `intervals` are all those of one group, in order. A block is *inner* if the group covers it,
+  // *outer* if the group has none of it, and otherwise *mixed*. The lists of an inner block may be
+  // full of light links to other inner blocks, and the matrix shows that without reading them.
+  void SearchLargeGroup(std::span<const Range> intervals) {
+    const uint32_t group = intervals.front().group;
+    // By block: 0 if it is of that kind, else UINT32_MAX.
+    std::vector<uint32_t> inner_masks(index_.block_count(), UINT32_MAX);
+    std::vector<uint32_t> outer_masks(index_.block_count(), 0);
+    std::vector<MixedPart> mixed_parts;
+    for (const Range& interval : intervals) {
+      for (uint32_t block = GetBlock(interval.first); block <= GetBlock(interval.last); ++block) {
+        const Range whole = GetBlockRange(block, group);
+        outer_masks[block] = UINT32_MAX;
+        if (interval.first <= whole.first && whole.last <= interval.last) {
+          inner_masks[block] = 0;
+        } else {
+          mixed_parts.push_back({std::max(interval.first, whole.first),
+                                 std::min(interval.last, whole.last), &interval});
+        }
+      }
+    }
+    // By their lightest links to outer blocks. Unless that link is dead, the first one suffices.
+    std::vector<std::pair<uint32_t, uint32_t>> inner_blocks;
+    for (uint32_t block = 0; block < index_.block_count(); ++block) {
+      if (inner_masks[block] == 0)
+        inner_blocks.emplace_back(FindMinRank(block, outer_masks), block);
+    }
+    std::ranges::sort(inner_blocks);
+    for (const auto& [min_rank, block] : inner_blocks) {
+      if (min_rank >= GetBestRank(group)) break;
+      const Range whole = GetBlockRange(block, group);
+      SearchRange(whole.first, whole.last,
+                  *std::ranges::lower_bound(intervals, whole.last, {}, &Range::last));
+    }
+    for (const MixedPart& part : mixed_parts) SearchRange(part.first, part.last, *part.interval);
+    SearchMixedBlocksFromOutside(intervals, mixed_parts, inner_masks);
+  }
+
+ private:
+  // The positions of `interval` in one mixed block.
+  struct MixedPart {
+    uint32_t first;
+    uint32_t last;
+    const Range* interval;
+  };
+
+  uint32_t GetBlock(uint32_t position) const { return position >> index_.block_shift(); }
+  Range GetBlockRange(uint32_t block, uint32_t group) const {
+    return {block << index_.block_shift(), index_.GetLastPosition(block), group};
+  }
+  uint32_t GetRank(RangeIndex::Entry entry) const {
+    return entry.rank_and_offset >> index_.bucket_shift();
+  }
+  uint32_t GetBestRank(uint32_t group) const {
+    return std::atomic_ref(best_ranks_[group]).load(std::memory_order_relaxed);
+  }
+
+  bool IsBudgetExceeded() {
+    if (cost_ns_ > kMaxUnreportedCostNs) budget_.AddCost(std::exchange(cost_ns_, 0));
+    return budget_.IsExceeded(cost_ns_);
+  }
+
+  // Of the links from `block` to a block whose mask is 0.
+  uint32_t FindMinRank(uint32_t block, std::span<const uint32_t> masks) {
+    const std::span<const uint32_t> min_ranks = index_.GetMinRanks(block);
+    cost_ns_ += kNsPerEntry * masks.size();
+    uint32_t min_rank = UINT32_MAX;
+    for (size_t other = 0; other < masks.size(); ++other) {
+      min_rank = std::min(min_rank, min_ranks[other] | masks[other]);
+    }
+    return min_rank;
+  }
+
+  // Finds the links from an inner block to a mixed one, at their sites outside the group.
+  void SearchMixedBlocksFromOutside(std::span<const Range> intervals,
+                                    std::span<const MixedPart> parts,
+                                    std::span<const uint32_t> inner_masks) {
+    const uint32_t group = intervals.front().group;
+    is_outside_ = true;
+    for (size_t begin = 0, end = 0; begin < parts.size(); begin = end) {
+      const uint32_t block = GetBlock(parts[begin].first);
+      while (end < parts.size() && GetBlock(parts[end].first) == block) ++end;
+      if (FindMinRank(block, inner_masks) >= GetBestRank(group)) continue;
+      const Range whole = GetBlockRange(block, group);
+      for (size_t index = begin; index <= end; ++index) {
+        // Modulo 2^32, the gap before parts[index] is empty exactly if these are equal.
+        const uint32_t first = index == begin ? whole.first : parts[index - 1].last + 1;
+        const uint32_t limit = index == end ? whole.last + 1 : parts[index].first;
+        if (first == limit) continue;
+        const auto next = std::ranges::upper_bound(intervals, first, {}, &Range::first);
+        SearchRange(first, limit - 1,
+                    {next == intervals.begin() ? 0 : next[-1].last + 1,
+                     next == intervals.end() ? UINT32_MAX : next->first - 1, group});
+      }
+    }
+    is_outside_ = false;
+  }
+
+  // [first, last] is a part of `interval`, within which no link leaves the group.
+  void SearchRange(uint32_t first, uint32_t last, const Range& interval) {
+    if (IsBudgetExceeded()) return;
+    interval_ = interval;
+    const size_t first_bucket = first >> index_.bucket_shift();
+    const size_t last_bucket = last >> index_.bucket_shift();
+    if (first_bucket == last_bucket) return ScanBucket(first_bucket, first, last);
+    SearchCover(0, first_bucket + 1, last_bucket);
+    ScanBucket(first_bucket, first, UINT32_MAX);
+    ScanBucket(last_bucket, 0, last);
+  }
+
+  // Covers the nodes [begin, end) of `level` with the widest nodes. Those come first, because they
+  // tend to have the lightest links.
+  void SearchCover(int level, size_t begin, size_t end) {
+    const size_t parent_begin = (begin + kFanOut - 1) / kFanOut;
+    const size_t parent_end = end / kFanOut;
+    if (level == index_.GetTopLevel() || parent_begin >= parent_end) {
+      return SearchNodes(level, begin, end);
+    }
+    SearchCover(level + 1, parent_begin, parent_end);
+    SearchNodes(level, begin, kFanOut * parent_begin);
+    SearchNodes(level, kFanOut * parent_end, end);
+  }
+
+  void SearchNodes(int level, size_t begin, size_t end) {
+    if (begin == end || IsBudgetExceeded()) return;
+    const auto get_entries = [&](size_t node) {
+      return level == 0 ? index_.GetBucketEntries(node, node + 1)
+                        : index_.GetNodeEntries(level, node);
+    };
+    for (size_t node = begin; node < end; ++node) __builtin_prefetch(get_entries(node).data());
+    for (size_t node = begin; node < end; ++node) {
+      const auto entries = get_entries(node);
+      const size_t lightest_count =
+          level == 0 ? entries.size() : RangeIndex::GetLightestCount(level);
+      // The node's other outgoing links are heavier than all of its lightest ones.
+      if (ScanEntries(entries.first(lightest_count), 0, UINT32_MAX) && level > 0 &&
+          !TryResolveByRecords(entries.subspan(lightest_count))) {
+        SearchNodes(level - 1, kFanOut * node, kFanOut * (node + 1));
+      }
+    }
+  }
+
+  // The first record that leaves the interval is the lightest remaining link of the node that does.
+  // Returns false if that link is dead or stays within the group, or if the list ends before it.
+  bool TryResolveByRecords(std::span<const RangeIndex::Entry> records) {
+    const uint32_t best_rank = GetBestRank(interval_.group);
+    for (const RangeIndex::Entry record : records) {
+      cost_ns_ += kNsPerEntry;
+      ++examined_count_;
+      if (GetRank(record) >= best_rank) return true;
+      if (!interval_.ContainsPosition(record.other_position)) return TryAcceptEntry(record);
+    }
+    return false;
+  }
+
+  void ScanBucket(size_t bucket, uint32_t first, uint32_t last) {
+    ScanEntries(index_.GetBucketEntries(bucket, bucket + 1), first, last);
+  }
+
+  // Finds the first of `entries` that improves the group's best link. It skips those whose offset
+  // in their bucket is not between the offsets of `first` and `last`. Returns whether all of
+  // `entries` are lighter than the best link afterwards.
+  bool ScanEntries(std::span<const RangeIndex::Entry> entries, uint32_t first, uint32_t last) {
+    const uint32_t offset_mask = (1U << index_.bucket_shift()) - 1;
+    const uint32_t max_offset = (last - first) & offset_mask;
+    const Range interval = interval_;
+    const uint32_t limit = GetBestRank(interval.group) << index_.bucket_shift();
+    size_t count = 0;
+    for (; count < entries.size() && entries[count].rank_and_offset < limit; ++count) {
+      const RangeIndex::Entry entry = entries[count];
+      const bool is_in_range = ((entry.rank_and_offset - first) & offset_mask) <= max_offset;
+      const bool is_outgoing = !interval.ContainsPosition(entry.other_position);
+      if ((static_cast<int>(is_in_range) & static_cast<int>(is_outgoing)) != 0 &&
+          TryAcceptEntry(entry)) {
+        break;
+      }
+    }
+    cost_ns_ += kNsPerList + kNsPerEntry * count;
+    examined_count_ += std::min(count + 1, entries.size());
+    return count == entries.size();
+  }
+
+  bool TryAcceptEntry(RangeIndex::Entry entry) {
+    cost_ns_ += kNsPerLookup;
+    const auto is_in_group = [&](uint32_t position) {
+      return search_.FindGroup(position, groups_) == interval_.group;
+    };
+    const uint32_t rank = GetRank(entry);
+    if (is_in_group(entry.other_position) != is_outside_ || !search_.tier_.is_live().IsSet(rank) ||
+        search_.excluded_ranks_.contains(rank)) {
+      return false;
+    }
+    // The entry's own site may be in a removed interval of another group.
+    const Label label = (*search_.tier_.segment().labels)[rank];
+    if (is_in_group(label.position_a.value) == is_in_group(label.position_b.value)) return false;
+    const std::atomic_ref best_rank(best_ranks_[interval_.group]);
+    for (uint32_t old_rank = best_rank.load(std::memory_order_relaxed); rank < old_rank;) {
+      if (best_rank.compare_exchange_weak(old_rank, rank, std::memory_order_relaxed)) break;
+    }
+    return true;
+  }
+
+  const TierSearch& search_;
+  const RangeIndex& index_;
+  const RoundGroups& groups_;
+  std::span<uint32_t> best_ranks_;
+  SearchBudget& budget_;
+  uint64_t cost_ns_ = 0;  // Not yet added to `budget_`.
+  uint64_t examined_count_ = 0;
+  // Of the current SearchRange. It is entirely outside its group if `is_outside_`, else inside.
+  Range interval_ = {};
+  bool is_outside_ = false;
+};
+
+TierSearch::TierSearch(const Tier& tier, const StepFunction& fragments)
+    : tier_(tier), fragments_(fragments) {
+  const auto steps = fragments.steps().first(fragments.FindStep(GetLastPosition()) + 1);
+  intervals_.assign(steps.begin(), steps.end());
+}
+
+// Reads only a few entries, and returns true if the range has more.
+bool TierSearch::MayHaveCrossingLink(const Range& range, const RoundGroups& groups) const {
+  const int shift = index().bucket_shift();
+  const size_t end_bucket = size_t{range.last >> shift} + 1;
+  if (end_bucket - (range.first >> shift) > kMaxTestedBucketCount) return true;
+  for (size_t bucket = range.first >> shift; bucket < end_bucket; ++bucket) {
+    const auto entries = index().GetBucketEntries(bucket, bucket + 1);
+    if (entries.size() > kMaxTestedEntryCount) return true;
+    for (const auto [rank_and_offset, other_position] : entries) {
+      if (!range.ContainsPosition(bucket << shift | (rank_and_offset & ((1U << shift) - 1))))
+        continue;
+      const uint32_t other_group = FindGroup(other_position, groups);
+      if (other_group != range.group && groups.states[other_group] != kIsolated) return true;
+    }
+  }
+  return false;
+}
+
+// Such an interval may split that of another group, whose links between the two parts would all
+// force descents.
+void TierSearch::RemoveIntervalsWithoutCrossingLinks(const RoundGroups& groups) {
+  const auto get_start = [&](size_t step) {
+    return intervals_[std::min(step, intervals_.size() - 1)].start;
+  };
+  size_t count = 0;
+  for (size_t step = 0; step < intervals_.size(); ++step) {
+    index().PrefetchBucketOffset(get_start(step + 2 * kRangePrefetchDistance));
+    index().PrefetchBucketEntries(get_start(step + kRangePrefetchDistance));
+    const Range range = GetRange(step);
+    if ((count == 0 || intervals_[count - 1].value != range.group) &&
+        MayHaveCrossingLink(range, groups)) {
+      intervals_[count++] = intervals_[step];
+    }
+  }
+  intervals_.resize(count);
+}
+
+TierSearch::Range TierSearch::GetRange(size_t interval_index) const {
+  const auto [start, group] = intervals_[interval_index];
+  return {start, std::min(GetLastArgument(intervals_, interval_index), GetLastPosition()), group};
+}
+
+// Also removes the intervals of isolated groups.
+void TierSearch::CoalesceIntervals(const RoundGroups& groups) {
+  size_t count = 0;
+  uint32_t previous_group = UINT32_MAX;
+  for (const auto [start, fragment] : intervals_) {
+    const uint32_t root = groups.roots[fragment];
+    const uint32_t group = groups.states[root] == kIsolated ? previous_group : root;
+    intervals_[count] = {start, group};
+    count += group != std::exchange(previous_group, group);
+  }
+  intervals_.resize(count);
+}
+
+void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t> best_ranks,
+                                   SearchBudget& budget) {
+  budget.AddCost(kNsPerInterval * intervals_.size());
+  CoalesceIntervals(groups);
+  // The first rounds change many small groups. The later ones search the groups that gain.
+  if (++round_count_ == kIntervalRemovalRound) {
+    budget.AddCost(kNsPerList * intervals_.size());
+    RemoveIntervalsWithoutCrossingLinks(groups);
+  }
+  UninitializedVector<Range> ranges(intervals_.size());
+  size_t count = 0;
+  for (size_t step = 0; step < intervals_.size(); ++step) {
+    ranges[count] = GetRange(step);
+    count += groups.states[intervals_[step].value] == kSearched;
+  }
+  ranges.resize(count);
+
+  // A task has all ranges of one large group, or some ranges of small groups.
+  const auto is_large = [&](const Range& range) {
+    return groups.sizes[range.group] >> index().block_shift() >= kMinBlocksPerLargeGroup;
+  };
+  std::vector<Range> large_ranges;
+  std::ranges::copy_if(ranges, std::back_inserter(large_ranges), is_large);
+  if (!large_ranges.empty()) std::erase_if(ranges, is_large);
+  std::ranges::stable_sort(large_ranges, {}, &Range::group);
+  std::vector<std::span<const Range>> tasks;
+  for (auto begin = large_ranges.begin(); begin != large_ranges.end();) {
+    const auto end = std::ranges::upper_bound(large_ranges, begin->group, {}, &Range::group);
+    tasks.emplace_back(std::exchange(begin, end), end);
+  }
+  const size_t task_size = ChooseRangeSize(ranges.size(), kRangesPerTask);
+  for (size_t begin = 0; begin < ranges.size(); begin += task_size) {
+    tasks.emplace_back(&ranges[begin], std::min(task_size, ranges.size() - begin));
+  }
+  const size_t thread_count =
+      std::min(IndexRanges(count, kRangesPerTask).size(), GetComputeThreadCount());
+  RunInParallel(tasks.size(), thread_count, [&](size_t task) {
+    Worker worker(*this, groups, best_ranks, budget);
+    if (is_large(tasks[task].front())) {
+      worker.SearchLargeGroup(tasks[task]);
+    } else {
+      worker.SearchIntervals(tasks[task]);
+    }
+  });
+}
+
+void TierSearch::PrefetchLink(uint32_t rank) const {
+  __builtin_prefetch(tier_.segment().links().data() + rank);
+  __builtin_prefetch(tier_.segment().labels->data() + rank);
+}
+
+CrossingLink TierSearch::GetCrossingLink(uint32_t rank) const {
+  const Label label = (*tier_.segment().labels)[rank];
+  return {tier_.segment().links()[rank], fragments_.GetValue(label.position_a.value),
+          fragments_.GetValue(label.position_b.value)};
+}
+
+}  // namespace spantree
