@@ -7,7 +7,9 @@
 
 #include "graph/check.h"
 #include "graph/large_array.h"
+#include "graph/link_sort.h"
 #include "measurement.h"
+#include "shard/segment_builder.h"
 
 namespace spantree {
 namespace {
@@ -18,24 +20,41 @@ double GetAllocatedBytes() {
   return heap.uordblks + heap.hblkhd + GetMappedArrayBytes();
 }
 
+// Builds the base in one pass, as a replica does that loads a checkpoint.
+std::unique_ptr<LinkStore> LoadStore(std::span<const LabelledUpdates> blocks) {
+  struct Entry {
+    Link link;
+    Label label;
+  };
+  UninitializedVector<Entry> entries;
+  for (const auto& [updates, labels] : blocks) {
+    for (size_t index = 0; index < updates.size(); ++index) {
+      entries.push_back({updates[index].link, {labels[2 * index], labels[2 * index + 1]}});
+    }
+  }
+  SortLinksInPlace(
+      std::span(entries), [](const Entry& entry) { return GetKey(entry.link); },
+      [](const Entry& left, const Entry& right) { return IsLighter(left.link, right.link); });
+  LargeArray<Link> links(entries.size());
+  LargeArray<Label> labels(entries.size());
+  std::ranges::transform(entries, links.begin(), &Entry::link);
+  std::ranges::transform(entries, labels.begin(), &Entry::label);
+  entries = {};
+  return std::make_unique<LinkStore>(
+      BuildBaseParts(CreateSegment(std::move(links), std::move(labels))));
+}
+
 class NodeReplay {
  public:
   NodeReplay(const Trace& trace, const ReplayOptions& options)
-      : trace_(trace), options_(options), stores_(trace.initial_blocks.size()) {
+      : trace_(trace), options_(options) {
     initial_bytes_ = GetAllocatedBytes();
   }
 
   void LoadStores() {
-    for (size_t slot = 0; slot < stores_.size(); ++slot) {
-      LinkStore& store = stores_[slot];
-      const double load_ms = MeasureMs([&] {
-        for (const auto& [updates, labels] : trace_.initial_blocks[slot]) {
-          store.ApplyUpdates(updates, labels);
-        }
-      });
-      const double compaction_ms = MeasureMs([&] { FinishCompactions(store); });
-      fmt::print("  slot {}: {} links, load {:.0f} ms, first compaction {:.0f} ms\n", slot,
-                 store.GetLinkCount(), load_ms, compaction_ms);
+    for (const std::vector<LabelledUpdates>& blocks : trace_.initial_blocks) {
+      const LinkStore& store = *stores_.emplace_back(LoadStore(blocks));
+      fmt::print("  slot {}: {} links\n", stores_.size() - 1, store.GetLinkCount());
     }
   }
 
@@ -43,7 +62,7 @@ class NodeReplay {
     const bool is_searched = ++epoch_count_ % options_.search_interval == 0;
     const auto splice = std::make_shared<const Splice>(epoch.splice);
     for (size_t slot = 0; slot < stores_.size(); ++slot) {
-      LinkStore& store = stores_[slot];
+      LinkStore& store = *stores_[slot];
       const LabelledUpdates& batch = epoch.slots[slot];
       SearchResult result;
       const double start_cpu_ms = ReadClockMs(CLOCK_PROCESS_CPUTIME_ID);
@@ -95,18 +114,18 @@ class NodeReplay {
       finish_ms_.push_back(MeasureMs([&] { std::exchange(running.job, std::nullopt)->finish(); }));
     }
     for (size_t attempt = 0; !job && attempt < stores_.size(); ++attempt) {
-      job = (stores_[next_store_index++ % stores_.size()].*start_job)();
+      job = (*stores_[next_store_index++ % stores_.size()].*start_job)();
       if (!job) continue;
       run_ms_.push_back(remaining_ms = MeasureMs(job->run));
       uint64_t link_count = 0;
-      for (const LinkStore& store : stores_) link_count += store.GetLinkCount();
+      for (const auto& store : stores_) link_count += store->GetLinkCount();
       bytes_per_link_.push_back((GetAllocatedBytes() - initial_bytes_) / link_count);
     }
   }
 
   const Trace& trace_;
   ReplayOptions options_;
-  std::vector<LinkStore> stores_;
+  std::vector<std::unique_ptr<LinkStore>> stores_;
   double initial_bytes_;
   std::array<RunningJob, 2> jobs_;
   size_t epoch_count_ = 0;

@@ -6,22 +6,27 @@
 
 namespace spantree {
 
-void IndexMergedTier(std::span<const Tier> tiers, size_t first_index, Tier& merged) {
-  if (merged.LacksRangeIndex()) merged.BuildRangeIndex();
-  merged.ComputeInverse();
-  if (IsKeyPrefixDue(merged.splice().piece_count(), CountStoredLinks(tiers))) {
-    merged.SetKeyPrefix(std::make_shared<const KeyPrefix>(tiers, first_index));
-  }
-}
+using enum CompactionPlan::Kind;
 
 Compaction::Compaction(CompactionPlan plan, std::span<const Tier> tiers, bool is_indexed)
-    : plan_(plan), is_indexed_(is_indexed), end_index_(tiers.size()) {
+    : plan_(plan),
+      is_indexed_(is_indexed),
+      builds_prefix_(is_indexed && plan.kind == kMerge &&
+                     IsKeyPrefixDue(CountPendingPieces(tiers.subspan(plan.first_index - 1)),
+                                    CountStoredLinks(tiers))),
+      end_index_(plan.end_index) {
   for (const Tier& tier : tiers.first(plan.first_index)) {
-    // Only a KeyPrefix reads these. Sharing their labels prevents relabelling them in place.
-    inputs_.push_back(is_indexed ? tier.CopyWithoutLiveLinks()
-                                 : Tier(GetIdentitySplice(), Segment()));
+    // A copy would keep a replaced segment in memory, and prevent relabelling in place.
+    inputs_.push_back(builds_prefix_ ? tier.CopyWithoutLiveLinks()
+                                     : Tier(GetIdentitySplice(), Segment()));
   }
-  inputs_.insert(inputs_.end(), tiers.begin() + plan.first_index, tiers.end());
+  for (size_t index = plan.first_index; index < plan.end_index; ++index) {
+    Tier& input = inputs_.emplace_back(tiers[index]);
+    if (plan.kind != kRebuild) continue;
+    const bool is_new_part = index >= plan.source_count;
+    input.RemoveLinks(is_new_part ? 0 : input.CountLinksThrough(plan.last_key),
+                      input.GetStoredCount());
+  }
 }
 
 void Compaction::RecordRelabelling(std::span<const Tier> tiers) {
@@ -32,26 +37,28 @@ void Compaction::RecordRelabelling(std::span<const Tier> tiers) {
   }
 }
 
-bool Compaction::AppendLaterSplices() {
+bool Compaction::ApplyLaterSplices() {
   const auto splices = later_splices_.TakeSplices();
+  if (splices.empty()) return false;
   for (const auto& splice : splices) outputs_.emplace_back(splice, Segment());
-  return !splices.empty();
+  RelabelTiers(outputs_);
+  outputs_.erase(outputs_.end() - splices.size(), outputs_.end());
+  return true;
 }
 
 void Compaction::BuildResult() {
-  if (plan_.kind == CompactionPlan::Kind::kRelabel) {
+  const auto inputs = std::span(inputs_).subspan(plan_.first_index);
+  if (plan_.kind == kRelabel) {
     RelabelTiers(outputs_ = inputs_);
-    for (Tier& tier : outputs_) {
-      if (is_indexed_ && tier.LacksRangeIndex()) tier.BuildRangeIndex();
-    }
-    return;
+  } else {
+    if (plan_.kind == kRebuild) outputs_ = MergeIntoParts(inputs, plan_.part_count);
+    if (plan_.kind == kMerge) outputs_.push_back(MergeTiers(inputs));
+    if (ApplyLaterSplices()) return;
   }
-  outputs_.push_back(
-      MergeTiers(std::span(inputs_).subspan(plan_.first_index), plan_.first_index == 0));
-  if (AppendLaterSplices()) {
-    RelabelTiers(outputs_);
-  } else if (is_indexed_) {
-    IndexMergedTier(inputs_, plan_.first_index, outputs_.front());
+  if (!is_indexed_) return;
+  std::ranges::for_each(outputs_, &Tier::BuildSearchIndexes);
+  if (builds_prefix_) {
+    outputs_.front().SetKeyPrefix(std::make_shared<const KeyPrefix>(inputs_, plan_.first_index));
   }
 }
 
@@ -61,22 +68,25 @@ void Compaction::InstallResult(std::vector<Tier>& tiers) {
   const auto inputs = std::span(inputs_).subspan(plan_.first_index);
   const auto pinned_end = tiers.begin() + end_index_;
   const auto pinned = pinned_end - inputs.size();
-  const bool has_later_splices = AppendLaterSplices();
-  if (plan_.kind == CompactionPlan::Kind::kMerge) {
-    for (size_t index = 0; index < inputs.size(); ++index) {
-      ReplayRemovals(inputs[index], pinned[index], outputs_.front());
-    }
-    // A bottom tier leaves the later splices pending. Any other must reach the tiers below it.
-    if (plan_.first_index > 0 && has_later_splices) RelabelTiers(outputs_);
-    tiers.insert(tiers.erase(pinned, pinned_end), std::move_iterator(outputs_.begin()),
-                 std::move_iterator(outputs_.end()));
-  } else if (!has_later_splices) {  // Otherwise the pinned tiers are ahead of the outputs.
+  if (plan_.kind == kRelabel) {
+    // After a later splice, the pinned tiers are ahead of the outputs.
+    if (!later_splices_.TakeSplices().empty()) return;
     for (size_t index = 0; index < outputs_.size(); ++index) {
       pinned[index].SetRelabelledSegment(outputs_[index].segment());
     }
+    return;
   }
-  inputs_.clear();
-  outputs_.clear();
+  ApplyLaterSplices();
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    ReplayRemovals(inputs[index], pinned[index], outputs_);
+  }
+  if (plan_.kind == kRebuild) {
+    for (Tier& source : std::span(pinned, plan_.source_count)) {
+      source.RemoveLinks(0, source.CountLinksThrough(plan_.last_key));
+    }
+  }
+  tiers.insert(plan_.kind == kRebuild ? pinned_end : tiers.erase(pinned, pinned_end),
+               std::move_iterator(outputs_.begin()), std::move_iterator(outputs_.end()));
 }
 
 }  // namespace spantree

@@ -1,14 +1,11 @@
-// A background job of a link store. It works on copies of the tiers from its plan's first index to
-// the top. The store *pins* those: they keep their order and their links until the job finishes.
+// A background job of a link store. It works on copies of the tiers [first_index, end_index) of its
+// plan. The store *pins* those: they keep their order and their links until the job finishes.
 #pragma once
 
 #include "shard/merge_policy.h"
 #include "shard/splice_queue.h"
 
 namespace spantree {
-
-// Builds what an index search uses for `merged`, which replaces the `tiers` from `first_index` on.
-void IndexMergedTier(std::span<const Tier> tiers, size_t first_index, Tier& merged);
 
 // All methods but BuildResult belong to the store's thread.
 class Compaction {
@@ -24,16 +21,22 @@ class Compaction {
   // Call it before the store relabels its `tiers`, so that the result reaches the same coordinates.
   void RecordRelabelling(std::span<const Tier> tiers);
   void BuildResult();
-  // Replaces the pinned `tiers`.
+  // A merge or a relabelling replaces the pinned `tiers`. A rebuild step removes the links that it
+  // has copied from them, and inserts its parts above them.
   void InstallResult(std::vector<Tier>& tiers);
+  // Frees the inputs, even if the job's `run` function still exists.
+  void ReleaseTiers() {
+    inputs_.clear();
+    outputs_.clear();
+  }
 
  private:
-  // Moves each later splice into an empty tier on top of the outputs. Returns whether there was
-  // one.
-  bool AppendLaterSplices();
+  // Moves the outputs through the later splices. Returns whether there was one.
+  bool ApplyLaterSplices();
 
   const CompactionPlan plan_;
   const bool is_indexed_;
+  const bool builds_prefix_;
   size_t end_index_;
   std::vector<Tier> inputs_;  // From the bottom tier on.
   std::vector<Tier> outputs_;

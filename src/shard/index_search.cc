@@ -108,8 +108,9 @@ class IndexSearch {
     const double added_step_count =
         EstimateBoundaryShare(tiers_[tier_index].splice(), *tier_maps_[tier_index]) *
         CountPendingPieces(tiers_.first(tier_index + 1));
-    return (kMapNsPerStep + kSearchNsPerStep) * added_step_count >
-           kScanNsPerLink * prefix->CountLinks(tiers_.front());
+    size_t link_count = 0;
+    for (const Tier& tier : tiers_) link_count += prefix->CountLinks(tier);
+    return (kMapNsPerStep + kSearchNsPerStep) * added_step_count > kScanNsPerLink * link_count;
   }
 
   void ScanPrefix(size_t tier_index) {
@@ -119,6 +120,7 @@ class IndexSearch {
                         GetLighterLinks(attempt_links_.repriced_links(), prefix.key_limit())}};
     for (size_t index = 0; index < tiers_.size(); ++index) {
       const Tier& tier = tiers_[index];
+      if (prefix.CountLinks(tier) == 0) continue;
       const auto& labels = index < tier_index ? *prefix.FindLabels(tier) : *tier.segment().labels;
       AddScannedLinks(index, {labels.data(), prefix.CountLinks(tier)},
                       *tier_maps_[std::max(index, tier_index)], input);

@@ -8,12 +8,27 @@ namespace {
 // With 10 links per site, the lightest twentieth of a random graph are nearly all tree links.
 constexpr size_t kLinksPerPrefixLink = 16;
 
+// Of the base's parts, the lightest.
+const Tier& FindLightestLargeTier(std::span<const Tier> tiers) {
+  const Tier* lightest = &*std::ranges::max_element(tiers, {}, &Tier::GetStoredCount);
+  const size_t min_count = lightest->GetStoredCount() / 3 + 1;
+  for (const Tier& tier : tiers) {
+    if (tier.GetStoredCount() >= min_count &&
+        IsLighter(tier.segment().links().back(), lightest->segment().links().back())) {
+      lightest = &tier;
+    }
+  }
+  return *lightest;
+}
+
 }  // namespace
 
 KeyPrefix::KeyPrefix(std::span<const Tier> tiers, size_t tier_count) {
-  const auto links = std::ranges::max_element(tiers, {}, &Tier::GetStoredCount)->segment().links();
-  if (!links.empty()) key_limit_ = GetKey(links[links.size() / kLinksPerPrefixLink]);
+  const std::span<const Link> links = FindLightestLargeTier(tiers).segment().links();
+  const size_t link_count = CountStoredLinks(tiers) / kLinksPerPrefixLink;
+  if (!links.empty()) key_limit_ = GetKey(links[std::min(link_count, links.size() - 1)]);
   for (size_t index = 0; index < tier_count; ++index) {
+    if (CountLinks(tiers[index]) == 0) continue;
     parts_.push_back({tiers[index].segment().table, TranslateLabels(tiers.subspan(index))});
   }
 }
@@ -53,7 +68,7 @@ const LargeArray<Label>* KeyPrefix::FindLabels(const Tier& tier) const {
 
 bool KeyPrefix::CoversTiers(std::span<const Tier> lower_tiers) const {
   return std::ranges::all_of(lower_tiers,
-                             [&](const Tier& tier) { return FindLabels(tier) != nullptr; });
+                             [&](const Tier& tier) { return FindLabels(tier) != nullptr || CountLinks(tier) == 0; });
 }
 
 }  // namespace spantree

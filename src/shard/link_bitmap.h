@@ -3,7 +3,8 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
+
+#include "graph/large_vector.h"
 
 namespace spantree {
 
@@ -19,6 +20,12 @@ class LinkBitmap {
   bool IsSet(size_t index) const { return (words_[index / kWordBits] >> (index % kWordBits)) & 1; }
   void ClearBit(size_t index) {
     words_[index / kWordBits] &= ~(uint64_t{1} << (index % kWordBits));
+  }
+  // Clears the bits of the indexes [begin, end).
+  void ClearRange(size_t begin, size_t end) {
+    for (size_t word = begin / kWordBits; word * kWordBits < end; ++word) {
+      words_[word] ^= GetMaskedWord(word, begin, end);
+    }
   }
   // `other` must have the same size.
   void ClearBits(const LinkBitmap& other) {
@@ -76,7 +83,7 @@ class LinkBitmap {
     return bits;
   }
 
-  std::vector<uint64_t> words_;
+  LargeVector<uint64_t> words_;
 };
 
 }  // namespace spantree

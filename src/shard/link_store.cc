@@ -92,8 +92,11 @@ std::vector<LabelledLink> LabelLinks(std::span<const Tier> tiers,
 }  // namespace
 
 LinkStore::LinkStore() = default;
-LinkStore::LinkStore(Segment segment) {
-  if (!segment.links().empty()) tiers_.emplace_back(GetIdentitySplice(), std::move(segment));
+LinkStore::LinkStore(std::vector<Segment> parts) {
+  for (Segment& part : parts) {
+    if (!part.links().empty()) tiers_.emplace_back(GetIdentitySplice(), std::move(part));
+  }
+  base_.end_index = std::max<size_t>(tiers_.size(), 1);
 }
 LinkStore::~LinkStore() = default;
 
@@ -118,12 +121,12 @@ void LinkStore::RemoveEmptyTiers() {
   const auto is_empty = [](const Tier& tier) {
     return tier.GetStoredCount() == 0 && tier.splice().piece_count() == 1;
   };
-  const auto first_removable = tiers_.begin() + std::max<size_t>(CountPinnedTiers(), 1);
+  const auto first_removable = tiers_.begin() + CountFixedTiers();
   tiers_.erase(std::remove_if(first_removable, tiers_.end(), is_empty), tiers_.end());
 }
 
 bool LinkStore::MaintainsIndexes() const {
-  return policy_.NeedsIndexes() || tiers_.front().segment().range_index;
+  return policy_.NeedsIndexes() || tiers_[base_.end_index - 1].segment().range_index;
 }
 
 std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
@@ -138,7 +141,7 @@ std::vector<uint32_t> LinkStore::ApplyUpdates(std::span<const Update> updates,
     }
   }
   if (segment.links().empty()) return net_changes.no_op_indexes();
-  if (tiers_.size() > CountPinnedTiers() && tiers_.back().GetStoredCount() == 0) {
+  if (tiers_.size() > CountFixedTiers() && tiers_.back().GetStoredCount() == 0) {
     tiers_.back().SetSegment(std::move(segment));
   } else {
     tiers_.emplace_back(GetIdentitySplice(), std::move(segment));
@@ -196,54 +199,67 @@ std::vector<LabelledLink> LinkStore::LabelCertificate(
 }
 
 void LinkStore::MergeInForeground() {
-  const auto first_index = SelectForegroundMerge(tiers_, CountPinnedTiers());
-  if (!first_index) return;
-  Tier merged = MergeTiers(std::span(tiers_).subspan(*first_index), *first_index == 0);
-  if (MaintainsIndexes()) IndexMergedTier(tiers_, *first_index, merged);
-  tiers_.erase(tiers_.begin() + *first_index, tiers_.end());
-  tiers_.push_back(std::move(merged));
+  const auto plan = SelectForegroundMerge(tiers_, CountFixedTiers());
+  if (!plan) return;
+  const auto first = tiers_.begin() + plan->first_index;
+  const auto end = tiers_.begin() + plan->end_index;
+  *first = MergeTiers({first, end});
+  if (MaintainsIndexes()) first->BuildSearchIndexes();
+  tiers_.erase(first + 1, end);
 }
 
-size_t LinkStore::CountPinnedTiers() const {
+size_t LinkStore::CountFixedTiers() const {
   const auto& highest = second_compaction_ ? second_compaction_ : first_compaction_;
-  return highest ? highest->end_index() : 0;
+  return highest ? highest->end_index() : base_.end_index;
 }
 
-bool LinkStore::IsRebuilding() const {
-  return first_compaction_ && first_compaction_->plan().kind == CompactionPlan::Kind::kMerge &&
-         first_compaction_->plan().first_index == 0;
+CompactionConditions LinkStore::GetCompactionConditions() const {
+  return {.base = base_,
+          .search_overhead_ns = search_overhead_ns_,
+          .needs_indexes = policy_.NeedsIndexes(),
+          .is_relabelled_by_search = policy_.IsRelabelledBySearch(),
+          .has_snapshot = !last_snapshot_.expired()};
 }
 
 std::optional<BackgroundJob> LinkStore::StartCompaction() {
-  if (first_compaction_ || second_compaction_) return std::nullopt;
-  return StartJob(first_compaction_);
+  // Only a further rebuild step leaves the second job's tiers alone.
+  if (first_compaction_ || (second_compaction_ && !IsRebuilding())) return std::nullopt;
+  auto plan = SelectBaseCompaction(tiers_, GetCompactionConditions());
+  if (!plan) plan = SelectBackgroundMerge(tiers_, CountFixedTiers(), GetCompactionConditions());
+  if (!plan) return std::nullopt;
+  if (plan->kind == CompactionPlan::Kind::kRebuild && !IsRebuilding()) {
+    base_ = base_.StartRebuild(tiers_.size());
+  }
+  return StartJob(*plan, first_compaction_);
 }
 
 std::optional<BackgroundJob> LinkStore::StartSecondCompaction() {
   if (!first_compaction_ || second_compaction_) return std::nullopt;
-  return StartJob(second_compaction_);
+  const auto plan = SelectBackgroundMerge(tiers_, CountFixedTiers(), GetCompactionConditions());
+  if (!plan) return std::nullopt;
+  return StartJob(*plan, second_compaction_);
 }
 
-std::optional<BackgroundJob> LinkStore::StartJob(std::shared_ptr<Compaction>& compaction) {
-  const auto plan =
-      SelectCompaction(tiers_, {.pinned_tier_count = CountPinnedTiers(),
-                                .search_overhead_ns = search_overhead_ns_,
-                                .needs_indexes = policy_.NeedsIndexes(),
-                                .is_relabelled_by_search = policy_.IsRelabelledBySearch(),
-                                .has_snapshot = !last_snapshot_.expired()});
-  if (!plan) return std::nullopt;
-  const bool is_indexed = plan->first_index == 0 ? policy_.NeedsIndexes() : MaintainsIndexes();
-  compaction = std::make_shared<Compaction>(*plan, tiers_, is_indexed);
-  return BackgroundJob{[compaction] { compaction->BuildResult(); },
-                       [this, &compaction] { FinishJob(*std::exchange(compaction, nullptr)); }};
+BackgroundJob LinkStore::StartJob(const CompactionPlan& plan,
+                                  std::shared_ptr<Compaction>& compaction) {
+  const bool is_indexed = plan.first_index == 0 ? policy_.NeedsIndexes() : MaintainsIndexes();
+  compaction = std::make_shared<Compaction>(plan, tiers_, is_indexed);
+  return {[compaction] { compaction->BuildResult(); },
+          [this, &compaction] { FinishJob(*std::exchange(compaction, nullptr)); }};
 }
 
 void LinkStore::FinishJob(Compaction& compaction) {
+  const CompactionPlan& plan = compaction.plan();
   const auto previous_tier_count = std::ssize(tiers_);
   compaction.InstallResult(tiers_);
-  if (second_compaction_)
-    second_compaction_->ShiftPinnedTiers(std::ssize(tiers_) - previous_tier_count);
-  if (compaction.plan().first_index == 0) search_overhead_ns_ = 0;
+  compaction.ReleaseTiers();
+  if (plan.IsLastRebuildStep()) {
+    tiers_.erase(tiers_.begin(), tiers_.begin() + std::exchange(base_.source_count, 0));
+  }
+  const ptrdiff_t added_count = std::ssize(tiers_) - previous_tier_count;
+  if (plan.kind == CompactionPlan::Kind::kRebuild) base_.end_index += added_count;
+  if (second_compaction_) second_compaction_->ShiftPinnedTiers(added_count);
+  if (plan.first_index == 0) search_overhead_ns_ = 0;
   RemoveEmptyTiers();
 }
 
@@ -256,6 +272,7 @@ std::shared_ptr<const LinkSnapshot> LinkStore::TakeSnapshot() {
 std::unique_ptr<LinkStore> LinkStore::Fork() const {
   auto store = std::make_unique<LinkStore>();
   store->tiers_ = tiers_;
+  store->base_ = base_;
   return store;
 }
 
@@ -265,11 +282,7 @@ std::vector<Link> LinkStore::FindLinks(std::span<const LinkId> ids) const {
   return FindLiveLinks(tiers_, ids);
 }
 
-uint64_t LinkStore::GetLinkCount() const {
-  uint64_t link_count = 0;
-  for (const Tier& tier : tiers_) link_count += tier.live_count();
-  return link_count;
-}
+uint64_t LinkStore::GetLinkCount() const { return CountLiveLinks(tiers_); }
 
 size_t LinkStore::GetTierCount() const { return tiers_.size(); }
 

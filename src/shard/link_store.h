@@ -15,6 +15,7 @@
 #include "graph/labelled_link.h"
 #include "graph/splice.h"
 #include "graph/update.h"
+#include "shard/base_layout.h"
 #include "shard/search_policy.h"
 
 namespace spantree {
@@ -22,6 +23,8 @@ namespace spantree {
 class Compaction;
 class NetChanges;
 class Tier;
+struct CompactionConditions;
+struct CompactionPlan;
 struct CutSearchResult;
 struct Segment;
 
@@ -49,7 +52,8 @@ class LinkSnapshot {
 class LinkStore {
  public:
   LinkStore();
-  explicit LinkStore(Segment segment);
+  // `parts` have consecutive key ranges, and labels in the same coordinates.
+  explicit LinkStore(std::vector<Segment> parts);
   LinkStore(const LinkStore&) = delete;
   LinkStore& operator=(const LinkStore&) = delete;
   ~LinkStore();
@@ -82,8 +86,8 @@ class LinkStore {
   // per link. While it exists, the next relabelling writes a new array of labels.
   std::unique_ptr<LinkStore> Fork() const;
   std::span<const Tier> tiers() const;
-  // Whether a job is replacing all tiers. A snapshot taken then keeps the old links in memory.
-  bool IsRebuilding() const;
+  // Whether jobs are replacing all tiers. A snapshot taken then keeps the old links in memory.
+  bool IsRebuilding() const { return base_.IsRebuilding(); }
 
   // Omits the links that are absent.
   std::vector<Link> FindLinks(std::span<const LinkId> ids) const;
@@ -98,13 +102,15 @@ class LinkStore {
   void RelabelInForeground(const std::function<void()>& relabel_tiers);
   void RemoveEmptyTiers();
   void MergeInForeground();
-  // The foreground merges or removes no tier below this index. It is 0 if no job is running.
-  size_t CountPinnedTiers() const;
+  // No tier below this index is merged or removed, since it belongs to the base or to a job.
+  size_t CountFixedTiers() const;
+  CompactionConditions GetCompactionConditions() const;
   // `compaction` is the member that holds the job until it finishes.
-  std::optional<BackgroundJob> StartJob(std::shared_ptr<Compaction>& compaction);
+  BackgroundJob StartJob(const CompactionPlan& plan, std::shared_ptr<Compaction>& compaction);
   void FinishJob(Compaction& compaction);
 
   std::vector<Tier> tiers_;
+  BaseLayout base_;
   // Null unless it is running. The second one's tiers are above those of the first.
   std::shared_ptr<Compaction> first_compaction_;
   std::shared_ptr<Compaction> second_compaction_;

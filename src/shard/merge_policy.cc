@@ -9,9 +9,12 @@ constexpr uint64_t kIndexNsPerLink = 50;
 
 // A tier is merged when it weighs at most this many times the tiers above it.
 constexpr uint64_t kTierRatio = 3;
-// The bottom tier is merged when it has less than this many times the links above it.
-constexpr uint64_t kBottomTierRatio = 8;
-// All tiers are merged when the dead links exceed the live ones divided by this.
+// A rebuild holds one part twice. Each further part costs searches a little.
+constexpr size_t kMaxPartCount = 3;
+constexpr uint64_t kMinLinksPerPart = 20'000;
+// The base is rebuilt when it has less than this many times the links above it.
+constexpr uint64_t kBaseRatio = 8;
+// It is also rebuilt when the dead links exceed the live ones divided by this.
 constexpr uint64_t kMinLiveLinksPerDeadLink = 24;
 // A rebuild is overdue at this multiple of any of its thresholds.
 constexpr uint64_t kOverdueFactor = 3;
@@ -24,8 +27,10 @@ constexpr uint64_t kMaxPendingSpliceCount = 3;
 constexpr uint64_t kForegroundRatio = 12;
 constexpr uint64_t kMinForegroundLimit = 1 << 14;
 constexpr uint64_t kMaxForegroundLimit = 1 << 16;
-// The fallback merges only this many tiers or more, which keeps bulk loading near-linear.
-constexpr size_t kMinFallbackTierCount = 12;
+// Above this many tiers that no job has pinned, the foreground also runs heavier merges.
+constexpr size_t kMaxUnpinnedTierCount = 16;
+
+using enum CompactionPlan::Kind;
 
 uint64_t GetLinkWeight(const Tier& tier) { return kWeightPerLink * tier.live_count(); }
 uint64_t GetWeight(const Tier& tier) { return GetLinkWeight(tier) + tier.splice().piece_count(); }
@@ -45,17 +50,55 @@ std::optional<size_t> FindLowestDueTier(std::span<const Tier> tiers, size_t firs
   return lowest_index;
 }
 
-bool IsRebuildDue(std::span<const Tier> tiers, const CompactionConditions& conditions) {
-  uint64_t live_count = 0;
-  uint64_t dead_count = 0;
-  for (const Tier& tier : tiers) {
-    live_count += tier.live_count();
-    dead_count += tier.GetStoredCount() - tier.live_count();
+// Of the adjacent pairs whose lower tier weighs at most twice the upper one. Without such a pair,
+// the tier count is logarithmic in the weight.
+std::optional<CompactionPlan> FindLightestPair(std::span<const Tier> tiers, size_t first_index) {
+  std::optional<CompactionPlan> plan;
+  uint64_t min_weight = UINT64_MAX;
+  for (size_t index = first_index; index + 1 < tiers.size(); ++index) {
+    const uint64_t lower_weight = GetWeight(tiers[index]);
+    const uint64_t upper_weight = GetWeight(tiers[index + 1]);
+    if (lower_weight > 2 * upper_weight || lower_weight + upper_weight >= min_weight) continue;
+    min_weight = lower_weight + upper_weight;
+    plan = {kMerge, index, index + 2};
   }
+  return plan;
+}
+
+bool IsRebuildDue(std::span<const Tier> tiers, const CompactionConditions& conditions) {
+  const uint64_t live_count = CountLiveLinks(tiers);
+  const uint64_t dead_count = CountStoredLinks(tiers) - live_count;
   const uint64_t factor = conditions.has_snapshot ? kOverdueFactor : 1;
-  const uint64_t bottom_count = tiers.front().live_count();
+  const uint64_t base_count = CountLiveLinks(tiers.first(conditions.base.end_index));
   if (kMinLiveLinksPerDeadLink * dead_count > factor * live_count) return true;
-  return kBottomTierRatio * (live_count - bottom_count) > factor * bottom_count;
+  return kBaseRatio * (live_count - base_count) > factor * base_count;
+}
+
+// A step takes whole old parts, so that it frees them, and as few as fill 60% of a new one.
+CompactionPlan PlanRebuildStep(std::span<const Tier> tiers, const BaseLayout& base) {
+  const std::span<const Tier> sources = tiers.first(base.source_count);
+  const uint64_t total_count = CountLiveLinks(tiers.first(base.end_index));
+  const uint64_t part_size = total_count / ChoosePartCount(total_count) + 1;
+  const uint64_t min_count = part_size * 3 / 5 + 1;
+  const uint64_t remaining_count = CountLiveLinks(sources);
+  CompactionPlan plan = {kRebuild, 0, base.end_index, base.source_count};
+  uint64_t moved_count = remaining_count;
+  for (const Tier& part : tiers.first(base.old_part_count - 1)) {
+    if (part.GetStoredCount() == 0) continue;
+    const LinkKey last_key = GetKey(part.segment().links().back());
+    uint64_t count = 0;
+    for (const Tier& source : sources) {
+      count += source.is_live().CountSetBits(0, source.CountLinksThrough(last_key));
+    }
+    if (count < min_count) continue;
+    if (count + min_count <= remaining_count) {
+      plan.last_key = last_key;
+      moved_count = count;
+    }
+    break;
+  }
+  plan.part_count = std::max<uint64_t>((moved_count + part_size / 2) / part_size, 1);
+  return plan;
 }
 
 bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& conditions) {
@@ -71,16 +114,22 @@ bool IsRelabellingDue(std::span<const Tier> tiers, const CompactionConditions& c
 
 }  // namespace
 
-std::optional<size_t> SelectForegroundMerge(std::span<const Tier> tiers, size_t first_index) {
+size_t ChoosePartCount(uint64_t link_count) {
+  return std::clamp<uint64_t>(link_count / kMinLinksPerPart, 1, kMaxPartCount);
+}
+
+std::optional<CompactionPlan> SelectForegroundMerge(std::span<const Tier> tiers,
+                                                    size_t first_index) {
   if (tiers.empty()) return std::nullopt;
   const uint64_t weight_limit = std::clamp(kForegroundRatio * GetWeight(tiers.back()),
                                            kMinForegroundLimit, kMaxForegroundLimit);
-  return FindLowestDueTier(
-      tiers, first_index, GetWeight, [&](size_t index, uint64_t weight, uint64_t above) {
-        if (tiers.size() - index >= kMinFallbackTierCount && 2 * weight <= above) return true;
-        // Even a tiny store leaves its bottom tier to the background, so that tests run that path.
-        return index > 0 && weight <= kTierRatio * above && weight + above <= weight_limit;
+  const auto lowest_index =
+      FindLowestDueTier(tiers, first_index, GetWeight, [&](size_t, uint64_t weight, uint64_t above) {
+        return weight <= kTierRatio * above && weight + above <= weight_limit;
       });
+  if (lowest_index) return CompactionPlan{kMerge, *lowest_index, tiers.size()};
+  if (tiers.size() <= first_index + kMaxUnpinnedTierCount) return std::nullopt;
+  return FindLightestPair(tiers, first_index);
 }
 
 uint64_t CountPendingPieces(std::span<const Tier> tiers) {
@@ -97,19 +146,25 @@ bool IsRelabellingOverdue(std::span<const Tier> tiers) {
 }
 
 bool IsKeyPrefixDue(uint64_t piece_count, uint64_t store_link_count) {
-  return piece_count > 1 && kMaxLinksPerPrefixPiece * piece_count >= store_link_count;
+  return piece_count > 0 && kMaxLinksPerPrefixPiece * piece_count >= store_link_count;
 }
 
-std::optional<CompactionPlan> SelectCompaction(std::span<const Tier> tiers,
-                                               const CompactionConditions& conditions) {
-  using enum CompactionPlan::Kind;
+std::optional<CompactionPlan> SelectBaseCompaction(std::span<const Tier> tiers,
+                                                   const CompactionConditions& conditions) {
   if (tiers.empty()) return std::nullopt;
-  if (conditions.pinned_tier_count == 0) {
-    if (IsRebuildDue(tiers, conditions)) return CompactionPlan{kMerge};
-    if (IsRelabellingDue(tiers, conditions)) return CompactionPlan{kRelabel};
+  const BaseLayout& base = conditions.base;
+  if (base.IsRebuilding()) return PlanRebuildStep(tiers, base);
+  if (IsRebuildDue(tiers, conditions)) {
+    return PlanRebuildStep(tiers, base.StartRebuild(tiers.size()));
   }
-  const auto first_index = FindLowestDueTier(
-      tiers, std::max<size_t>(conditions.pinned_tier_count, 1),
+  if (IsRelabellingDue(tiers, conditions)) return CompactionPlan{kRelabel, 0, tiers.size()};
+  return std::nullopt;
+}
+
+std::optional<CompactionPlan> SelectBackgroundMerge(std::span<const Tier> tiers, size_t first_index,
+                                                    const CompactionConditions& conditions) {
+  const auto lowest_index = FindLowestDueTier(
+      tiers, first_index,
       conditions.is_relabelled_by_search ? GetLinkWeight : GetWeight,
       [&](size_t index, uint64_t weight, uint64_t above) {
         // Only a merge builds an inverse, and without one every search reads all pieces.
@@ -119,8 +174,8 @@ std::optional<CompactionPlan> SelectCompaction(std::span<const Tier> tiers,
         }
         return weight <= kTierRatio * above && weight + above > kMinForegroundLimit;
       });
-  if (!first_index) return std::nullopt;
-  return CompactionPlan{kMerge, *first_index};
+  if (!lowest_index) return std::nullopt;
+  return CompactionPlan{kMerge, *lowest_index, tiers.size()};
 }
 
 }  // namespace spantree

@@ -1,9 +1,10 @@
-// Decides which tiers to merge or relabel. A merge always includes the top tier, so it is named by
-// the index of its lowest tier. All decisions are functions of sizes: none reads a clock.
+// Decides which tiers to merge, relabel or rebuild. All decisions are functions of sizes: none reads
+// a clock.
 #pragma once
 
 #include <optional>
 
+#include "shard/base_layout.h"
 #include "shard/tier.h"
 
 namespace spantree {
@@ -12,14 +13,38 @@ namespace spantree {
 // all of them then costs about one scan of the links.
 inline constexpr uint64_t kMinLinksPerPiece = 8;
 
-// A merge to run at once, of tiers from `first_index` on. It is either small, or the fallback that
-// bounds the tier count and memory when background merges do not keep up.
-std::optional<size_t> SelectForegroundMerge(std::span<const Tier> tiers, size_t first_index);
+struct CompactionPlan {
+  enum class Kind : uint8_t {
+    kMerge,    // Replaces tiers above the base with one.
+    kRelabel,  // Moves all tiers to current coordinates, without copying their links.
+    kRebuild,  // One step of a rebuild.
+  };
+
+  bool IsLastRebuildStep() const { return kind == Kind::kRebuild && last_key == kMaxKey; }
+
+  static constexpr LinkKey kMaxKey = {Cost::FromKey(INT64_MAX), LinkId(UINT64_MAX)};
+
+  Kind kind;
+  size_t first_index = 0;
+  size_t end_index = 0;
+  // A rebuild step moves the links through `last_key` of the first `source_count` tiers, and divides
+  // them into `part_count` parts.
+  size_t source_count = 0;
+  LinkKey last_key = kMaxKey;
+  size_t part_count = 1;
+};
+
+// The parts of a base with `link_count` links.
+size_t ChoosePartCount(uint64_t link_count);
+
+// A merge to run at once, of tiers from `first_index` on. It is small, unless the background merges
+// do not keep up. It then has the lightest pair of tiers that bounds the tier count.
+std::optional<CompactionPlan> SelectForegroundMerge(std::span<const Tier> tiers, size_t first_index);
 
 // The pieces of all splices above the bottom tier.
 uint64_t CountPendingPieces(std::span<const Tier> tiers);
 
-// Whether the pending splices would delay a search too long, because no job has applied them.
+// Whether the pending splices take too much memory, because no job has applied them.
 bool IsRelabellingOverdue(std::span<const Tier> tiers);
 
 // Whether a tier whose splice has `piece_count` pieces gets a KeyPrefix.
@@ -27,8 +52,7 @@ bool IsKeyPrefixDue(uint64_t piece_count, uint64_t store_link_count);
 
 // What decides, besides the sizes of the tiers, which job runs.
 struct CompactionConditions {
-  // The tiers below this index belong to a running job.
-  size_t pinned_tier_count = 0;
+  BaseLayout base;
   // The estimated time that searches have lost to outdated coordinates since the last relabelling.
   uint64_t search_overhead_ns = 0;
   // SearchPolicy::NeedsIndexes.
@@ -39,17 +63,11 @@ struct CompactionConditions {
   bool has_snapshot = false;
 };
 
-struct CompactionPlan {
-  enum class Kind : uint8_t {
-    kMerge,    // Replaces the tiers with one. From index 0, this is a rebuild.
-    kRelabel,  // Moves all tiers to current coordinates, without copying their links.
-  };
-
-  Kind kind;
-  size_t first_index = 0;
-};
-
-std::optional<CompactionPlan> SelectCompaction(std::span<const Tier> tiers,
-                                               const CompactionConditions& conditions);
+// A rebuild step or a relabelling.
+std::optional<CompactionPlan> SelectBaseCompaction(std::span<const Tier> tiers,
+                                                   const CompactionConditions& conditions);
+// A merge of the top tier and lower ones from `first_index` on.
+std::optional<CompactionPlan> SelectBackgroundMerge(std::span<const Tier> tiers, size_t first_index,
+                                                    const CompactionConditions& conditions);
 
 }  // namespace spantree

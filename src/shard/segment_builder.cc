@@ -1,6 +1,7 @@
 #include "shard/segment_builder.h"
 
 #include "graph/link_sort.h"
+#include "shard/merge_policy.h"
 
 namespace spantree {
 namespace {
@@ -53,6 +54,15 @@ LargeArray<Link> RemoveReplacedLinks(LargeArray<Link> links) {
   return kept_links;
 }
 
+template <class Value>
+LargeArray<Value> CopyToLargeArray(std::span<const Value> values) {
+  LargeArray<Value> copy(values.size(), Contents::kArbitrary);
+  ForEachRange(values.size(), [&](size_t begin, size_t end) {
+    std::copy_n(values.data() + begin, end - begin, copy.data() + begin);
+  });
+  return copy;
+}
+
 }  // namespace
 
 Segment BuildUnlabelledSegment(std::vector<LinkBlock> blocks) {
@@ -61,7 +71,26 @@ Segment BuildUnlabelledSegment(std::vector<LinkBlock> blocks) {
       std::span<Link>(links), [](const Link& link) { return GetKey(link); },
       [](const Link& left, const Link& right) { return IsLighter(left, right); });
   LargeArray<Label> labels(links.size());
-  return CreateSegment(std::move(links), std::move(labels));
+  return {std::make_shared<LinkTable>(LinkTable{std::move(links), IdIndex()}),
+          std::make_shared<LargeArray<Label>>(std::move(labels))};
+}
+
+std::vector<Segment> BuildBaseParts(Segment segment) {
+  const size_t link_count = segment.links().size();
+  std::vector<Segment> parts(ChoosePartCount(link_count));
+  RunInParallel(parts.size(), [&](size_t index) {
+    const size_t begin = link_count * index / parts.size();
+    const size_t count = link_count * (index + 1) / parts.size() - begin;
+    parts[index] = CreateSegment(CopyToLargeArray(segment.links().subspan(begin, count)),
+                                 CopyToLargeArray<Label>({segment.labels->data() + begin, count}));
+  });
+  segment = Segment();
+  for (Segment& part : parts) {
+    Tier tier(GetIdentitySplice(), part);
+    tier.BuildSearchIndexes();
+    part = tier.segment();
+  }
+  return parts;
 }
 
 }  // namespace spantree

@@ -11,7 +11,11 @@ namespace spantree {
 
 using LinkBlock = UninitializedVector<Link>;
 
-// Of the links with one id, the last is kept. The labels are zero. Runs on the compute threads.
+// Of the links with one id, the last is kept. The labels are zero, and there is no id index, so a
+// store of it can only take snapshots. Runs on the compute threads.
 Segment BuildUnlabelledSegment(std::vector<LinkBlock> blocks);
+
+// Divides a labelled segment into the parts of a store's base, and builds their range indexes.
+std::vector<Segment> BuildBaseParts(Segment segment);
 
 }  // namespace spantree

@@ -35,6 +35,16 @@ Tier Tier::CopyWithoutLiveLinks() const {
   return copy;
 }
 
+size_t Tier::CountLinksThrough(LinkKey key) const {
+  const std::span<const Link> links = segment_.links();
+  return std::ranges::upper_bound(links, key, {}, GetKey) - links.begin();
+}
+
+void Tier::BuildSearchIndexes() {
+  if (LacksRangeIndex()) BuildRangeIndex();
+  ComputeInverse();
+}
+
 void Tier::ComputeInverse() {
   if (!inverse_ && splice_->piece_count() > 1) inverse_ = std::make_shared<InverseSplice>(*splice_);
 }
@@ -62,6 +72,20 @@ void Tier::RemoveLink(uint32_t link_index) {
   SPANTREE_CHECK(is_live_.IsSet(link_index), "link_index={}", link_index);
   is_live_.ClearBit(link_index);
   --live_count_;
+}
+
+void Tier::RemoveLinks(size_t begin, size_t end) {
+  live_count_ -= is_live_.CountSetBits(begin, end);
+  is_live_.ClearRange(begin, end);
+  if (live_count_ > 0) return;
+  segment_ = Segment();
+  is_live_ = LinkBitmap();
+}
+
+size_t CountLiveLinks(std::span<const Tier> tiers) {
+  size_t link_count = 0;
+  for (const Tier& tier : tiers) link_count += tier.live_count();
+  return link_count;
 }
 
 size_t CountStoredLinks(std::span<const Tier> tiers) {

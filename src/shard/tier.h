@@ -40,6 +40,11 @@ class Tier {
   const LinkBitmap& is_live() const { return is_live_; }
   size_t live_count() const { return live_count_; }
 
+  // The stored links that are no heavier than `key`.
+  size_t CountLinksThrough(LinkKey key) const;
+
+  // Builds the inverse and the range index, unless the tier has them or is too small to need them.
+  void BuildSearchIndexes();
   // Does nothing if the tier has an inverse, or if its splice is the identity.
   void ComputeInverse();
   // `key_prefix` is null, or in this tier's coordinates.
@@ -59,6 +64,8 @@ class Tier {
   void SetRelabelledSegment(Segment segment);
   // The link must be live.
   void RemoveLink(uint32_t link_index);
+  // Removes the live links of the indexes [begin, end), and drops the segment if none remains.
+  void RemoveLinks(size_t begin, size_t end);
 
   // For each ids[i] that is live in this tier, calls `visit(i, link_index)`. hashes[i] is its
   // IdIndex::HashId.
@@ -77,6 +84,7 @@ class Tier {
 };
 
 size_t CountStoredLinks(std::span<const Tier> tiers);
+size_t CountLiveLinks(std::span<const Tier> tiers);
 
 struct LinkLocation {
   uint32_t tier_index;

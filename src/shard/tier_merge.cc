@@ -32,7 +32,8 @@ std::vector<SegmentEntry> MergeRange(std::span<const Tier> tiers, const TierMapp
   return entries;
 }
 
-Segment MergeSegments(std::span<const Tier> tiers, const TierMappers& mappers) {
+std::vector<Segment> MergeSegments(std::span<const Tier> tiers, const TierMappers& mappers,
+                                   size_t segment_count) {
   KeyRanges ranges(CountStoredLinks(tiers));
   for (const Tier& tier : tiers) ranges.DivideArray(tier.segment().links(), GetKey);
   std::vector<size_t> offsets(ranges.GetRangeCount() + 1);
@@ -43,35 +44,53 @@ Segment MergeSegments(std::span<const Tier> tiers, const TierMappers& mappers) {
       offsets[range_index + 1] += tier.is_live().CountSetBits(begin, end);
     }
   }
-  LargeArray<Link> links(offsets.back(), Contents::kArbitrary);
-  LargeArray<Label> labels(offsets.back(), Contents::kArbitrary);
-  RunInParallel(ranges.GetRangeCount(), ranges.GetThreadCount(), [&](size_t range_index) {
-    const size_t offset = offsets[range_index];
-    CopyEntries(MergeRange(tiers, mappers, ranges, range_index, offsets[range_index + 1] - offset),
-                links.data() + offset, labels.data() + offset);
-  });
-  return CreateSegment(std::move(links), std::move(labels));
+  std::vector<Segment> segments;
+  for (size_t begin = 0, end = 0; segments.size() < segment_count; begin = end) {
+    const size_t min_end_offset = offsets.back() * (segments.size() + 1) / segment_count;
+    end = std::ranges::lower_bound(offsets, min_end_offset) - offsets.begin();
+    LargeArray<Link> links(offsets[end] - offsets[begin], Contents::kArbitrary);
+    LargeArray<Label> labels(links.size(), Contents::kArbitrary);
+    RunInParallel(end - begin, ranges.GetThreadCount(), [&](size_t task) {
+      const size_t range_index = begin + task;
+      const size_t link_count = offsets[range_index + 1] - offsets[range_index];
+      if (link_count == 0) return;
+      const size_t offset = offsets[range_index] - offsets[begin];
+      CopyEntries(MergeRange(tiers, mappers, ranges, range_index, link_count),
+                  links.data() + offset, labels.data() + offset);
+    });
+    segments.push_back(CreateSegment(std::move(links), std::move(labels)));
+  }
+  return segments;
 }
 
 }  // namespace
 
-Tier MergeTiers(std::span<const Tier> tiers, bool is_bottom) {
+Tier MergeTiers(std::span<const Tier> tiers) {
   const TierMappers mappers = CreateMappers(tiers);
-  return {is_bottom ? GetIdentitySplice()
-                    : std::make_shared<const Splice>(
-                          ComposeSplices(tiers.front().splice(), mappers.front()->splice())),
-          MergeSegments(tiers, mappers)};
+  return {std::make_shared<const Splice>(
+              ComposeSplices(tiers.front().splice(), mappers.front()->splice())),
+          std::move(MergeSegments(tiers, mappers, 1).front())};
 }
 
-void ReplayRemovals(const Tier& before, const Tier& after, Tier& merged) {
-  if (before.live_count() == after.live_count()) return;
+std::vector<Tier> MergeIntoParts(std::span<const Tier> tiers, size_t part_count) {
+  std::vector<Tier> parts;
+  for (Segment& segment : MergeSegments(tiers, CreateMappers(tiers), part_count)) {
+    parts.emplace_back(GetIdentitySplice(), std::move(segment));
+  }
+  return parts;
+}
+
+void ReplayRemovals(const Tier& before, const Tier& after, std::span<Tier> merged) {
+  if (before.live_count() == 0) return;
   LinkBitmap is_removed = before.is_live();
   is_removed.ClearBits(after.is_live());
   std::vector<LinkId> ids;
   is_removed.VisitSetBits([&](size_t index) { ids.push_back(before.segment().links()[index].id); });
   std::vector<uint64_t> hashes(ids.size());
   std::ranges::transform(ids, hashes.begin(), IdIndex::HashId);
-  merged.FindLinks(ids, hashes, [&](size_t, uint32_t index) { merged.RemoveLink(index); });
+  for (Tier& tier : merged) {
+    tier.FindLinks(ids, hashes, [&](size_t, uint32_t index) { tier.RemoveLink(index); });
+  }
 }
 
 }  // namespace spantree

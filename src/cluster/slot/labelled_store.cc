@@ -13,10 +13,10 @@ SpliceRun::SpliceRun(const wire::SpliceRun& run)
   }
 }
 
-LabelledStore::LabelledStore(Runtime& runtime, Segment segment, Version base_version,
+LabelledStore::LabelledStore(Runtime& runtime, std::vector<Segment> parts, Version base_version,
                              Version version, Epoch label_epoch, uint64_t tour_hash)
     : runtime_(runtime),
-      links_(std::move(segment)),
+      links_(std::move(parts)),
       no_ops_(std::make_shared<NoOpLog>(base_version)),
       version_(version),
       label_epoch_(label_epoch),

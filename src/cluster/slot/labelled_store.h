@@ -27,8 +27,8 @@ struct SpliceRun {
 // link is replaced or deleted before the links reach that epoch.
 class LabelledStore {
  public:
-  // `segment` has the links at `version`. The updates after `base_version` were all puts.
-  LabelledStore(Runtime& runtime, Segment segment, Version base_version, Version version,
+  // `parts` have the links at `version`. The updates after `base_version` were all puts.
+  LabelledStore(Runtime& runtime, std::vector<Segment> parts, Version base_version, Version version,
                 Epoch label_epoch, uint64_t tour_hash);
 
   LinkStore& links() { return links_; }

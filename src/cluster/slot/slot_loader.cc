@@ -133,7 +133,7 @@ void SlotLoader::SortLinks(std::shared_ptr<const LinkSnapshot> snapshot,
             !empty_checkpoint_version_) {
           LogInfo(member_.runtime(), "sorted the {} links of slot {} at version {}",
                   segment->links().size(), slot_.index(), version_);
-          LinkStore links(*segment);
+          LinkStore links({*segment});
           listener_.on_run_sorted(version_, links);
         }
         labeller_ = std::make_shared<SegmentLabeller>(std::move(*segment),
@@ -157,19 +157,17 @@ void SlotLoader::LabelNextBlock() {
               });
 }
 
-// The store would otherwise build the position index during its first epochs.
+// The store would otherwise build the range indexes during its first epochs.
 void SlotLoader::IndexSegment() {
-  const auto segment = std::make_shared<Segment>();
+  const auto parts = std::make_shared<std::vector<Segment>>();
   RunComputeJob(
-      [segment, labeller = std::move(labeller_)] {
-        Tier tier(GetIdentitySplice(), std::move(*labeller).FinishSegment());
-        tier.IndexPositions();
-        *segment = tier.segment();
+      [parts, labeller = std::move(labeller_)] {
+        *parts = BuildBaseParts(std::move(*labeller).FinishSegment());
       },
-      [this, segment] {
+      [this, parts] {
         const wire::LabelRequest& request = label_request_.cluster().label_request();
         auto store = std::make_unique<LabelledStore>(
-            member_.runtime(), std::move(*segment), base_version_, version_,
+            member_.runtime(), std::move(*parts), base_version_, version_,
             Epoch(request.label_epoch()), request.tour_hash());
         if (missing_tree_link_ && !store->links().FindLinks({&*missing_tree_link_, 1}).empty()) {
           missing_tree_link_.reset();  // A staged put has stored it.
