@@ -17,9 +17,9 @@ class BoruvkaRounds {
   BoruvkaRounds(std::span<const CrossingLink> extra_links, std::span<const uint32_t> sizes,
                 FragmentGroups& groups)
       : groups_(groups),
-        round_{std::vector<uint32_t>(sizes.size()),
-               {sizes.begin(), sizes.end()},
-               std::vector(sizes.size(), kIdle)},
+        round_{.roots = std::vector<uint32_t>(sizes.size()),
+               .sizes = {sizes.begin(), sizes.end()},
+               .states = std::vector(sizes.size(), kIdle)},
         open_roots_(sizes.size()),
         best_links_(sizes.size()),
         best_ranks_(sizes.size()) {
@@ -35,6 +35,7 @@ class BoruvkaRounds {
                 std::vector<CrossingLink>& selected, SearchBudget& budget) {
     ChooseSearchedGroups(size_limit);
     if (searched_roots_.empty()) return true;
+    ++round_.round_number;
     OfferExtraLinks();
     for (TierSearch& tier : tiers) OfferTierLinks(tier, budget);
     if (budget.IsExceeded()) return false;
@@ -96,8 +97,9 @@ class BoruvkaRounds {
       const std::optional<CrossingLink>& best = best_links_[root];
       best_ranks_[root] =
           best ? tier.index().FindRankBound(GetKey(best->link)) : tier.index().link_count();
-      bounds.push_back({root, best_ranks_[root]});
+      if (tier.HasLighterLink(best_ranks_[root])) bounds.push_back({root, best_ranks_[root]});
     }
+    if (bounds.empty()) return;
     tier.FindLightestLinks(round_, best_ranks_, budget);
     std::erase_if(bounds, [&](Bound bound) { return best_ranks_[bound.root] == bound.rank; });
     for (const Bound bound : bounds) tier.PrefetchLink(best_ranks_[bound.root]);

@@ -166,6 +166,7 @@ class IndexSearch {
   void SearchTiers() {
     ScanInput input{.extra_links = {fragments_.dearer_links, attempt_links_.repriced_links()}};
     std::vector<size_t> indexed_tiers;
+    std::deque<GroupIntervals> intervals;
     std::vector<TierSearch> searches;
     for (size_t index = 0; index < tiers_.size(); ++index) {
       if (!ShouldSearchIndex(index)) {
@@ -173,9 +174,12 @@ class IndexSearch {
         continue;
       }
       indexed_tiers.push_back(index);
-      TierSearch& search = searches.emplace_back(tiers_[index], *tier_maps_[index]);
+      if (intervals.empty() || &intervals.back().fragments() != tier_maps_[index]) {
+        intervals.emplace_back(*tier_maps_[index]);
+        AddOverhead(kSearchNsPerStep, *tier_maps_[index]);
+      }
+      TierSearch& search = searches.emplace_back(tiers_[index], intervals.back());
       for (const uint32_t rank : attempt_links_.GetChangedIndexes(index)) search.ExcludeLink(rank);
-      AddOverhead(kSearchNsPerStep, *tier_maps_[index]);
     }
     if (searches.empty()) return SelectByScan(input);
 

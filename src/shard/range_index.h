@@ -43,6 +43,7 @@ class RangeIndex {
   // No node is wider than a block.
   int GetTopLevel() const { return (block_shift_ - bucket_shift_) / kFanOutBits; }
   uint32_t GetLastPosition(uint32_t block) const { return ((block + 1) << block_shift_) - 1; }
+  uint32_t GetLastPosition() const { return GetLastPosition(block_count_ - 1); }
 
   // Of the buckets [begin, end), bucket by bucket.
   std::span<const Entry> GetBucketEntries(size_t begin, size_t end) const {

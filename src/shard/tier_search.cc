@@ -1,24 +1,22 @@
 #include "shard/tier_search.h"
 
-#include "graph/parallel_algorithms.h"
+#include "graph/radix_sort.h"
 
 namespace spantree {
 namespace {
 
-using enum RoundGroups::State;
+using Range = GroupRange;
 
 // Estimates from bench/shard. They affect speed, never a result.
 constexpr uint64_t kNsPerEntry = 2;
 constexpr uint64_t kNsPerList = 25;
 constexpr uint64_t kNsPerLookup = 20;
-constexpr uint64_t kNsPerInterval = 4;
 
 // A group with fewer positions than this many blocks covers too few to gain from the matrix.
 constexpr uint32_t kMinBlocksPerLargeGroup = 6;
-constexpr int kIntervalRemovalRound = 4;
-constexpr size_t kMaxTestedBucketCount = 4;
-constexpr size_t kMaxTestedEntryCount = 128;
 constexpr size_t kRangesPerTask = 2048;
+constexpr size_t kMixedPartsPerTask = 256;
+constexpr size_t kMixedBlocksPerTask = 8;
 constexpr size_t kRangePrefetchDistance = 8;
 constexpr uint64_t kMaxUnreportedCostNs = 100'000;
 constexpr size_t kFanOut = 1 << RangeIndex::kFanOutBits;
@@ -45,13 +43,7 @@ class TierSearch::Worker {
 
   void SearchIntervals(std::span<const Range> intervals) {
     for (size_t index = 0; index < intervals.size(); ++index) {
-      const auto get_later = [&](size_t distance) {
-        return intervals[std::min(index + distance, intervals.size() - 1)];
-      };
-      index_.PrefetchBucketOffset(get_later(2 * kRangePrefetchDistance).first);
-      index_.PrefetchBucketOffset(get_later(2 * kRangePrefetchDistance).last);
-      index_.PrefetchBucketEntries(get_later(kRangePrefetchDistance).first);
-      index_.PrefetchBucketEntries(get_later(kRangePrefetchDistance).last);
+      PrefetchRanges(intervals, index);
       SearchRange(intervals[index].first, intervals[index].last, intervals[index]);
     }
   }
@@ -90,8 +82,24 @@ class TierSearch::Worker {
       SearchRange(whole.first, whole.last,
                   *std::ranges::lower_bound(intervals, whole.last, {}, &Range::last));
     }
-    for (const MixedPart& part : mixed_parts) SearchRange(part.first, part.last, *part.interval);
-    SearchMixedBlocksFromOutside(intervals, mixed_parts, inner_masks);
+    RunWorkers(mixed_parts.size(), kMixedPartsPerTask, [&](Worker& worker, size_t index) {
+      PrefetchRanges<MixedPart>(mixed_parts, index);
+      const MixedPart& part = mixed_parts[index];
+      worker.SearchRange(part.first, part.last, *part.interval);
+    });
+    std::vector<std::span<const MixedPart>> mixed_blocks;
+    for (auto begin = mixed_parts.begin(); begin != mixed_parts.end();) {
+      const uint32_t block = GetBlock(begin->first);
+      const auto end = std::ranges::upper_bound(begin, mixed_parts.end(),
+                                                index_.GetLastPosition(block), {}, &MixedPart::first);
+      if (!inner_blocks.empty() && FindMinRank(block, inner_masks) < GetBestRank(group)) {
+        mixed_blocks.emplace_back(begin, end);
+      }
+      begin = end;
+    }
+    RunWorkers(mixed_blocks.size(), kMixedBlocksPerTask, [&](Worker& worker, size_t index) {
+      worker.SearchMixedBlockFromOutside(intervals, mixed_blocks[index]);
+    });
   }
 
  private:
@@ -101,6 +109,27 @@ class TierSearch::Worker {
     uint32_t last;
     const Range* interval;
   };
+
+  // Calls `visit(worker, index)` for each index below `count`, on the compute threads.
+  template <class Visit>
+  void RunWorkers(size_t count, size_t grain_size, Visit visit) const {
+    IndexRanges(count, grain_size).VisitRanges([&](size_t, size_t begin, size_t end) {
+      Worker worker(search_, groups_, best_ranks_, budget_);
+      for (size_t index = begin; index < end; ++index) visit(worker, index);
+    });
+  }
+
+  // Prefetches the end buckets of the ranges that follow ranges[index].
+  template <class AnyRange>
+  void PrefetchRanges(std::span<const AnyRange> ranges, size_t index) const {
+    const auto get_later = [&](size_t distance) {
+      return ranges[std::min(index + distance, ranges.size() - 1)];
+    };
+    index_.PrefetchBucketOffset(get_later(2 * kRangePrefetchDistance).first);
+    index_.PrefetchBucketOffset(get_later(2 * kRangePrefetchDistance).last);
+    index_.PrefetchBucketEntries(get_later(kRangePrefetchDistance).first);
+    index_.PrefetchBucketEntries(get_later(kRangePrefetchDistance).last);
+  }
 
   uint32_t GetBlock(uint32_t position) const { return position >> index_.block_shift(); }
   Range GetBlockRange(uint32_t block, uint32_t group) const {
@@ -129,27 +158,22 @@ class TierSearch::Worker {
     return min_rank;
   }
 
-  // Finds the links from an inner block to a mixed one, at their sites outside the group.
-  void SearchMixedBlocksFromOutside(std::span<const Range> intervals,
-                                    std::span<const MixedPart> parts,
-                                    std::span<const uint32_t> inner_masks) {
+  // Finds the links from an inner block to the mixed one of `parts`, at their sites outside the
+  // group.
+  void SearchMixedBlockFromOutside(std::span<const Range> intervals,
+                                   std::span<const MixedPart> parts) {
     const uint32_t group = intervals.front().group;
+    const Range whole = GetBlockRange(GetBlock(parts.front().first), group);
     is_outside_ = true;
-    for (size_t begin = 0, end = 0; begin < parts.size(); begin = end) {
-      const uint32_t block = GetBlock(parts[begin].first);
-      while (end < parts.size() && GetBlock(parts[end].first) == block) ++end;
-      if (FindMinRank(block, inner_masks) >= GetBestRank(group)) continue;
-      const Range whole = GetBlockRange(block, group);
-      for (size_t index = begin; index <= end; ++index) {
-        // Modulo 2^32, the gap before parts[index] is empty exactly if these are equal.
-        const uint32_t first = index == begin ? whole.first : parts[index - 1].last + 1;
-        const uint32_t limit = index == end ? whole.last + 1 : parts[index].first;
-        if (first == limit) continue;
-        const auto next = std::ranges::upper_bound(intervals, first, {}, &Range::first);
-        SearchRange(first, limit - 1,
-                    {next == intervals.begin() ? 0 : next[-1].last + 1,
-                     next == intervals.end() ? UINT32_MAX : next->first - 1, group});
-      }
+    for (size_t index = 0; index <= parts.size(); ++index) {
+      // Modulo 2^32, the gap before parts[index] is empty exactly if these are equal.
+      const uint32_t first = index == 0 ? whole.first : parts[index - 1].last + 1;
+      const uint32_t limit = index == parts.size() ? whole.last + 1 : parts[index].first;
+      if (first == limit) continue;
+      const auto next = std::ranges::upper_bound(intervals, first, {}, &Range::first);
+      SearchRange(first, limit - 1,
+                  {next == intervals.begin() ? 0 : next[-1].last + 1,
+                   next == intervals.end() ? UINT32_MAX : next->first - 1, group});
     }
     is_outside_ = false;
   }
@@ -241,7 +265,7 @@ class TierSearch::Worker {
   bool TryAcceptEntry(RangeIndex::Entry entry) {
     cost_ns_ += kNsPerLookup;
     const auto is_in_group = [&](uint32_t position) {
-      return search_.FindGroup(position, groups_) == interval_.group;
+      return search_.intervals_.FindGroup(position, groups_) == interval_.group;
     };
     const uint32_t rank = GetRank(entry);
     if (is_in_group(entry.other_position) != is_outside_ || !search_.tier_.is_live().IsSet(rank) ||
@@ -270,92 +294,27 @@ class TierSearch::Worker {
   bool is_outside_ = false;
 };
 
-TierSearch::TierSearch(const Tier& tier, const StepFunction& fragments)
-    : tier_(tier), fragments_(fragments) {
-  const auto steps = fragments.steps().first(fragments.FindStep(GetLastPosition()) + 1);
-  intervals_.assign(steps.begin(), steps.end());
-}
-
-// Reads only a few entries, and returns true if the range has more.
-bool TierSearch::MayHaveCrossingLink(const Range& range, const RoundGroups& groups) const {
-  const int shift = index().bucket_shift();
-  const size_t end_bucket = size_t{range.last >> shift} + 1;
-  if (end_bucket - (range.first >> shift) > kMaxTestedBucketCount) return true;
-  for (size_t bucket = range.first >> shift; bucket < end_bucket; ++bucket) {
-    const auto entries = index().GetBucketEntries(bucket, bucket + 1);
-    if (entries.size() > kMaxTestedEntryCount) return true;
-    for (const auto [rank_and_offset, other_position] : entries) {
-      if (!range.ContainsPosition(bucket << shift | (rank_and_offset & ((1U << shift) - 1))))
-        continue;
-      const uint32_t other_group = FindGroup(other_position, groups);
-      if (other_group != range.group && groups.states[other_group] != kIsolated) return true;
-    }
-  }
-  return false;
-}
-
-// Such an interval may split that of another group, whose links between the two parts would all
-// force descents.
-void TierSearch::RemoveIntervalsWithoutCrossingLinks(const RoundGroups& groups) {
-  const auto get_start = [&](size_t step) {
-    return intervals_[std::min(step, intervals_.size() - 1)].start;
-  };
-  size_t count = 0;
-  for (size_t step = 0; step < intervals_.size(); ++step) {
-    index().PrefetchBucketOffset(get_start(step + 2 * kRangePrefetchDistance));
-    index().PrefetchBucketEntries(get_start(step + kRangePrefetchDistance));
-    const Range range = GetRange(step);
-    if ((count == 0 || intervals_[count - 1].value != range.group) &&
-        MayHaveCrossingLink(range, groups)) {
-      intervals_[count++] = intervals_[step];
-    }
-  }
-  intervals_.resize(count);
-}
-
-TierSearch::Range TierSearch::GetRange(size_t interval_index) const {
-  const auto [start, group] = intervals_[interval_index];
-  return {start, std::min(GetLastArgument(intervals_, interval_index), GetLastPosition()), group};
-}
-
-// Also removes the intervals of isolated groups.
-void TierSearch::CoalesceIntervals(const RoundGroups& groups) {
-  size_t count = 0;
-  uint32_t previous_group = UINT32_MAX;
-  for (const auto [start, fragment] : intervals_) {
-    const uint32_t root = groups.roots[fragment];
-    const uint32_t group = groups.states[root] == kIsolated ? previous_group : root;
-    intervals_[count] = {start, group};
-    count += group != std::exchange(previous_group, group);
-  }
-  intervals_.resize(count);
+TierSearch::TierSearch(const Tier& tier, GroupIntervals& intervals)
+    : tier_(tier), intervals_(intervals), first_live_rank_(tier.is_live().FindSetBit(0)) {
+  intervals.AddIndex(index());
 }
 
 void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t> best_ranks,
                                    SearchBudget& budget) {
-  budget.AddCost(kNsPerInterval * intervals_.size());
-  CoalesceIntervals(groups);
-  // The first rounds change many small groups. The later ones search the groups that gain.
-  if (++round_count_ == kIntervalRemovalRound) {
-    budget.AddCost(kNsPerList * intervals_.size());
-    RemoveIntervalsWithoutCrossingLinks(groups);
-  }
-  UninitializedVector<Range> ranges(intervals_.size());
-  size_t count = 0;
-  for (size_t step = 0; step < intervals_.size(); ++step) {
-    ranges[count] = GetRange(step);
-    count += groups.states[intervals_[step].value] == kSearched;
-  }
-  ranges.resize(count);
-
   // A task has all ranges of one large group, or some ranges of small groups.
   const auto is_large = [&](const Range& range) {
     return groups.sizes[range.group] >> index().block_shift() >= kMinBlocksPerLargeGroup;
   };
-  std::vector<Range> large_ranges;
-  std::ranges::copy_if(ranges, std::back_inserter(large_ranges), is_large);
-  if (!large_ranges.empty()) std::erase_if(ranges, is_large);
-  std::ranges::stable_sort(large_ranges, {}, &Range::group);
+  UninitializedVector<Range> ranges;
+  UninitializedVector<Range> large_ranges;
+  for (Range range : intervals_.GetSearchedRanges(groups, budget)) {
+    range.last = std::min(range.last, index().GetLastPosition());
+    if (range.first > range.last || !HasLighterLink(best_ranks[range.group])) continue;
+    (is_large(range) ? large_ranges : ranges).push_back(range);
+  }
+  if (!std::ranges::is_sorted(large_ranges, {}, &Range::group)) {
+    RadixSort(large_ranges, [](const Range& range) { return range.group; });
+  }
   std::vector<std::span<const Range>> tasks;
   for (auto begin = large_ranges.begin(); begin != large_ranges.end();) {
     const auto end = std::ranges::upper_bound(large_ranges, begin->group, {}, &Range::group);
@@ -366,7 +325,8 @@ void TierSearch::FindLightestLinks(const RoundGroups& groups, std::span<uint32_t
     tasks.emplace_back(&ranges[begin], std::min(task_size, ranges.size() - begin));
   }
   const size_t thread_count =
-      std::min(IndexRanges(count, kRangesPerTask).size(), GetComputeThreadCount());
+      std::min(IndexRanges(ranges.size() + large_ranges.size(), kRangesPerTask).size(),
+               GetComputeThreadCount());
   RunInParallel(tasks.size(), thread_count, [&](size_t task) {
     Worker worker(*this, groups, best_ranks, budget);
     if (is_large(tasks[task].front())) {
@@ -384,8 +344,9 @@ void TierSearch::PrefetchLink(uint32_t rank) const {
 
 CrossingLink TierSearch::GetCrossingLink(uint32_t rank) const {
   const Label label = (*tier_.segment().labels)[rank];
-  return {tier_.segment().links()[rank], fragments_.GetValue(label.position_a.value),
-          fragments_.GetValue(label.position_b.value)};
+  const StepFunction& fragments = intervals_.fragments();
+  return {tier_.segment().links()[rank], fragments.GetValue(label.position_a.value),
+          fragments.GetValue(label.position_b.value)};
 }
 
 }  // namespace spantree
